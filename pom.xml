@@ -14,7 +14,11 @@
   <!-- Each module may depend only on those above it. ArchitectureTest in cli enforces that. -->
   <modules>
     <module>testing</module>
+    <module>wasm</module>
     <module>continuation</module>
+    <module>base</module>
+    <module>net</module>
+    <module>replication</module>
     <module>cluster</module>
     <module>store</module>
     <module>invocation</module>
@@ -35,7 +39,11 @@
 
   <dependencyManagement>
     <dependencies>
+      <dependency><groupId>dev.driftwood</groupId><artifactId>driftwood-wasm</artifactId><version>${project.version}</version></dependency>
       <dependency><groupId>dev.driftwood</groupId><artifactId>driftwood-continuation</artifactId><version>${project.version}</version></dependency>
+      <dependency><groupId>dev.driftwood</groupId><artifactId>driftwood-base</artifactId><version>${project.version}</version></dependency>
+      <dependency><groupId>dev.driftwood</groupId><artifactId>driftwood-net</artifactId><version>${project.version}</version></dependency>
+      <dependency><groupId>dev.driftwood</groupId><artifactId>driftwood-replication</artifactId><version>${project.version}</version></dependency>
       <dependency><groupId>dev.driftwood</groupId><artifactId>driftwood-cluster</artifactId><version>${project.version}</version></dependency>
       <dependency><groupId>dev.driftwood</groupId><artifactId>driftwood-store</artifactId><version>${project.version}</version></dependency>
       <dependency><groupId>dev.driftwood</groupId><artifactId>driftwood-invocation</artifactId><version>${project.version}</version></dependency>
@@ -45,6 +53,9 @@
       <dependency><groupId>dev.driftwood</groupId><artifactId>driftwood-lab</artifactId><version>${project.version}</version></dependency>
       <dependency><groupId>dev.driftwood</groupId><artifactId>driftwood-testing</artifactId><version>${project.version}</version><scope>test</scope></dependency>
       <dependency><groupId>dev.driftwood</groupId><artifactId>driftwood-continuation</artifactId><version>${project.version}</version><type>test-jar</type><scope>test</scope></dependency>
+      <dependency><groupId>dev.driftwood</groupId><artifactId>driftwood-base</artifactId><version>${project.version}</version><type>test-jar</type><scope>test</scope></dependency>
+      <dependency><groupId>dev.driftwood</groupId><artifactId>driftwood-net</artifactId><version>${project.version}</version><type>test-jar</type><scope>test</scope></dependency>
+      <dependency><groupId>dev.driftwood</groupId><artifactId>driftwood-replication</artifactId><version>${project.version}</version><type>test-jar</type><scope>test</scope></dependency>
       <dependency><groupId>dev.driftwood</groupId><artifactId>driftwood-cluster</artifactId><version>${project.version}</version><type>test-jar</type><scope>test</scope></dependency>
       <dependency><groupId>dev.driftwood</groupId><artifactId>driftwood-lab</artifactId><version>${project.version}</version><type>test-jar</type><scope>test</scope></dependency>
 

@@ -8,17 +8,11 @@
   </parent>
   <artifactId>driftwood-continuation</artifactId>
 
-  <properties>
-    <endive.version>1.1.0</endive.version>
-  </properties>
 
   <dependencies>
     <dependency><groupId>dev.driftwood</groupId><artifactId>driftwood-testing</artifactId></dependency>
-    <dependency><groupId>com.google.protobuf</groupId><artifactId>protobuf-java</artifactId></dependency>
+    <dependency><groupId>dev.driftwood</groupId><artifactId>driftwood-wasm</artifactId></dependency>
     <dependency><groupId>com.fasterxml.jackson.core</groupId><artifactId>jackson-core</artifactId></dependency>
-    <dependency><groupId>run.endive</groupId><artifactId>compiler</artifactId><version>${endive.version}</version></dependency>
-    <dependency><groupId>run.endive</groupId><artifactId>runtime</artifactId><version>${endive.version}</version></dependency>
-    <dependency><groupId>org.ow2.asm</groupId><artifactId>asm-tree</artifactId><version>9.10.1</version></dependency>
     <dependency><groupId>net.jqwik</groupId><artifactId>jqwik</artifactId></dependency>
   </dependencies>
 

@@ -25,6 +25,9 @@
     </dependency>
     <dependency><groupId>io.opentelemetry</groupId><artifactId>opentelemetry-exporter-sender-jdk</artifactId><scope>runtime</scope></dependency>
     <dependency><groupId>org.slf4j</groupId><artifactId>jul-to-slf4j</artifactId></dependency>
+    <dependency><groupId>dev.driftwood</groupId><artifactId>driftwood-base</artifactId><type>test-jar</type></dependency>
+    <dependency><groupId>dev.driftwood</groupId><artifactId>driftwood-net</artifactId><type>test-jar</type></dependency>
+    <dependency><groupId>dev.driftwood</groupId><artifactId>driftwood-replication</artifactId><type>test-jar</type></dependency>
     <dependency><groupId>dev.driftwood</groupId><artifactId>driftwood-cluster</artifactId><type>test-jar</type></dependency>
     <dependency><groupId>dev.driftwood</groupId><artifactId>driftwood-continuation</artifactId><type>test-jar</type></dependency>
     <dependency><groupId>net.jqwik</groupId><artifactId>jqwik</artifactId></dependency>

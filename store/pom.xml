@@ -11,6 +11,9 @@
   <dependencies>
     <dependency><groupId>dev.driftwood</groupId><artifactId>driftwood-testing</artifactId></dependency>
     <dependency><groupId>dev.driftwood</groupId><artifactId>driftwood-cluster</artifactId></dependency>
+    <dependency><groupId>dev.driftwood</groupId><artifactId>driftwood-base</artifactId><type>test-jar</type></dependency>
+    <dependency><groupId>dev.driftwood</groupId><artifactId>driftwood-net</artifactId><type>test-jar</type></dependency>
+    <dependency><groupId>dev.driftwood</groupId><artifactId>driftwood-replication</artifactId><type>test-jar</type></dependency>
     <dependency><groupId>dev.driftwood</groupId><artifactId>driftwood-cluster</artifactId><type>test-jar</type></dependency>
     <dependency><groupId>net.jqwik</groupId><artifactId>jqwik</artifactId></dependency>
     <dependency><groupId>org.awaitility</groupId><artifactId>awaitility</artifactId></dependency>

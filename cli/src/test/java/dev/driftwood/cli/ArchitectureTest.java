@@ -9,8 +9,20 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class ArchitectureTest {
-    private static final List<String> MODULES =
-            List.of("continuation", "cluster", "store", "invocation", "gateway", "node", "client", "lab", "cli");
+    private static final List<String> MODULES = List.of(
+            "wasm",
+            "continuation",
+            "base",
+            "net",
+            "replication",
+            "cluster",
+            "store",
+            "invocation",
+            "gateway",
+            "node",
+            "client",
+            "lab",
+            "cli");
     private static final JavaClasses PRODUCT = new ClassFileImporter()
             .withImportOption(ImportOption.Predefined.DO_NOT_INCLUDE_TESTS)
             .withImportOption(location -> !location.contains("-tests.jar"))
@@ -34,13 +46,15 @@ class ArchitectureTest {
 
     @Test
     void continuationsKnowNoNetwork() {
+        forbid(packageOf("wasm"), "java.net..", "io.netty..");
         forbid(packageOf("continuation"), "java.net..", "io.netty..");
     }
 
     @Test
     void theStoreKnowsNothingOfFunctions() {
-        forbid(packageOf("cluster"), packageOf("continuation"));
-        forbid(packageOf("store"), packageOf("continuation"));
+        for (String module : List.of("base", "net", "replication", "cluster", "store")) {
+            forbid(packageOf(module), packageOf("wasm"), packageOf("continuation"));
+        }
     }
 
     @Test

@@ -9,10 +9,10 @@ import dev.driftwood.lab.Json;
 import dev.driftwood.lab.client.ClusterFile;
 import dev.driftwood.lab.client.DriftwoodClient;
 import dev.driftwood.lab.cluster.LocalCluster;
+import dev.driftwood.lab.host.ExternalCommand;
 import dev.driftwood.lab.host.Folders;
+import dev.driftwood.lab.host.HostPrivileges;
 import dev.driftwood.lab.host.HostProcess;
-import dev.driftwood.lab.host.Rights;
-import dev.driftwood.lab.host.Tool;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -92,7 +92,7 @@ class EverydayUseTest {
                         TERMINAL.node("c0").url().toString()),
                 Map.of("DRIFTWOOD_TOKEN", key.path("token").asText()));
 
-        Tool fetch = Tool.of("curl", "--silent", url.out().strip());
+        ExternalCommand fetch = ExternalCommand.of("curl", "--silent", url.out().strip());
         assertThat(fetch.run()).as("%s", url).isEqualTo("cbf43926");
         assertThat(TERMINAL.succeeds("key", "list").out()).contains("site", "notes/", "web");
         TERMINAL.succeeds("key", "revoke", key.path("access_key").asText());
@@ -223,8 +223,8 @@ class EverydayUseTest {
     void aNodeRunsInTheForegroundFromItsConfigurationAlone() {
         TERMINAL.succeeds("lab", "kill", "c0");
         String config = TERMINAL.dir().resolve("c0/node.properties").toString();
-        Tool node = Terminal.command("node", "--config", config)
-                .inside(Tool.of("sh", "-c", "exec \"$@\" >>\"$DRIFTWOOD_DIR/c0/node.log\" 2>&1", "sh"));
+        ExternalCommand node = Terminal.command("node", "--config", config)
+                .inside(ExternalCommand.of("sh", "-c", "exec \"$@\" >>\"$DRIFTWOOD_DIR/c0/node.log\" 2>&1", "sh"));
         Process foreground = TERMINAL.start(node, Map.of());
         try {
             var client = new DriftwoodClient(
@@ -288,10 +288,11 @@ class EverydayUseTest {
     }
 
     /** Root without capabilities can do to the network what anyone can. */
-    private static Tool withoutRights(String... arguments) {
-        Tool command = Terminal.command(arguments);
-        return Rights.overNetwork()
-                ? command.inside(Tool.of("setpriv", "--bounding-set=-net_admin,-sys_admin", "--inh-caps=-all"))
+    private static ExternalCommand withoutRights(String... arguments) {
+        ExternalCommand command = Terminal.command(arguments);
+        return HostPrivileges.overNetwork()
+                ? command.inside(
+                        ExternalCommand.of("setpriv", "--bounding-set=-net_admin,-sys_admin", "--inh-caps=-all"))
                 : command;
     }
 }

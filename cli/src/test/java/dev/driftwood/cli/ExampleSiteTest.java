@@ -6,8 +6,8 @@ import com.fasterxml.jackson.databind.JsonNode;
 import dev.driftwood.lab.Checkout;
 import dev.driftwood.lab.Json;
 import dev.driftwood.lab.client.DriftwoodClient;
+import dev.driftwood.lab.host.ExternalCommand;
 import dev.driftwood.lab.host.Folders;
-import dev.driftwood.lab.host.Tool;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.net.ServerSocket;
@@ -51,9 +51,9 @@ class ExampleSiteTest {
         String photo = folder.resolve("photo.jpg").toString();
         String heic = folder.resolve("photo.heic").toString();
         String clip = folder.resolve("clip.mov").toString();
-        Tool.of("convert", "-size", "1600x1200", "plasma:", photo).run();
-        Tool.of("heif-enc", "-o", heic, photo).run();
-        Tool.of("ffmpeg", "-v", "error", "-f", "lavfi", "-i", "testsrc=d=1", "-pix_fmt", "yuv420p", clip)
+        ExternalCommand.of("convert", "-size", "1600x1200", "plasma:", photo).run();
+        ExternalCommand.of("heif-enc", "-o", heic, photo).run();
+        ExternalCommand.of("ffmpeg", "-v", "error", "-f", "lavfi", "-i", "testsrc=d=1", "-pix_fmt", "yuv420p", clip)
                 .run();
         Path text = folder.resolve("notes.jpg");
         Folders.replace(text, "This is no picture.");
@@ -65,9 +65,9 @@ class ExampleSiteTest {
                 Checkout.root().resolve("lab/src/test/clients/example_site.py").toString();
         TERMINAL.succeeds("lab", "kill", "c0");
 
-        JsonNode seen = Json.parse(
-                Tool.of("/usr/bin/python3", script, address, photo, heic, clip, text.toString(), huge.toString())
-                        .run());
+        JsonNode seen = Json.parse(ExternalCommand.of(
+                        "/usr/bin/python3", script, address, photo, heic, clip, text.toString(), huge.toString())
+                .run());
 
         assertThat(seen.at("/errors/0").asText()).contains("notes.jpg", "not a picture");
         assertThat(seen.at("/errors/1").asText()).contains("huge.jpg", "too large");
@@ -86,7 +86,7 @@ class ExampleSiteTest {
                 .doesNotContain(owner.token(), TERMINAL.cluster().secretKey());
         assertThat(web.put("gallery-sizes/page.html", "x").status()).isEqualTo(403);
         assertThat(Stream.of("/gallery-photos/any", "/gallery-clips/any"))
-                .allMatch(path -> Tool.of(
+                .allMatch(path -> ExternalCommand.of(
                                 "curl", "--silent", owner.url().resolve(path).toString())
                         .run()
                         .contains("AccessDenied"));

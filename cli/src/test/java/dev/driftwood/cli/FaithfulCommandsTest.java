@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.sun.net.httpserver.HttpServer;
 import dev.driftwood.cli.Terminal.Result;
 import dev.driftwood.lab.Checkout;
-import dev.driftwood.lab.host.Tool;
+import dev.driftwood.lab.host.ExternalCommand;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -79,7 +79,7 @@ class FaithfulCommandsTest {
         String script = "cd \"$0\" && ./driftwood put --url http://127.0.0.1:%d %s"
                 .formatted(node.getAddress().getPort(), arguments);
         return terminal.run(
-                Tool.of("bash", "-c", script, Checkout.root().toString()),
+                ExternalCommand.of("bash", "-c", script, Checkout.root().toString()),
                 Map.of("DRIFTWOOD_TOKEN", "any", "LC_ALL", "C"));
     }
 }

@@ -46,28 +46,28 @@ final class FormatDefinitions {
     /** Each is {@code CLASS#MEMBERS}, where the second half is a pattern for the names of methods and constants. */
     private static final List<String> LAYOUTS = List.of(
             "continuation.run.EncodedContinuation#encode|checksum",
-            "cluster.identity.NodeId#toString",
-            "cluster.map.KeyHash#of",
-            "cluster.consensus.ratis.RatisTerms#groupId|peerId",
-            "cluster.consensus.state.RocksTable#stored",
-            "store.shard.Keys#.*",
+            "net.identity.NodeId#toString",
+            "replication.map.KeyHash#of",
+            "replication.ratis.RatisConversions#groupId|peerId",
+            "replication.state.RocksTable#stored",
+            "store.shard.RowKeys#.*",
             "store.file.FileFormat#.*",
-            "store.file.Shelf#folderOf|pathOf|nameOf",
-            "store.catalog.Quorums#<clinit>|lambda.*",
-            "store.catalog.Section#keyOf",
-            "store.catalog.Segment#numberFor|nameOfSlot",
-            "invocation.home.Digests#.*",
+            "store.file.BlobStore#folderOf|pathOf|nameOf",
+            "store.catalog.CatalogQuorums#<clinit>|lambda.*",
+            "store.catalog.CatalogSection#keyOf",
+            "store.catalog.CatalogPartition#numberFor|nameOfSlot",
+            "invocation.home.RequestDigests#.*",
             "invocation.rendition.RenditionFile#.*",
             "invocation.rendition.RenditionId#.*",
             "gateway.auth.Credentials#derive",
-            "gateway.s3.Staging#partName|format");
+            "gateway.s3.MultipartStaging#partName|format");
 
     /** What is under these packages is made afresh by each process, or never leaves it. */
     private static final Pattern NOT_STORED =
-            Pattern.compile("dev\\.driftwood\\.(continuation|cluster\\.tls|gateway\\.(auth|http)|lab|cli)\\..*");
+            Pattern.compile("dev\\.driftwood\\.(wasm|continuation|net\\.tls|gateway\\.(auth|http)|lab|cli)\\..*");
 
     private static final Pattern TAKES_A_NAME = Pattern.compile(
-            "Path\\.resolve(Sibling)?|ObjectName\\.system|ByteString\\.copyFromUtf8|Rpc\\.of|Section\\.<init>|MachineId\\.<init>");
+            "Path\\.resolve(Sibling)?|ObjectName\\.system|ByteString\\.copyFromUtf8|Rpc\\.of|CatalogSection\\.<init>|MachineId\\.<init>");
     private static final Pattern PACKS_A_NUMBER =
             Pattern.compile("(ByteBuffer|ByteBuf|DataOutput\\w*)\\.(put|write|set)(Short|Int|Long)(LE)?");
 

@@ -4,10 +4,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
-import dev.driftwood.cluster.FormatVersion;
-import dev.driftwood.cluster.Hashing;
+import dev.driftwood.base.FormatVersion;
+import dev.driftwood.base.HashAlgorithm;
 import dev.driftwood.lab.Checkout;
-import dev.driftwood.lab.host.Tool;
+import dev.driftwood.lab.host.ExternalCommand;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HexFormat;
@@ -16,7 +16,7 @@ import org.junit.jupiter.api.Test;
 
 /** No format on disk or between nodes changes while its number stays the same. */
 class FormatVersionTest {
-    private static final String SOURCE = "cluster/src/main/java/dev/driftwood/cluster/FormatVersion.java";
+    private static final String SOURCE = "base/src/main/java/dev/driftwood/base/FormatVersion.java";
     private static final FormatVersion CURRENT = FormatVersion.current();
     private static final int FINGERPRINT_BYTES = 6;
 
@@ -47,7 +47,8 @@ class FormatVersionTest {
     @Test
     void theLastVersionsNumberHasNeverStoodForOtherFormats() {
         assumeTrue(Files.exists(Checkout.root().resolve(".git")), "only a clone has a history");
-        String history = Tool.of("git", "-C", Checkout.root().toString(), "log", "--patch", "--format=", "--", SOURCE)
+        String history = ExternalCommand.of(
+                        "git", "-C", Checkout.root().toString(), "log", "--patch", "--format=", "--", SOURCE)
                 .run();
 
         assertThat(Pattern.compile("\\b" + CURRENT + "\\([\\s+-]*\"(\\w+)\"")
@@ -59,7 +60,7 @@ class FormatVersionTest {
     }
 
     private static String fingerprint(int number, String definitions) {
-        byte[] hash = Hashing.SHA_256.begin().digest((number + "\n" + definitions).getBytes(UTF_8));
+        byte[] hash = HashAlgorithm.SHA_256.begin().digest((number + "\n" + definitions).getBytes(UTF_8));
         return HexFormat.of().formatHex(hash, 0, FINGERPRINT_BYTES);
     }
 }

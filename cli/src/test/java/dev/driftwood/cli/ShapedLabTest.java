@@ -10,9 +10,9 @@ import dev.driftwood.lab.client.ClusterFile;
 import dev.driftwood.lab.client.DriftwoodClient;
 import dev.driftwood.lab.client.Retrying;
 import dev.driftwood.lab.cluster.LocalCluster;
+import dev.driftwood.lab.host.ExternalCommand;
 import dev.driftwood.lab.host.Folders;
-import dev.driftwood.lab.host.Rights;
-import dev.driftwood.lab.host.Tool;
+import dev.driftwood.lab.host.HostPrivileges;
 import dev.driftwood.lab.network.AddressBlock;
 import java.math.BigInteger;
 import java.nio.file.Files;
@@ -35,7 +35,7 @@ class ShapedLabTest {
 
     @BeforeEach
     void needsRoot() {
-        assumeTrue(Rights.overNetwork(), "racks need root");
+        assumeTrue(HostPrivileges.overNetwork(), "racks need root");
     }
 
     @AfterEach
@@ -68,7 +68,7 @@ class ShapedLabTest {
                 .pollInterval(Duration.ofMillis(5))
                 .until(() -> Files.exists(terminal.dir().resolve("s0/process.json")));
         up.destroyForcibly().onExit().join();
-        assertThat(Tool.of("ip", "netns", "list").run()).contains(labId());
+        assertThat(ExternalCommand.of("ip", "netns", "list").run()).contains(labId());
 
         terminal.succeeds("down");
 
@@ -77,8 +77,8 @@ class ShapedLabTest {
 
     private void eachNodeIsPinnedAndCapped() {
         for (ClusterFile.Node node : terminal.cluster().nodes()) {
-            String affinity =
-                    Tool.of("taskset", "--pid", String.valueOf(node.pid())).run();
+            String affinity = ExternalCommand.of("taskset", "--pid", String.valueOf(node.pid()))
+                    .run();
             String mask = affinity.substring(affinity.indexOf(':') + 1).strip();
             assertThat(new BigInteger(mask, 16).bitCount()).isEqualTo(2);
         }
@@ -141,12 +141,12 @@ class ShapedLabTest {
         assertThat(LocalCluster.open(terminal.dir()).nodes()).noneMatch(node -> node.isRunning());
         // The brackets keep grep from finding itself.
         String config = terminal.dir() + "/s[0-9]/node.properties";
-        assertThat(Tool.of("sh", "-c", "grep -qs \"$0\" /proc/[0-9]*/cmdline", config)
+        assertThat(ExternalCommand.of("sh", "-c", "grep -qs \"$0\" /proc/[0-9]*/cmdline", config)
                         .succeeds())
                 .as("a node's process is left")
                 .isFalse();
-        assertThat(Tool.of("ip", "netns", "list").run()).doesNotContain(labId());
-        assertThat(Tool.of("ip", "link").run()).doesNotContain(labId());
+        assertThat(ExternalCommand.of("ip", "netns", "list").run()).doesNotContain(labId());
+        assertThat(ExternalCommand.of("ip", "link").run()).doesNotContain(labId());
     }
 
     private List<Path> controlGroups() {

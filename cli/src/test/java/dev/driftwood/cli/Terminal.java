@@ -6,10 +6,10 @@ import com.fasterxml.jackson.databind.JsonNode;
 import dev.driftwood.lab.Checkout;
 import dev.driftwood.lab.Json;
 import dev.driftwood.lab.client.ClusterFile;
-import dev.driftwood.lab.cluster.Janitor;
 import dev.driftwood.lab.cluster.LocalCluster;
+import dev.driftwood.lab.cluster.OrphanedLabReaper;
+import dev.driftwood.lab.host.ExternalCommand;
 import dev.driftwood.lab.host.Folders;
-import dev.driftwood.lab.host.Tool;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
@@ -30,7 +30,7 @@ final class Terminal implements AutoCloseable {
 
     private final Path dir =
             Path.of("target", "lab", UUID.randomUUID().toString()).toAbsolutePath();
-    private final Janitor janitor = Janitor.watch(dir);
+    private final OrphanedLabReaper janitor = OrphanedLabReaper.watch(dir);
 
     Path dir() {
         return dir;
@@ -61,11 +61,11 @@ final class Terminal implements AutoCloseable {
         return result.err();
     }
 
-    static Tool command(String... arguments) {
+    static ExternalCommand command(String... arguments) {
         return Checkout.java(List.of("-XX:TieredStopAtLevel=1", "-XX:MaxRAM=3g"), Driftwood.class.getName(), arguments);
     }
 
-    Process start(Tool command, Map<String, String> environment) {
+    Process start(ExternalCommand command, Map<String, String> environment) {
         var builder = new ProcessBuilder(command.command());
         builder.environment().put("DRIFTWOOD_DIR", dir.toString());
         builder.environment().putAll(environment);
@@ -77,7 +77,7 @@ final class Terminal implements AutoCloseable {
     }
 
     /** Reads both pipes to their end, so this would hang if a node inherited either. */
-    Result run(Tool command, Map<String, String> environment) {
+    Result run(ExternalCommand command, Map<String, String> environment) {
         Process process = start(command, environment);
         var err = CompletableFuture.supplyAsync(() -> drain(process.getErrorStream()), Thread::startVirtualThread);
         String out = drain(process.getInputStream());

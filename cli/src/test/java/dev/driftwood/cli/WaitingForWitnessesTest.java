@@ -10,7 +10,7 @@ import dev.driftwood.lab.client.Retrying;
 import dev.driftwood.lab.cluster.ClusterSpec;
 import dev.driftwood.lab.cluster.LabNode;
 import dev.driftwood.lab.cluster.LocalCluster;
-import dev.driftwood.lab.host.Tool;
+import dev.driftwood.lab.host.ExternalCommand;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -67,7 +67,7 @@ class WaitingForWitnessesTest {
     }
 
     private static String consoleOf(LabNode node) {
-        return Tool.of(
+        return ExternalCommand.of(
                         "env",
                         "DRIFTWOOD_TOKEN=" + node.client().token(),
                         "/usr/bin/python3",
@@ -108,7 +108,7 @@ class WaitingForWitnessesTest {
         Json.write(
                 file,
                 Map.of("rule_files", List.of(inCheckout("release/etc/prometheus-alerts.yml")), "tests", List.of(test)));
-        Tool.of(inCheckout("build/tools/promtool"), "test", "rules", file.toString())
+        ExternalCommand.of(inCheckout("build/tools/promtool"), "test", "rules", file.toString())
                 .run();
     }
 

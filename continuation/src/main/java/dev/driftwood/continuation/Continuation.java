@@ -37,10 +37,10 @@ public interface Continuation extends AutoCloseable {
         return encoded;
     }
 
-    /** What it has reserved from its {@link Supervisor}. */
+    /** What it has reserved from its {@link RunSupervisor}. */
     long residentBytes();
 
-    Usage usage();
+    ResourceUsage usage();
 
     /** Drops the continuation and gives its memory back. */
     @Override

@@ -43,7 +43,7 @@ public sealed interface Effect {
      * that would see something else. Only a run that was {@linkplain Inputs#pausesAtLooks asked to} yields this, and it is
      * no part of the function's history. Answer: {@link Answer.Proceed}.
      */
-    record Look(InputLook look) implements Effect {
+    record Look(InputQuery look) implements Effect {
         @Override
         public String key() {
             return "";

@@ -1,6 +1,6 @@
 package dev.driftwood.continuation;
 
-import dev.driftwood.continuation.engine.Guest;
+import dev.driftwood.wasm.engine.Guest;
 import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
 import java.lang.foreign.ValueLayout;

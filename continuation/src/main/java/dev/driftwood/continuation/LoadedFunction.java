@@ -5,7 +5,7 @@ import java.lang.foreign.MemorySegment;
 /** A prepared module that is ready to run in this process, any number of times at once. Keep it: it warms up. */
 public interface LoadedFunction {
     /** Runs the function until its first effect or its end. Call it on a {@link GuestThread}. */
-    Step start(Inputs inputs, Limits limits, Supervisor supervisor);
+    Step start(Inputs inputs, Limits limits, RunSupervisor supervisor);
 
     /**
      * Rebuilds a continuation from exactly the bytes that {@link Continuation#encodeTo} wrote, which are only
@@ -13,19 +13,19 @@ public interface LoadedFunction {
      *
      * @return the same pending effect with its continuation, or {@link Step.Abandoned#OUT_OF_BUDGET}
      */
-    Step restore(Encoding encoded, Supervisor supervisor) throws InvalidContinuationException;
+    Step restore(ContinuationBytes encoded, RunSupervisor supervisor) throws InvalidContinuationException;
 
-    default Step restore(MemorySegment encoded, Supervisor supervisor) throws InvalidContinuationException {
-        return restore(Encoding.of(encoded), supervisor);
+    default Step restore(MemorySegment encoded, RunSupervisor supervisor) throws InvalidContinuationException {
+        return restore(ContinuationBytes.of(encoded), supervisor);
     }
 
     /**
      * Like {@link #restore}, but as a run with other inputs. The caller must have checked that they give the same answer to
-     * each of the encoded run's {@linkplain Usage#looks looks}.
+     * each of the encoded run's {@linkplain ResourceUsage#looks looks}.
      *
      * @throws InvalidContinuationException also if the function has seen its time or its randomness
      */
-    Step restoreForAnother(MemorySegment encoded, Inputs inputs, Supervisor supervisor)
+    Step restoreForAnother(MemorySegment encoded, Inputs inputs, RunSupervisor supervisor)
             throws InvalidContinuationException;
 
     /** About how much memory it keeps while it is loaded, on and off the heap. That leaves out its runs. */

@@ -15,9 +15,9 @@ public sealed interface Step {
     }
 
     /** The function ended. Its memory has been given back. */
-    record Finished(Outcome outcome, Usage usage) implements Step {}
+    record Finished(Outcome outcome, ResourceUsage usage) implements Step {}
 
-    /** The {@link Supervisor} ended this run. That says nothing about the function, which may be run again. */
+    /** The {@link RunSupervisor} ended this run. That says nothing about the function, which may be run again. */
     enum Abandoned implements Step {
         OUT_OF_BUDGET,
         CANCELLED

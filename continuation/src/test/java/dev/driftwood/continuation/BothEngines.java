@@ -2,9 +2,10 @@ package dev.driftwood.continuation;
 
 import com.google.protobuf.ByteString;
 import dev.driftwood.continuation.local.LocalRunner;
-import dev.driftwood.continuation.mapped.MappedBytes;
 import dev.driftwood.continuation.run.LoadedCode;
-import dev.driftwood.continuation.run.StartUp;
+import dev.driftwood.continuation.run.StartUpSnapshot;
+import dev.driftwood.wasm.InvalidModuleException;
+import dev.driftwood.wasm.mapped.MappedBytes;
 import java.lang.foreign.MemorySegment;
 import java.util.List;
 import java.util.Map;
@@ -18,7 +19,7 @@ public final class BothEngines implements LoadedFunction {
 
     private final List<LoadedCode> codes;
     private final MappedBytes image;
-    private final Map<Limits, StartUp> startUps = new ConcurrentHashMap<>();
+    private final Map<Limits, StartUpSnapshot> startUps = new ConcurrentHashMap<>();
 
     BothEngines(List<LoadedCode> codes, MappedBytes image) {
         this.codes = codes;
@@ -31,12 +32,12 @@ public final class BothEngines implements LoadedFunction {
     }
 
     /** What the native engine captures of the module's start-up. */
-    public StartUp startUp(Limits limits) {
-        return startUps.computeIfAbsent(limits, _ -> startUpOn(1, limits, Supervisor.UNBOUNDED));
+    public StartUpSnapshot startUp(Limits limits) {
+        return startUps.computeIfAbsent(limits, _ -> startUpOn(1, limits, RunSupervisor.UNBOUNDED));
     }
 
     /** @param engine an index into {@link #each} */
-    public StartUp startUpOn(int engine, Limits limits, Supervisor supervisor) {
+    public StartUpSnapshot startUpOn(int engine, Limits limits, RunSupervisor supervisor) {
         LoadedCode code = codes.get(engine);
         return LocalRunner.onGuestThread(() -> {
             try {
@@ -70,17 +71,17 @@ public final class BothEngines implements LoadedFunction {
     }
 
     @Override
-    public Step start(Inputs inputs, Limits limits, Supervisor supervisor) {
+    public Step start(Inputs inputs, Limits limits, RunSupervisor supervisor) {
         return next().start(inputs, limits, supervisor);
     }
 
     @Override
-    public Step restore(Encoding encoded, Supervisor supervisor) throws InvalidContinuationException {
+    public Step restore(ContinuationBytes encoded, RunSupervisor supervisor) throws InvalidContinuationException {
         return next().restore(encoded, supervisor);
     }
 
     @Override
-    public Step restoreForAnother(MemorySegment encoded, Inputs inputs, Supervisor supervisor)
+    public Step restoreForAnother(MemorySegment encoded, Inputs inputs, RunSupervisor supervisor)
             throws InvalidContinuationException {
         return next().restoreForAnother(encoded, inputs, supervisor);
     }

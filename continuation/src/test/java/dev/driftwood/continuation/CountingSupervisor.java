@@ -3,7 +3,7 @@ package dev.driftwood.continuation;
 import java.util.concurrent.atomic.AtomicLong;
 
 /** A budget of a fixed size, which remembers what has been taken from it. */
-public final class CountingSupervisor implements Supervisor {
+public final class CountingSupervisor implements RunSupervisor {
     private final long capacity;
     private final AtomicLong held = new AtomicLong();
 

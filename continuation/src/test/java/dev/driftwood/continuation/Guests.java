@@ -3,17 +3,18 @@ package dev.driftwood.continuation;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.driftwood.continuation.engine.aot.NativeEngine;
-import dev.driftwood.continuation.engine.jvm.JvmEngine;
-import dev.driftwood.continuation.engine.jvm.split.SplitThresholds;
-import dev.driftwood.continuation.job.JobMemory;
-import dev.driftwood.continuation.mapped.MappedBytes;
 import dev.driftwood.continuation.memory.WrittenPages;
-import dev.driftwood.continuation.prepare.Preparation;
+import dev.driftwood.continuation.prepare.ModulePreparation;
 import dev.driftwood.continuation.prepare.PreparedCache;
 import dev.driftwood.continuation.run.FunctionRuntime;
 import dev.driftwood.continuation.run.LoadedCode;
 import dev.driftwood.continuation.wire.PreparedModule;
+import dev.driftwood.wasm.InvalidModuleException;
+import dev.driftwood.wasm.engine.aot.NativeEngine;
+import dev.driftwood.wasm.engine.jvm.JvmEngine;
+import dev.driftwood.wasm.engine.jvm.split.MethodSizeLimits;
+import dev.driftwood.wasm.job.JobMemory;
+import dev.driftwood.wasm.mapped.MappedBytes;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -69,7 +70,7 @@ public final class Guests {
 
     public static byte[] prepare(byte[] wasm) {
         try {
-            return Preparation.inThisProcess(wasm);
+            return ModulePreparation.inThisProcess(wasm);
         } catch (InvalidModuleException | IOException e) {
             throw new AssertionError(e);
         }
@@ -79,7 +80,7 @@ public final class Guests {
     public static byte[] splitEverywhere(byte[] prepared) {
         try {
             var module = PreparedModule.parseFrom(prepared);
-            var engine = new JvmEngine(new SplitThresholds(0, 400));
+            var engine = new JvmEngine(new MethodSizeLimits(0, 400));
             return module.toBuilder()
                     .putCompiled(
                             engine.name(),

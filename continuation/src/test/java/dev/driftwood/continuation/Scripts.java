@@ -3,6 +3,7 @@ package dev.driftwood.continuation;
 import com.google.protobuf.ByteString;
 import dev.driftwood.continuation.prepare.ModuleParts;
 import dev.driftwood.continuation.run.FunctionRuntime;
+import dev.driftwood.wasm.InvalidModuleException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;

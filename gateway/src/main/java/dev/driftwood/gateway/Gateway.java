@@ -1,14 +1,9 @@
 package dev.driftwood.gateway;
 
-import dev.driftwood.cluster.Budget;
-import dev.driftwood.cluster.Deadline;
-import dev.driftwood.cluster.consensus.Groups;
-import dev.driftwood.cluster.consensus.witness.WitnessAdmin;
-import dev.driftwood.cluster.load.AdmissionController;
-import dev.driftwood.cluster.map.MapCache;
+import dev.driftwood.base.Budget;
+import dev.driftwood.base.Deadline;
+import dev.driftwood.base.load.AdmissionController;
 import dev.driftwood.cluster.membership.Membership;
-import dev.driftwood.cluster.tls.Tls;
-import dev.driftwood.cluster.transport.Transport;
 import dev.driftwood.gateway.api.ClusterEndpoints;
 import dev.driftwood.gateway.api.Endpoint;
 import dev.driftwood.gateway.api.FunctionEndpoints;
@@ -23,14 +18,19 @@ import dev.driftwood.gateway.auth.UrlLifetime;
 import dev.driftwood.gateway.console.Console;
 import dev.driftwood.gateway.http.HttpLimits;
 import dev.driftwood.gateway.http.HttpServer;
+import dev.driftwood.gateway.keys.AccessKeys;
 import dev.driftwood.gateway.keys.KeyEndpoints;
-import dev.driftwood.gateway.keys.Keys;
 import dev.driftwood.gateway.render.RenditionEndpoints;
 import dev.driftwood.gateway.route.RequestAdmission;
 import dev.driftwood.gateway.s3.HostAddressing;
 import dev.driftwood.gateway.s3.S3Api;
 import dev.driftwood.invocation.InvocationService;
 import dev.driftwood.invocation.trigger.TriggerService;
+import dev.driftwood.net.tls.Tls;
+import dev.driftwood.net.transport.Transport;
+import dev.driftwood.replication.Groups;
+import dev.driftwood.replication.map.MapCache;
+import dev.driftwood.replication.witness.WitnessAdmin;
 import dev.driftwood.store.ObjectStore;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -75,7 +75,7 @@ public final class Gateway implements AutoCloseable {
     public Gateway(Settings settings, Services node, MeterRegistry meters) throws IOException {
         InstantSource clock = InstantSource.system();
         long quarter = settings.bodyBytes() / 4;
-        var keys = new Keys(node.store().catalog(), settings.credentials());
+        var keys = new AccessKeys(node.store().catalog(), settings.credentials());
         var authenticator =
                 new Authenticator(settings.credentials(), keys::permissionsOf, settings.urlLifetime(), clock);
         RequestAdmission objects =
@@ -111,7 +111,7 @@ public final class Gateway implements AutoCloseable {
         var json = new JsonApi(
                 endpoints,
                 admission(Budget.forClients("http_requests", quarter, quarter / 2), node.admission(), meters));
-        var router = new Router(
+        var router = new RequestRouter(
                 authenticator, settings.addressing(), json, s3, node.transport().lag()::isStarved, meters);
         this.server = new HttpServer(
                 settings.address(),

@@ -1,55 +1,50 @@
 package dev.driftwood.invocation;
 
-import dev.driftwood.cluster.Budget;
-import dev.driftwood.cluster.Deadline;
-import dev.driftwood.cluster.Fatal;
-import dev.driftwood.cluster.consensus.Groups;
-import dev.driftwood.cluster.liveness.Liveness;
-import dev.driftwood.cluster.liveness.ShardCircuitBreaker;
-import dev.driftwood.cluster.load.AdmissionController;
-import dev.driftwood.cluster.map.MapCache;
-import dev.driftwood.cluster.transport.Transport;
+import dev.driftwood.base.Budget;
+import dev.driftwood.base.Deadline;
+import dev.driftwood.base.FatalError;
+import dev.driftwood.base.load.AdmissionController;
 import dev.driftwood.invocation.attempt.CapturedOutputs;
 import dev.driftwood.invocation.attempt.CommitProtocol;
-import dev.driftwood.invocation.attempt.Dependencies;
 import dev.driftwood.invocation.attempt.DryRun;
 import dev.driftwood.invocation.attempt.EffectHandler;
 import dev.driftwood.invocation.attempt.Forks;
+import dev.driftwood.invocation.attempt.RenditionDependencies;
 import dev.driftwood.invocation.attempt.Steps;
 import dev.driftwood.invocation.attempt.StoreEffects;
 import dev.driftwood.invocation.function.EngineChoice;
 import dev.driftwood.invocation.function.FunctionService;
 import dev.driftwood.invocation.function.Functions;
-import dev.driftwood.invocation.home.Closing;
+import dev.driftwood.invocation.home.AbortProtocol;
+import dev.driftwood.invocation.home.HomeClient;
 import dev.driftwood.invocation.home.HomeMachine;
-import dev.driftwood.invocation.home.Homes;
-import dev.driftwood.invocation.home.Recovery;
-import dev.driftwood.invocation.home.Retention;
+import dev.driftwood.invocation.home.InvocationRecovery;
+import dev.driftwood.invocation.home.RecordRetention;
 import dev.driftwood.invocation.home.RetryPace;
+import dev.driftwood.invocation.host.AcceptanceService;
+import dev.driftwood.invocation.host.AttemptExecutor;
+import dev.driftwood.invocation.host.AttemptHeartbeats;
 import dev.driftwood.invocation.host.BacklogLimiter;
 import dev.driftwood.invocation.host.BootTime;
 import dev.driftwood.invocation.host.BurstGate;
-import dev.driftwood.invocation.host.Claims;
-import dev.driftwood.invocation.host.Endings;
+import dev.driftwood.invocation.host.CompletionNotifier;
+import dev.driftwood.invocation.host.ContinuationShipper;
+import dev.driftwood.invocation.host.ForkTaskRouter;
 import dev.driftwood.invocation.host.GuestCopier;
-import dev.driftwood.invocation.host.Host;
 import dev.driftwood.invocation.host.InvocationAdmission;
 import dev.driftwood.invocation.host.LocalHomes;
-import dev.driftwood.invocation.host.MappedShards;
-import dev.driftwood.invocation.host.Quotes;
-import dev.driftwood.invocation.host.Reports;
-import dev.driftwood.invocation.host.Shipping;
+import dev.driftwood.invocation.host.MapBasedShardHealth;
+import dev.driftwood.invocation.host.PeerLoadTable;
 import dev.driftwood.invocation.host.SlowStart;
-import dev.driftwood.invocation.host.Tasks;
 import dev.driftwood.invocation.host.WorkerPool;
 import dev.driftwood.invocation.memory.CompilerMemory;
-import dev.driftwood.invocation.memory.Lodgings;
+import dev.driftwood.invocation.memory.GuestMemoryPool;
 import dev.driftwood.invocation.memory.SpillFolder;
-import dev.driftwood.invocation.placement.ChosenPolicy;
-import dev.driftwood.invocation.placement.Habits;
+import dev.driftwood.invocation.placement.AttemptTrace;
+import dev.driftwood.invocation.placement.FunctionProfiles;
 import dev.driftwood.invocation.placement.HotObjects;
-import dev.driftwood.invocation.placement.Journey;
-import dev.driftwood.invocation.placement.Policy;
+import dev.driftwood.invocation.placement.PlacementPolicy;
+import dev.driftwood.invocation.placement.SwitchablePlacement;
 import dev.driftwood.invocation.rendition.Renderer;
 import dev.driftwood.invocation.rendition.RenditionDrafts;
 import dev.driftwood.invocation.rendition.Renditions;
@@ -57,6 +52,11 @@ import dev.driftwood.invocation.reuse.PrefixSharing;
 import dev.driftwood.invocation.statistics.InvocationStatistics;
 import dev.driftwood.invocation.tracing.Tracing;
 import dev.driftwood.invocation.wire.Entry;
+import dev.driftwood.net.transport.Transport;
+import dev.driftwood.replication.Groups;
+import dev.driftwood.replication.liveness.PeerSuspicion;
+import dev.driftwood.replication.liveness.ShardCircuitBreaker;
+import dev.driftwood.replication.map.MapCache;
 import dev.driftwood.store.ObjectStore;
 import dev.driftwood.store.heat.ObjectHeat;
 import io.micrometer.core.instrument.Counter;
@@ -87,14 +87,14 @@ public final class InvocationService implements AutoCloseable {
      * @param compilerBytes what compilers may use before they borrow from that budget
      */
     public record Settings(
-            Policy placement,
+            PlacementPolicy placement,
             EngineChoice engine,
             boolean reuse,
             long memoryBytes,
             long compilerBytes,
             int cores,
             Path spillFolder,
-            Retention retention,
+            RecordRetention retention,
             Renditions.Settings renditions,
             Optional<Tracing.Settings> tracing) {}
 
@@ -102,20 +102,20 @@ public final class InvocationService implements AutoCloseable {
     public record Cluster(
             Transport transport,
             MapCache maps,
-            Liveness liveness,
+            PeerSuspicion liveness,
             Groups groups,
             ObjectStore store,
             AdmissionController admission) {}
 
     private final ObjectHeat heat;
-    private final Lodgings lodgings;
-    private final ChosenPolicy placement;
+    private final GuestMemoryPool guestMemoryPool;
+    private final SwitchablePlacement placement;
     private final FunctionService functions;
     private final Invocations invocations;
     private final Renditions renditions;
-    private final WarmUp warmUp;
+    private final NodeWarmUp warmUp;
     private final SlowStart slowStart;
-    private final Reports reports;
+    private final AttemptHeartbeats attemptHeartbeats;
     private final Tracing tracing;
     private final InvocationStatistics statistics = new InvocationStatistics(InstantSource.system());
     private final InvocationAdmission admission;
@@ -131,56 +131,59 @@ public final class InvocationService implements AutoCloseable {
         long reuseBytes = settings.memoryBytes() / MEMORY_OVER_REUSE;
         var memory = new Budget("functions", settings.memoryBytes() - reuseBytes);
         var workers = new WorkerPool(settings.cores());
-        lodgings = new Lodgings(
+        guestMemoryPool = new GuestMemoryPool(
                 memory, new SpillFolder(settings.spillFolder(), SPILL_OVER_MEMORY * settings.memoryBytes()), workers);
         heat = cluster.store().heat();
         slowStart = new SlowStart(settings.cores(), System::nanoTime);
-        var habits = new Habits();
-        var quotes = new Quotes(transport, cluster.maps(), cluster.liveness(), cluster.store(), workers, slowStart);
-        var homes = new Homes(
+        var functionProfiles = new FunctionProfiles();
+        var peerLoadTable =
+                new PeerLoadTable(transport, cluster.maps(), cluster.liveness(), cluster.store(), workers, slowStart);
+        var homes = new HomeClient(
                 cluster.groups(),
                 settings.retention(),
                 key -> cluster.maps().current().shardFor(key),
                 memory);
         breaker = new ShardCircuitBreaker(
-                new MappedShards(cluster.maps(), cluster.liveness(), homes, cluster.groups()::isWaitingForWitnesses),
+                new MapBasedShardHealth(
+                        cluster.maps(), cluster.liveness(), homes, cluster.groups()::isWaitingForWitnesses),
                 Thread::startVirtualThread,
                 System::nanoTime);
-        var closing = new Closing(homes, cluster.store());
-        var claims = new Claims(transport);
+        var abortProtocol = new AbortProtocol(homes, cluster.store());
+        var claims = new AcceptanceService(transport);
         var store = new StoreEffects(cluster.store(), breaker, memory);
         admission = new InvocationAdmission(
                 cluster.admission(),
                 new BacklogLimiter(cluster.admission()::schedulingDelay, slowStart::isCold, System::nanoTime),
                 workers::waitFor,
-                () -> lodgings.hasRoom() && workers.hasRoomToWait() && store.hasRoomToWait(settings.cores()),
+                () -> guestMemoryPool.hasRoom() && workers.hasRoomToWait() && store.hasRoomToWait(settings.cores()),
                 new HotObjects(heat),
                 metrics);
-        var endings = new Endings(transport, ended -> {
+        var completionNotifier = new CompletionNotifier(transport, ended -> {
             admission.learnFrom(ended);
             statistics.countEnded(ended);
         });
         tracing = Tracing.of(settings.tracing(), transport.self().name());
         Consumer<Entry> announce = ended -> {
             tracing.export(ended);
-            endings.announce(ended);
+            completionNotifier.announce(ended);
         };
-        var shipping = new Shipping(transport, cluster.liveness(), memory, quotes, habits, metrics);
+        var shipping = new ContinuationShipper(
+                transport, cluster.liveness(), memory, peerLoadTable, functionProfiles, metrics);
         var reuse = new PrefixSharing(settings.reuse(), reuseBytes, transport, store, metrics);
-        placement = new ChosenPolicy(settings.placement(), quotes);
+        placement = new SwitchablePlacement(settings.placement(), peerLoadTable);
         var drafts = new RenditionDrafts(transport, memory);
-        var tasks = new Tasks(transport, memory);
-        var commits = new CommitProtocol(store, new Steps(homes, claims, closing));
+        var tasks = new ForkTaskRouter(transport, memory);
+        var commits = new CommitProtocol(store, new Steps(homes, claims, abortProtocol));
 
         functions = new FunctionService(
                 settings,
                 cluster,
                 homes,
                 new CompilerMemory(settings.compilerBytes(), memory),
-                habits::retainOnly,
+                functionProfiles::retainOnly,
                 metrics);
         var dryRun = new DryRun(
-                new GuestCopier(functions.modules(), lodgings),
+                new GuestCopier(functions.modules(), guestMemoryPool),
                 store,
                 workers,
                 () -> workers.waitFor(true),
@@ -195,15 +198,15 @@ public final class InvocationService implements AutoCloseable {
                 new Forks(tasks),
                 reuse,
                 new CapturedOutputs(drafts));
-        reports = new Reports(transport, cluster.maps(), claims, tasks, workers);
-        var host = new Host(
-                new Journey.Stop(transport.self().name(), habits, effectCounter(metrics)),
+        attemptHeartbeats = new AttemptHeartbeats(transport, cluster.maps(), claims, tasks, workers);
+        var host = new AttemptExecutor(
+                new AttemptTrace.Stop(transport.self().name(), functionProfiles, effectCounter(metrics)),
                 handler,
                 functions.modules(),
-                lodgings,
+                guestMemoryPool,
                 admission,
                 reuse,
-                reports,
+                attemptHeartbeats,
                 announce);
         invocations = new Invocations(
                 transport.self(),
@@ -213,7 +216,7 @@ public final class InvocationService implements AutoCloseable {
                 host,
                 new BurstGate(admission, homes::find, Thread::startVirtualThread),
                 claims,
-                endings,
+                completionNotifier,
                 statistics,
                 memory,
                 tracing,
@@ -223,15 +226,15 @@ public final class InvocationService implements AutoCloseable {
                 cluster,
                 functions.functions(),
                 new Renderer(invocations, drafts, metrics),
-                new Dependencies(store),
+                new RenditionDependencies(store),
                 metrics);
-        warmUp = new WarmUp(cluster.maps(), homes, functions, slowStart);
+        warmUp = new NodeWarmUp(cluster.maps(), homes, functions, slowStart);
         localHomes = new LocalHomes(
                 cluster.groups(),
                 transport,
-                new Recovery.Surroundings(
+                new InvocationRecovery.Surroundings(
                         homes,
-                        closing,
+                        abortProtocol,
                         breaker,
                         host,
                         new RetryPace(settings.cores(), System::nanoTime),
@@ -274,11 +277,11 @@ public final class InvocationService implements AutoCloseable {
     /** Takes no more attempts, and waits for those that are here to end or move on, so that none has to be replayed. */
     public void finish(Deadline deadline) {
         admission.leave();
-        deadline.await(() -> reports.attemptsHere() == 0);
+        deadline.await(() -> attemptHeartbeats.attemptsHere() == 0);
     }
 
     /** Until the node restarts. */
-    public void usePlacement(Policy policy) {
+    public void usePlacement(PlacementPolicy policy) {
         placement.use(policy);
     }
 
@@ -304,13 +307,13 @@ public final class InvocationService implements AutoCloseable {
 
     private void tick() {
         try {
-            reports.send();
+            attemptHeartbeats.send();
             breaker.tick();
             localHomes.review(isWarm);
             hasBacklog = localHomes.hasBacklog() && slowStart.startOver();
         } catch (RuntimeException | Error e) {
             // A node that led homes and no longer watched them would leave invocations unanswered for ever.
-            throw Fatal.stop("the recovery of invocations broke", e);
+            throw FatalError.stop("the recovery of invocations broke", e);
         }
     }
 
@@ -323,10 +326,10 @@ public final class InvocationService implements AutoCloseable {
     }
 
     private void measure(MeterRegistry metrics, Budget memory, WorkerPool workers) {
-        Gauge.builder("driftwood.attempts", reports::attemptsHere)
+        Gauge.builder("driftwood.attempts", attemptHeartbeats::attemptsHere)
                 .description("Attempts that are running or parked on this node")
                 .register(metrics);
-        Gauge.builder("driftwood.continuations.parked", lodgings::parkedCount)
+        Gauge.builder("driftwood.continuations.parked", guestMemoryPool::parkedCount)
                 .description("Continuations that wait here, in memory or on disk")
                 .register(metrics);
         Gauge.builder("driftwood.invocations.suspended", localHomes::suspendedCount)
@@ -351,9 +354,9 @@ public final class InvocationService implements AutoCloseable {
     public void close() {
         ticker.close();
         renditions.close();
-        reports.cancelAll();
+        attemptHeartbeats.cancelAll();
         functions.close();
-        lodgings.close();
+        guestMemoryPool.close();
         tracing.close();
     }
 }

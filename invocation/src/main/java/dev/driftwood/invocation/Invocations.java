@@ -1,27 +1,24 @@
 package dev.driftwood.invocation;
 
-import dev.driftwood.cluster.Budget;
-import dev.driftwood.cluster.Deadline;
-import dev.driftwood.cluster.identity.NodeId;
-import dev.driftwood.cluster.liveness.ShardCircuitBreaker;
-import dev.driftwood.cluster.load.Flow;
-import dev.driftwood.cluster.map.KeyHash;
-import dev.driftwood.continuation.Supervisor;
+import dev.driftwood.base.Budget;
+import dev.driftwood.base.Deadline;
+import dev.driftwood.base.load.Flow;
+import dev.driftwood.continuation.RunSupervisor;
 import dev.driftwood.invocation.InvocationReply.Reason;
 import dev.driftwood.invocation.function.Functions;
 import dev.driftwood.invocation.function.Grants;
 import dev.driftwood.invocation.home.BlockedSends;
-import dev.driftwood.invocation.home.Digests;
+import dev.driftwood.invocation.home.HomeClient;
 import dev.driftwood.invocation.home.HomeUnreachable;
-import dev.driftwood.invocation.home.Homes;
 import dev.driftwood.invocation.home.InvocationIds;
 import dev.driftwood.invocation.home.InvocationNumber;
-import dev.driftwood.invocation.home.Send;
+import dev.driftwood.invocation.home.PendingSubmission;
+import dev.driftwood.invocation.home.RequestDigests;
+import dev.driftwood.invocation.host.AcceptanceService;
+import dev.driftwood.invocation.host.AttemptExecutor;
 import dev.driftwood.invocation.host.BurstGate;
-import dev.driftwood.invocation.host.Claims;
-import dev.driftwood.invocation.host.Endings;
-import dev.driftwood.invocation.host.Host;
-import dev.driftwood.invocation.host.RefusalPace;
+import dev.driftwood.invocation.host.CompletionNotifier;
+import dev.driftwood.invocation.host.ResendThrottle;
 import dev.driftwood.invocation.host.SlowStart;
 import dev.driftwood.invocation.statistics.InvocationStatistics;
 import dev.driftwood.invocation.tracing.Tracing;
@@ -32,6 +29,9 @@ import dev.driftwood.invocation.wire.Origin;
 import dev.driftwood.invocation.wire.RenditionOrder;
 import dev.driftwood.invocation.wire.Request;
 import dev.driftwood.invocation.wire.Verdict;
+import dev.driftwood.net.identity.NodeId;
+import dev.driftwood.replication.liveness.ShardCircuitBreaker;
+import dev.driftwood.replication.map.KeyHash;
 import dev.driftwood.store.object.StoreException;
 import java.security.SecureRandom;
 import java.time.Duration;
@@ -45,7 +45,7 @@ public final class Invocations {
     private static final int WAITER_BYTES = 8 * 1024;
 
     /** Arguments wait on the heap, as text, in the request, and in the record that home sends back. */
-    private static final long ARGUMENT_WEIGHT = 4L * Supervisor.HEAP_WEIGHT;
+    private static final long ARGUMENT_WEIGHT = 4L * RunSupervisor.HEAP_WEIGHT;
 
     /** Only the send that was accepted is told of the ending. One that joined it has to ask, so it asks sooner. */
     private static final Duration FIRST_ASK_WHEN_JOINED = Duration.ofMillis(10);
@@ -66,31 +66,31 @@ public final class Invocations {
 
     private final NodeId self;
     private final Functions functions;
-    private final Homes homes;
+    private final HomeClient homes;
     private final ShardCircuitBreaker breaker;
     private final BlockedSends blockedSends;
-    private final NewIds newIds;
-    private final Host host;
+    private final InvocationIdGenerator newIds;
+    private final AttemptExecutor host;
     private final BurstGate bursts;
-    private final Claims claims;
-    private final Endings endings;
+    private final AcceptanceService claims;
+    private final CompletionNotifier completionNotifier;
     private final InvocationStatistics statistics;
     private final Budget memory;
     private final Tracing tracing;
     private final SlowStart slowStart;
-    private final RefusalPace refusals;
+    private final ResendThrottle refusals;
     private final SpeculationBudget speculation = new SpeculationBudget();
     private final SecureRandom seeds = new SecureRandom();
 
     Invocations(
             NodeId self,
             Functions functions,
-            Homes homes,
+            HomeClient homes,
             ShardCircuitBreaker breaker,
-            Host host,
+            AttemptExecutor host,
             BurstGate bursts,
-            Claims claims,
-            Endings endings,
+            AcceptanceService claims,
+            CompletionNotifier completionNotifier,
             InvocationStatistics statistics,
             Budget memory,
             Tracing tracing,
@@ -100,23 +100,23 @@ public final class Invocations {
         this.homes = homes;
         this.breaker = breaker;
         blockedSends = new BlockedSends(breaker);
-        newIds = new NewIds(breaker);
+        newIds = new InvocationIdGenerator(breaker);
         this.host = host;
         this.bursts = bursts;
         this.claims = claims;
-        this.endings = endings;
+        this.completionNotifier = completionNotifier;
         this.statistics = statistics;
         this.memory = memory;
         this.tracing = tracing;
         this.slowStart = slowStart;
-        refusals = new RefusalPace(
+        refusals = new ResendThrottle(
                 slowStart::isCold,
                 memory.part("held refusals", memory.capacityBytes() / 16),
                 System::nanoTime,
                 time -> Deadline.after(time).pause(time));
     }
 
-    public NewIds newIds() {
+    public InvocationIdGenerator newIds() {
         return newIds;
     }
 
@@ -202,7 +202,7 @@ public final class Invocations {
 
     /** Its function may have been deleted, or the catalog be out of reach, and a resend must still get its answer. */
     private Optional<InvocationReply> joinEarlierSend(InvocationRequest request) throws HomeUnreachable {
-        var digest = Digests.ofRequest(request.function(), request.arguments());
+        var digest = RequestDigests.ofRequest(request.function(), request.arguments());
         return homes.find(request.id())
                 .filter(entry -> entry.getRequestDigest().equals(digest))
                 .map(entry -> new InvocationReply.Accepted(InvocationRecord.of(entry)));
@@ -216,9 +216,9 @@ public final class Invocations {
         if (isNewWork ? flow.isEmpty() : knownObstacle.isPresent() && !host.admitQuestion()) {
             return overloaded();
         }
-        var send = new Send(homes, request, () -> Duration.ofNanos(System.nanoTime() - arrivedAtNanos));
+        var send = new PendingSubmission(homes, request, () -> Duration.ofNanos(System.nanoTime() - arrivedAtNanos));
         Deadline overdueAt = Deadline.after(CLAIM_PATIENCE.plus(host.lag().multipliedBy(LAGS_IN_PATIENCE)));
-        try (Endings.Waiter waiter = endings.expect(request);
+        try (CompletionNotifier.Waiter waiter = completionNotifier.expect(request);
                 var _ = claims.expect(send)) {
             if (knownObstacle.isPresent()) {
                 send.withdraw(knownObstacle.get());
@@ -235,13 +235,13 @@ public final class Invocations {
                         .orElseGet(() -> new InvocationReply.Refused(Reason.CONFLICT, "its event is not waiting"));
             }
             flow.ifPresent(admitted -> host.observeCommit(admitted, send.commitLatency()));
-            var digest = Digests.ofRequest(request.getCode().getFunction(), request.getArguments());
+            var digest = RequestDigests.ofRequest(request.getCode().getFunction(), request.getArguments());
             if (!verdict.getEntry().getRequestDigest().equals(digest)) {
                 return new InvocationReply.Refused(
                         Reason.CONFLICT, "this id already names a request with another function or other arguments");
             }
             Deadline deadline = Deadline.after(send.timeToWait(wait));
-            if (Send.isRunnable(verdict)
+            if (PendingSubmission.isRunnable(verdict)
                     && overdueAt.remaining().compareTo(wait) < 0
                     && !waiter.hasEndedBy(overdueAt)) {
                 hedge(request);
@@ -303,7 +303,7 @@ public final class Invocations {
                 Reason.UNAVAILABLE, "the shard of " + obstacle.getName() + " is unavailable; try again later");
     }
 
-    private void startThenAccept(Send send, Deadline overdueAt) throws HomeUnreachable {
+    private void startThenAccept(PendingSubmission send, Deadline overdueAt) throws HomeUnreachable {
         host.startEarly(send.request());
         while (!send.awaitClaim(overdueAt)) {
             boolean isHeldBack = host.isCrowdedBy(send.request().getCode().getHash());
@@ -327,7 +327,7 @@ public final class Invocations {
         }
     }
 
-    private Entry await(Verdict accepted, Endings.Waiter waiter, Deadline deadline) {
+    private Entry await(Verdict accepted, CompletionNotifier.Waiter waiter, Deadline deadline) {
         Entry entry = accepted.getEntry();
         Duration interval = accepted.getGranted() ? ASK_INTERVAL : FIRST_ASK_WHEN_JOINED;
         try {

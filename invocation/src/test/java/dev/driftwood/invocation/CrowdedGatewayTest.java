@@ -2,33 +2,33 @@ package dev.driftwood.invocation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.driftwood.cluster.Budget;
-import dev.driftwood.cluster.load.AdmissionController;
-import dev.driftwood.cluster.transport.Transport;
+import dev.driftwood.base.Budget;
+import dev.driftwood.base.load.AdmissionController;
 import dev.driftwood.continuation.Step;
 import dev.driftwood.invocation.attempt.Attempt;
 import dev.driftwood.invocation.function.Grants;
-import dev.driftwood.invocation.home.Homes;
+import dev.driftwood.invocation.home.HomeClient;
 import dev.driftwood.invocation.home.MemoryHome;
+import dev.driftwood.invocation.host.AcceptanceService;
+import dev.driftwood.invocation.host.AttemptExecutor;
+import dev.driftwood.invocation.host.AttemptHeartbeats;
 import dev.driftwood.invocation.host.BacklogLimiter;
 import dev.driftwood.invocation.host.BurstGate;
-import dev.driftwood.invocation.host.Claims;
-import dev.driftwood.invocation.host.Endings;
-import dev.driftwood.invocation.host.Host;
+import dev.driftwood.invocation.host.CompletionNotifier;
 import dev.driftwood.invocation.host.InvocationAdmission;
-import dev.driftwood.invocation.host.Reports;
 import dev.driftwood.invocation.host.SlowStart;
 import dev.driftwood.invocation.host.WorkerPool;
-import dev.driftwood.invocation.memory.Lodgings;
+import dev.driftwood.invocation.memory.GuestMemoryPool;
 import dev.driftwood.invocation.memory.SpillFolder;
-import dev.driftwood.invocation.placement.Habits;
+import dev.driftwood.invocation.placement.AttemptTrace;
+import dev.driftwood.invocation.placement.FunctionProfiles;
 import dev.driftwood.invocation.placement.HotObjects;
-import dev.driftwood.invocation.placement.Journey;
 import dev.driftwood.invocation.reuse.PrefixSharing;
 import dev.driftwood.invocation.tracing.Tracing;
 import dev.driftwood.invocation.wire.Code;
 import dev.driftwood.invocation.wire.RenditionOrder;
 import dev.driftwood.invocation.wire.Request;
+import dev.driftwood.net.transport.Transport;
 import dev.driftwood.store.heat.ObjectHeat;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.nio.file.Path;
@@ -47,8 +47,8 @@ class CrowdedGatewayTest {
     private static final Code CODE = Code.getDefaultInstance();
 
     private final WorkerPool pool = new WorkerPool(1);
-    private final Journey.Stop here = new Journey.Stop("node", new Habits());
-    private final Homes homes = new MemoryHome().homes();
+    private final AttemptTrace.Stop here = new AttemptTrace.Stop("node", new FunctionProfiles());
+    private final HomeClient homes = new MemoryHome().homes();
     private final CompletableFuture<Step> end = new CompletableFuture<>();
 
     @Test
@@ -56,10 +56,11 @@ class CrowdedGatewayTest {
         var order = Optional.of(RenditionOrder.newBuilder().setCode(CODE).build());
         var request = new InvocationRequest("id", "", "{}", Grants.of(CODE), order, "", "");
         try (Transport transport = LoneTransport.open();
-                var lodgings = new Lodgings(new Budget("functions", 1 << 20), new SpillFolder(folder, 0), pool)) {
-            crowd(lodgings);
+                var guestMemoryPool =
+                        new GuestMemoryPool(new Budget("functions", 1 << 20), new SpillFolder(folder, 0), pool)) {
+            crowd(guestMemoryPool);
 
-            assertThat(gateway(transport, lodgings).invoke(request, Duration.ZERO))
+            assertThat(gateway(transport, guestMemoryPool).invoke(request, Duration.ZERO))
                     .isInstanceOfSatisfying(
                             InvocationReply.Refused.class,
                             refused -> assertThat(refused.reason()).isEqualTo(InvocationReply.Reason.OVERLOADED));
@@ -70,11 +71,11 @@ class CrowdedGatewayTest {
     }
 
     /** Two calls wait for memory, so the third will be held back. */
-    private void crowd(Lodgings lodgings) throws InterruptedException {
+    private void crowd(GuestMemoryPool guestMemoryPool) throws InterruptedException {
         var waiting = new Semaphore(0);
         Runnable call = () -> {
             Attempt attempt = Attempt.beginEarly(Request.getDefaultInstance(), here);
-            attempt.lodgeWith(lodgings.newLodger(0, () -> 0));
+            attempt.lodgeWith(guestMemoryPool.newLodger(0, () -> 0));
             pool.run(attempt, () -> {
                 try (var _ = pool.begin()) {
                     waiting.release();
@@ -90,7 +91,7 @@ class CrowdedGatewayTest {
 
     /** Returns once its node is crowded. It admits every call. It cannot load code, so its attempts are lost. */
     @SuppressWarnings("NullAway")
-    private Invocations gateway(Transport transport, Lodgings lodgings) {
+    private Invocations gateway(Transport transport, GuestMemoryPool guestMemoryPool) {
         var meters = new SimpleMeterRegistry();
         var admission = new InvocationAdmission(
                 new AdmissionController(1, () -> Duration.ZERO, System::nanoTime),
@@ -99,10 +100,11 @@ class CrowdedGatewayTest {
                 () -> true,
                 new HotObjects(new ObjectHeat(System::nanoTime)),
                 meters);
-        var claims = new Claims(transport);
+        var claims = new AcceptanceService(transport);
         var sharing = new PrefixSharing(false, 0, transport, null, meters);
-        var reports = new Reports(transport, null, claims, null, pool);
-        var host = new Host(here, null, null, lodgings, admission, sharing, reports, _ -> {});
+        var attemptHeartbeats = new AttemptHeartbeats(transport, null, claims, null, pool);
+        var host =
+                new AttemptExecutor(here, null, null, guestMemoryPool, admission, sharing, attemptHeartbeats, _ -> {});
         while (!host.isCrowdedBy(CODE.getHash())) {
             Thread.onSpinWait();
         }
@@ -117,7 +119,7 @@ class CrowdedGatewayTest {
                 host,
                 new BurstGate(admission, homes::find, Runnable::run),
                 claims,
-                new Endings(transport, _ -> {}),
+                new CompletionNotifier(transport, _ -> {}),
                 null,
                 new Budget("waiters", 1 << 20),
                 Tracing.OFF,

@@ -3,8 +3,8 @@ package dev.driftwood.invocation;
 import dev.driftwood.continuation.Answer;
 import dev.driftwood.continuation.Continuation;
 import dev.driftwood.continuation.Effect;
+import dev.driftwood.continuation.ResourceUsage;
 import dev.driftwood.continuation.Step;
-import dev.driftwood.continuation.Usage;
 import java.lang.foreign.MemorySegment;
 import java.time.Duration;
 import java.util.List;
@@ -16,8 +16,8 @@ public record Heap(long estimatedBytes, Duration cpu) implements Continuation {
     }
 
     @Override
-    public Usage usage() {
-        return new Usage(cpu, 0, 0, List.of());
+    public ResourceUsage usage() {
+        return new ResourceUsage(cpu, 0, 0, List.of());
     }
 
     @Override

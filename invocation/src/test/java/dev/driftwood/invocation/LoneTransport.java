@@ -1,9 +1,9 @@
 package dev.driftwood.invocation;
 
-import dev.driftwood.cluster.identity.NodeId;
-import dev.driftwood.cluster.transport.Address;
-import dev.driftwood.cluster.transport.Secret;
-import dev.driftwood.cluster.transport.Transport;
+import dev.driftwood.net.identity.NodeId;
+import dev.driftwood.net.transport.Address;
+import dev.driftwood.net.transport.ClusterSecret;
+import dev.driftwood.net.transport.Transport;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.io.IOException;
 import java.util.Optional;
@@ -16,7 +16,7 @@ public final class LoneTransport {
 
     public static Transport open() throws IOException {
         var anyPort = new Address("127.0.0.1", 0);
-        var settings = new Transport.Settings(anyPort, anyPort, new Secret("known to this test alone"), 1 << 20);
+        var settings = new Transport.Settings(anyPort, anyPort, new ClusterSecret("known to this test alone"), 1 << 20);
         return new Transport(SELF, settings, _ -> Optional.empty(), new SimpleMeterRegistry());
     }
 }

@@ -1,9 +1,9 @@
 package dev.driftwood.invocation;
 
-import dev.driftwood.cluster.Deadline;
-import dev.driftwood.cluster.liveness.ShardCircuitBreaker;
-import dev.driftwood.cluster.map.KeyHash;
-import dev.driftwood.cluster.map.ShardId;
+import dev.driftwood.base.Deadline;
+import dev.driftwood.replication.liveness.ShardCircuitBreaker;
+import dev.driftwood.replication.map.KeyHash;
+import dev.driftwood.replication.map.ShardId;
 import dev.driftwood.store.ObjectCalls;
 import java.lang.reflect.Proxy;
 import java.time.Duration;

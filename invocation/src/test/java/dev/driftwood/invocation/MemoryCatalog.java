@@ -2,23 +2,23 @@ package dev.driftwood.invocation;
 
 import com.google.protobuf.BoolValue;
 import com.google.protobuf.ByteString;
-import dev.driftwood.cluster.Deadline;
-import dev.driftwood.cluster.consensus.Context;
-import dev.driftwood.cluster.consensus.Era;
-import dev.driftwood.cluster.consensus.GroupCalls;
-import dev.driftwood.cluster.consensus.MachineId;
-import dev.driftwood.cluster.consensus.MemoryTable;
-import dev.driftwood.cluster.consensus.Roster;
-import dev.driftwood.cluster.map.GroupId;
-import dev.driftwood.cluster.map.HashRange;
-import dev.driftwood.cluster.map.Recipient;
+import dev.driftwood.base.Deadline;
+import dev.driftwood.replication.ApplyContext;
+import dev.driftwood.replication.CommittedMembers;
+import dev.driftwood.replication.GroupCalls;
+import dev.driftwood.replication.MachineId;
+import dev.driftwood.replication.MemoryTable;
+import dev.driftwood.replication.RecoveryEpoch;
+import dev.driftwood.replication.map.GroupId;
+import dev.driftwood.replication.map.GroupRecipient;
+import dev.driftwood.replication.map.HashRange;
 import dev.driftwood.store.catalog.Catalog;
 import dev.driftwood.store.catalog.CatalogMachine;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 
 /** One table that stands for every group that keeps the catalog. */
 public final class MemoryCatalog implements GroupCalls {
-    private volatile Context context = new Context(GroupId.MAP, 0, Roster.UNKNOWN, HashRange.ALL);
+    private volatile ApplyContext context = new ApplyContext(GroupId.MAP, 0, CommittedMembers.UNKNOWN, HashRange.ALL);
     private MemoryTable table = new MemoryTable();
 
     public static Catalog create() {
@@ -31,16 +31,17 @@ public final class MemoryCatalog implements GroupCalls {
 
     public synchronized void reviveEmpty() {
         table = new MemoryTable();
-        reviveInto(new Era(1));
+        reviveInto(new RecoveryEpoch(1));
     }
 
     /** It loses nothing. */
-    public void reviveInto(Era era) {
-        context = new Context(GroupId.MAP, era.firstIndex(), Roster.UNKNOWN, HashRange.ALL);
+    public void reviveInto(RecoveryEpoch era) {
+        context = new ApplyContext(GroupId.MAP, era.firstIndex(), CommittedMembers.UNKNOWN, HashRange.ALL);
     }
 
     @Override
-    public synchronized ByteString propose(Recipient to, MachineId machine, ByteString command, Deadline deadline) {
+    public synchronized ByteString propose(
+            GroupRecipient to, MachineId machine, ByteString command, Deadline deadline) {
         if (!to.equals(GroupId.MAP)) {
             // A copy for a mirror adds nothing to the one table, and a late one would undo a revival.
             return BoolValue.of(true).toByteString();
@@ -49,7 +50,7 @@ public final class MemoryCatalog implements GroupCalls {
     }
 
     @Override
-    public synchronized ByteString query(Recipient to, MachineId machine, ByteString query, Deadline deadline) {
+    public synchronized ByteString query(GroupRecipient to, MachineId machine, ByteString query, Deadline deadline) {
         return new CatalogMachine().query(query, table, context);
     }
 }

@@ -3,30 +3,30 @@ package dev.driftwood.invocation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
-import dev.driftwood.cluster.Budget;
-import dev.driftwood.cluster.Deadline;
-import dev.driftwood.cluster.consensus.Context;
-import dev.driftwood.cluster.consensus.GroupCalls;
-import dev.driftwood.cluster.consensus.MachineId;
-import dev.driftwood.cluster.consensus.MemoryTable;
-import dev.driftwood.cluster.consensus.NotApplied;
-import dev.driftwood.cluster.consensus.Roster;
-import dev.driftwood.cluster.identity.NodeId;
-import dev.driftwood.cluster.map.HashRange;
-import dev.driftwood.cluster.map.Recipient;
-import dev.driftwood.cluster.map.ShardId;
+import dev.driftwood.base.Budget;
+import dev.driftwood.base.Deadline;
 import dev.driftwood.invocation.function.CatalogOnly;
 import dev.driftwood.invocation.function.Grants;
+import dev.driftwood.invocation.home.HomeClient;
 import dev.driftwood.invocation.home.HomeMachine;
 import dev.driftwood.invocation.home.HomeUnreachable;
-import dev.driftwood.invocation.home.Homes;
-import dev.driftwood.invocation.home.Retention;
-import dev.driftwood.invocation.home.Send;
+import dev.driftwood.invocation.home.PendingSubmission;
+import dev.driftwood.invocation.home.RecordRetention;
 import dev.driftwood.invocation.host.SlowStart;
 import dev.driftwood.invocation.wire.Code;
 import dev.driftwood.invocation.wire.Ending;
 import dev.driftwood.invocation.wire.FirstStep;
 import dev.driftwood.invocation.wire.Request;
+import dev.driftwood.net.identity.NodeId;
+import dev.driftwood.replication.ApplyContext;
+import dev.driftwood.replication.CommittedMembers;
+import dev.driftwood.replication.GroupCalls;
+import dev.driftwood.replication.MachineId;
+import dev.driftwood.replication.MemoryTable;
+import dev.driftwood.replication.NotApplied;
+import dev.driftwood.replication.map.GroupRecipient;
+import dev.driftwood.replication.map.HashRange;
+import dev.driftwood.replication.map.ShardId;
 import dev.driftwood.store.catalog.Catalog;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.time.Duration;
@@ -37,8 +37,8 @@ import org.junit.jupiter.api.Test;
 class ResendsWithoutTheCatalogTest implements GroupCalls {
     private final HomeMachine machine = new HomeMachine();
     private final MemoryTable table = new MemoryTable();
-    private final Context context = new Context(new ShardId(1), 0, Roster.UNKNOWN, HashRange.ALL);
-    private final Homes homes = new Homes(this, Retention.DEFAULT, _ -> new ShardId(1));
+    private final ApplyContext context = new ApplyContext(new ShardId(1), 0, CommittedMembers.UNKNOWN, HashRange.ALL);
+    private final HomeClient homes = new HomeClient(this, RecordRetention.DEFAULT, _ -> new ShardId(1));
 
     @Test
     void aResendIsToldItsOutcome() throws HomeUnreachable {
@@ -47,7 +47,7 @@ class ResendsWithoutTheCatalogTest implements GroupCalls {
                 .setCode(Code.newBuilder().setFunction("count"))
                 .setArguments("{}")
                 .build();
-        new Send(homes, sent, () -> Duration.ZERO)
+        new PendingSubmission(homes, sent, () -> Duration.ZERO)
                 .claim(FirstStep.newBuilder()
                         .setEnding(Ending.newBuilder().setResult("7"))
                         .build());
@@ -89,13 +89,14 @@ class ResendsWithoutTheCatalogTest implements GroupCalls {
     }
 
     @Override
-    public ByteString propose(Recipient to, MachineId id, ByteString command, Deadline deadline) throws NotApplied {
+    public ByteString propose(GroupRecipient to, MachineId id, ByteString command, Deadline deadline)
+            throws NotApplied {
         requireHome(id);
         return machine.apply(command, table, context);
     }
 
     @Override
-    public ByteString query(Recipient to, MachineId id, ByteString query, Deadline deadline) throws NotApplied {
+    public ByteString query(GroupRecipient to, MachineId id, ByteString query, Deadline deadline) throws NotApplied {
         requireHome(id);
         return machine.query(query, table, context);
     }

@@ -2,33 +2,33 @@ package dev.driftwood.invocation;
 
 import dev.driftwood.continuation.Answer;
 import dev.driftwood.continuation.Continuation;
-import dev.driftwood.continuation.Encoding;
+import dev.driftwood.continuation.ContinuationBytes;
 import dev.driftwood.continuation.Inputs;
 import dev.driftwood.continuation.Limits;
 import dev.driftwood.continuation.LoadedFunction;
+import dev.driftwood.continuation.ResourceUsage;
+import dev.driftwood.continuation.RunSupervisor;
 import dev.driftwood.continuation.Step;
-import dev.driftwood.continuation.Supervisor;
-import dev.driftwood.continuation.Usage;
 import java.lang.foreign.MemorySegment;
 import java.time.Duration;
 import java.util.List;
 
 /** A continuation that is nothing but the memory that it has reserved. It can be spilled, but never resumed. */
-public record Reserving(Supervisor supervisor, long residentBytes) implements Continuation {
+public record Reserving(RunSupervisor supervisor, long residentBytes) implements Continuation {
     public static final LoadedFunction NEVER_RESTORED = new LoadedFunction() {
         @Override
-        public Step start(Inputs inputs, Limits limits, Supervisor supervisor) {
+        public Step start(Inputs inputs, Limits limits, RunSupervisor supervisor) {
             throw noCode();
         }
 
         @Override
-        public Step restore(Encoding encoded, Supervisor supervisor) {
+        public Step restore(ContinuationBytes encoded, RunSupervisor supervisor) {
             encoded.pieceAt(0);
             throw noCode();
         }
 
         @Override
-        public Step restoreForAnother(MemorySegment encoded, Inputs inputs, Supervisor supervisor) {
+        public Step restoreForAnother(MemorySegment encoded, Inputs inputs, RunSupervisor supervisor) {
             throw noCode();
         }
     };
@@ -58,8 +58,8 @@ public record Reserving(Supervisor supervisor, long residentBytes) implements Co
     public void encodeTo(MemorySegment target) {}
 
     @Override
-    public Usage usage() {
-        return new Usage(Duration.ZERO, 0, 0, List.of());
+    public ResourceUsage usage() {
+        return new ResourceUsage(Duration.ZERO, 0, 0, List.of());
     }
 
     @Override

@@ -2,16 +2,16 @@ package dev.driftwood.lab;
 
 import static java.util.stream.Collectors.joining;
 
-import dev.driftwood.continuation.InvalidModuleException;
 import dev.driftwood.continuation.LoadedFunction;
-import dev.driftwood.continuation.engine.Engine;
-import dev.driftwood.continuation.mapped.MappedBytes;
 import dev.driftwood.continuation.memory.WrittenPages;
 import dev.driftwood.continuation.prepare.PreparedCache;
 import dev.driftwood.continuation.run.FunctionRuntime;
 import dev.driftwood.continuation.run.LoadedCode;
 import dev.driftwood.continuation.wire.PreparedModule;
-import dev.driftwood.lab.host.Tool;
+import dev.driftwood.lab.host.ExternalCommand;
+import dev.driftwood.wasm.InvalidModuleException;
+import dev.driftwood.wasm.engine.Engine;
+import dev.driftwood.wasm.mapped.MappedBytes;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -66,7 +66,7 @@ public final class Checkout {
     }
 
     /** A JVM like this one, with the same classes. */
-    public static Tool java(List<String> options, String main, String... arguments) {
+    public static ExternalCommand java(List<String> options, String main, String... arguments) {
         String classPath = Arrays.stream(System.getProperty("java.class.path").split(File.pathSeparator))
                 .map(entry -> Path.of(entry).toAbsolutePath().toString())
                 .collect(joining(File.pathSeparator));
@@ -78,7 +78,7 @@ public final class Checkout {
         command.addAll(options);
         command.addAll(List.of("-cp", classPath, main));
         command.addAll(List.of(arguments));
-        return new Tool(command);
+        return new ExternalCommand(command);
     }
 
     /** The module of each shipped function that has been built, by the function's name. */

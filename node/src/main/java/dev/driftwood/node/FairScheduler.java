@@ -18,7 +18,7 @@ import java.util.concurrent.TimeUnit;
  *
  * <p>The JDK's scheduler has a queue for each thread that wakes others, and a carrier stays with one queue until it is
  * empty. On a saturated node the transport's queue never is. Timeouts then do not fire, and nothing that a client, a
- * chore or a commit wakes gets to run, for as long as peers keep calling.
+ * periodic task or a commit wakes gets to run, for as long as peers keep calling.
  *
  * <p>So the pool's own queues hold only tokens here, and whichever token comes up runs the thread that has waited
  * longest. Lock hand-overs are the exception. A lock wakes one waiter at a time, so if each went to the back, a thousand

@@ -1,12 +1,12 @@
 package dev.driftwood.node;
 
-import dev.driftwood.cluster.consensus.RatisGroups;
-import dev.driftwood.cluster.liveness.Liveness;
-import dev.driftwood.cluster.map.MapCache;
 import dev.driftwood.cluster.membership.Membership;
-import dev.driftwood.cluster.transport.Transport;
 import dev.driftwood.gateway.api.Readiness;
 import dev.driftwood.invocation.InvocationService;
+import dev.driftwood.net.transport.Transport;
+import dev.driftwood.replication.RatisGroups;
+import dev.driftwood.replication.liveness.PeerSuspicion;
+import dev.driftwood.replication.map.MapCache;
 import java.time.Duration;
 
 /**
@@ -18,7 +18,7 @@ final class HealthCheck implements AutoCloseable {
 
     private final Transport transport;
     private final MapCache maps;
-    private final Liveness liveness;
+    private final PeerSuspicion liveness;
     private final RatisGroups groups;
     private final Membership membership;
     private final InvocationService functions;
@@ -28,7 +28,7 @@ final class HealthCheck implements AutoCloseable {
     HealthCheck(
             Transport transport,
             MapCache maps,
-            Liveness liveness,
+            PeerSuspicion liveness,
             RatisGroups groups,
             Membership membership,
             InvocationService functions) {

@@ -1,8 +1,8 @@
 package dev.driftwood.node;
 
-import dev.driftwood.cluster.Deadline;
-import dev.driftwood.cluster.Fatal;
-import dev.driftwood.cluster.identity.Identity;
+import dev.driftwood.base.Deadline;
+import dev.driftwood.base.FatalError;
+import dev.driftwood.net.identity.Identity;
 import dev.driftwood.node.config.BadConfiguration;
 import dev.driftwood.node.config.NodeConfig;
 import java.io.IOException;
@@ -109,7 +109,7 @@ public final class Main {
     /** After a failed assertion or an exhausted heap, nothing that the node says can be trusted. */
     private static void onUncaught(Thread thread, Throwable failure) {
         if (failure instanceof Error || thread.getName().equals("main")) {
-            throw Fatal.stop("thread '" + thread.getName() + "' failed", failure);
+            throw FatalError.stop("thread '" + thread.getName() + "' failed", failure);
         }
         log.error("Thread '{}' failed", thread.getName(), failure);
     }

@@ -1,23 +1,23 @@
 package dev.driftwood.node;
 
-import dev.driftwood.cluster.Chore;
-import dev.driftwood.cluster.Deadline;
-import dev.driftwood.cluster.consensus.RatisGroups;
-import dev.driftwood.cluster.identity.Identity;
-import dev.driftwood.cluster.liveness.Liveness;
-import dev.driftwood.cluster.load.AdmissionController;
-import dev.driftwood.cluster.map.MapCache;
+import dev.driftwood.base.Deadline;
+import dev.driftwood.base.PeriodicTask;
+import dev.driftwood.base.load.AdmissionController;
 import dev.driftwood.cluster.membership.Membership;
-import dev.driftwood.cluster.tls.Revocations;
-import dev.driftwood.cluster.tls.Tls;
-import dev.driftwood.cluster.transport.Transport;
 import dev.driftwood.gateway.Gateway;
 import dev.driftwood.gateway.auth.Permissions;
-import dev.driftwood.gateway.keys.Keys;
+import dev.driftwood.gateway.keys.AccessKeys;
 import dev.driftwood.invocation.InvocationService;
 import dev.driftwood.invocation.trigger.TriggerService;
+import dev.driftwood.net.identity.Identity;
+import dev.driftwood.net.tls.CertificateRevocations;
+import dev.driftwood.net.tls.Tls;
+import dev.driftwood.net.transport.Transport;
+import dev.driftwood.node.config.MemoryShare;
 import dev.driftwood.node.config.NodeConfig;
-import dev.driftwood.node.config.Share;
+import dev.driftwood.replication.RatisGroups;
+import dev.driftwood.replication.liveness.PeerSuspicion;
+import dev.driftwood.replication.map.MapCache;
 import dev.driftwood.store.ReplicatedStore;
 import dev.driftwood.store.file.RetiredFiles;
 import io.micrometer.core.instrument.Gauge;
@@ -54,7 +54,7 @@ final class Node implements AutoCloseable {
         var meters = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
         var maps = new MapCache(config.dataDir());
         var transport = new Transport(identity.id(), config.transport(), maps, meters);
-        var liveness = new Liveness(transport, maps);
+        var liveness = new PeerSuspicion(transport, maps);
         groups = own(new RatisGroups(
                 identity,
                 transport,
@@ -62,7 +62,7 @@ final class Node implements AutoCloseable {
                 config.membership().seeds(),
                 liveness,
                 meters,
-                config.memory().bytesFor(Share.CONSENSUS),
+                config.memory().bytesFor(MemoryShare.CONSENSUS),
                 config.store().diskReserveBytes()));
         // No peer's call may reach a replica that is closing, so the transport closes before the groups.
         own(transport);
@@ -74,7 +74,7 @@ final class Node implements AutoCloseable {
         var admission = new AdmissionController(config.functions().cores(), transport.lag()::recent, System::nanoTime);
         var cluster = new InvocationService.Cluster(transport, maps, liveness, groups, store, admission);
         functions = own(new InvocationService(config.functions(), cluster, meters));
-        var keys = new Keys(store.catalog(), config.gateway().credentials());
+        var keys = new AccessKeys(store.catalog(), config.gateway().credentials());
         var triggers = own(new TriggerService(
                 cluster,
                 functions,
@@ -132,7 +132,8 @@ final class Node implements AutoCloseable {
                 .baseUnit("seconds")
                 .register(meters);
         tls.revocations()
-                .ifPresent(list -> own(new Chore("revocations", Revocations.REREAD_INTERVAL, list::reread))
+                .ifPresent(list -> own(new PeriodicTask(
+                                "revocations", CertificateRevocations.REREAD_INTERVAL, list::reread))
                         .start());
     }
 

@@ -3,12 +3,12 @@ package dev.driftwood.store;
 import static dev.driftwood.store.wire.BucketState.DELETED;
 import static dev.driftwood.store.wire.BucketState.OPEN;
 
-import dev.driftwood.cluster.Deadline;
+import dev.driftwood.base.Deadline;
 import dev.driftwood.store.catalog.Catalog;
-import dev.driftwood.store.catalog.Section;
-import dev.driftwood.store.catalog.Section.Entry;
-import dev.driftwood.store.catalog.Snapshot;
-import dev.driftwood.store.catalog.Transaction;
+import dev.driftwood.store.catalog.CatalogSection;
+import dev.driftwood.store.catalog.CatalogSection.Entry;
+import dev.driftwood.store.catalog.CatalogSnapshot;
+import dev.driftwood.store.catalog.CatalogTransaction;
 import dev.driftwood.store.object.Bucket;
 import dev.driftwood.store.object.ObjectName;
 import dev.driftwood.store.object.StoreException;
@@ -26,7 +26,7 @@ import org.slf4j.LoggerFactory;
 
 /** The buckets' entries in the {@link Catalog}. {@link Buckets} says how they may change. */
 record BucketEntries(Catalog catalog) implements BucketIds {
-    static final Section<BucketRecord> BUCKETS = new Section<>("buckets", BucketRecord.parser());
+    static final CatalogSection<BucketRecord> BUCKETS = new CatalogSection<>("buckets", BucketRecord.parser());
 
     private static final Logger log = LoggerFactory.getLogger(BucketEntries.class);
 
@@ -44,7 +44,7 @@ record BucketEntries(Catalog catalog) implements BucketIds {
 
     @Override
     public BucketSighting sight(String bucket, Deadline deadline) {
-        Snapshot snapshot = catalog.leased()
+        CatalogSnapshot snapshot = catalog.leased()
                 .filter(leased -> liveIn(leased, bucket).isPresent())
                 .orElseGet(() -> catalog.latest(deadline));
         return BucketSighting.newBuilder()
@@ -56,7 +56,7 @@ record BucketEntries(Catalog catalog) implements BucketIds {
     }
 
     /** A bucket goes by what was known of its name when it was made, which lasts even if the segment drops its note. */
-    static SegmentRevision revisionFor(String bucket, Snapshot snapshot) {
+    static SegmentRevision revisionFor(String bucket, CatalogSnapshot snapshot) {
         return snapshot.revisionFor(BUCKETS, bucket).toBuilder()
                 .setNameFreedInEra(liveIn(snapshot, bucket)
                         .map(entry -> entry.value().getNameFreedInEra())
@@ -88,7 +88,7 @@ record BucketEntries(Catalog catalog) implements BucketIds {
     }
 
     /** Makes the change if the entry is still as it was, and if the catalog can be changed now. */
-    void tidy(Entry<BucketRecord> entry, Consumer<Transaction> change) {
+    void tidy(Entry<BucketRecord> entry, Consumer<CatalogTransaction> change) {
         try {
             catalog.change(Deadline.after(TIDYING_PATIENCE), transaction -> {
                 if (isUnchanged(entry, transaction)) {
@@ -104,15 +104,15 @@ record BucketEntries(Catalog catalog) implements BucketIds {
         }
     }
 
-    static Optional<Entry<BucketRecord>> liveIn(Snapshot snapshot, String bucket) {
+    static Optional<Entry<BucketRecord>> liveIn(CatalogSnapshot snapshot, String bucket) {
         return snapshot.get(BUCKETS, bucket).filter(BucketEntries::isLive);
     }
 
-    static boolean isUnchanged(Entry<BucketRecord> entry, Transaction transaction) {
+    static boolean isUnchanged(Entry<BucketRecord> entry, CatalogTransaction transaction) {
         return transaction.get(BUCKETS, entry.name()).map(Entry::revision).equals(Optional.of(entry.revision()));
     }
 
-    static Entry<BucketRecord> put(String bucket, BucketRecord.Builder record, Transaction transaction) {
+    static Entry<BucketRecord> put(String bucket, BucketRecord.Builder record, CatalogTransaction transaction) {
         BucketRecord value = record.build();
         return new Entry<>(bucket, value, transaction.put(BUCKETS, bucket, value), transaction.now());
     }

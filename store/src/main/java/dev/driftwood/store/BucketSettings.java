@@ -1,9 +1,9 @@
 package dev.driftwood.store;
 
 import com.google.protobuf.ByteString;
-import dev.driftwood.cluster.Deadline;
+import dev.driftwood.base.Deadline;
 import dev.driftwood.store.catalog.Catalog;
-import dev.driftwood.store.catalog.Section;
+import dev.driftwood.store.catalog.CatalogSection;
 import dev.driftwood.store.wire.BucketRecord;
 import java.util.Optional;
 
@@ -25,7 +25,7 @@ public record BucketSettings(Catalog catalog) {
     /** Sets or removes a value, and returns once no node would use the old one. Returns false if there is no such bucket. */
     public boolean set(String bucket, String name, Optional<ByteString> value, Deadline deadline) {
         boolean exists = catalog.change(deadline, transaction -> {
-            Optional<Section.Entry<BucketRecord>> entry =
+            Optional<CatalogSection.Entry<BucketRecord>> entry =
                     transaction.get(BucketEntries.BUCKETS, bucket).filter(BucketEntries::isLive);
             entry.ifPresent(found -> {
                 BucketRecord.Builder record = found.value().toBuilder().removeSettings(name);
@@ -40,7 +40,7 @@ public record BucketSettings(Catalog catalog) {
         return exists;
     }
 
-    private static Optional<ByteString> valueIn(Optional<Section.Entry<BucketRecord>> entry, String name) {
+    private static Optional<ByteString> valueIn(Optional<CatalogSection.Entry<BucketRecord>> entry, String name) {
         return entry.map(found -> found.value().getSettingsMap().get(name));
     }
 }

@@ -9,15 +9,15 @@ import static dev.driftwood.store.wire.BucketState.CLOSING;
 import static dev.driftwood.store.wire.BucketState.DELETED;
 import static dev.driftwood.store.wire.BucketState.OPEN;
 
-import dev.driftwood.cluster.Deadline;
+import dev.driftwood.base.Deadline;
 import dev.driftwood.store.ObjectStore.BucketRemoval;
 import dev.driftwood.store.catalog.Catalog;
-import dev.driftwood.store.catalog.Section.Entry;
-import dev.driftwood.store.catalog.Transaction;
+import dev.driftwood.store.catalog.CatalogSection.Entry;
+import dev.driftwood.store.catalog.CatalogTransaction;
 import dev.driftwood.store.object.Listing;
 import dev.driftwood.store.object.ObjectName;
 import dev.driftwood.store.object.StoreException;
-import dev.driftwood.store.peer.Shards;
+import dev.driftwood.store.peer.ShardClient;
 import dev.driftwood.store.wire.BucketRecord;
 import java.security.SecureRandom;
 import java.time.Duration;
@@ -54,12 +54,12 @@ final class Buckets {
     private static final Duration RETRY_PAUSE = Duration.ofMillis(20);
 
     private final ObjectCalls store;
-    private final Shards shards;
+    private final ShardClient shards;
     private final Catalog catalog;
     private final BucketEntries entries;
     private final SecureRandom random = new SecureRandom();
 
-    Buckets(ObjectCalls store, Shards shards, Catalog catalog) {
+    Buckets(ObjectCalls store, ShardClient shards, Catalog catalog) {
         this.store = store;
         this.shards = shards;
         this.catalog = catalog;
@@ -88,7 +88,7 @@ final class Buckets {
         return found.value().getId() == id;
     }
 
-    private static Entry<BucketRecord> addIfAbsent(String bucket, long id, Transaction transaction) {
+    private static Entry<BucketRecord> addIfAbsent(String bucket, long id, CatalogTransaction transaction) {
         return transaction
                 .get(BUCKETS, bucket)
                 .orElseGet(() -> put(
@@ -151,7 +151,7 @@ final class Buckets {
     }
 
     /** A mark from before a revival may have been removed in a change that was lost, but that a writer has seen. */
-    private static boolean isMarked(Entry<BucketRecord> entry, Transaction transaction) {
+    private static boolean isMarked(Entry<BucketRecord> entry, CatalogTransaction transaction) {
         return entry.value().getState() == CLOSING && !transaction.predatesRevival(entry);
     }
 

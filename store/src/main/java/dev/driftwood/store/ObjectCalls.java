@@ -1,8 +1,8 @@
 package dev.driftwood.store;
 
-import dev.driftwood.cluster.Deadline;
-import dev.driftwood.cluster.load.DiskLoad;
-import dev.driftwood.cluster.map.KeyHash;
+import dev.driftwood.base.Deadline;
+import dev.driftwood.base.load.DiskLoad;
+import dev.driftwood.replication.map.KeyHash;
 import dev.driftwood.store.heat.ObjectHeat;
 import dev.driftwood.store.object.Bucket;
 import dev.driftwood.store.object.Listing;

@@ -1,6 +1,6 @@
 package dev.driftwood.store;
 
-import dev.driftwood.cluster.Deadline;
+import dev.driftwood.base.Deadline;
 import dev.driftwood.store.catalog.Catalog;
 import dev.driftwood.store.object.Bucket;
 import dev.driftwood.store.object.Listing;

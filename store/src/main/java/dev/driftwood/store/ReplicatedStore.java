@@ -1,23 +1,23 @@
 package dev.driftwood.store;
 
-import dev.driftwood.cluster.Budget;
-import dev.driftwood.cluster.Deadline;
-import dev.driftwood.cluster.consensus.Groups;
-import dev.driftwood.cluster.liveness.Liveness;
-import dev.driftwood.cluster.load.DiskLoad;
-import dev.driftwood.cluster.map.HashRange;
-import dev.driftwood.cluster.map.KeyHash;
-import dev.driftwood.cluster.map.MapCache;
-import dev.driftwood.cluster.transport.Transport;
+import dev.driftwood.base.Budget;
+import dev.driftwood.base.Deadline;
+import dev.driftwood.base.load.DiskLoad;
+import dev.driftwood.net.transport.Transport;
+import dev.driftwood.replication.Groups;
+import dev.driftwood.replication.liveness.PeerSuspicion;
+import dev.driftwood.replication.map.HashRange;
+import dev.driftwood.replication.map.KeyHash;
+import dev.driftwood.replication.map.MapCache;
 import dev.driftwood.store.catalog.Catalog;
 import dev.driftwood.store.catalog.CatalogMachine;
-import dev.driftwood.store.copy.Copies;
+import dev.driftwood.store.copy.DownloadTracker;
+import dev.driftwood.store.copy.FileCache;
 import dev.driftwood.store.copy.RemoteFiles;
-import dev.driftwood.store.copy.Tracker;
-import dev.driftwood.store.file.Custody;
-import dev.driftwood.store.file.Shelf;
+import dev.driftwood.store.file.BlobStore;
+import dev.driftwood.store.file.DeletionFence;
 import dev.driftwood.store.heat.ObjectHeat;
-import dev.driftwood.store.meter.Count;
+import dev.driftwood.store.meter.StoreCounter;
 import dev.driftwood.store.object.Bucket;
 import dev.driftwood.store.object.Listing;
 import dev.driftwood.store.object.MultipartId;
@@ -29,19 +29,19 @@ import dev.driftwood.store.object.PutRequest;
 import dev.driftwood.store.object.WriteId;
 import dev.driftwood.store.object.WriteResult;
 import dev.driftwood.store.outbox.OutboxMachine;
+import dev.driftwood.store.peer.ChunkFetcher;
 import dev.driftwood.store.peer.FileService;
-import dev.driftwood.store.peer.HolderDisks;
-import dev.driftwood.store.peer.Puller;
+import dev.driftwood.store.peer.HolderDiskLoads;
 import dev.driftwood.store.peer.ReplicaLookUps;
-import dev.driftwood.store.peer.Shards;
+import dev.driftwood.store.peer.ShardClient;
 import dev.driftwood.store.read.BudgetedLister;
 import dev.driftwood.store.read.ObjectReader;
-import dev.driftwood.store.read.Readers;
-import dev.driftwood.store.read.Versions;
+import dev.driftwood.store.read.ReaderResources;
+import dev.driftwood.store.read.VersionLookUp;
 import dev.driftwood.store.shard.ObjectMachine;
-import dev.driftwood.store.upkeep.Upkeep;
-import dev.driftwood.store.write.Uploads;
-import dev.driftwood.store.write.Writer;
+import dev.driftwood.store.upkeep.StoreMaintenance;
+import dev.driftwood.store.write.ObjectWriter;
+import dev.driftwood.store.write.UploadResources;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -60,14 +60,14 @@ public final class ReplicatedStore implements ObjectStore, AutoCloseable {
 
     private final ObjectHeat heat = new ObjectHeat(System::nanoTime);
     private final long cacheBytes;
-    private final Shards shards;
-    private final Versions versions;
-    private final Readers readers;
-    private final Writer writer;
+    private final ShardClient shards;
+    private final VersionLookUp versions;
+    private final ReaderResources readers;
+    private final ObjectWriter writer;
     private final Catalog catalog;
     private final Buckets buckets;
     private final BudgetedLister listings;
-    private final Upkeep upkeep;
+    private final StoreMaintenance upkeep;
     private final Counter refusedReads;
 
     /** @param mayAnyShardBeDown whether a shard may lack a majority, anywhere in the cluster. It may wait */
@@ -75,61 +75,65 @@ public final class ReplicatedStore implements ObjectStore, AutoCloseable {
             StoreSettings settings,
             Transport transport,
             MapCache maps,
-            Liveness liveness,
+            PeerSuspicion liveness,
             Groups groups,
             BooleanSupplier mayAnyShardBeDown,
             MeterRegistry meters)
             throws IOException {
         cacheBytes = settings.cacheBytes();
         long sixteenth = settings.memoryBytes() / 16;
-        Shelf shelf = new Shelf(settings.folder(), settings.diskReserveBytes());
-        Custody custody = new Custody(shelf);
-        Puller puller = new Puller(transport, maps, liveness, meters);
+        BlobStore shelf = new BlobStore(settings.folder(), settings.diskReserveBytes());
+        DeletionFence deletionFence = new DeletionFence(shelf);
+        ChunkFetcher puller = new ChunkFetcher(transport, maps, liveness, meters);
         catalog = new Catalog(groups, meters);
         var bucketIds = new BucketEntries(catalog);
-        shards = new Shards(groups, maps, bucketIds);
-        upkeep = new Upkeep(
-                new Upkeep.Node(
+        shards = new ShardClient(groups, maps, bucketIds);
+        upkeep = new StoreMaintenance(
+                new StoreMaintenance.Node(
                         transport.self(),
                         settings,
                         shards,
                         shelf,
-                        custody,
+                        deletionFence,
                         transport.lag()::isStarved,
                         mayAnyShardBeDown),
                 bucketIds,
                 transport,
                 puller,
                 meters);
-        versions = new Versions(shards, new ReplicaLookUps(transport, maps, shards), heat, sixteenth);
+        versions = new VersionLookUp(shards, new ReplicaLookUps(transport, maps, shards), heat, sixteenth);
         listings = new BudgetedLister(shards::scan, sixteenth);
         RemoteFiles remote = new RemoteFiles(
                 puller,
-                new Copies(shelf, cacheBytes, heat, System::nanoTime),
-                new Tracker(transport, maps, liveness),
+                new FileCache(shelf, cacheBytes, heat, System::nanoTime),
+                new DownloadTracker(transport, maps, liveness),
                 new Budget("read-ahead", 3 * sixteenth),
                 meters);
-        readers = new Readers(
+        readers = new ReaderResources(
                 shards,
                 versions,
                 shelf,
                 remote,
                 puller,
-                new HolderDisks(transport, maps, liveness),
+                new HolderDiskLoads(transport, maps, liveness),
                 upkeep,
-                Count.READ.in(meters, "from", "here"));
+                StoreCounter.READ.in(meters, "from", "here"));
         buckets = new Buckets(this, shards, catalog);
-        writer = new Writer(
-                new Uploads(
-                        shards, transport, shelf, custody, Budget.forClients("uploads", 9 * sixteenth, 6 * sixteenth)),
+        writer = new ObjectWriter(
+                new UploadResources(
+                        shards,
+                        transport,
+                        shelf,
+                        deletionFence,
+                        Budget.forClients("uploads", 9 * sixteenth, 6 * sixteenth)),
                 settings.uploadLife(),
-                new BucketPasses(catalog),
+                new BucketWritePermits(catalog),
                 catalog::leased,
                 transport.clock()::earliest);
-        new FileService(shelf, custody, upkeep, remote, new Budget("served ranges", 2 * sixteenth), meters)
+        new FileService(shelf, deletionFence, upkeep, remote, new Budget("served ranges", 2 * sixteenth), meters)
                 .serveOn(transport);
         transport.mentionDiskLoad(shelf::diskLoad);
-        refusedReads = Count.REFUSED_READS.in(meters);
+        refusedReads = StoreCounter.REFUSED_READS.in(meters);
         Gauge.builder(
                         "driftwood.store.disk.wait",
                         () -> shelf.diskLoad().typicalTime().toMillis() / 1000.0)

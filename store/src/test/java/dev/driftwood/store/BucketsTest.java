@@ -5,14 +5,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
-import dev.driftwood.cluster.Deadline;
-import dev.driftwood.cluster.consensus.NotApplied;
-import dev.driftwood.cluster.map.GroupId;
-import dev.driftwood.cluster.map.HashRange;
+import dev.driftwood.base.Deadline;
+import dev.driftwood.replication.NotApplied;
+import dev.driftwood.replication.map.GroupId;
+import dev.driftwood.replication.map.HashRange;
 import dev.driftwood.store.ObjectStore.BucketRemoval;
 import dev.driftwood.store.StoreRig.Node;
 import dev.driftwood.store.catalog.CatalogMachine;
-import dev.driftwood.store.catalog.Snapshot;
+import dev.driftwood.store.catalog.CatalogSnapshot;
 import dev.driftwood.store.object.Condition;
 import dev.driftwood.store.object.Listing;
 import dev.driftwood.store.object.Metadata;
@@ -524,7 +524,7 @@ class BucketsTest extends StoreScenario {
 
     /** As if so many other buckets of its segment had been deleted. */
     private void noteDeletionsBeside(String bucket, int count) {
-        Snapshot known = b.store().catalog().lastKnown();
+        CatalogSnapshot known = b.store().catalog().lastKnown();
         ToIntFunction<String> segmentOf =
                 name -> known.revisionFor(BucketEntries.BUCKETS, name).getSegment();
         b.store().catalog().change(deadline(), transaction -> {

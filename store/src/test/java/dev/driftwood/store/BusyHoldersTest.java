@@ -5,8 +5,8 @@ import static dev.driftwood.store.StoreRig.random;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.driftwood.cluster.transport.Parcel;
-import dev.driftwood.cluster.transport.Transport;
+import dev.driftwood.net.transport.RpcPayload;
+import dev.driftwood.net.transport.Transport;
 import dev.driftwood.store.object.Condition;
 import dev.driftwood.store.object.Metadata;
 import dev.driftwood.store.object.PutRequest;
@@ -64,7 +64,7 @@ class BusyHoldersTest extends StoreScenario {
     private void addHolders(LongSupplier... disks) throws IOException {
         for (LongSupplier disk : disks) {
             Transport holder = rig.addScripted("r" + holders.size());
-            holder.serveParcels(FileService.PUSH, (_, _) -> Parcel.of(DONE));
+            holder.serveParcels(FileService.PUSH, (_, _) -> RpcPayload.of(DONE));
             holder.serve(
                     FileService.SEAL,
                     (_, _) -> sealed.completeOnTimeout(DONE, 2 * STANDSTILL.toSeconds(), TimeUnit.SECONDS)

@@ -9,14 +9,14 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Empty;
-import dev.driftwood.cluster.Deadline;
-import dev.driftwood.cluster.consensus.NotApplied;
-import dev.driftwood.cluster.identity.NodeId;
-import dev.driftwood.cluster.transport.CallFailed;
-import dev.driftwood.cluster.transport.Lane;
-import dev.driftwood.cluster.transport.Relay;
-import dev.driftwood.cluster.transport.Rpc;
-import dev.driftwood.cluster.transport.Transport;
+import dev.driftwood.base.Deadline;
+import dev.driftwood.net.identity.NodeId;
+import dev.driftwood.net.transport.CallFailed;
+import dev.driftwood.net.transport.Relay;
+import dev.driftwood.net.transport.Rpc;
+import dev.driftwood.net.transport.TrafficClass;
+import dev.driftwood.net.transport.Transport;
+import dev.driftwood.replication.NotApplied;
 import dev.driftwood.store.StoreRig.Node;
 import dev.driftwood.store.object.Condition;
 import dev.driftwood.store.object.Metadata;
@@ -193,7 +193,7 @@ class ReadingTest extends StoreScenario {
     void soDoesOneWhoseHoldersAnswerNothingButPings() throws IOException {
         putOnAllThree(CONTENT);
         outsider.store().read(NAME, 1, 0, ByteBuffer.allocate(1), deadline());
-        var pull = Rpc.of("file.pull", Lane.BULK, PullRange.parser(), FileReply.parser());
+        var pull = Rpc.of("file.pull", TrafficClass.BULK, PullRange.parser(), FileReply.parser());
         try (var first = rig.addScripted("r1");
                 var second = rig.addScripted("r2");
                 var third = rig.addScripted("r3")) {
@@ -235,7 +235,7 @@ class ReadingTest extends StoreScenario {
     }
 
     private void openBulkConnectionTo(NodeId holder) {
-        var unknown = Rpc.of("unknown", Lane.BULK, Empty.parser(), Empty.parser());
+        var unknown = Rpc.of("unknown", TrafficClass.BULK, Empty.parser(), Empty.parser());
         assertThatThrownBy(() -> outsider.transport().call(holder, unknown, Empty.getDefaultInstance(), deadline()))
                 .isInstanceOf(CallFailed.Refused.class);
     }

@@ -6,7 +6,7 @@ import static dev.driftwood.store.file.FileFormat.BLOCK_BYTES;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.driftwood.cluster.Deadline;
+import dev.driftwood.base.Deadline;
 import dev.driftwood.store.StoreRig.Node;
 import dev.driftwood.store.object.StoreException;
 import dev.driftwood.store.peer.FileService;

@@ -1,24 +1,24 @@
 package dev.driftwood.store;
 
 import com.google.protobuf.ByteString;
-import dev.driftwood.cluster.Deadline;
-import dev.driftwood.cluster.consensus.Context;
-import dev.driftwood.cluster.consensus.Era;
-import dev.driftwood.cluster.consensus.Groups;
-import dev.driftwood.cluster.consensus.Machine;
-import dev.driftwood.cluster.consensus.MachineId;
-import dev.driftwood.cluster.consensus.MemoryTable;
-import dev.driftwood.cluster.consensus.NotApplied;
-import dev.driftwood.cluster.consensus.OutcomeUnknown;
-import dev.driftwood.cluster.consensus.Replica;
-import dev.driftwood.cluster.consensus.Roster;
-import dev.driftwood.cluster.consensus.TableView;
-import dev.driftwood.cluster.identity.NodeId;
-import dev.driftwood.cluster.map.GroupId;
-import dev.driftwood.cluster.map.HashRange;
-import dev.driftwood.cluster.map.KeyHash;
-import dev.driftwood.cluster.map.Recipient;
-import dev.driftwood.cluster.map.ShardId;
+import dev.driftwood.base.Deadline;
+import dev.driftwood.net.identity.NodeId;
+import dev.driftwood.replication.ApplyContext;
+import dev.driftwood.replication.CommittedMembers;
+import dev.driftwood.replication.Groups;
+import dev.driftwood.replication.MachineId;
+import dev.driftwood.replication.MemoryTable;
+import dev.driftwood.replication.NotApplied;
+import dev.driftwood.replication.OutcomeUnknown;
+import dev.driftwood.replication.RecoveryEpoch;
+import dev.driftwood.replication.Replica;
+import dev.driftwood.replication.ReplicatedMachine;
+import dev.driftwood.replication.TableView;
+import dev.driftwood.replication.map.GroupId;
+import dev.driftwood.replication.map.GroupRecipient;
+import dev.driftwood.replication.map.HashRange;
+import dev.driftwood.replication.map.KeyHash;
+import dev.driftwood.replication.map.ShardId;
 import dev.driftwood.store.catalog.CatalogMachine;
 import dev.driftwood.store.heat.ObjectHeat;
 import dev.driftwood.store.shard.ObjectMachine;
@@ -52,23 +52,23 @@ final class ScriptedLog {
 
     /** Runs before each call that one node makes, and may hold it up or fail it. */
     interface Interceptor {
-        void before(Recipient to, MachineId machine, boolean isProposal) throws NotApplied;
+        void before(GroupRecipient to, MachineId machine, boolean isProposal) throws NotApplied;
     }
 
-    private final Machine machine = new ObjectMachine(new ObjectHeat(() -> 0));
+    private final ReplicatedMachine machine = new ObjectMachine(new ObjectHeat(() -> 0));
     private MemoryTable tables = new MemoryTable();
     private MemoryTable table = tables.of(ObjectMachine.ID);
     /** The catalog is outside the script. It has a table for each of its groups. */
-    private final Map<Recipient, MemoryTable> catalog = new HashMap<>();
+    private final Map<GroupRecipient, MemoryTable> catalog = new HashMap<>();
 
     private final Queue<Fate> script = new ArrayDeque<>();
     private final Queue<Runnable> interludes = new ConcurrentLinkedQueue<>();
     private Fate afterScript = Fate.COMMITTED;
-    private Roster roster = Roster.UNKNOWN;
+    private CommittedMembers roster = CommittedMembers.UNKNOWN;
     private HashRange range = HashRange.ALL;
     private MemoryTable upperHalf = new MemoryTable();
-    private Era mapsEra = new Era(0);
-    private Era shardsEra = new Era(0);
+    private RecoveryEpoch mapsEra = new RecoveryEpoch(0);
+    private RecoveryEpoch shardsEra = new RecoveryEpoch(0);
     private volatile Duration commitTime = Duration.ZERO;
     private int queries;
     private int applied;
@@ -120,11 +120,11 @@ final class ScriptedLog {
         shardsEra = shardsEra.next();
     }
 
-    synchronized Roster roster() {
+    synchronized CommittedMembers roster() {
         return roster;
     }
 
-    synchronized void setRoster(Roster next) {
+    synchronized void setRoster(CommittedMembers next) {
         roster = next;
     }
 
@@ -152,7 +152,7 @@ final class ScriptedLog {
         return ObjectMachine.applyPrepared(prepared, isInUpperHalf(key) ? upperHalf : tables, contextOf(key));
     }
 
-    private synchronized ByteString propose(Recipient to, ByteString command) throws NotApplied, OutcomeUnknown {
+    private synchronized ByteString propose(GroupRecipient to, ByteString command) throws NotApplied, OutcomeUnknown {
         proposedBytes += command.size();
         Fate fate = script.isEmpty() ? afterScript : script.remove();
         if (fate == Fate.NOT_SENT) {
@@ -169,43 +169,43 @@ final class ScriptedLog {
         return result;
     }
 
-    private synchronized ByteString query(Recipient to, ByteString query) {
+    private synchronized ByteString query(GroupRecipient to, ByteString query) {
         queries++;
         return machine.query(query, tableOf(to), contextOf(to));
     }
 
-    private boolean isInUpperHalf(Recipient to) {
+    private boolean isInUpperHalf(GroupRecipient to) {
         return to instanceof KeyHash hash && !range.contains(hash);
     }
 
-    private MemoryTable tableOf(Recipient to) {
+    private MemoryTable tableOf(GroupRecipient to) {
         return isInUpperHalf(to) ? upperHalf.of(ObjectMachine.ID) : table;
     }
 
-    private Context contextOf(Recipient to) {
-        return isInUpperHalf(to) ? new Context(new ShardId(2), 0, roster, HashRange.ALL.upperHalf()) : context();
+    private ApplyContext contextOf(GroupRecipient to) {
+        return isInUpperHalf(to) ? new ApplyContext(new ShardId(2), 0, roster, HashRange.ALL.upperHalf()) : context();
     }
 
-    private synchronized ByteString applyToCatalog(Recipient to, ByteString command) {
+    private synchronized ByteString applyToCatalog(GroupRecipient to, ByteString command) {
         return new CatalogMachine()
                 .apply(command, catalog.computeIfAbsent(to, _ -> new MemoryTable()), catalogContext(to));
     }
 
-    private synchronized ByteString queryCatalog(Recipient to, ByteString query) {
+    private synchronized ByteString queryCatalog(GroupRecipient to, ByteString query) {
         return new CatalogMachine()
                 .query(query, catalog.computeIfAbsent(to, _ -> new MemoryTable()), catalogContext(to));
     }
 
-    private Context catalogContext(Recipient to) {
-        return new Context(SHARD, to.equals(GroupId.MAP) ? mapsEra.firstIndex() : 0, roster, range);
+    private ApplyContext catalogContext(GroupRecipient to) {
+        return new ApplyContext(SHARD, to.equals(GroupId.MAP) ? mapsEra.firstIndex() : 0, roster, range);
     }
 
-    private synchronized <T> T read(BiFunction<TableView, Context, T> reader) {
+    private synchronized <T> T read(BiFunction<TableView, ApplyContext, T> reader) {
         return reader.apply(table, context());
     }
 
-    private synchronized Context context() {
-        return new Context(SHARD, shardsEra.firstIndex(), roster, range);
+    private synchronized ApplyContext context() {
+        return new ApplyContext(SHARD, shardsEra.firstIndex(), roster, range);
     }
 
     /** The log as one node sees it. Unless one is told to lead, the shard's clock moves only when the test moves it. */
@@ -247,10 +247,10 @@ final class ScriptedLog {
         }
 
         @Override
-        public void register(Machine same) {}
+        public void register(ReplicatedMachine same) {}
 
         @Override
-        public ByteString propose(Recipient to, MachineId id, ByteString command, Deadline deadline)
+        public ByteString propose(GroupRecipient to, MachineId id, ByteString command, Deadline deadline)
                 throws NotApplied, OutcomeUnknown {
             interceptor.before(to, id, true);
             Optional.ofNullable(interludes.poll()).ifPresent(Runnable::run);
@@ -263,7 +263,8 @@ final class ScriptedLog {
         }
 
         @Override
-        public ByteString query(Recipient to, MachineId id, ByteString query, Deadline deadline) throws NotApplied {
+        public ByteString query(GroupRecipient to, MachineId id, ByteString query, Deadline deadline)
+                throws NotApplied {
             interceptor.before(to, id, false);
             return id.equals(CatalogMachine.ID) ? queryCatalog(to, query) : ScriptedLog.this.query(to, query);
         }
@@ -324,12 +325,12 @@ final class ScriptedLog {
         }
 
         @Override
-        public Context context() {
+        public ApplyContext context() {
             return ScriptedLog.this.context();
         }
 
         @Override
-        public <T> T read(MachineId id, BiFunction<TableView, Context, T> reader) {
+        public <T> T read(MachineId id, BiFunction<TableView, ApplyContext, T> reader) {
             beforeLocalRead.run();
             return ScriptedLog.this.read(reader);
         }

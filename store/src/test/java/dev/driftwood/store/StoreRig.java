@@ -2,20 +2,20 @@ package dev.driftwood.store;
 
 import static dev.driftwood.store.ScriptedLog.SHARD;
 
-import dev.driftwood.cluster.Deadline;
-import dev.driftwood.cluster.consensus.Roster;
-import dev.driftwood.cluster.identity.NodeId;
-import dev.driftwood.cluster.liveness.Liveness;
-import dev.driftwood.cluster.map.ClusterMap;
-import dev.driftwood.cluster.map.Group;
-import dev.driftwood.cluster.map.MapCache;
-import dev.driftwood.cluster.map.Member;
-import dev.driftwood.cluster.map.Role;
-import dev.driftwood.cluster.map.Shard;
-import dev.driftwood.cluster.transport.Address;
-import dev.driftwood.cluster.transport.Relay;
-import dev.driftwood.cluster.transport.Secret;
-import dev.driftwood.cluster.transport.Transport;
+import dev.driftwood.base.Deadline;
+import dev.driftwood.net.identity.NodeId;
+import dev.driftwood.net.transport.Address;
+import dev.driftwood.net.transport.ClusterSecret;
+import dev.driftwood.net.transport.Relay;
+import dev.driftwood.net.transport.Transport;
+import dev.driftwood.replication.CommittedMembers;
+import dev.driftwood.replication.liveness.PeerSuspicion;
+import dev.driftwood.replication.map.ClusterMap;
+import dev.driftwood.replication.map.GroupPlacement;
+import dev.driftwood.replication.map.MapCache;
+import dev.driftwood.replication.map.Member;
+import dev.driftwood.replication.map.Role;
+import dev.driftwood.replication.map.Shard;
 import dev.driftwood.store.object.ObjectName;
 import dev.driftwood.store.object.ObjectVersion;
 import dev.driftwood.store.wire.Command;
@@ -143,7 +143,13 @@ final class StoreRig implements AutoCloseable {
                 1000 * MIB,
                 scrubPause);
         var store = new ReplicatedStore(
-                settings, transport, maps, new Liveness(transport, maps), groups, () -> isAnotherShardDown, meters);
+                settings,
+                transport,
+                maps,
+                new PeerSuspicion(transport, maps),
+                groups,
+                () -> isAnotherShardDown,
+                meters);
         members.add(new Member(id, Role.STORAGE, rack, transport.address()));
         nodes.add(new Node(store, transport, maps, groups, meters, settings.folder()));
         return nodes.getLast();
@@ -160,7 +166,7 @@ final class StoreRig implements AutoCloseable {
 
     private static Transport transport(NodeId id, MapCache maps, MeterRegistry meters) throws IOException {
         var anyPort = new Address("127.0.0.1", 0);
-        var secret = new Secret("a secret that only this test knows");
+        var secret = new ClusterSecret("a secret that only this test knows");
         return new Transport(id, new Transport.Settings(anyPort, anyPort, secret, 64 * MIB), maps, meters);
     }
 
@@ -192,8 +198,9 @@ final class StoreRig implements AutoCloseable {
 
     void setRoster(List<NodeId> voters, NodeId... listeners) {
         epoch++;
-        log.setRoster(new Roster(epoch, Set.copyOf(voters), Set.of(listeners)));
-        Group group = new Group(SHARD, false, voters, epoch, List.of(listeners), voters, voters.getFirst());
+        log.setRoster(new CommittedMembers(epoch, Set.copyOf(voters), Set.of(listeners)));
+        GroupPlacement group =
+                new GroupPlacement(SHARD, false, voters, epoch, List.of(listeners), voters, voters.getFirst());
         var map = new ClusterMap(1, epoch, members, List.of(new Shard(SHARD, Long.MIN_VALUE)), List.of(group));
         nodes.forEach(node -> node.maps().offer(map));
     }

@@ -3,7 +3,7 @@ package dev.driftwood.store;
 import static dev.driftwood.store.StoreRig.deadline;
 
 import com.google.protobuf.ByteString;
-import dev.driftwood.cluster.identity.NodeId;
+import dev.driftwood.net.identity.NodeId;
 import dev.driftwood.store.StoreRig.Node;
 import dev.driftwood.store.object.Condition;
 import dev.driftwood.store.object.Metadata;

@@ -2,7 +2,6 @@ package dev.driftwood.cli.author;
 
 import dev.driftwood.continuation.Effect;
 import dev.driftwood.continuation.Inputs;
-import dev.driftwood.continuation.InvalidModuleException;
 import dev.driftwood.continuation.Limits;
 import dev.driftwood.continuation.LoadedFunction;
 import dev.driftwood.continuation.Outcome;
@@ -11,6 +10,7 @@ import dev.driftwood.continuation.run.FunctionRuntime;
 import dev.driftwood.lab.Json;
 import dev.driftwood.lab.LabException;
 import dev.driftwood.lab.host.Folders;
+import dev.driftwood.wasm.InvalidModuleException;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Instant;

@@ -6,14 +6,14 @@ import dev.driftwood.cli.cluster.ClusterOptions;
 import dev.driftwood.lab.Checkout;
 import dev.driftwood.lab.Json;
 import dev.driftwood.lab.LabException;
-import dev.driftwood.lab.bench.Plan;
+import dev.driftwood.lab.bench.BenchmarkPlan;
 import dev.driftwood.lab.bench.report.Chart;
 import dev.driftwood.lab.bench.report.Report;
 import dev.driftwood.lab.bench.report.ScenarioReport;
 import dev.driftwood.lab.bench.report.Totals;
 import dev.driftwood.lab.cluster.ClusterSpec;
 import dev.driftwood.lab.host.ByteSize;
-import dev.driftwood.lab.host.Rights;
+import dev.driftwood.lab.host.HostPrivileges;
 import dev.driftwood.lab.media.CorpusSpec;
 import dev.driftwood.lab.media.MixSpec;
 import dev.driftwood.lab.network.LinkRate;
@@ -126,12 +126,12 @@ final class BenchOptions {
     @Nullable
     Integer measureSeconds;
 
-    Plan plan() {
+    BenchmarkPlan plan() {
         Scale scale = brief ? SHORT : FULL;
         MixSpec mix = namedMix();
         List<Integer> live = numbers("--live-state-kib", liveStateKib, 2);
         long start = System.nanoTime();
-        return new Plan(
+        return new BenchmarkPlan(
                 new CorpusSpec(
                         seed, requireNonNullElse(objects, scale.objects()), medianSize.bytes(), sigma, mix.profile()),
                 new MixSpec(
@@ -145,7 +145,7 @@ final class BenchOptions {
                         mix.profile()),
                 plainKeys,
                 cachePercent / 100,
-                new Plan.Timing(
+                new BenchmarkPlan.Timing(
                         Duration.ofSeconds(requireNonNullElse(warmUpSeconds, scale.warmUpSeconds())),
                         requireNonNullElse(probes, scale.probes()),
                         Duration.ofSeconds(requireNonNullElse(probeSeconds, scale.probeSeconds())),
@@ -177,7 +177,7 @@ final class BenchOptions {
     ClusterSpec cluster(ByteSize usualMemory) {
         ClusterSpec spec = lab.over(
                 REFERENCE_LAB.withMemory(uncapped ? null : usualMemory).withUplink(unshaped ? null : REFERENCE_UPLINK));
-        if ((spec.uplink() != null || spec.memory() != null) && !Rights.overNetwork()) {
+        if ((spec.uplink() != null || spec.memory() != null) && !HostPrivileges.overNetwork()) {
             throw new LabException("shaped racks and memory caps need root. Without it, add --unshaped --uncapped");
         }
         if (!"off".equals(spec.settings().get("reuse"))) {

@@ -1,8 +1,5 @@
 package dev.driftwood.cli.bench;
 
-import dev.driftwood.continuation.engine.Engine;
-import dev.driftwood.continuation.engine.aot.NativeEngine;
-import dev.driftwood.continuation.engine.jvm.JvmEngine;
 import dev.driftwood.invocation.function.EngineChoice;
 import dev.driftwood.lab.Checkout;
 import dev.driftwood.lab.Json;
@@ -11,6 +8,9 @@ import dev.driftwood.lab.bench.capture.Ratio;
 import dev.driftwood.lab.bench.capture.ScriptBenchmark;
 import dev.driftwood.lab.bench.capture.ScriptClusterBenchmark;
 import dev.driftwood.lab.host.Folders;
+import dev.driftwood.wasm.engine.Engine;
+import dev.driftwood.wasm.engine.aot.NativeEngine;
+import dev.driftwood.wasm.engine.jvm.JvmEngine;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.EnumSet;

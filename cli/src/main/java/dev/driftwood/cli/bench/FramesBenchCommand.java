@@ -1,7 +1,5 @@
 package dev.driftwood.cli.bench;
 
-import dev.driftwood.continuation.engine.aot.NativeEngine;
-import dev.driftwood.continuation.engine.jvm.JvmEngine;
 import dev.driftwood.invocation.function.EngineChoice;
 import dev.driftwood.lab.Checkout;
 import dev.driftwood.lab.Json;
@@ -10,6 +8,8 @@ import dev.driftwood.lab.bench.capture.FrameBenchmark;
 import dev.driftwood.lab.bench.capture.Ratio;
 import dev.driftwood.lab.host.Folders;
 import dev.driftwood.lab.media.synthesis.Clips;
+import dev.driftwood.wasm.engine.aot.NativeEngine;
+import dev.driftwood.wasm.engine.jvm.JvmEngine;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;

@@ -2,7 +2,7 @@ package dev.driftwood.cli.bench;
 
 import dev.driftwood.cli.client.Connection;
 import dev.driftwood.lab.LabException;
-import dev.driftwood.lab.bench.Rig;
+import dev.driftwood.lab.bench.BenchmarkCluster;
 import dev.driftwood.lab.bench.report.MediaReport;
 import dev.driftwood.lab.bench.scenario.MediaScenario;
 import dev.driftwood.lab.bench.scenario.MediaScenario.Row;
@@ -63,13 +63,14 @@ public final class MediaBenchCommand implements Runnable {
                 ? EnumSet.complementOf(EnumSet.of(Row.SUSTAINED))
                 : EnumSet.of(Row.GUEST, Row.QUIET, Row.GOODPUT);
         Set<Row> chosen = rows.isEmpty() ? usual : EnumSet.copyOf(rows);
-        Function<Rig, MediaReport> scenario = rig -> MediaScenario.run(rig, chosen, capacity.known());
+        Function<BenchmarkCluster, MediaReport> scenario = rig -> MediaScenario.run(rig, chosen, capacity.known());
         if (urls.isEmpty()) {
-            options.publish(Rig.onLab(options.plan(), options.cluster(), scenario));
+            options.publish(BenchmarkCluster.onLab(options.plan(), options.cluster(), scenario));
         } else if (clusterCores < 1 || options.describesALab()) {
             throw new LabException("--url needs --cluster-cores N, and takes none of the flags that describe a lab");
         } else {
-            options.publish(Rig.onCluster(options.plan(), Connection.clientsAt(urls), clusterCores, scenario));
+            options.publish(
+                    BenchmarkCluster.onCluster(options.plan(), Connection.clientsAt(urls), clusterCores, scenario));
         }
     }
 }

@@ -1,6 +1,6 @@
 package dev.driftwood.cli.bench;
 
-import dev.driftwood.lab.bench.Rig;
+import dev.driftwood.lab.bench.BenchmarkCluster;
 import dev.driftwood.lab.bench.scenario.OverloadScenario;
 import dev.driftwood.lab.bench.scenario.OverloadScenario.Row;
 import java.util.EnumSet;
@@ -33,7 +33,7 @@ public final class OverloadBenchCommand implements Runnable {
 
     @Override
     public void run() {
-        options.publish(Rig.onLab(
+        options.publish(BenchmarkCluster.onLab(
                 options.plan(),
                 options.cluster(),
                 rig -> OverloadScenario.run(rig, EnumSet.copyOf(rows), capacity.known())));

@@ -1,8 +1,8 @@
 package dev.driftwood.cli.bench;
 
 import dev.driftwood.lab.LabException;
-import dev.driftwood.lab.bench.Plan;
-import dev.driftwood.lab.bench.Rig;
+import dev.driftwood.lab.bench.BenchmarkCluster;
+import dev.driftwood.lab.bench.BenchmarkPlan;
 import dev.driftwood.lab.bench.peer.SharpService;
 import dev.driftwood.lab.bench.scenario.PeersScenario;
 import dev.driftwood.lab.bench.scenario.PeersScenario.Row;
@@ -49,8 +49,8 @@ public final class PeersBenchCommand implements Runnable {
             throw new LabException("sharp makes only thumbnails, so here --mix is reference or phones");
         }
         SharpService.install();
-        Plan plan = options.plan();
-        options.publish(Rig.onLab(
+        BenchmarkPlan plan = options.plan();
+        options.publish(BenchmarkCluster.onLab(
                 plan.withMix(plan.mix().withWeights(1, 0, 0, 0)),
                 options.cluster(),
                 rig -> PeersScenario.run(rig, EnumSet.copyOf(rows), rounds)));

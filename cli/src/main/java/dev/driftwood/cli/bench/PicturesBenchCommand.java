@@ -1,14 +1,14 @@
 package dev.driftwood.cli.bench;
 
-import dev.driftwood.continuation.engine.aot.NativeEngine;
 import dev.driftwood.lab.Checkout;
 import dev.driftwood.lab.Json;
 import dev.driftwood.lab.bench.pictures.PicturesBenchmark;
 import dev.driftwood.lab.bench.pictures.PicturesBenchmark.Comparison;
 import dev.driftwood.lab.bench.pictures.PicturesBenchmark.Step;
+import dev.driftwood.lab.host.ExternalCommand;
 import dev.driftwood.lab.host.Folders;
-import dev.driftwood.lab.host.Tool;
 import dev.driftwood.lab.media.synthesis.Photos;
+import dev.driftwood.wasm.engine.aot.NativeEngine;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -72,7 +72,7 @@ public final class PicturesBenchCommand implements Runnable {
         Path jpeg = folder.resolve("generated.jpg");
         Path heic = folder.resolve("generated.heic");
         Photos.write(jpeg, seed, GENERATED_BYTES);
-        Tool.of("heif-enc", "-p", "preset=fast", jpeg.toString(), "-o", heic.toString())
+        ExternalCommand.of("heif-enc", "-p", "preset=fast", jpeg.toString(), "-o", heic.toString())
                 .run();
         return List.of(jpeg, heic);
     }

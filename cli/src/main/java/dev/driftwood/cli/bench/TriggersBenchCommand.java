@@ -1,8 +1,8 @@
 package dev.driftwood.cli.bench;
 
 import dev.driftwood.lab.LabException;
-import dev.driftwood.lab.bench.Plan;
-import dev.driftwood.lab.bench.Rig;
+import dev.driftwood.lab.bench.BenchmarkCluster;
+import dev.driftwood.lab.bench.BenchmarkPlan;
 import dev.driftwood.lab.bench.scenario.TriggerScenario;
 import dev.driftwood.lab.bench.scenario.TriggerScenario.Row;
 import java.util.EnumSet;
@@ -34,8 +34,8 @@ public final class TriggersBenchCommand implements Runnable {
         if (options.hasOwnWeights()) {
             throw new LabException("these triggers make only thumbnails, so here --mix is reference or phones");
         }
-        Plan plan = options.plan();
-        options.publish(Rig.onLab(
+        BenchmarkPlan plan = options.plan();
+        options.publish(BenchmarkCluster.onLab(
                 plan.withMix(plan.mix().withWeights(1, 0, 0, 0)),
                 options.cluster(),
                 rig -> TriggerScenario.run(rig, EnumSet.copyOf(rows))));

@@ -6,7 +6,7 @@ import dev.driftwood.lab.LabException;
 import dev.driftwood.lab.chaos.Campaign;
 import dev.driftwood.lab.chaos.Recording;
 import dev.driftwood.lab.chaos.check.Report;
-import dev.driftwood.lab.chaos.fault.Expansion;
+import dev.driftwood.lab.chaos.fault.ClusterExpansion;
 import dev.driftwood.lab.cluster.ClusterSpec;
 import java.nio.file.Path;
 import java.util.Objects;
@@ -59,12 +59,12 @@ final class GrowCommand implements Callable<Integer> {
             throw new LabException("--to must be above --storage, and --step and --objects above zero");
         }
         Recording recording = load.recording();
-        var expansion = new Expansion(storage, step, objects, kills, recording.seed());
-        var measured = new AtomicReference<Expansion.Evenness>();
+        var expansion = new ClusterExpansion(storage, step, objects, kills, recording.seed());
+        var measured = new AtomicReference<ClusterExpansion.Evenness>();
         Report report =
                 new Campaign(recording, spec, Set.of()).run(false, (stage, _) -> measured.set(expansion.play(stage)));
 
-        Expansion.Evenness even = Objects.requireNonNull(measured.get());
+        ClusterExpansion.Evenness even = Objects.requireNonNull(measured.get());
         System.out.printf(
                 "%d shards became %d on %d nodes in %d s. On a node:%n  replicas %s%n  leaders  %s%n  objects  %s%n%n",
                 even.shardsBefore(),

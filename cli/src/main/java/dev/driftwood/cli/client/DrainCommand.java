@@ -1,7 +1,7 @@
 package dev.driftwood.cli.client;
 
+import dev.driftwood.base.Deadline;
 import dev.driftwood.cli.Output;
-import dev.driftwood.cluster.Deadline;
 import dev.driftwood.cluster.membership.ClusterStatus;
 import dev.driftwood.lab.Json;
 import dev.driftwood.lab.LabException;

@@ -1,7 +1,7 @@
 package dev.driftwood.cli.client;
 
+import dev.driftwood.base.PeriodicTask;
 import dev.driftwood.cli.Output;
-import dev.driftwood.cluster.Chore;
 import dev.driftwood.lab.LabException;
 import dev.driftwood.lab.client.DriftwoodClient;
 import dev.driftwood.lab.client.Response;
@@ -46,7 +46,7 @@ public final class PutCommand implements Runnable {
         }
         DriftwoodClient client = connection.client().withTimeout(ObjectParameter.TRANSFER_WAIT);
         try (var in = FileChannel.open(file);
-                var progress = new Chore("progress", PROGRESS_INTERVAL, () -> report(in))) {
+                var progress = new PeriodicTask("progress", PROGRESS_INTERVAL, () -> report(in))) {
             if (client.head(bucket).status() == 404) {
                 Replies.require(client.createBucket(bucket));
             }

@@ -1,8 +1,8 @@
 package dev.driftwood.cli.cluster;
 
-import dev.driftwood.cluster.tls.Authority;
-import dev.driftwood.cluster.tls.NodeCertificate;
 import dev.driftwood.lab.LabException;
+import dev.driftwood.net.tls.CertificateAuthority;
+import dev.driftwood.net.tls.NodeCertificate;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -60,7 +60,7 @@ public final class CertsCommand implements Runnable {
             throw new LabException("there is no authority in " + dir + ". Name its folder with --dir");
         }
         try {
-            var authority = new Authority(dir);
+            var authority = new CertificateAuthority(dir);
             if (!revoked.isEmpty()) {
                 authority.revoke(revoked.toArray(String[]::new));
                 System.out.printf(

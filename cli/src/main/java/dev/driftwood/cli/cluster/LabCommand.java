@@ -4,9 +4,9 @@ import dev.driftwood.cli.DirOption;
 import dev.driftwood.cli.Output;
 import dev.driftwood.cli.Table;
 import dev.driftwood.lab.LabException;
-import dev.driftwood.lab.cluster.Cut;
 import dev.driftwood.lab.cluster.LabNode;
 import dev.driftwood.lab.cluster.LocalCluster;
+import dev.driftwood.lab.cluster.NetworkCut;
 import dev.driftwood.lab.host.ByteSize;
 import dev.driftwood.lab.network.LinkRate;
 import java.util.ArrayList;
@@ -62,7 +62,7 @@ public final class LabCommand {
         List<String> except = new ArrayList<>();
 
         @Option(names = "--one-way", paramLabel = "outbound|inbound", description = "Lose only these packets.")
-        Cut.Direction direction = Cut.Direction.BOTH;
+        NetworkCut.Direction direction = NetworkCut.Direction.BOTH;
     }
 
     @Command(header = "SIGKILL a node.")
@@ -93,7 +93,7 @@ public final class LabCommand {
             header = "Cut a node or a rack off from the others. Needs root.",
             description = "Packets are dropped silently. Clients still reach every node. Cuts add up until healed.")
     void cut(@Mixin CutOptions cut, @Mixin DirOption dir) {
-        dir.open().cut(new Cut(cut.side, cut.from, cut.except, cut.direction));
+        dir.open().cut(new NetworkCut(cut.side, cut.from, cut.except, cut.direction));
     }
 
     @Command(header = "End all cuts.")

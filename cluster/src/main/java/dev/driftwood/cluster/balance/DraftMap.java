@@ -1,11 +1,11 @@
 package dev.driftwood.cluster.balance;
 
-import dev.driftwood.cluster.identity.NodeId;
-import dev.driftwood.cluster.map.ClusterMap;
-import dev.driftwood.cluster.map.Group;
-import dev.driftwood.cluster.map.GroupId;
-import dev.driftwood.cluster.map.Member;
-import dev.driftwood.cluster.map.ShardId;
+import dev.driftwood.net.identity.NodeId;
+import dev.driftwood.replication.map.ClusterMap;
+import dev.driftwood.replication.map.GroupId;
+import dev.driftwood.replication.map.GroupPlacement;
+import dev.driftwood.replication.map.Member;
+import dev.driftwood.replication.map.ShardId;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -21,63 +21,64 @@ final class DraftMap {
     private static final int LARGE_MAP_GROUP = 5;
 
     private final ClusterMap base;
-    private final Map<NodeId, Host> hosts = new LinkedHashMap<>();
-    private final Map<GroupId, Group> groups = new LinkedHashMap<>();
+    private final Map<NodeId, ReplicaCandidate> hosts = new LinkedHashMap<>();
+    private final Map<GroupId, GroupPlacement> groups = new LinkedHashMap<>();
     private final long racks;
 
-    DraftMap(ClusterMap base, Set<NodeId> silent, Shunned shunned) {
+    DraftMap(ClusterMap base, Set<NodeId> silent, PlacementExclusions placementExclusions) {
         this.base = base;
         base.members().stream()
                 .filter(Member::takesReplicas)
-                .forEach(member -> hosts.put(member.id(), new Host(member, silent.contains(member.id()), shunned)));
+                .forEach(member -> hosts.put(
+                        member.id(), new ReplicaCandidate(member, silent.contains(member.id()), placementExclusions)));
         this.racks = hosts.values().stream().map(host -> host.rack).distinct().count();
         base.groups().forEach(this::put);
     }
 
-    Collection<Host> hosts() {
+    Collection<ReplicaCandidate> hosts() {
         return hosts.values();
     }
 
     /** Empty for a node that is lost, draining, unknown or only computes: one that should hold nothing. */
-    Optional<Host> host(NodeId node) {
+    Optional<ReplicaCandidate> host(NodeId node) {
         return Optional.ofNullable(hosts.get(node));
     }
 
-    List<Host> hostsAmong(List<NodeId> nodes) {
+    List<ReplicaCandidate> hostsAmong(List<NodeId> nodes) {
         return nodes.stream().map(hosts::get).filter(Objects::nonNull).toList();
     }
 
-    List<Group> groups() {
+    List<GroupPlacement> groups() {
         return List.copyOf(groups.values());
     }
 
-    Group group(GroupId id) {
+    GroupPlacement group(GroupId id) {
         return Objects.requireNonNull(groups.get(id));
     }
 
     /** How many voters the group should have, if there are hosts enough. */
     int sizeOf(GroupId group) {
         if (group instanceof ShardId) {
-            return Planner.REPLICAS;
+            return RebalancePlanner.REPLICAS;
         }
         return racks >= LARGE_MAP_GROUP ? LARGE_MAP_GROUP : SMALL_MAP_GROUP;
     }
 
     /** The answering host with room that best joins {@code companions}: on a rack of its own if possible, and then the emptiest. */
-    Optional<Host> bestCompanion(GroupId group, List<NodeId> companions) {
-        List<Host> others = hostsAmong(companions);
+    Optional<ReplicaCandidate> bestCompanion(GroupId group, List<NodeId> companions) {
+        List<ReplicaCandidate> others = hostsAmong(companions);
         return hosts.values().stream()
                 .filter(host -> host.mayReceive() && !others.contains(host))
-                .min(Comparator.<Host, Boolean>comparing(host -> host.stalled)
+                .min(Comparator.<ReplicaCandidate, Boolean>comparing(host -> host.stalled)
                         .thenComparingInt(host -> rackMates(host, others))
-                        .thenComparingInt(Host::replicas)
+                        .thenComparingInt(ReplicaCandidate::replicas)
                         .thenComparingInt(host -> host.incoming)
                         .thenComparingLong(host -> host.lot(group)));
     }
 
-    static int rackMates(Host host, List<Host> others) {
+    static int rackMates(ReplicaCandidate host, List<ReplicaCandidate> others) {
         int mates = 0;
-        for (Host other : others) {
+        for (ReplicaCandidate other : others) {
             if (!other.equals(host) && other.rack.equals(host.rack)) {
                 mates++;
             }
@@ -86,7 +87,7 @@ final class DraftMap {
     }
 
     /** Changes the group's wanted voters, and its preferred leader if that one is no longer among them. */
-    void want(Group group, List<NodeId> wanted) {
+    void want(GroupPlacement group, List<NodeId> wanted) {
         boolean keepsLeader = wanted.contains(group.preferredLeader()) && hosts.containsKey(group.preferredLeader());
         NodeId leader = keepsLeader
                 ? group.preferredLeader()
@@ -97,26 +98,26 @@ final class DraftMap {
         put(group.withWanted(wanted, leader));
     }
 
-    void put(Group group) {
-        Group replaced = groups.put(group.id(), group);
+    void put(GroupPlacement group) {
+        GroupPlacement replaced = groups.put(group.id(), group);
         if (replaced != null) {
             tally(replaced, -1);
         }
         tally(group, +1);
     }
 
-    List<Group> changes() {
+    List<GroupPlacement> changes() {
         return groups.values().stream()
                 .filter(group -> !base.group(group.id()).equals(Optional.of(group)))
                 .toList();
     }
 
-    private void tally(Group group, int sign) {
+    private void tally(GroupPlacement group, int sign) {
         if (!(group.id() instanceof ShardId)) {
             return;
         }
         host(group.preferredLeader()).ifPresent(leader -> leader.leads += sign);
-        for (Host host : hostsAmong(group.wanted())) {
+        for (ReplicaCandidate host : hostsAmong(group.wanted())) {
             if (sign > 0) {
                 host.shards.add(group.id());
             } else {

@@ -1,14 +1,14 @@
 package dev.driftwood.cluster.membership;
 
-import dev.driftwood.cluster.balance.Growth;
-import dev.driftwood.cluster.balance.Planner;
-import dev.driftwood.cluster.balance.Shunned;
-import dev.driftwood.cluster.identity.NodeId;
-import dev.driftwood.cluster.map.ClusterMap;
-import dev.driftwood.cluster.map.Group;
-import dev.driftwood.cluster.map.GroupId;
-import dev.driftwood.cluster.map.Member;
-import dev.driftwood.cluster.map.ShardId;
+import dev.driftwood.cluster.balance.PlacementExclusions;
+import dev.driftwood.cluster.balance.RebalancePlanner;
+import dev.driftwood.cluster.balance.SplitPolicy;
+import dev.driftwood.net.identity.NodeId;
+import dev.driftwood.replication.map.ClusterMap;
+import dev.driftwood.replication.map.GroupId;
+import dev.driftwood.replication.map.GroupPlacement;
+import dev.driftwood.replication.map.Member;
+import dev.driftwood.replication.map.ShardId;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -49,7 +49,7 @@ public record ClusterStatus(
             Predicate<NodeId> isStarved,
             Map<NodeId, List<String>> waiting,
             Set<NodeId> behind,
-            Shunned shunned,
+            PlacementExclusions placementExclusions,
             boolean isRollCallConclusive) {
         Predicate<NodeId> absent = node -> suspects.contains(node)
                 || behind.contains(node)
@@ -65,8 +65,8 @@ public record ClusterStatus(
                 && map.members().stream()
                         .allMatch(member -> member.takesReplicas()
                                 || map.groupsOn(member.id()).isEmpty())
-                && Planner.plan(map, Set.of(), shunned).isEmpty()
-                && map.shards().stream().noneMatch(shard -> Growth.shouldSplit(map, shard.id(), _ -> false));
+                && RebalancePlanner.plan(map, Set.of(), placementExclusions).isEmpty()
+                && map.shards().stream().noneMatch(shard -> SplitPolicy.shouldSplit(map, shard.id(), _ -> false));
         return new ClusterStatus(
                 map.epoch(),
                 settled,
@@ -85,7 +85,7 @@ public record ClusterStatus(
 
     private static Node describe(ClusterMap map, Member member, String health, List<String> waitingFor) {
         NodeId id = member.id();
-        List<Group> shards = map.groupsOn(id).stream()
+        List<GroupPlacement> shards = map.groupsOn(id).stream()
                 .filter(group -> group.id() instanceof ShardId)
                 .toList();
         return new Node(
@@ -120,7 +120,7 @@ public record ClusterStatus(
         return behind.contains(node) ? "behind" : "up";
     }
 
-    private static int count(List<Group> groups, Predicate<Group> condition) {
+    private static int count(List<GroupPlacement> groups, Predicate<GroupPlacement> condition) {
         return (int) groups.stream().filter(condition).count();
     }
 }

@@ -2,10 +2,10 @@ package dev.driftwood.cluster.membership;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.driftwood.cluster.SealedFile;
-import dev.driftwood.cluster.map.ClusterMap;
-import dev.driftwood.cluster.map.Role;
-import dev.driftwood.cluster.transport.Address;
+import dev.driftwood.base.ChecksummedFile;
+import dev.driftwood.net.transport.Address;
+import dev.driftwood.replication.map.ClusterMap;
+import dev.driftwood.replication.map.Role;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -54,7 +54,7 @@ final class FoundingMark {
             if (!hasOthers) {
                 Files.deleteIfExists(path);
             } else if (ifPresent().isEmpty()) {
-                SealedFile.replaceWhole(path, text.getBytes(UTF_8));
+                ChecksummedFile.replaceWhole(path, text.getBytes(UTF_8));
             }
         } catch (IOException e) {
             log.warn("Cannot keep {}, so set cluster.founding_nodes=0 on the seeds: {}", path, e.toString());

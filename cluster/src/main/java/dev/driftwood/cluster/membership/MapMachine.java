@@ -2,27 +2,27 @@ package dev.driftwood.cluster.membership;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
-import dev.driftwood.cluster.balance.Planner;
-import dev.driftwood.cluster.consensus.Context;
-import dev.driftwood.cluster.consensus.Machine;
-import dev.driftwood.cluster.consensus.MachineId;
-import dev.driftwood.cluster.consensus.Table;
-import dev.driftwood.cluster.consensus.TableView;
-import dev.driftwood.cluster.identity.NodeId;
-import dev.driftwood.cluster.map.ClusterMap;
-import dev.driftwood.cluster.map.Group;
-import dev.driftwood.cluster.map.GroupId;
-import dev.driftwood.cluster.map.MapUpdates;
-import dev.driftwood.cluster.map.Member;
-import dev.driftwood.cluster.map.Shard;
-import dev.driftwood.cluster.map.ShardId;
-import dev.driftwood.cluster.map.wire.MapUpdate;
+import dev.driftwood.cluster.balance.RebalancePlanner;
 import dev.driftwood.cluster.membership.wire.Join;
 import dev.driftwood.cluster.membership.wire.MapCommand;
 import dev.driftwood.cluster.membership.wire.MapQuery;
 import dev.driftwood.cluster.membership.wire.MapResult;
 import dev.driftwood.cluster.membership.wire.MapResult.Refusal;
 import dev.driftwood.cluster.membership.wire.Report;
+import dev.driftwood.net.identity.NodeId;
+import dev.driftwood.replication.ApplyContext;
+import dev.driftwood.replication.MachineId;
+import dev.driftwood.replication.ReplicatedMachine;
+import dev.driftwood.replication.Table;
+import dev.driftwood.replication.TableView;
+import dev.driftwood.replication.map.ClusterMap;
+import dev.driftwood.replication.map.GroupId;
+import dev.driftwood.replication.map.GroupPlacement;
+import dev.driftwood.replication.map.MapUpdates;
+import dev.driftwood.replication.map.Member;
+import dev.driftwood.replication.map.Shard;
+import dev.driftwood.replication.map.ShardId;
+import dev.driftwood.replication.map.wire.MapUpdate;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -39,7 +39,7 @@ import java.util.Optional;
  * "epoch" -> its epoch in decimal, so that asking whether anything changed costs the same in any cluster
  * </pre>
  */
-public final class MapMachine implements Machine {
+public final class MapMachine implements ReplicatedMachine {
     static final MachineId ID = new MachineId(1);
 
     private static final ByteString MAP_KEY = ByteString.copyFromUtf8("map");
@@ -59,7 +59,7 @@ public final class MapMachine implements Machine {
     }
 
     @Override
-    public ByteString apply(ByteString command, Table state, Context context) {
+    public ByteString apply(ByteString command, Table state, ApplyContext context) {
         ClusterMap map = newerThan(0, state).orElse(ClusterMap.NONE);
         try {
             ClusterMap next = change(map, MapCommand.parseFrom(command));
@@ -86,7 +86,7 @@ public final class MapMachine implements Machine {
     }
 
     @Override
-    public ByteString query(ByteString query, TableView state, Context context) {
+    public ByteString query(ByteString query, TableView state, ApplyContext context) {
         try {
             boolean newer = epochIn(state) > MapQuery.parseFrom(query).getNewerThan();
             return newer ? state.get(MAP_KEY).orElseThrow() : ByteString.EMPTY;
@@ -160,7 +160,7 @@ public final class MapMachine implements Machine {
                         group -> Math.max(group.voters().size(), group.wanted().size()))
                 .max()
                 .orElse(0);
-        int copies = Math.min(most, Planner.REPLICAS);
+        int copies = Math.min(most, RebalancePlanner.REPLICAS);
         require(!member.takesReplicas() || remaining >= copies, Refusal.TOO_FEW_NODES);
         return map.next(List.of(member.withDraining(true)), List.of());
     }
@@ -170,7 +170,7 @@ public final class MapMachine implements Machine {
         for (Report.Split split : report.getSplitsList()) {
             map = with(map, split);
         }
-        var changed = new ArrayList<Group>();
+        var changed = new ArrayList<GroupPlacement>();
         for (Report.Voters voters : report.getGroupsList()) {
             List<NodeId> nodes =
                     voters.getNodesList().stream().map(NodeId::parse).toList();
@@ -185,7 +185,7 @@ public final class MapMachine implements Machine {
     /** A child comes only after its parent, so the map sends every hash to a shard that has it or once had it. */
     private static ClusterMap with(ClusterMap map, Report.Split split) throws Refused {
         var child = new ShardId(split.getChild().getGroup());
-        Optional<Group> parent = map.group(new ShardId(split.getParent()));
+        Optional<GroupPlacement> parent = map.group(new ShardId(split.getParent()));
         if (parent.isEmpty() || map.group(child).isPresent()) {
             return map;
         }
@@ -196,7 +196,7 @@ public final class MapMachine implements Machine {
                 voters.contains(parent.get().preferredLeader()) ? parent.get().preferredLeader() : voters.getFirst();
         return map.with(
                 new Shard(child, split.getFirstHash()),
-                new Group(child, true, voters, split.getChild().getIndex(), List.of(), voters, leader));
+                new GroupPlacement(child, true, voters, split.getChild().getIndex(), List.of(), voters, leader));
     }
 
     private static void require(boolean condition, Refusal otherwise) throws Refused {

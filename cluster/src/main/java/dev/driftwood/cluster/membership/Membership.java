@@ -1,25 +1,25 @@
 package dev.driftwood.cluster.membership;
 
 import com.google.protobuf.Empty;
-import dev.driftwood.cluster.Deadline;
-import dev.driftwood.cluster.balance.Shunned;
-import dev.driftwood.cluster.consensus.Groups;
-import dev.driftwood.cluster.consensus.NotApplied;
-import dev.driftwood.cluster.consensus.OutcomeUnknown;
-import dev.driftwood.cluster.consensus.witness.WitnessAdmin;
-import dev.driftwood.cluster.identity.Identity;
-import dev.driftwood.cluster.identity.NodeId;
-import dev.driftwood.cluster.map.ClusterMap;
-import dev.driftwood.cluster.map.GroupId;
-import dev.driftwood.cluster.map.MapCache;
-import dev.driftwood.cluster.map.Member;
-import dev.driftwood.cluster.map.Role;
+import dev.driftwood.base.Deadline;
+import dev.driftwood.cluster.balance.PlacementExclusions;
 import dev.driftwood.cluster.membership.wire.Absentees;
 import dev.driftwood.cluster.membership.wire.Drain;
 import dev.driftwood.cluster.membership.wire.MapCommand;
-import dev.driftwood.cluster.transport.Address;
-import dev.driftwood.cluster.transport.CallFailed;
-import dev.driftwood.cluster.transport.Transport;
+import dev.driftwood.net.identity.Identity;
+import dev.driftwood.net.identity.NodeId;
+import dev.driftwood.net.transport.Address;
+import dev.driftwood.net.transport.CallFailed;
+import dev.driftwood.net.transport.Transport;
+import dev.driftwood.replication.Groups;
+import dev.driftwood.replication.NotApplied;
+import dev.driftwood.replication.OutcomeUnknown;
+import dev.driftwood.replication.map.ClusterMap;
+import dev.driftwood.replication.map.GroupId;
+import dev.driftwood.replication.map.MapCache;
+import dev.driftwood.replication.map.Member;
+import dev.driftwood.replication.map.Role;
+import dev.driftwood.replication.witness.WitnessAdmin;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.nio.file.Path;
@@ -40,7 +40,7 @@ import java.util.stream.Stream;
  * Steward     the map's leader calls the roll, and plans where replicas should be
  * Gossip      each new map spreads to every node, and each group's leader makes its part come true
  * Splitter    they also split their shards, once the map shows that the cluster has outgrown them
- * Reporter    those leaders tell the map what they have done, and the steward plans again
+ * Reporter    those leaders tell the map what they have done, and the controller plans again
  * </pre>
  */
 public final class Membership implements AutoCloseable {
@@ -73,13 +73,13 @@ public final class Membership implements AutoCloseable {
 
     private final Transport transport;
     private final MapCache maps;
-    private final MapLog mapLog;
-    private final Gossip gossip;
-    private final Discovery discovery;
-    private final Enrolment enrolment;
-    private final Steward steward;
-    private final Reporter reporter;
-    private final Splitter splitter;
+    private final MapClient mapLog;
+    private final MapGossip gossip;
+    private final ClusterDiscovery discovery;
+    private final NodeRegistration enrolment;
+    private final ClusterController clusterController;
+    private final GroupStatusReporter reporter;
+    private final ShardSplitter splitter;
 
     /** Registers the map's machine, so it comes before {@code groups} is started. */
     public Membership(
@@ -92,13 +92,13 @@ public final class Membership implements AutoCloseable {
         var self = new Member(identity.id(), settings.role(), settings.rack(), transport.address());
         this.transport = transport;
         this.maps = maps;
-        this.mapLog = new MapLog(groups, maps);
-        this.gossip = new Gossip(transport, maps, settings.seeds(), groups::isWaitingForWitnesses, groups::holding);
-        this.discovery = new Discovery(self, settings, transport, maps, gossip);
-        this.enrolment = new Enrolment(self, identity, discovery, gossip, mapLog);
-        this.steward = new Steward(mapLog, gossip, settings.lostAfter());
-        this.reporter = new Reporter(mapLog);
-        this.splitter = new Splitter(mapLog, transport::isUnresponsive);
+        this.mapLog = new MapClient(groups, maps);
+        this.gossip = new MapGossip(transport, maps, settings.seeds(), groups::isWaitingForWitnesses, groups::holding);
+        this.discovery = new ClusterDiscovery(self, settings, transport, maps, gossip);
+        this.enrolment = new NodeRegistration(self, identity, discovery, gossip, mapLog);
+        this.clusterController = new ClusterController(mapLog, gossip, settings.lostAfter());
+        this.reporter = new GroupStatusReporter(mapLog);
+        this.splitter = new ShardSplitter(mapLog, transport::isUnresponsive);
         groups.register(new MapMachine());
         measure(maps, metrics);
     }
@@ -108,7 +108,7 @@ public final class Membership implements AutoCloseable {
         enrolment.start();
         discovery.serve();
         gossip.start();
-        steward.start(transport);
+        clusterController.start(transport);
         reporter.start();
         splitter.start();
     }
@@ -145,14 +145,15 @@ public final class Membership implements AutoCloseable {
                         Deadline.after(STATUS_WAIT));
         map.members().stream().map(Member::id).filter(transport::isUnresponsive).forEach(suspects::add);
         Absentees found = rollCall.orElse(Absentees.getDefaultInstance());
-        var shunned = new Shunned(nodes(found.getShortOfRoomList()), nodes(found.getStalledList()));
+        var placementExclusions =
+                new PlacementExclusions(nodes(found.getShortOfRoomList()), nodes(found.getStalledList()));
         return ClusterStatus.of(
                 map,
                 suspects,
                 transport::isStarved,
                 waiting,
                 nodes(found.getBehindList()),
-                shunned,
+                placementExclusions,
                 found.getConclusive());
     }
 
@@ -205,7 +206,8 @@ public final class Membership implements AutoCloseable {
 
     private Optional<Absentees> rollCallAt(NodeId leader, Deadline deadline) {
         try {
-            return Optional.of(transport.call(leader, Steward.ABSENTEES, Empty.getDefaultInstance(), deadline));
+            return Optional.of(
+                    transport.call(leader, ClusterController.ABSENTEES, Empty.getDefaultInstance(), deadline));
         } catch (CallFailed _) {
             return Optional.empty();
         }
@@ -227,7 +229,7 @@ public final class Membership implements AutoCloseable {
     public void close() {
         splitter.close();
         reporter.close();
-        steward.close();
+        clusterController.close();
         enrolment.close();
         gossip.close();
     }

@@ -2,15 +2,15 @@ package dev.driftwood.cluster.membership;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.driftwood.cluster.balance.FirstMap;
-import dev.driftwood.cluster.identity.NodeId;
-import dev.driftwood.cluster.map.ClusterMap;
-import dev.driftwood.cluster.map.Group;
-import dev.driftwood.cluster.map.GroupId;
-import dev.driftwood.cluster.map.MapUpdates;
-import dev.driftwood.cluster.map.Member;
-import dev.driftwood.cluster.map.Members;
-import dev.driftwood.cluster.map.ShardId;
+import dev.driftwood.cluster.balance.InitialLayout;
+import dev.driftwood.net.identity.NodeId;
+import dev.driftwood.replication.map.ClusterMap;
+import dev.driftwood.replication.map.GroupId;
+import dev.driftwood.replication.map.GroupPlacement;
+import dev.driftwood.replication.map.MapUpdates;
+import dev.driftwood.replication.map.Member;
+import dev.driftwood.replication.map.Members;
+import dev.driftwood.replication.map.ShardId;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Random;
@@ -74,7 +74,8 @@ class BalancingTest {
 
         cluster.join(newcomer);
         while (cluster.round()) {
-            assertThat(cluster.map().groups().stream().filter(Group::isMoving)).hasSizeLessThan(5);
+            assertThat(cluster.map().groups().stream().filter(GroupPlacement::isMoving))
+                    .hasSizeLessThan(5);
         }
         report("a join", cluster);
 
@@ -180,7 +181,7 @@ class BalancingTest {
         var founders = IntStream.range(0, 6)
                 .mapToObj(number -> Members.storage(number, 6))
                 .toList();
-        var cluster = new SimulatedCluster(FirstMap.of(1, founders, 240), 0);
+        var cluster = new SimulatedCluster(InitialLayout.of(1, founders, 240), 0);
 
         IntStream.range(6, 60).forEach(number -> cluster.join(Members.storage(number, 6)));
         report("growing from 6 to 60, which needs " + 54 * 12, cluster.settle());
@@ -251,19 +252,19 @@ class BalancingTest {
         int steps = 0;
         for (; reached.size() < NODES && steps < NODES; steps++) {
             frontier = frontier.stream()
-                    .flatMap(node -> Gossip.neighbours(LARGE, node).stream().map(Member::id))
+                    .flatMap(node -> MapGossip.neighbours(LARGE, node).stream().map(Member::id))
                     .filter(reached::add)
                     .toList();
         }
 
         assertThat(steps).isLessThan(12);
-        assertThat(Gossip.neighbours(LARGE, victim)).hasSizeLessThan(12);
+        assertThat(MapGossip.neighbours(LARGE, victim)).hasSizeLessThan(12);
     }
 
     private static void assertWholeAndSpread(ClusterMap map) {
         var working = map.members().stream().filter(Member::takesReplicas).toList();
         int racks = (int) working.stream().map(Member::rack).distinct().count();
-        for (Group group : map.groups()) {
+        for (GroupPlacement group : map.groups()) {
             var voters = group.voters().stream()
                     .map(node -> map.member(node).orElseThrow())
                     .toList();

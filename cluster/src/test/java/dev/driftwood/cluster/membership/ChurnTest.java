@@ -3,12 +3,12 @@ package dev.driftwood.cluster.membership;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
-import dev.driftwood.cluster.identity.NodeId;
-import dev.driftwood.cluster.map.ClusterMap;
-import dev.driftwood.cluster.map.Group;
-import dev.driftwood.cluster.map.GroupId;
-import dev.driftwood.cluster.map.Member;
-import dev.driftwood.cluster.map.Members;
+import dev.driftwood.net.identity.NodeId;
+import dev.driftwood.replication.map.ClusterMap;
+import dev.driftwood.replication.map.GroupId;
+import dev.driftwood.replication.map.GroupPlacement;
+import dev.driftwood.replication.map.Member;
+import dev.driftwood.replication.map.Members;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -78,7 +78,7 @@ class ChurnTest {
             outages.ofTheMap += absent.getOrDefault(GroupId.MAP, 0) > 2 ? elapsed : 0;
             int after = troubles.merge(change.node(), change.mishaps(), Integer::sum);
             int gone = Integer.signum(after) - Integer.signum(after - change.mishaps());
-            for (Group group : MAP.groupsOn(change.node())) {
+            for (GroupPlacement group : MAP.groupsOn(change.node())) {
                 int missing = absent.merge(group.id(), gone, Integer::sum);
                 int lost = group.id().equals(GroupId.MAP) ? 0 : missing / 2 - (missing - gone) / 2;
                 shardsOut += lost;

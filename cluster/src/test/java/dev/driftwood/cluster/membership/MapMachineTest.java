@@ -2,16 +2,16 @@ package dev.driftwood.cluster.membership;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.driftwood.cluster.identity.NodeId;
-import dev.driftwood.cluster.map.ClusterMap;
-import dev.driftwood.cluster.map.Group;
-import dev.driftwood.cluster.map.MapUpdates;
-import dev.driftwood.cluster.map.Member;
-import dev.driftwood.cluster.map.Members;
-import dev.driftwood.cluster.map.Role;
 import dev.driftwood.cluster.membership.wire.MapCommand;
 import dev.driftwood.cluster.membership.wire.MapResult.Refusal;
 import dev.driftwood.cluster.membership.wire.Report;
+import dev.driftwood.net.identity.NodeId;
+import dev.driftwood.replication.map.ClusterMap;
+import dev.driftwood.replication.map.GroupPlacement;
+import dev.driftwood.replication.map.MapUpdates;
+import dev.driftwood.replication.map.Member;
+import dev.driftwood.replication.map.Members;
+import dev.driftwood.replication.map.Role;
 import dev.driftwood.testing.ExpectedToFail;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -72,7 +72,7 @@ class MapMachineTest {
         cluster.apply(split);
 
         assertThat(cluster.map().groups())
-                .filteredOn(Group::hasHistory)
+                .filteredOn(GroupPlacement::hasHistory)
                 .map(group -> group.id().value())
                 .containsExactly(99);
     }
@@ -90,7 +90,7 @@ class MapMachineTest {
     @Test
     void aLateReportDoesNotTurnTheMapBack() {
         cluster.join(Members.withNewDisk(s0));
-        Group moved = cluster.settle().map().groups().get(1);
+        GroupPlacement moved = cluster.settle().map().groups().get(1);
         var report = Report.newBuilder();
         report.addGroupsBuilder()
                 .setGroup(moved.id().value())
@@ -117,7 +117,7 @@ class MapMachineTest {
     /** A lost voter goes just before its successor is promoted, and a revival leaves only one. */
     @Test
     void aShardThatIsShortOfAVoterDoesNotLetAnotherNodeBeDrained() {
-        Group shard = first.group(first.shards().getFirst().id()).orElseThrow();
+        GroupPlacement shard = first.group(first.shards().getFirst().id()).orElseThrow();
         var report = Report.newBuilder();
         report.addGroupsBuilder()
                 .setGroup(shard.id().value())
@@ -151,10 +151,10 @@ class MapMachineTest {
 
     @Test
     void aNodeThatMayHaveBecomeAVoterIsNotForgottenBeforeItsGroupReports() {
-        Group group = first.groups().get(1);
+        GroupPlacement group = first.groups().get(1);
         NodeId newcomer = Members.storage(3, 3).id();
 
-        Group calledOff =
+        GroupPlacement calledOff =
                 group.withWanted(List.of(newcomer), newcomer).withWanted(group.voters(), group.preferredLeader());
 
         assertThat(calledOff.hosts()).contains(newcomer);

@@ -3,16 +3,16 @@ package dev.driftwood.cluster.membership;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
-import dev.driftwood.cluster.balance.FirstMap;
-import dev.driftwood.cluster.consensus.Groups;
-import dev.driftwood.cluster.identity.Identity;
-import dev.driftwood.cluster.map.MapCache;
-import dev.driftwood.cluster.map.Member;
-import dev.driftwood.cluster.map.Role;
+import dev.driftwood.cluster.balance.InitialLayout;
 import dev.driftwood.cluster.membership.wire.Absentees;
-import dev.driftwood.cluster.transport.Address;
-import dev.driftwood.cluster.transport.Secret;
-import dev.driftwood.cluster.transport.Transport;
+import dev.driftwood.net.identity.Identity;
+import dev.driftwood.net.transport.Address;
+import dev.driftwood.net.transport.ClusterSecret;
+import dev.driftwood.net.transport.Transport;
+import dev.driftwood.replication.Groups;
+import dev.driftwood.replication.map.MapCache;
+import dev.driftwood.replication.map.Member;
+import dev.driftwood.replication.map.Role;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.io.IOException;
 import java.lang.reflect.Proxy;
@@ -33,7 +33,7 @@ class OutageReportTest {
         Identity identity = Identity.open(folder, "s0");
         var maps = new MapCache(folder);
         var anyPort = new Address("127.0.0.1", 0);
-        var network = new Transport.Settings(anyPort, anyPort, new Secret("the cluster's own secret"), 1 << 24);
+        var network = new Transport.Settings(anyPort, anyPort, new ClusterSecret("the cluster's own secret"), 1 << 24);
         var meters = new SimpleMeterRegistry();
         var groups = (Groups) Proxy.newProxyInstance(
                 Groups.class.getClassLoader(),
@@ -47,9 +47,10 @@ class OutageReportTest {
                 Role.STORAGE, "r0", List.of(), Optional.empty(), Optional.empty(), Duration.ofMinutes(10));
         try (var transport = new Transport(identity.id(), network, maps, meters);
                 var membership = new Membership(settings, identity, transport, maps, groups, meters)) {
-            maps.offer(FirstMap.of(1, List.of(new Member(identity.id(), Role.STORAGE, "r0", transport.address())), 1));
+            maps.offer(InitialLayout.of(
+                    1, List.of(new Member(identity.id(), Role.STORAGE, "r0", transport.address())), 1));
             transport.serve(
-                    Steward.ABSENTEES,
+                    ClusterController.ABSENTEES,
                     (_, _) -> Absentees.newBuilder().setConclusive(isConclusive).build());
 
             assertThat(membership.mayAnyShardBeDown()).isEqualTo(!isConclusive);

@@ -2,12 +2,12 @@ package dev.driftwood.cluster.membership;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.driftwood.cluster.balance.Shunned;
-import dev.driftwood.cluster.identity.NodeId;
-import dev.driftwood.cluster.map.ClusterMap;
-import dev.driftwood.cluster.map.Group;
-import dev.driftwood.cluster.map.Member;
-import dev.driftwood.cluster.map.Members;
+import dev.driftwood.cluster.balance.PlacementExclusions;
+import dev.driftwood.net.identity.NodeId;
+import dev.driftwood.replication.map.ClusterMap;
+import dev.driftwood.replication.map.GroupPlacement;
+import dev.driftwood.replication.map.Member;
+import dev.driftwood.replication.map.Members;
 import java.time.Duration;
 import java.util.Map;
 import java.util.Set;
@@ -28,10 +28,12 @@ class PoorReceiversTest {
     void aRepairGoesElsewhereIfItsNewcomerHasNoRoomOrMakesNoProgress(boolean hasRoom) {
         ClusterMap stuck = stuckRepair();
 
-        cluster.shunned = hasRoom ? new Shunned(Set.of(), Set.of(poor)) : new Shunned(Set.of(poor), Set.of());
+        cluster.placementExclusions = hasRoom
+                ? new PlacementExclusions(Set.of(), Set.of(poor))
+                : new PlacementExclusions(Set.of(poor), Set.of());
         ClusterMap map = cluster.settle().map();
 
-        assertThat(stuck.groups()).anyMatch(Group::isMoving);
+        assertThat(stuck.groups()).anyMatch(GroupPlacement::isMoving);
         assertThat(map.groupsOn(lost)).isEmpty();
         assertThat(map.groups())
                 .allMatch(group -> group.isSettled() && group.voters().size() == 3);
@@ -42,7 +44,7 @@ class PoorReceiversTest {
     void aStalledNodeKeepsARepairThatNobodyElseCanTake() {
         var small = new SimulatedCluster(Members.founded(3, 3), 0);
         Member heir = Members.withNewDisk(Members.storage(0, 3));
-        small.shunned = new Shunned(Set.of(), Set.of(heir.id()));
+        small.placementExclusions = new PlacementExclusions(Set.of(), Set.of(heir.id()));
         small.join(heir);
 
         assertThat(small.settle().map().groups())
@@ -52,14 +54,14 @@ class PoorReceiversTest {
     @Test
     void aNewcomerIsStalledOnlyAfterAWholeWaitWithoutProgressAndIsThenTriedAgain() {
         ClusterMap map = stuckRepair();
-        var stalls = new Stalls();
+        var stalls = new StalledMoveDetector();
 
-        pass(stalls, map, Set.of(poor), Stalls.PATIENCE.multipliedBy(3));
-        pass(stalls, map, Set.of(), Stalls.PATIENCE.minus(ROUND));
+        pass(stalls, map, Set.of(poor), StalledMoveDetector.PATIENCE.multipliedBy(3));
+        pass(stalls, map, Set.of(), StalledMoveDetector.PATIENCE.minus(ROUND));
         assertThat(stalls.stalled()).isEmpty();
         pass(stalls, map, Set.of(), ROUND);
         assertThat(stalls.stalled()).containsExactly(poor);
-        pass(stalls, Members.founded(5, 1), Set.of(), Stalls.REMEMBERED);
+        pass(stalls, Members.founded(5, 1), Set.of(), StalledMoveDetector.REMEMBERED);
         assertThat(stalls.stalled()).isEmpty();
     }
 
@@ -79,10 +81,10 @@ class PoorReceiversTest {
     }
 
     private ClusterStatus statusOf(ClusterMap map, Set<NodeId> behind) {
-        return ClusterStatus.of(map, Set.of(), _ -> false, Map.of(), behind, cluster.shunned, true);
+        return ClusterStatus.of(map, Set.of(), _ -> false, Map.of(), behind, cluster.placementExclusions, true);
     }
 
-    private void pass(Stalls stalls, ClusterMap map, Set<NodeId> receiving, Duration time) {
+    private void pass(StalledMoveDetector stalls, ClusterMap map, Set<NodeId> receiving, Duration time) {
         for (long round = 0; round < time.dividedBy(ROUND); round++) {
             stalls.record(map, Set.of(lost), receiving, ROUND);
         }

@@ -3,28 +3,28 @@ package dev.driftwood.cluster.membership;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.InvalidProtocolBufferException;
-import dev.driftwood.cluster.balance.Growth;
-import dev.driftwood.cluster.balance.Planner;
-import dev.driftwood.cluster.balance.Shunned;
-import dev.driftwood.cluster.consensus.Context;
-import dev.driftwood.cluster.consensus.MemoryTable;
-import dev.driftwood.cluster.consensus.Roster;
-import dev.driftwood.cluster.identity.NodeId;
-import dev.driftwood.cluster.map.ClusterMap;
-import dev.driftwood.cluster.map.Group;
-import dev.driftwood.cluster.map.GroupId;
-import dev.driftwood.cluster.map.HashRange;
-import dev.driftwood.cluster.map.MapUpdates;
-import dev.driftwood.cluster.map.Member;
-import dev.driftwood.cluster.map.Shard;
-import dev.driftwood.cluster.map.ShardId;
-import dev.driftwood.cluster.membership.RollCall.Attendance;
+import dev.driftwood.cluster.balance.PlacementExclusions;
+import dev.driftwood.cluster.balance.RebalancePlanner;
+import dev.driftwood.cluster.balance.SplitPolicy;
+import dev.driftwood.cluster.membership.FailureDetector.Attendance;
 import dev.driftwood.cluster.membership.wire.Drain;
 import dev.driftwood.cluster.membership.wire.Join;
 import dev.driftwood.cluster.membership.wire.MapCommand;
 import dev.driftwood.cluster.membership.wire.MapResult;
 import dev.driftwood.cluster.membership.wire.MapResult.Refusal;
 import dev.driftwood.cluster.membership.wire.Report;
+import dev.driftwood.net.identity.NodeId;
+import dev.driftwood.replication.ApplyContext;
+import dev.driftwood.replication.CommittedMembers;
+import dev.driftwood.replication.MemoryTable;
+import dev.driftwood.replication.map.ClusterMap;
+import dev.driftwood.replication.map.GroupId;
+import dev.driftwood.replication.map.GroupPlacement;
+import dev.driftwood.replication.map.HashRange;
+import dev.driftwood.replication.map.MapUpdates;
+import dev.driftwood.replication.map.Member;
+import dev.driftwood.replication.map.Shard;
+import dev.driftwood.replication.map.ShardId;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.IntSummaryStatistics;
@@ -35,7 +35,7 @@ import java.util.Random;
 import java.util.Set;
 import java.util.function.ToIntFunction;
 
-/** The real machine, steward's revisions and planner, with groups that make a move come true at the toss of a coin. */
+/** The real machine, controller's revisions and planner, with groups that make a move come true at the toss of a coin. */
 final class SimulatedCluster {
     private static final int MAX_ROUNDS = 1000;
 
@@ -53,7 +53,7 @@ final class SimulatedCluster {
     /** No move to these ever ends. */
     final Set<NodeId> stuck = new HashSet<>();
 
-    Shunned shunned = Shunned.NONE;
+    PlacementExclusions placementExclusions = PlacementExclusions.NONE;
 
     /** Who received each replica of a shard that was copied. */
     final List<NodeId> copies = new ArrayList<>();
@@ -120,7 +120,7 @@ final class SimulatedCluster {
         boolean revised = revise(Set.of());
         var report = Report.newBuilder();
         boolean waiting = false;
-        for (Group group : map.groups()) {
+        for (GroupPlacement group : map.groups()) {
             var newcomers = group.wanted().stream()
                     .filter(node -> !group.voters().contains(node))
                     .toList();
@@ -134,7 +134,7 @@ final class SimulatedCluster {
                 copies.addAll(group.id() instanceof ShardId ? newcomers : List.of());
                 copiedData += group.id() instanceof ShardId shard
                         ? (double) newcomers.size()
-                                / Planner.REPLICAS
+                                / RebalancePlanner.REPLICAS
                                 / map.rangeOf(shard).orElseThrow().parts()
                         : 0;
                 report.addGroupsBuilder()
@@ -152,8 +152,8 @@ final class SimulatedCluster {
     private boolean split(Report.Builder report) {
         var busy = new HashSet<NodeId>();
         for (Shard shard : map.shards()) {
-            Group group = map.group(shard.id()).orElseThrow();
-            if (Growth.shouldSplit(map, shard.id(), silent::contains)
+            GroupPlacement group = map.group(shard.id()).orElseThrow();
+            if (SplitPolicy.shouldSplit(map, shard.id(), silent::contains)
                     && busy.add(group.preferredLeader())
                     && random.nextBoolean()) {
                 HashRange range = map.rangeOf(shard.id()).orElseThrow();
@@ -178,7 +178,7 @@ final class SimulatedCluster {
     }
 
     ClusterStatus status() {
-        return ClusterStatus.of(map, Set.of(), _ -> false, Map.of(), Set.of(), shunned, true);
+        return ClusterStatus.of(map, Set.of(), _ -> false, Map.of(), Set.of(), placementExclusions, true);
     }
 
     IntSummaryStatistics perWorkingNode(ToIntFunction<ClusterStatus.Node> measure) {
@@ -190,7 +190,9 @@ final class SimulatedCluster {
 
     Refusal apply(MapCommand.Builder command) {
         var result = machine.apply(
-                command.build().toByteString(), state, new Context(GroupId.MAP, 0, Roster.UNKNOWN, HashRange.ALL));
+                command.build().toByteString(),
+                state,
+                new ApplyContext(GroupId.MAP, 0, CommittedMembers.UNKNOWN, HashRange.ALL));
         MapMachine.newerThan(map.epoch(), state).ifPresent(next -> {
             updateBytes += MapUpdates.between(map, next).getSerializedSize();
             map = next;
@@ -203,8 +205,9 @@ final class SimulatedCluster {
     }
 
     private boolean revise(Set<NodeId> returned) {
-        var attendance = new Attendance(silent, overdue, returned, withStarved(silent), withStarved(overdue), shunned);
-        Optional<ClusterMap> next = Revision.of(map, attendance);
+        var attendance = new Attendance(
+                silent, overdue, returned, withStarved(silent), withStarved(overdue), placementExclusions);
+        Optional<ClusterMap> next = MapRevision.of(map, attendance);
         next.ifPresent(revised -> apply(MapCommand.newBuilder().setRevise(MapUpdates.between(map, revised))));
         return next.isPresent();
     }

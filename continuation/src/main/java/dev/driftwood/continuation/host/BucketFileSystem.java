@@ -4,8 +4,8 @@ import com.google.protobuf.ByteString;
 import dev.driftwood.continuation.Answer;
 import dev.driftwood.continuation.Condition;
 import dev.driftwood.continuation.Effect;
-import dev.driftwood.continuation.host.LookUps.FolderStatus;
-import dev.driftwood.continuation.host.LookUps.ObjectStatus;
+import dev.driftwood.continuation.host.NameLookUps.FolderStatus;
+import dev.driftwood.continuation.host.NameLookUps.ObjectStatus;
 import dev.driftwood.continuation.wire.InodeState;
 import dev.driftwood.continuation.wire.InodeState.Change;
 import java.lang.foreign.MemorySegment;
@@ -33,13 +33,13 @@ final class BucketFileSystem implements FileSystem {
     /** A file that is written without pause must still be removable, so after so many tries it goes in any version. */
     private static final int MAX_CONDITIONAL_UNLINKS = 8;
 
-    private final Environment environment;
+    private final HostState environment;
 
     /** Folders that this run has removed something from. They go on existing for it, even if no key is left in them. */
     private final SequencedSet<String> emptiedFolders;
 
-    BucketFileSystem(Environment environment, List<String> emptiedFolders) {
-        Environment.requireSound(emptiedFolders.size() <= MAX_EMPTIED_FOLDERS, "the number of emptied folders");
+    BucketFileSystem(HostState environment, List<String> emptiedFolders) {
+        HostState.requireSound(emptiedFolders.size() <= MAX_EMPTIED_FOLDERS, "the number of emptied folders");
         this.environment = environment;
         this.emptiedFolders = new LinkedHashSet<>(emptiedFolders);
     }
@@ -158,7 +158,7 @@ final class BucketFileSystem implements FileSystem {
 
     /** A file that is in the store already is copied, and then deleted. Programs do that for a folder themselves. */
     @Override
-    public void rename(String name, Namespace.Location target) {
+    public void rename(String name, PathResolver.Location target) {
         Inode unsaved = environment.inodes.unsavedAt(name);
         for (Inode inode : environment.inodes.storedAt(name)) {
             if (inode.hasUnsavedChanges() && (inode.dependsOnStoredVersion() || !inode.equals(unsaved))) {
@@ -220,8 +220,8 @@ final class BucketFileSystem implements FileSystem {
     /** Only the version that was found is deleted, so of several programs that unlink one file, only one succeeds. */
     private boolean tryDelete(String key, Answer.@Nullable Found found) {
         environment.locks.beforeDeleting(key);
-        Optional<Pin> read = environment.reads.readUnderLock(key);
-        Condition condition = read.map(Pin::isCurrent)
+        Optional<PinnedVersion> read = environment.reads.readUnderLock(key);
+        Condition condition = read.map(PinnedVersion::isCurrent)
                 .orElseGet(() -> found == null || environment.lookUps.timesOvertaken() >= MAX_CONDITIONAL_UNLINKS
                         ? new Condition.Always()
                         : new Condition.IfVersion(found.version()));
@@ -234,7 +234,7 @@ final class BucketFileSystem implements FileSystem {
 
     private void move(String name, @Nullable Inode unsaved, Answer.@Nullable Found old, String newKey) {
         pinFilesAt(newKey);
-        Pin oldObject = old == null ? null : new Pin(name, old.version(), old.size());
+        PinnedVersion oldObject = old == null ? null : new PinnedVersion(name, old.version(), old.size());
         Inode moved = unsaved != null ? unsaved : load(name, Objects.requireNonNull(old));
         place(moved, newKey, oldObject);
         // They were opened on versions that others have replaced. What they write from now on must still be saved.
@@ -260,15 +260,15 @@ final class BucketFileSystem implements FileSystem {
         environment.inodes.requireRoomInStore(found.size());
         Answer.Bytes contents = found.size() == 0
                 ? new Answer.Bytes(MemorySegment.NULL)
-                : environment.effects.read(new Pin(key, found.version(), found.size()).read(0, found.size()));
-        environment.reads.noteCopied(new Pin(key, found.version(), found.size()));
+                : environment.effects.read(new PinnedVersion(key, found.version(), found.size()).read(0, found.size()));
+        environment.reads.noteCopied(new PinnedVersion(key, found.version(), found.size()));
         Inode inode = openVersion(key, found);
         inode.load(contents);
         return inode;
     }
 
-    private void place(Inode inode, String key, @Nullable Pin oldObject) {
-        Pin required = environment.reads.readUnderLock(key).orElse(null);
+    private void place(Inode inode, String key, @Nullable PinnedVersion oldObject) {
+        PinnedVersion required = environment.reads.readUnderLock(key).orElse(null);
         unlinkFilesAt(key, null);
         environment.inodes.renameIntoStore(inode, key, required);
         environment.writeBehind.makeDueAfterRename(inode, oldObject);

@@ -14,12 +14,12 @@ import java.util.function.Supplier;
  * look-ups are linearizable, so of two that overlap, at least one finds its rival. That one deletes its own object again. Both may.
  */
 final class Claims {
-    private final Effects effects;
+    private final EffectSuspender effects;
 
     /** How far the claim has come for which the host call is suspended. */
     private ClaimState state;
 
-    Claims(Effects effects, ClaimState state) {
+    Claims(EffectSuspender effects, ClaimState state) {
         this.effects = effects;
         this.state = state;
     }
@@ -28,7 +28,7 @@ final class Claims {
         return state;
     }
 
-    /** As {@link Effects#mutate}, for a write of the key on the condition of its absence. */
+    /** As {@link EffectSuspender#mutate}, for a write of the key on the condition of its absence. */
     Answer create(String key, long bytes, Supplier<Effect.Mutation> write) {
         if (state.getVersion() == 0) {
             Answer answer = effects.mutate(bytes, write);

@@ -11,20 +11,20 @@ sealed interface Descriptor permits Descriptor.Stream, Descriptor.OpenObject, Op
     }
 
     /** What the SDK opens. WASI's calls cannot use it. */
-    record OpenObject(Pin pin, Since since) implements Descriptor {
-        OpenObject(Pin pin) {
+    record OpenObject(PinnedVersion pin, Since since) implements Descriptor {
+        OpenObject(PinnedVersion pin) {
             this(pin, Since.NOTHING);
         }
 
         /** As for a file, so that a write of what it has read is checked in the same way. */
-        void noteRead(Environment environment, long offset, long length) {
+        void noteRead(HostState environment, long offset, long length) {
             if (since != Since.UNLINKED) {
                 environment.reads.note(pin, offset, length, since == Since.LOCK_TAKEN);
             }
             suspectIfPinnedBeforeLock(environment);
         }
 
-        void suspectIfPinnedBeforeLock(Environment environment) {
+        void suspectIfPinnedBeforeLock(HostState environment) {
             if (since == Since.LOCK_TAKEN && environment.locks.holdsAny()) {
                 environment.staleReads.suspect(pin);
             }

@@ -30,7 +30,7 @@ final class DescriptorCalls {
 
     private DescriptorCalls() {}
 
-    static long read(Environment environment, Arguments call) {
+    static long read(HostState environment, Arguments call) {
         List<MemorySegment> pieces = pieces(environment, call);
         Struct count = environment.memory.struct(call.u32(3), Integer.BYTES);
         if (environment.descriptors.get(call.i32(0)) instanceof Stream stream) {
@@ -46,7 +46,7 @@ final class DescriptorCalls {
         return Errno.SUCCESS;
     }
 
-    static long readAt(Environment environment, Arguments call) {
+    static long readAt(HostState environment, Arguments call) {
         List<MemorySegment> pieces = pieces(environment, call);
         Struct count = environment.memory.struct(call.u32(4), Integer.BYTES);
         OpenFile file = environment.descriptors.file(call.i32(0));
@@ -54,7 +54,7 @@ final class DescriptorCalls {
         return Errno.SUCCESS;
     }
 
-    static long write(Environment environment, Arguments call) {
+    static long write(HostState environment, Arguments call) {
         List<MemorySegment> pieces = pieces(environment, call);
         Struct count = environment.memory.struct(call.u32(3), Integer.BYTES);
         switch (environment.descriptors.get(call.i32(0))) {
@@ -67,7 +67,7 @@ final class DescriptorCalls {
         return Errno.SUCCESS;
     }
 
-    static long writeAt(Environment environment, Arguments call) {
+    static long writeAt(HostState environment, Arguments call) {
         List<MemorySegment> pieces = pieces(environment, call);
         Struct count = environment.memory.struct(call.u32(4), Integer.BYTES);
         environment
@@ -78,7 +78,7 @@ final class DescriptorCalls {
         return Errno.SUCCESS;
     }
 
-    static long truncate(Environment environment, Arguments call) {
+    static long truncate(HostState environment, Arguments call) {
         if (!(environment.descriptors.get(call.i32(0)) instanceof OpenFile file) || !file.isWritable) {
             return Errno.INVALID;
         }
@@ -86,7 +86,7 @@ final class DescriptorCalls {
         return Errno.SUCCESS;
     }
 
-    static long allocate(Environment environment, Arguments call) {
+    static long allocate(HostState environment, Arguments call) {
         OpenFile file = environment.descriptors.file(call.i32(0));
         Errno.require(file.isWritable, Errno.BAD_DESCRIPTOR);
         Errno.require(call.i64(2) > 0, Errno.INVALID);
@@ -98,13 +98,13 @@ final class DescriptorCalls {
     }
 
     /** Advice never changes what a program sees, and reading ahead already follows the pattern of its reads. */
-    static long advise(Environment environment, Arguments call) {
+    static long advise(HostState environment, Arguments call) {
         Errno.require(!(environment.descriptors.get(call.i32(0)) instanceof Stream), Errno.NOT_SEEKABLE);
         Errno.require(call.i64(2) >= 0 && call.u32(3) <= LAST_ADVICE, Errno.INVALID);
         return Errno.SUCCESS;
     }
 
-    static long sync(Environment environment, Arguments call) {
+    static long sync(HostState environment, Arguments call) {
         Descriptor descriptor = environment.descriptors.get(call.i32(0));
         if (descriptor instanceof OpenFile file) {
             environment.writeBehind.makeDue(file.inode);
@@ -113,12 +113,12 @@ final class DescriptorCalls {
         return descriptor instanceof Stream ? Errno.INVALID : Errno.SUCCESS;
     }
 
-    static long close(Environment environment, Arguments call) {
+    static long close(HostState environment, Arguments call) {
         close(environment, call.i32(0));
         return Errno.SUCCESS;
     }
 
-    static long renumber(Environment environment, Arguments call) {
+    static long renumber(HostState environment, Arguments call) {
         environment.descriptors.get(call.i32(0));
         if (call.i32(0) != call.i32(1)) {
             close(environment, call.i32(1));
@@ -127,7 +127,7 @@ final class DescriptorCalls {
         return Errno.SUCCESS;
     }
 
-    static long seek(Environment environment, Arguments call) {
+    static long seek(HostState environment, Arguments call) {
         Struct result = environment.memory.struct(call.u32(3), Long.BYTES);
         OpenFile file = environment.descriptors.file(call.i32(0));
         long origin = switch (call.i32(2)) {
@@ -141,13 +141,13 @@ final class DescriptorCalls {
         return Errno.SUCCESS;
     }
 
-    static long tell(Environment environment, Arguments call) {
+    static long tell(HostState environment, Arguments call) {
         Struct result = environment.memory.struct(call.u32(1), Long.BYTES);
         result.put64(0, environment.descriptors.file(call.i32(0)).position(environment));
         return Errno.SUCCESS;
     }
 
-    static long describe(Environment environment, Arguments call) {
+    static long describe(HostState environment, Arguments call) {
         Struct fdstat = environment.memory.struct(call.u32(1), FDSTAT_BYTES);
         Descriptor descriptor = environment.descriptors.get(call.i32(0));
         fdstat.clear();
@@ -169,7 +169,7 @@ final class DescriptorCalls {
     }
 
     /** Streams and folders never block and have nothing to sync, so every flag already holds for them. */
-    static long setFlags(Environment environment, Arguments call) {
+    static long setFlags(HostState environment, Arguments call) {
         Descriptor descriptor = environment.descriptors.get(call.i32(0));
         Errno.requireOnly(call.i32(1), OpenFile.ALL_FLAGS);
         if (descriptor instanceof OpenFile file) {
@@ -187,7 +187,7 @@ final class DescriptorCalls {
     }
 
     /** A file is saved when a descriptor that could have written it is closed, or any other while there is none. */
-    private static void close(Environment environment, int number) {
+    private static void close(HostState environment, int number) {
         if (environment.descriptors.get(number) instanceof OpenFile closed
                 && (closed.isWritable || !environment.descriptors.mayWrite(closed.inode))) {
             environment.writeBehind.makeDue(closed.inode);
@@ -199,7 +199,7 @@ final class DescriptorCalls {
         return ALL_RIGHTS & ~RIGHT_READ_DIRECTORY & ~(read ? 0 : RIGHT_READ) & ~(write ? 0 : RIGHT_WRITE);
     }
 
-    private static List<MemorySegment> pieces(Environment environment, Arguments call) {
+    private static List<MemorySegment> pieces(HostState environment, Arguments call) {
         Struct iovecs = environment.memory.struct(call.u32(1), call.u32(2) * IOVEC_BYTES);
         Errno.require(call.u32(2) <= MAX_IOVECS, Errno.INVALID);
         var pieces = new ArrayList<MemorySegment>();

@@ -35,12 +35,12 @@ final class Descriptors {
 
     private final Map<Integer, Descriptor> open = new TreeMap<>();
 
-    private final Environment environment;
+    private final HostState environment;
 
-    Descriptors(Environment environment, Map<Integer, OpenDescriptor> wire) {
+    Descriptors(HostState environment, Map<Integer, OpenDescriptor> wire) {
         this.environment = environment;
         wire.forEach((number, descriptor) -> {
-            Environment.requireSound(number >= 0 && number < MAX_OPEN, "a descriptor's number");
+            HostState.requireSound(number >= 0 && number < MAX_OPEN, "a descriptor's number");
             open.put(
                     number,
                     switch (descriptor.getKindCase()) {
@@ -96,7 +96,7 @@ final class Descriptors {
         return files().stream().anyMatch(file -> file.inode.equals(inode));
     }
 
-    void repinObjects(Pin written) {
+    void repinObjects(PinnedVersion written) {
         replaceObjects(object -> object.pin().key().equals(written.key()) ? new OpenObject(written) : object);
     }
 
@@ -198,7 +198,9 @@ final class Descriptors {
                 wire.setFile(file.toWire().setInode(environment.inodes.indexOf(file.inode)))
                         .build();
             case OpenObject(var pin, var since) ->
-                wire.setObject(Pin.toWire(pin.read(0, 0))).setSince(since).build();
+                wire.setObject(PinnedVersion.toWire(pin.read(0, 0)))
+                        .setSince(since)
+                        .build();
             case Directory directory -> wire.setDirectory(directory.toWire()).build();
             case Stream stream -> streamToWire(stream);
         };
@@ -209,12 +211,12 @@ final class Descriptors {
     }
 
     private static OpenObject object(ObjectRange wire, Since since) {
-        Environment.requireSound(wire.getObjectBytes() >= 0 && since != Since.UNRECOGNIZED, "an open object");
-        return new OpenObject(new Pin(wire.getKey(), wire.getVersion(), wire.getObjectBytes()), since);
+        HostState.requireSound(wire.getObjectBytes() >= 0 && since != Since.UNRECOGNIZED, "an open object");
+        return new OpenObject(new PinnedVersion(wire.getKey(), wire.getVersion(), wire.getObjectBytes()), since);
     }
 
     private static Stream stream(int number) {
-        Environment.requireSound(number >= 0 && number < STREAMS.size(), "a stream");
+        HostState.requireSound(number >= 0 && number < STREAMS.size(), "a stream");
         return STREAMS.get(number);
     }
 }

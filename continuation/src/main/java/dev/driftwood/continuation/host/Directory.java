@@ -2,7 +2,7 @@ package dev.driftwood.continuation.host;
 
 import dev.driftwood.continuation.Answer;
 import dev.driftwood.continuation.Effect;
-import dev.driftwood.continuation.memory.Reservation;
+import dev.driftwood.continuation.memory.MemoryReservation;
 import dev.driftwood.continuation.wire.DirectoryState;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -32,7 +32,7 @@ final class Directory implements Descriptor {
 
     final boolean isPreopened;
 
-    private final Reservation reservation;
+    private final MemoryReservation reservation;
 
     /** Those of folders end with a slash. Empty until the listing begins. */
     private final List<String> names = new ArrayList<>();
@@ -43,8 +43,8 @@ final class Directory implements Descriptor {
     private boolean complete;
     private boolean wasRead;
 
-    Directory(DirectoryState state, Reservation reservation) {
-        Environment.requireSound(
+    Directory(DirectoryState state, MemoryReservation reservation) {
+        HostState.requireSound(
                 state.getLocalNames() >= 0 && state.getLocalNames() <= state.getNamesCount(), "a folder's listing");
         this.name = state.getName();
         this.isPreopened = state.getPreopened();
@@ -75,7 +75,7 @@ final class Directory implements Descriptor {
     }
 
     /** Up to {@code count} names from this position on. Going back to the start shows the folder as it is now. */
-    List<String> names(Environment environment, int from, int count) {
+    List<String> names(HostState environment, int from, int count) {
         boolean isStored = environment.namespace.fileSystemOf(name) instanceof BucketFileSystem;
         if (names.isEmpty() || (from == 0 && wasRead)) {
             if (isStored) {
@@ -110,7 +110,7 @@ final class Directory implements Descriptor {
         wasRead = false;
     }
 
-    private void fetchPage(Environment environment) {
+    private void fetchPage(HostState environment) {
         Errno.require(listingBytes < MAX_LISTING_BYTES, Errno.OVERFLOW);
         environment.writeBehind.beforeEffect(null);
         String prefix = name.isEmpty() ? "" : name + "/";

@@ -11,7 +11,7 @@ record FileStatus(long inode, int type, int links, long size, FileTime accessed,
 
     private static final FileTime NEVER = FileTime.getDefaultInstance();
 
-    static FileStatus of(Inode inode, Environment environment) {
+    static FileStatus of(Inode inode, HostState environment) {
         long size = inode.size(environment);
         return new FileStatus(
                 inode.isScratch() ? inode.scratchNumber : numberOf(inode.name),

@@ -24,5 +24,5 @@ sealed interface FileSystem permits ScratchFileSystem, BucketFileSystem {
     void removeFolder(String name);
 
     /** The new name may be in the other file system. */
-    void rename(String name, Namespace.Location target);
+    void rename(String name, PathResolver.Location target);
 }

@@ -7,9 +7,9 @@ import dev.driftwood.continuation.Outcome;
 import dev.driftwood.continuation.Outcome.Failed;
 import dev.driftwood.continuation.Step;
 import dev.driftwood.continuation.host.GuestMemory.Struct;
+import dev.driftwood.continuation.host.HostCallInterruption.Failure;
+import dev.driftwood.continuation.host.HostCallInterruption.Return;
 import dev.driftwood.continuation.host.HostFunction.Arguments;
-import dev.driftwood.continuation.host.Interruption.Failure;
-import dev.driftwood.continuation.host.Interruption.Return;
 import java.lang.foreign.MemorySegment;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
@@ -21,7 +21,7 @@ final class ForkCalls {
     private ForkCalls() {}
 
     /** Returns a task's index in that task. In the parent it stores the length of each result. */
-    static long fork(Environment environment, Arguments call) {
+    static long fork(HostState environment, Arguments call) {
         if (environment.effects.isTask()) {
             throw new Failure(Failed.REJECTED, "a task cannot fork");
         }
@@ -57,7 +57,7 @@ final class ForkCalls {
         return IN_THE_PARENT;
     }
 
-    private static int join(Environment environment, Step.Finished task) {
+    private static int join(HostState environment, Step.Finished task) {
         environment.log(bytesOf(task.outcome().stderr()));
         environment.effects.countTasks(task.usage().effects());
         task.usage().looks().forEach(environment.looks::note);
@@ -80,13 +80,13 @@ final class ForkCalls {
     }
 
     /** Moves the results of the last fork into memory, end to end. */
-    static long takeResults(Environment environment, Arguments call) {
+    static long takeResults(HostState environment, Arguments call) {
         environment.memory.bytes(call.u32(0), environment.joined.size()).copyFrom(environment.joined.contents());
         environment.joined.free();
         return 0;
     }
 
-    static long returnFromTask(Environment environment, Arguments call) {
+    static long returnFromTask(HostState environment, Arguments call) {
         if (!environment.effects.isTask()) {
             throw GuestMemory.misuse("a task's result, though it is no task");
         }

@@ -6,9 +6,9 @@ import static java.lang.foreign.ValueLayout.JAVA_LONG_UNALIGNED;
 import static java.lang.foreign.ValueLayout.JAVA_SHORT_UNALIGNED;
 
 import dev.driftwood.continuation.Outcome.Failed;
-import dev.driftwood.continuation.host.Interruption.Failure;
-import dev.driftwood.continuation.memory.Range;
-import dev.driftwood.continuation.memory.Slot;
+import dev.driftwood.continuation.host.HostCallInterruption.Failure;
+import dev.driftwood.continuation.memory.AddressRange;
+import dev.driftwood.continuation.memory.GuestMemorySlot;
 import java.lang.foreign.MemorySegment;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
@@ -19,11 +19,11 @@ import java.util.Optional;
 final class GuestMemory {
     private static final int REPLACEMENT_CHARACTER = 0xFFFD;
 
-    private final Slot slot;
-    private final Views views;
-    private final List<Range> usedByCall = new ArrayList<>();
+    private final GuestMemorySlot slot;
+    private final MappedObjectViews views;
+    private final List<AddressRange> usedByCall = new ArrayList<>();
 
-    GuestMemory(Slot slot, Views views) {
+    GuestMemory(GuestMemorySlot slot, MappedObjectViews views) {
         this.views = views;
         this.slot = slot;
     }
@@ -76,7 +76,7 @@ final class GuestMemory {
     }
 
     /** These bytes must travel even if they lie in a view, so that the call can be repeated as soon as it arrives. */
-    List<Range> usedByCall() {
+    List<AddressRange> usedByCall() {
         return usedByCall;
     }
 
@@ -84,7 +84,7 @@ final class GuestMemory {
         if (address + length > slot.size()) {
             throw misuse("a bad pointer: " + length + " bytes at " + address + " lie outside its memory");
         }
-        var range = new Range(address, address + length);
+        var range = new AddressRange(address, address + length);
         usedByCall.add(range);
         // A call that paused and moved before it came to this pointer may have left its bytes behind.
         views.refetchOverlapping(range);
@@ -115,7 +115,7 @@ final class GuestMemory {
 
     void zero(long address, long length) {
         bytes(address, length);
-        slot.zero(new Range(address, address + length));
+        slot.zero(new AddressRange(address, address + length));
     }
 
     static Failure misuse(String what) {

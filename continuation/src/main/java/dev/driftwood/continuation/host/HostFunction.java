@@ -8,7 +8,7 @@ package dev.driftwood.continuation.host;
  */
 public record HostFunction(String signature, boolean mayYield, Body body) {
     public interface Body {
-        long call(Environment environment, Arguments arguments);
+        long call(HostState environment, Arguments arguments);
     }
 
     /** A call's raw arguments, read by position. */
@@ -37,7 +37,7 @@ public record HostFunction(String signature, boolean mayYield, Body body) {
         return signature.indexOf(':');
     }
 
-    public long call(Environment environment, long[] arguments) {
+    public long call(HostState environment, long[] arguments) {
         environment.memory.beginCall();
         long result;
         try {

@@ -4,7 +4,7 @@ import com.google.protobuf.ByteString;
 import dev.driftwood.continuation.Answer;
 import dev.driftwood.continuation.Condition;
 import dev.driftwood.continuation.Effect;
-import dev.driftwood.continuation.memory.Reservation;
+import dev.driftwood.continuation.memory.MemoryReservation;
 import dev.driftwood.continuation.wire.FileTime;
 import dev.driftwood.continuation.wire.InodeState;
 import dev.driftwood.continuation.wire.InodeState.Change;
@@ -49,11 +49,11 @@ final class Inode {
     FileTime modified;
     FileTime accessed;
 
-    private final Buffer draft;
+    private final OutputBuffer draft;
     private Change change;
 
     /** Null if the object must be looked up before it is used. */
-    private @Nullable Pin pin;
+    private @Nullable PinnedVersion pin;
 
     /** A lock has been taken since it was pinned, so its version may be older than what the lock protects. */
     private boolean wasPinnedBeforeLock;
@@ -64,7 +64,7 @@ final class Inode {
     /** The version that the run had read when it began to replace the file, or zero. */
     private long replacedVersion;
 
-    Inode(InodeState state, Reservation reservation) {
+    Inode(InodeState state, MemoryReservation reservation) {
         scratchNumber = state.getScratchNumber();
         name = state.getName();
         isFolder = state.getFolder();
@@ -80,8 +80,8 @@ final class Inode {
         locksAtChange = state.getLocksAtChange();
         replacedVersion = state.getReplacedVersion();
         wasPinnedBeforeLock = state.getPinnedBeforeLock();
-        pin = state.getPinned() ? new Pin(name, state.getVersion(), state.getSize()) : null;
-        Environment.requireSound(
+        pin = state.getPinned() ? new PinnedVersion(name, state.getVersion(), state.getSize()) : null;
+        HostState.requireSound(
                 state.getSize() >= 0
                         && firstSize >= 0
                         && change != Change.UNRECOGNIZED
@@ -90,7 +90,7 @@ final class Inode {
                         && (!isExclusive || (change != Change.NONE && isLinked && !isScratch()))
                         && (state.getDraft().isEmpty() || isWhole() || change == Change.APPENDED),
                 "a file");
-        draft = new Buffer(reservation, state.getDraft());
+        draft = new OutputBuffer(reservation, state.getDraft());
     }
 
     InodeState toWire() {
@@ -160,7 +160,7 @@ final class Inode {
 
     /** It was an edit of nothing, and becomes one of that version, which is empty. */
     void editEmpty(long version) {
-        pin = new Pin(name, version, 0);
+        pin = new PinnedVersion(name, version, 0);
     }
 
     boolean isAppending() {
@@ -172,13 +172,13 @@ final class Inode {
     }
 
     /** Where the bytes that were appended blindly begin. */
-    long startOfBlindAppends(Environment environment) {
+    long startOfBlindAppends(HostState environment) {
         keepCurrentVersion(environment);
         return firstSize;
     }
 
     /** Looks the object up, if that has been put off. It must be done before the object is replaced or deleted. */
-    void keepCurrentVersion(Environment environment) {
+    void keepCurrentVersion(HostState environment) {
         if (!isWhole()) {
             pin(environment);
         }
@@ -188,14 +188,14 @@ final class Inode {
         return draft.size();
     }
 
-    long size(Environment environment) {
+    long size(HostState environment) {
         long storedBytes = isWhole() ? 0 : pin(environment).size();
         noteRead(environment, 0, 0);
         return storedBytes + draft.size();
     }
 
     /** The bytes, fewer only at the end. Copy them before the next call. */
-    Answer.Bytes read(Environment environment, long offset, long length) {
+    Answer.Bytes read(HostState environment, long offset, long length) {
         long draftStart = isWhole() ? 0 : pin(environment).size();
         long from = Math.clamp(offset - draftStart, 0, draft.size());
         long storedBytes = Math.clamp(draftStart - offset, 0, length);
@@ -211,14 +211,14 @@ final class Inode {
         return drafted.byteSize() == 0 ? stored : stored.followedBy(drafted);
     }
 
-    void write(Environment environment, long offset, List<MemorySegment> pieces, long length) {
+    void write(HostState environment, long offset, List<MemorySegment> pieces, long length) {
         long end = offset + length;
         beginEditing(environment, Long.MAX_VALUE, end < 0 ? Long.MAX_VALUE : end);
         put(environment, offset, pieces);
     }
 
     /** Appends are saved as appends, so those of different invocations never overwrite one another. */
-    void append(Environment environment, List<MemorySegment> pieces, long length) {
+    void append(HostState environment, List<MemorySegment> pieces, long length) {
         if (isWhole() || isExclusive) {
             write(environment, draft.size(), pieces, length);
             return;
@@ -232,18 +232,18 @@ final class Inode {
         put(environment, draft.size(), pieces);
     }
 
-    void resize(Environment environment, long size) {
+    void resize(HostState environment, long size) {
         beginEditing(environment, size, size);
         draft.resize(size);
         noteChange(environment);
     }
 
     /** As {@code O_TRUNC} does. */
-    void replace(Environment environment) {
+    void replace(HostState environment) {
         if (isAppendingBlindly() && draft.size() > 0) {
             pin(environment);
         }
-        Optional<Pin> required = isScratch() ? Optional.empty() : environment.reads.readUnderLock(name);
+        Optional<PinnedVersion> required = isScratch() ? Optional.empty() : environment.reads.readUnderLock(name);
         draft.free();
         if (required.isPresent()) {
             change = Change.EDITED;
@@ -261,7 +261,7 @@ final class Inode {
     void replaceOnlyWhatWasRead() {
         if (change == Change.REPLACED && replacedVersion > 0) {
             change = Change.EDITED;
-            pin = new Pin(name, replacedVersion, 0);
+            pin = new PinnedVersion(name, replacedVersion, 0);
             wasPinnedBeforeLock = false;
         }
     }
@@ -275,7 +275,7 @@ final class Inode {
     }
 
     /** The draft must be all that it holds. It replaces the required version, or else any. */
-    void moveToStore(String key, @Nullable Pin required) {
+    void moveToStore(String key, @Nullable PinnedVersion required) {
         scratchNumber = 0;
         name = key;
         change = required == null ? Change.REPLACED : Change.EDITED;
@@ -294,7 +294,7 @@ final class Inode {
     }
 
     void pinTo(Answer.Found found) {
-        setPin(new Pin(name, found.version(), found.size()));
+        setPin(new PinnedVersion(name, found.version(), found.size()));
         if (change == Change.NONE || change == Change.CREATED) {
             change = Change.NONE;
             modified = FileTime.newBuilder()
@@ -307,14 +307,14 @@ final class Inode {
     /** Its key is about to be deleted, so a file that has not looked it up yet must remember what was there. */
     void unlink(Answer.@Nullable Found last) {
         if (pin == null && !isWhole()) {
-            setPin(last == null ? Pin.none(name) : new Pin(name, last.version(), last.size()));
+            setPin(last == null ? PinnedVersion.none(name) : new PinnedVersion(name, last.version(), last.size()));
         }
         isLinked = false;
         isExclusive = false;
     }
 
     /** The function has written this key, through this file or any other way. Edits keep their condition. */
-    void repin(Pin written) {
+    void repin(PinnedVersion written) {
         if (change != Change.EDITED) {
             setPin(written);
             replacedVersion = 0;
@@ -354,7 +354,7 @@ final class Inode {
     /** It was exclusive, and now exists as an empty object. What has been written is still to be saved. */
     void createdEmpty(Answer.Written written, boolean isOnlyAppendedTo) {
         isExclusive = false;
-        setPin(new Pin(name, written.version(), 0));
+        setPin(new PinnedVersion(name, written.version(), 0));
         change = draft.size() == 0 ? Change.NONE : isOnlyAppendedTo ? Change.APPENDED : Change.EDITED;
     }
 
@@ -366,7 +366,7 @@ final class Inode {
         pin = null;
     }
 
-    private void setPin(Pin known) {
+    private void setPin(PinnedVersion known) {
         if (isAppendingBlindly()) {
             firstSize = known.size();
         }
@@ -375,7 +375,7 @@ final class Inode {
     }
 
     /** The run has read it, or is about to let its tasks do so. */
-    void suspectIfPinnedBeforeLock(Environment environment) {
+    void suspectIfPinnedBeforeLock(HostState environment) {
         if (pin != null
                 && isLinked
                 && change != Change.REPLACED
@@ -385,20 +385,20 @@ final class Inode {
         }
     }
 
-    private void noteRead(Environment environment, long offset, long length) {
+    private void noteRead(HostState environment, long offset, long length) {
         if (pin != null && isLinked && change != Change.REPLACED) {
             environment.reads.note(pin, offset, length, wasPinnedBeforeLock);
         }
         suspectIfPinnedBeforeLock(environment);
     }
 
-    private void noteChange(Environment environment) {
+    private void noteChange(HostState environment) {
         modified = environment.entropy.stamp();
         locksAtChange = environment.locks.taken();
         isSettled = false;
     }
 
-    private Pin pin(Environment environment) {
+    private PinnedVersion pin(HostState environment) {
         if (pin == null) {
             // Finding an object would leave a file that is due with nothing to save.
             environment.writeBehind.beforeRead();
@@ -409,19 +409,19 @@ final class Inode {
             }
         }
         if (pin == null) {
-            setPin(Pin.none(name));
+            setPin(PinnedVersion.none(name));
         }
         return Objects.requireNonNull(pin);
     }
 
     /** Fetches as much of the stored version as is kept, and checks that the draft may then reach the given size. */
-    private void beginEditing(Environment environment, long keptBytes, long leastSize) {
+    private void beginEditing(HostState environment, long keptBytes, long leastSize) {
         environment.writeBehind.beforeChanging(this);
         if (isWhole()) {
             environment.inodes.requireRoom(this, Math.max(draft.size(), leastSize));
             return;
         }
-        Pin base = pin(environment);
+        PinnedVersion base = pin(environment);
         if (isLinked) {
             environment.reads.requireCurrent(base);
         }
@@ -438,7 +438,7 @@ final class Inode {
         change = Change.EDITED;
     }
 
-    private void put(Environment environment, long offset, List<MemorySegment> pieces) {
+    private void put(HostState environment, long offset, List<MemorySegment> pieces) {
         long at = offset;
         for (MemorySegment piece : pieces) {
             draft.write(at, piece);

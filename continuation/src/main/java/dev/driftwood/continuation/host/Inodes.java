@@ -19,17 +19,16 @@ final class Inodes {
     /** Of heap for an inode, beside its name and its draft. */
     private static final int OVERHEAD_BYTES = 256;
 
-    private final Environment environment;
+    private final HostState environment;
 
     /** Oldest first. A continuation refers to them by their place here. */
     private final List<Inode> all = new ArrayList<>();
 
     private final NavigableMap<String, Inode> scratchByName = new TreeMap<>();
 
-    Inodes(Environment environment, List<InodeState> states) {
+    Inodes(HostState environment, List<InodeState> states) {
         this.environment = environment;
-        Environment.requireSound(
-                states.size() <= MAX_SCRATCH_ENTRIES + Descriptors.MAX_OPEN + 1, "the number of files");
+        HostState.requireSound(states.size() <= MAX_SCRATCH_ENTRIES + Descriptors.MAX_OPEN + 1, "the number of files");
         states.forEach(this::add);
     }
 
@@ -42,7 +41,7 @@ final class Inodes {
     }
 
     Inode atIndex(int index) {
-        Environment.requireSound(index >= 0 && index < all.size(), "a file's index");
+        HostState.requireSound(index >= 0 && index < all.size(), "a file's index");
         return all.get(index);
     }
 
@@ -110,7 +109,7 @@ final class Inodes {
         scratchByName.put(name, inode);
     }
 
-    void renameIntoStore(Inode inode, String key, @Nullable Pin required) {
+    void renameIntoStore(Inode inode, String key, @Nullable PinnedVersion required) {
         rename(inode, key);
         inode.moveToStore(key, required);
     }

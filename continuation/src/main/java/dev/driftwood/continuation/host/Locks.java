@@ -26,14 +26,14 @@ import java.util.SequencedMap;
 final class Locks {
     private static final int HEAP_BYTES_OF_A_LOCK = 96;
 
-    private final Environment environment;
+    private final HostState environment;
 
     /** How many had been {@link #taken} with each, by {@link FileStatus#numberOf} their keys. Effects bound them. */
     private final SequencedMap<Long, Integer> held = new LinkedHashMap<>();
 
     private int taken;
 
-    Locks(Environment environment, LocksState state) {
+    Locks(HostState environment, LocksState state) {
         environment.reservation.takeOnHeap((long) HEAP_BYTES_OF_A_LOCK * state.getHeldCount());
         this.environment = environment;
         state.getHeldList().forEach(lock -> held.put(lock.getName(), lock.getOrdinal()));

@@ -23,7 +23,7 @@ final class OpenFile implements Descriptor {
     private long position;
 
     OpenFile(Inode inode, FileState state) {
-        Environment.requireSound(state.getPosition() >= -Integer.MAX_VALUE && !inode.isFolder, "an open file");
+        HostState.requireSound(state.getPosition() >= -Integer.MAX_VALUE && !inode.isFolder, "an open file");
         this.inode = inode;
         isReadable = state.getReadable();
         isWritable = state.getWritable();
@@ -39,7 +39,7 @@ final class OpenFile implements Descriptor {
                 .setFlags(flags);
     }
 
-    long position(Environment environment) {
+    long position(HostState environment) {
         if (position < 0) {
             position = inode.startOfBlindAppends(environment) - position;
         }
@@ -65,12 +65,12 @@ final class OpenFile implements Descriptor {
     }
 
     /** Returns how many bytes it read. */
-    long readAt(Environment environment, long offset, List<MemorySegment> pieces, long length) {
+    long readAt(HostState environment, long offset, List<MemorySegment> pieces, long length) {
         Errno.require(isReadable, Errno.BAD_DESCRIPTOR);
         return inode.read(environment, offset, length).copyTo(pieces);
     }
 
-    void write(Environment environment, List<MemorySegment> pieces, long length) {
+    void write(HostState environment, List<MemorySegment> pieces, long length) {
         long offset = appends() ? 0 : position(environment);
         writeAt(environment, offset, pieces, length);
         if (length > 0 && !appends()) {
@@ -81,7 +81,7 @@ final class OpenFile implements Descriptor {
     }
 
     /** As on Linux, a file that is open for appending ignores the offset. */
-    void writeAt(Environment environment, long offset, List<MemorySegment> pieces, long length) {
+    void writeAt(HostState environment, long offset, List<MemorySegment> pieces, long length) {
         Errno.require(isWritable, Errno.BAD_DESCRIPTOR);
         if (length == 0) {
             return;

@@ -3,8 +3,8 @@ package dev.driftwood.continuation.host;
 import dev.driftwood.continuation.host.FileSystem.OpenMode;
 import dev.driftwood.continuation.host.GuestMemory.Struct;
 import dev.driftwood.continuation.host.HostFunction.Arguments;
-import dev.driftwood.continuation.host.Namespace.Creating;
-import dev.driftwood.continuation.host.Namespace.Location;
+import dev.driftwood.continuation.host.PathResolver.Creating;
+import dev.driftwood.continuation.host.PathResolver.Location;
 import dev.driftwood.continuation.wire.DirectoryState;
 import dev.driftwood.continuation.wire.FileState;
 import java.lang.foreign.MemorySegment;
@@ -33,7 +33,7 @@ final class PathCalls {
 
     private PathCalls() {}
 
-    static long open(Environment environment, Arguments call) {
+    static long open(HostState environment, Arguments call) {
         Struct result = environment.memory.struct(call.u32(8), Integer.BYTES);
         int how = call.i32(4);
         Errno.requireOnly(call.i32(1), FOLLOW_LINKS);
@@ -74,7 +74,7 @@ final class PathCalls {
         return Errno.SUCCESS;
     }
 
-    static long unlink(Environment environment, Arguments call) {
+    static long unlink(HostState environment, Arguments call) {
         Location location = locate(environment, call, 0, 1, Creating.NOTHING);
         if (location.mustBeFolder()) {
             requireExisting(location);
@@ -84,19 +84,19 @@ final class PathCalls {
         return Errno.SUCCESS;
     }
 
-    static long makeFolder(Environment environment, Arguments call) {
+    static long makeFolder(HostState environment, Arguments call) {
         Location location = locate(environment, call, 0, 1, Creating.FOLDER);
         location.fileSystem().makeFolder(location.name());
         return Errno.SUCCESS;
     }
 
-    static long removeFolder(Environment environment, Arguments call) {
+    static long removeFolder(HostState environment, Arguments call) {
         Location location = locate(environment, call, 0, 1, Creating.NOTHING);
         location.fileSystem().removeFolder(location.name());
         return Errno.SUCCESS;
     }
 
-    static long rename(Environment environment, Arguments call) {
+    static long rename(HostState environment, Arguments call) {
         Location source = locate(environment, call, 0, 1, Creating.NOTHING);
         Inode moved = environment.inodes.inScratch(source.name());
         Location target =
@@ -109,13 +109,13 @@ final class PathCalls {
     }
 
     /** Nothing is a link. Programs rely on this error to resolve paths. */
-    static long readLink(Environment environment, Arguments call) {
+    static long readLink(HostState environment, Arguments call) {
         requireExisting(locate(environment, call, 0, 1, Creating.NOTHING));
         return Errno.INVALID;
     }
 
     /** A buffer that is not filled to its end means that the folder has ended, so the last entry may be cut. */
-    static long readDirectory(Environment environment, Arguments call) {
+    static long readDirectory(HostState environment, Arguments call) {
         MemorySegment buffer = environment.memory.bytes(call.u32(1), call.u32(2));
         Struct used = environment.memory.struct(call.u32(4), Integer.BYTES);
         Directory directory = environment.descriptors.directory(call.i32(0));
@@ -131,7 +131,7 @@ final class PathCalls {
         return Errno.SUCCESS;
     }
 
-    static long describeRoot(Environment environment, Arguments call) {
+    static long describeRoot(HostState environment, Arguments call) {
         requirePreopened(environment, call);
         Struct prestat = environment.memory.struct(call.u32(1), PRESTAT_BYTES);
         prestat.clear();
@@ -139,7 +139,7 @@ final class PathCalls {
         return Errno.SUCCESS;
     }
 
-    static long nameRoot(Environment environment, Arguments call) {
+    static long nameRoot(HostState environment, Arguments call) {
         requirePreopened(environment, call);
         Errno.require(call.u32(2) > 0, Errno.NAME_TOO_LONG);
         environment.memory.struct(call.u32(1), call.u32(2)).put8(0, '/');
@@ -147,7 +147,7 @@ final class PathCalls {
     }
 
     /** Resolves the path at one argument against the folder at another. */
-    static Location locate(Environment environment, Arguments call, int folderIndex, int pathIndex, Creating creating) {
+    static Location locate(HostState environment, Arguments call, int folderIndex, int pathIndex, Creating creating) {
         Optional<String> path =
                 environment.memory.exactText(call.u32(pathIndex), call.u32(pathIndex + 1), SdkCalls.MAX_KEY_BYTES);
         Directory folder = environment.descriptors.directory(call.i32(folderIndex));
@@ -164,13 +164,13 @@ final class PathCalls {
         return status;
     }
 
-    private static void requirePreopened(Environment environment, Arguments call) {
+    private static void requirePreopened(HostState environment, Arguments call) {
         Errno.require(
                 environment.descriptors.get(call.i32(0)) instanceof Directory directory && directory.isPreopened,
                 Errno.BAD_DESCRIPTOR);
     }
 
-    private static MemorySegment dirent(Environment environment, Directory directory, String entry, int next) {
+    private static MemorySegment dirent(HostState environment, Directory directory, String entry, int next) {
         boolean isFolder = entry.endsWith("/");
         String name = entry.substring(0, entry.length() - (isFolder ? 1 : 0));
         String path = switch (name) {

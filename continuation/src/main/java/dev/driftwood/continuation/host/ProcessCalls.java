@@ -1,12 +1,12 @@
 package dev.driftwood.continuation.host;
 
-import dev.driftwood.continuation.InputLook;
+import dev.driftwood.continuation.InputQuery;
 import dev.driftwood.continuation.Outcome.Failed;
 import dev.driftwood.continuation.host.Descriptor.Stream;
 import dev.driftwood.continuation.host.GuestMemory.Struct;
+import dev.driftwood.continuation.host.HostCallInterruption.Exit;
+import dev.driftwood.continuation.host.HostCallInterruption.Failure;
 import dev.driftwood.continuation.host.HostFunction.Arguments;
-import dev.driftwood.continuation.host.Interruption.Exit;
-import dev.driftwood.continuation.host.Interruption.Failure;
 import java.lang.foreign.MemorySegment;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
@@ -38,46 +38,46 @@ final class ProcessCalls {
 
     private ProcessCalls() {}
 
-    static long argumentSizes(Environment environment, Arguments call) {
+    static long argumentSizes(HostState environment, Arguments call) {
         return putSizes(environment, call, environment.process.commandLine());
     }
 
-    static long arguments(Environment environment, Arguments call) {
+    static long arguments(HostState environment, Arguments call) {
         return putStrings(environment, call, environment.process.commandLine());
     }
 
-    static long variableSizes(Environment environment, Arguments call) {
+    static long variableSizes(HostState environment, Arguments call) {
         return putSizes(environment, call, environment.process.variables());
     }
 
-    static long variables(Environment environment, Arguments call) {
+    static long variables(HostState environment, Arguments call) {
         return putStrings(environment, call, environment.process.variables());
     }
 
-    static long clockResolution(Environment environment, Arguments call) {
+    static long clockResolution(HostState environment, Arguments call) {
         Errno.require(call.u32(0) <= MONOTONIC_CLOCK, Errno.INVALID);
-        environment.memory.struct(call.u32(1), Long.BYTES).put64(0, Entropy.TICK_NANOS);
+        environment.memory.struct(call.u32(1), Long.BYTES).put64(0, GuestEntropy.TICK_NANOS);
         return Errno.SUCCESS;
     }
 
     /** Both clocks are the same one, which never goes back. */
-    static long time(Environment environment, Arguments call) {
+    static long time(HostState environment, Arguments call) {
         Errno.require(call.u32(0) <= MONOTONIC_CLOCK, Errno.INVALID);
         Struct time = environment.memory.struct(call.u32(2), Long.BYTES);
-        environment.looks.pauseBefore(InputLook.ENTROPY);
+        environment.looks.pauseBefore(InputQuery.ENTROPY);
         time.put64(0, environment.entropy.now());
         return Errno.SUCCESS;
     }
 
-    static long random(Environment environment, Arguments call) {
+    static long random(HostState environment, Arguments call) {
         MemorySegment target = environment.memory.bytes(call.u32(0), call.u32(1));
-        environment.looks.pauseBefore(InputLook.ENTROPY);
+        environment.looks.pauseBefore(InputQuery.ENTROPY);
         environment.entropy.fill(target);
         return Errno.SUCCESS;
     }
 
     /** Moves the clock to the subscriptions that are due first, and reports those. Descriptors are always ready. */
-    static long poll(Environment environment, Arguments call) {
+    static long poll(HostState environment, Arguments call) {
         Errno.require(call.u32(2) > 0 && call.u32(2) <= MAX_SUBSCRIPTIONS, Errno.INVALID);
         Struct subscriptions = environment.memory.struct(call.u32(0), call.u32(2) * SUBSCRIPTION_BYTES);
         Struct out = environment.memory.struct(call.u32(1), call.u32(2) * EVENT_BYTES);
@@ -101,7 +101,7 @@ final class ProcessCalls {
         return Errno.SUCCESS;
     }
 
-    static long exit(Environment environment, Arguments call) {
+    static long exit(HostState environment, Arguments call) {
         if (call.i32(0) == 0) {
             throw new Exit();
         }
@@ -111,7 +111,7 @@ final class ProcessCalls {
         throw new Failure(Failed.EXIT, "it exited with status " + call.i32(0) + detail);
     }
 
-    private static Event eventFor(Environment environment, Struct subscription) {
+    private static Event eventFor(HostState environment, Struct subscription) {
         long tag = subscription.i64(0);
         int kind = subscription.i8(8);
         Errno.require(kind >= KIND_CLOCK && kind <= KIND_WRITE, Errno.INVALID);
@@ -124,7 +124,7 @@ final class ProcessCalls {
         }
     }
 
-    private static long waitFor(Environment environment, Struct subscription) {
+    private static long waitFor(HostState environment, Struct subscription) {
         Errno.require(subscription.u32(16) <= MONOTONIC_CLOCK, Errno.INVALID);
         Errno.requireOnly(subscription.u16(40), TIMEOUT_IS_ABSOLUTE);
         // It is unsigned, and programs pass the largest value to wait for ever.
@@ -133,14 +133,14 @@ final class ProcessCalls {
     }
 
     /** A file reports one byte, as on other hosts. Its true size might take a look-up, and this call cannot pause. */
-    private static long readyBytes(Environment environment, Struct subscription) {
+    private static long readyBytes(HostState environment, Struct subscription) {
         Descriptor descriptor = environment.descriptors.get((int) subscription.u32(16));
         return descriptor == Stream.STDIN && subscription.i8(8) == KIND_READ
                 ? environment.process.unreadInput().byteSize()
                 : 1;
     }
 
-    private static long putSizes(Environment environment, Arguments call, List<String> strings) {
+    private static long putSizes(HostState environment, Arguments call, List<String> strings) {
         long bytes =
                 strings.stream().mapToLong(string -> terminated(string).length).sum();
         environment.memory.struct(call.u32(0), Integer.BYTES).put32(0, strings.size());
@@ -148,7 +148,7 @@ final class ProcessCalls {
         return Errno.SUCCESS;
     }
 
-    private static long putStrings(Environment environment, Arguments call, List<String> strings) {
+    private static long putStrings(HostState environment, Arguments call, List<String> strings) {
         long pointer = call.u32(0);
         long text = call.u32(1);
         for (String string : strings) {

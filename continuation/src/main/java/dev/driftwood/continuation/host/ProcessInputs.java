@@ -5,9 +5,9 @@ import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
 import com.google.protobuf.ByteString;
 import dev.driftwood.continuation.Answer;
-import dev.driftwood.continuation.InputLook;
+import dev.driftwood.continuation.InputQuery;
 import dev.driftwood.continuation.Outcome.Failed;
-import dev.driftwood.continuation.host.Interruption.Failure;
+import dev.driftwood.continuation.host.HostCallInterruption.Failure;
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
 import java.nio.charset.StandardCharsets;
@@ -32,13 +32,13 @@ final class ProcessInputs {
     }
 
     private final ByteString arguments;
-    private final LookLog looks;
+    private final InputAccessLog looks;
 
     private byte @Nullable [] input;
     private int inputPosition;
 
-    ProcessInputs(ByteString arguments, LookLog looks, int inputPosition) {
-        Environment.requireSound(inputPosition >= 0, "the position in standard input");
+    ProcessInputs(ByteString arguments, InputAccessLog looks, int inputPosition) {
+        HostState.requireSound(inputPosition >= 0, "the position in standard input");
         this.arguments = arguments;
         this.looks = looks;
         this.inputPosition = inputPosition;
@@ -112,7 +112,7 @@ final class ProcessInputs {
 
     /** Does nothing if the arguments have no such member. */
     private void readMember(String member, String form, ValueReader reader) {
-        looks.note(new InputLook(InputLook.Kind.VALUE, "/" + member));
+        looks.note(new InputQuery(InputQuery.Kind.VALUE, "/" + member));
         try (JsonParser json = JSON.createParser(arguments.newInput())) {
             if (json.nextToken() == JsonToken.START_OBJECT && skipTo(json, member) && !reader.read(json)) {
                 throw new Failure(Failed.BAD_ARGUMENTS, "the argument \"" + member + "\" must be " + form);

@@ -2,8 +2,8 @@ package dev.driftwood.continuation.host;
 
 import dev.driftwood.continuation.Answer.Bytes;
 import dev.driftwood.continuation.Effect.Read;
-import dev.driftwood.continuation.memory.Reservation;
-import dev.driftwood.continuation.memory.Slot;
+import dev.driftwood.continuation.memory.GuestMemorySlot;
+import dev.driftwood.continuation.memory.MemoryReservation;
 import dev.driftwood.continuation.wire.ObjectRange;
 import java.lang.foreign.MemorySegment;
 import java.util.ArrayList;
@@ -24,9 +24,9 @@ final class ReadAhead {
     private static final int FIRST_WINDOW_BYTES = 64 << 10;
     private static final int GROWTH_WHILE_SEQUENTIAL = 4;
 
-    private final Effects effects;
-    private final Reservation reservation;
-    private final Slot slot;
+    private final EffectSuspender effects;
+    private final MemoryReservation reservation;
+    private final GuestMemorySlot slot;
     /** Least recently used first. */
     private final List<Window> windows = new ArrayList<>();
 
@@ -50,19 +50,19 @@ final class ReadAhead {
         }
     }
 
-    ReadAhead(Effects effects, Reservation reservation, Slot slot, List<ObjectRange> covered) {
+    ReadAhead(EffectSuspender effects, MemoryReservation reservation, GuestMemorySlot slot, List<ObjectRange> covered) {
         this.effects = effects;
         this.reservation = reservation;
         this.slot = slot;
-        Environment.requireSound(covered.size() <= Slot.WINDOWS, "the number of windows");
+        HostState.requireSound(covered.size() <= GuestMemorySlot.WINDOWS, "the number of windows");
         for (ObjectRange range : covered) {
-            Environment.requireSound(range.getLength() <= Slot.WINDOW_BYTES, "a window");
-            windows.add(new Window(slot.window(windows.size()), Pin.fromWire(range)));
+            HostState.requireSound(range.getLength() <= GuestMemorySlot.WINDOW_BYTES, "a window");
+            windows.add(new Window(slot.window(windows.size()), PinnedVersion.fromWire(range)));
         }
     }
 
     /** The bytes, fewer only at the object's end. Copy them before the next call. */
-    Bytes read(Pin pin, long offset, long wanted) {
+    Bytes read(PinnedVersion pin, long offset, long wanted) {
         int length = pin.available(offset, wanted);
         if (length == 0) {
             return new Bytes(MemorySegment.NULL);
@@ -87,17 +87,19 @@ final class ReadAhead {
     }
 
     List<ObjectRange> toWire() {
-        return windows.stream().map(window -> Pin.toWire(window.covers)).toList();
+        return windows.stream()
+                .map(window -> PinnedVersion.toWire(window.covers))
+                .toList();
     }
 
     /** A multiple of the read's length, so that equal reads in a row use every byte and straddle no window's end. */
     private static long nextLength(@Nullable Window last, long offset, int length) {
         long grown = last != null && last.leadsTo(offset) ? (long) last.covers.length() * GROWTH_WHILE_SEQUENTIAL : 0;
-        long target = Math.clamp(grown, FIRST_WINDOW_BYTES, Slot.WINDOW_BYTES);
+        long target = Math.clamp(grown, FIRST_WINDOW_BYTES, GuestMemorySlot.WINDOW_BYTES);
         return Math.max(1, target / length) * length;
     }
 
-    private @Nullable Window windowOn(Pin pin) {
+    private @Nullable Window windowOn(PinnedVersion pin) {
         for (Window window : windows) {
             if (window.covers.version() == pin.version() && window.covers.key().equals(pin.key())) {
                 return window;
@@ -107,7 +109,9 @@ final class ReadAhead {
     }
 
     private Window claim(Read covers) {
-        return windows.size() < Slot.WINDOWS ? new Window(slot.window(windows.size()), covers) : windows.getFirst();
+        return windows.size() < GuestMemorySlot.WINDOWS
+                ? new Window(slot.window(windows.size()), covers)
+                : windows.getFirst();
     }
 
     private void fill(Window window, Bytes bytes) {

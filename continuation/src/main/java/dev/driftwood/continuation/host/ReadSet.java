@@ -27,12 +27,12 @@ final class ReadSet {
     private static final int MAX_LOCKS_OF_A_READ = 4;
     private static final int MAX_SPANS_OF_A_TASK = 8;
 
-    private final Environment environment;
+    private final HostState environment;
 
     /** By {@link FileStatus#numberOf} their keys. Each took an effect, which bounds them. */
     private final Map<Long, ReadState.Builder> files = new TreeMap<>();
 
-    ReadSet(Environment environment, List<ReadState> states) {
+    ReadSet(HostState environment, List<ReadState> states) {
         this.environment = environment;
         states.forEach(state -> put(state.toBuilder()));
     }
@@ -42,7 +42,7 @@ final class ReadSet {
     }
 
     /** The run has asked for these bytes, whether or not the version has them all. With none, it has seen the size. */
-    void note(Pin pin, long offset, long length, boolean wasPinnedBeforeLock) {
+    void note(PinnedVersion pin, long offset, long length, boolean wasPinnedBeforeLock) {
         ReadState.Builder read = find(pin.key());
         if (read == null) {
             read = put(ReadState.newBuilder().setFile(FileStatus.numberOf(pin.key())));
@@ -171,7 +171,7 @@ final class ReadSet {
     }
 
     /** Before that version is changed in place. One who is locked out of a new file may have created it, by opening it. */
-    void requireCurrent(Pin base) {
+    void requireCurrent(PinnedVersion base) {
         ReadState.Builder read = find(base.key());
         if (read != null && read.getVersion() == 0 && base.size() == 0 && environment.locks.holdsAny()) {
             read.setVersion(base.version());
@@ -187,13 +187,13 @@ final class ReadSet {
     }
 
     /** The only version that may be replaced, if there is one. Its size is of no use. */
-    Optional<Pin> readUnderLock(String key) {
+    Optional<PinnedVersion> readUnderLock(String key) {
         ReadState.Builder read = find(key);
         if (read == null || !read.getUnderLock()) {
             return Optional.empty();
         }
         requireCurrent(key, read.getVersion());
-        return Optional.of(new Pin(key, read.getVersion(), 0));
+        return Optional.of(new PinnedVersion(key, read.getVersion(), 0));
     }
 
     /** Whether all that it had read of that version has been read again in another. */
@@ -226,7 +226,7 @@ final class ReadSet {
     }
 
     /** That version is about to be renamed, and the run has not seen it unless it has read it. */
-    void noteCopied(Pin copied) {
+    void noteCopied(PinnedVersion copied) {
         if (readUnderLock(copied.key()).isPresent()) {
             requireCurrent(copied.key(), copied.version());
         }

@@ -7,9 +7,9 @@ import java.util.Optional;
 final class ScratchFileSystem implements FileSystem {
     static final String ROOT = "tmp";
 
-    private final Environment environment;
+    private final HostState environment;
 
-    ScratchFileSystem(Environment environment) {
+    ScratchFileSystem(HostState environment) {
         this.environment = environment;
     }
 
@@ -61,7 +61,7 @@ final class ScratchFileSystem implements FileSystem {
     }
 
     @Override
-    public void rename(String name, Namespace.Location target) {
+    public void rename(String name, PathResolver.Location target) {
         // As on Linux, a missing folder on either path is reported before a missing file.
         find(name);
         if (target.fileSystem().equals(this)) {

@@ -8,14 +8,14 @@ import com.google.protobuf.ByteString;
 import dev.driftwood.continuation.Answer;
 import dev.driftwood.continuation.Condition;
 import dev.driftwood.continuation.Effect;
-import dev.driftwood.continuation.InputLook;
+import dev.driftwood.continuation.InputQuery;
 import dev.driftwood.continuation.Outcome.Failed;
 import dev.driftwood.continuation.host.Descriptor.OpenObject;
 import dev.driftwood.continuation.host.GuestMemory.Struct;
+import dev.driftwood.continuation.host.HostCallInterruption.Failure;
 import dev.driftwood.continuation.host.HostFunction.Arguments;
-import dev.driftwood.continuation.host.Interruption.Failure;
-import dev.driftwood.continuation.mapped.MappedBytes;
-import dev.driftwood.continuation.memory.Range;
+import dev.driftwood.continuation.memory.AddressRange;
+import dev.driftwood.wasm.mapped.MappedBytes;
 import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 import java.nio.charset.CharacterCodingException;
@@ -60,20 +60,20 @@ final class SdkCalls {
 
     private static final int ALWAYS = -1;
 
-    private static final List<InputLook.Kind> LOOK_KINDS = List.of(
-            InputLook.Kind.VALUE,
-            InputLook.Kind.OUTLINE,
-            InputLook.Kind.EXTENSION,
-            InputLook.Kind.IS_OBJECT_NAME,
-            InputLook.Kind.IDENTITY);
+    private static final List<InputQuery.Kind> LOOK_KINDS = List.of(
+            InputQuery.Kind.VALUE,
+            InputQuery.Kind.OUTLINE,
+            InputQuery.Kind.EXTENSION,
+            InputQuery.Kind.IS_OBJECT_NAME,
+            InputQuery.Kind.IDENTITY);
 
     private SdkCalls() {}
 
-    static long arguments(Environment environment, Arguments call) {
-        return look(environment, InputLook.ALL_ARGUMENTS, environment.memory.bytes(call.u32(0), call.u32(1)));
+    static long arguments(HostState environment, Arguments call) {
+        return look(environment, InputQuery.ALL_ARGUMENTS, environment.memory.bytes(call.u32(0), call.u32(1)));
     }
 
-    static long argument(Environment environment, Arguments call) {
+    static long argument(HostState environment, Arguments call) {
         if (call.u32(0) >= LOOK_KINDS.size()) {
             throw GuestMemory.misuse("an unknown kind of look at an argument");
         }
@@ -82,20 +82,20 @@ final class SdkCalls {
                 .exactText(call.u32(1), call.u32(2), MAX_KEY_BYTES)
                 .filter(text -> call.u32(2) <= MAX_KEY_BYTES && (text.isEmpty() || text.startsWith("/")))
                 .orElseThrow(() -> GuestMemory.misuse("no JSON Pointer of at most " + MAX_KEY_BYTES + " bytes"));
-        var look = new InputLook(LOOK_KINDS.get(call.i32(0)), pointer);
+        var look = new InputQuery(LOOK_KINDS.get(call.i32(0)), pointer);
         return look(environment, look, environment.memory.bytes(call.u32(3), call.u32(4)));
     }
 
-    private static long look(Environment environment, InputLook look, MemorySegment buffer) {
+    private static long look(HostState environment, InputQuery look, MemorySegment buffer) {
         environment.looks.pauseBefore(look);
         ByteString answer = ArgumentQueries.answer(look, environment.arguments).orElse(null);
         return answer == null ? MISSING : copyWhatFits(answer, buffer);
     }
 
-    static long resource(Environment environment, Arguments call) {
+    static long resource(HostState environment, Arguments call) {
         ByteBuffer name = environment.memory.bytes(call.u32(0), call.u32(1)).asByteBuffer();
         MemorySegment buffer = environment.memory.bytes(call.u32(2), call.u32(3));
-        for (Resource resource : environment.resources) {
+        for (EmbeddedResource resource : environment.resources) {
             if (resource.name().asReadOnlyByteBuffer().equals(name)) {
                 MappedBytes data = resource.data();
                 data.slice(0, (int) Math.min(data.size(), buffer.byteSize())).copyTo(buffer);
@@ -111,25 +111,25 @@ final class SdkCalls {
         return bytes.size();
     }
 
-    static long open(Environment environment, Arguments call) {
+    static long open(HostState environment, Arguments call) {
         String key = key(environment, call, 0);
         if (environment.descriptors.isFull()) {
             throw GuestMemory.misuse("more than " + Descriptors.MAX_OPEN + " objects to keep open at once");
         }
         if (environment.effects.perform(new Effect.Open(key)) instanceof Answer.Found found) {
-            return environment.descriptors.add(new OpenObject(new Pin(key, found.version(), found.size())));
+            return environment.descriptors.add(new OpenObject(new PinnedVersion(key, found.version(), found.size())));
         }
         return MISSING;
     }
 
-    static long describe(Environment environment, Arguments call) {
+    static long describe(HostState environment, Arguments call) {
         OpenObject object = toRead(environment, call);
         Struct info = environment.memory.struct(call.u32(1), INFO_BYTES);
         object.noteRead(environment, 0, 0);
         return putInfo(info, 0, object.pin().version(), object.pin().size());
     }
 
-    static long read(Environment environment, Arguments call) {
+    static long read(HostState environment, Arguments call) {
         MemorySegment buffer = environment.memory.bytes(call.u32(2), call.u32(3));
         OpenObject object = toRead(environment, call);
         long count = environment
@@ -140,10 +140,10 @@ final class SdkCalls {
         return count;
     }
 
-    static long map(Environment environment, Arguments call) {
+    static long map(HostState environment, Arguments call) {
         long address = call.u32(2);
         MemorySegment pages = environment.memory.bytes(address, call.u32(3));
-        if (address % Range.PAGE_BYTES != 0) {
+        if (address % AddressRange.PAGE_BYTES != 0) {
             throw GuestMemory.misuse("an address to map at that is not a page's");
         }
         OpenObject object = toRead(environment, call);
@@ -156,13 +156,13 @@ final class SdkCalls {
         return read.length();
     }
 
-    static long close(Environment environment, Arguments call) {
+    static long close(HostState environment, Arguments call) {
         requireOpen(environment, call);
         environment.descriptors.remove(call.i32(0));
         return DONE;
     }
 
-    static long stat(Environment environment, Arguments call) {
+    static long stat(HostState environment, Arguments call) {
         var stat = new Effect.Stat(key(environment, call, 0));
         Struct info = environment.memory.struct(call.u32(2), INFO_BYTES);
         return environment.effects.perform(stat) instanceof Answer.Found(var version, var size, var _)
@@ -170,7 +170,7 @@ final class SdkCalls {
                 : MISSING;
     }
 
-    static long list(Environment environment, Arguments call) {
+    static long list(HostState environment, Arguments call) {
         if (call.u32(5) == 0 || call.u32(5) > MAX_LIST) {
             throw GuestMemory.misuse("a limit for a listing that is not 1 to " + MAX_LIST);
         }
@@ -186,11 +186,11 @@ final class SdkCalls {
         return listing.entries().size();
     }
 
-    static long write(Environment environment, Arguments call) {
+    static long write(HostState environment, Arguments call) {
         return write(environment, call, Optional.empty());
     }
 
-    static long writeTyped(Environment environment, Arguments call) {
+    static long writeTyped(HostState environment, Arguments call) {
         String type = environment.memory.text(call.u32(6), call.u32(7), MAX_CONTENT_TYPE_BYTES);
         if (call.u32(7) > MAX_CONTENT_TYPE_BYTES || !CONTENT_TYPE.matcher(type).matches()) {
             throw GuestMemory.misuse("a content type that is not TYPE/SUBTYPE in at most " + MAX_CONTENT_TYPE_BYTES
@@ -199,7 +199,7 @@ final class SdkCalls {
         return write(environment, call, Optional.of(type));
     }
 
-    private static long write(Environment environment, Arguments call, Optional<String> type) {
+    private static long write(HostState environment, Arguments call, Optional<String> type) {
         Condition asked = condition(call.i64(4));
         if (environment.staleReads.refuses(key(environment, call, 0), asked)) {
             return CONDITION_FAILED;
@@ -224,7 +224,7 @@ final class SdkCalls {
         return result;
     }
 
-    static long append(Environment environment, Arguments call) {
+    static long append(HostState environment, Arguments call) {
         environment.staleReads.beforeChanging(key(environment, call, 0));
         return mutate(
                 environment,
@@ -234,7 +234,7 @@ final class SdkCalls {
                 (key, written) -> environment.reads.noteAppended(key, call.u32(3), written));
     }
 
-    static long delete(Environment environment, Arguments call) {
+    static long delete(HostState environment, Arguments call) {
         var delete = new Effect.Delete(key(environment, call, 0), condition(call.i64(2)));
         environment.locks.beforeRelease(delete.key());
         environment.namespace.buckets.pinFilesAt(delete.key());
@@ -247,26 +247,26 @@ final class SdkCalls {
         return DONE;
     }
 
-    static long requireRoom(Environment environment, Arguments call) {
+    static long requireRoom(HostState environment, Arguments call) {
         environment.effects.requireWritable(call.i64(0));
         environment.effects.requireMore(call.u32(1));
         return DONE;
     }
 
-    static long discard(Environment environment, Arguments call) {
+    static long discard(HostState environment, Arguments call) {
         environment.memory.zero(call.u32(0), call.u32(1));
         environment.views.forgetWithin(call.u32(0), call.u32(0) + call.u32(1));
         return DONE;
     }
 
-    static long fail(Environment environment, Arguments call) {
+    static long fail(HostState environment, Arguments call) {
         throw new Failure(
                 environment.memory.text(call.u32(0), call.u32(1), MAX_CODE_BYTES),
                 environment.memory.text(call.u32(2), call.u32(3), MAX_MESSAGE_BYTES));
     }
 
     private static long mutate(
-            Environment environment,
+            HostState environment,
             Arguments call,
             long infoAddress,
             BiFunction<String, ByteString, Effect.Mutation> kind,
@@ -285,7 +285,7 @@ final class SdkCalls {
     }
 
     /** Every call that takes a key goes on to an effect, so files that are waiting to be saved go first. */
-    private static String key(Environment environment, Arguments call, int index) {
+    private static String key(HostState environment, Arguments call, int index) {
         MemorySegment spelling = environment.memory.bytes(call.u32(index), call.u32(index + 1));
         if (call.u32(index + 1) > MAX_KEY_BYTES) {
             throw GuestMemory.misuse("a name longer than " + MAX_KEY_BYTES + " bytes");
@@ -309,12 +309,12 @@ final class SdkCalls {
         return (spelling + '\0').getBytes(ISO_8859_1);
     }
 
-    private static OpenObject toRead(Environment environment, Arguments call) {
+    private static OpenObject toRead(HostState environment, Arguments call) {
         environment.writeBehind.beforeRead();
         return requireOpen(environment, call);
     }
 
-    private static OpenObject requireOpen(Environment environment, Arguments call) {
+    private static OpenObject requireOpen(HostState environment, Arguments call) {
         return environment
                 .descriptors
                 .objectAt(call.i32(0))

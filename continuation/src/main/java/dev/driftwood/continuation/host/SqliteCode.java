@@ -2,7 +2,7 @@ package dev.driftwood.continuation.host;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
-import dev.driftwood.continuation.mapped.MappedBytes;
+import dev.driftwood.wasm.mapped.MappedBytes;
 import org.jspecify.annotations.Nullable;
 
 /** Recognises a new database, which has no {@link SqliteHeader} yet, by the program that reads it. Thread-safe. */

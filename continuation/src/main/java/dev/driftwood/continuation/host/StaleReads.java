@@ -28,7 +28,7 @@ final class StaleReads {
     private static final int HEAP_BYTES_OF_A_SUSPECT = 128;
     private static final Pattern NAME_OF_A_LOCK = Pattern.compile("(?i)(lo?ck|mutex)[^/]*/?$");
 
-    private final Environment environment;
+    private final HostState environment;
 
     /** Each took an effect, which bounds them. */
     private final Map<String, Suspect> suspects = new TreeMap<>();
@@ -45,7 +45,7 @@ final class StaleReads {
     /** The outdated version of {@link #staleKey}, once the run has been told. Otherwise zero. */
     private long refusedVersion;
 
-    StaleReads(Environment environment, StaleReadsState state) {
+    StaleReads(HostState environment, StaleReadsState state) {
         this.environment = environment;
         staleKey = state.getStaleKey();
         isLocking = state.getLocking();
@@ -64,7 +64,7 @@ final class StaleReads {
                 .build();
     }
 
-    void suspect(Pin pin) {
+    void suspect(PinnedVersion pin) {
         Suspect known = suspects.get(pin.key());
         if (known != null && known.getVersion() == pin.version()) {
             return;
@@ -125,7 +125,7 @@ final class StaleReads {
         return true;
     }
 
-    Interruption.Failure conflict() {
+    HostCallInterruption.Failure conflict() {
         return WriteBehind.conflict(staleKey, "changed");
     }
 

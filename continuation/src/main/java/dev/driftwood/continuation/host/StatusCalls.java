@@ -4,8 +4,8 @@ import dev.driftwood.continuation.host.Descriptor.OpenObject;
 import dev.driftwood.continuation.host.Descriptor.Stream;
 import dev.driftwood.continuation.host.GuestMemory.Struct;
 import dev.driftwood.continuation.host.HostFunction.Arguments;
-import dev.driftwood.continuation.host.Namespace.Creating;
-import dev.driftwood.continuation.host.Namespace.Location;
+import dev.driftwood.continuation.host.PathResolver.Creating;
+import dev.driftwood.continuation.host.PathResolver.Location;
 import dev.driftwood.continuation.wire.FileTime;
 
 /**
@@ -27,7 +27,7 @@ final class StatusCalls {
 
     private StatusCalls() {}
 
-    static long ofDescriptor(Environment environment, Arguments call) {
+    static long ofDescriptor(HostState environment, Arguments call) {
         Struct filestat = environment.memory.struct(call.u32(1), FILESTAT_BYTES);
         FileStatus status = switch (environment.descriptors.get(call.i32(0))) {
             case OpenFile file -> FileStatus.of(file.inode, environment);
@@ -38,7 +38,7 @@ final class StatusCalls {
         return put(environment, filestat, status);
     }
 
-    static long ofPath(Environment environment, Arguments call) {
+    static long ofPath(HostState environment, Arguments call) {
         Struct filestat = environment.memory.struct(call.u32(4), FILESTAT_BYTES);
         Errno.requireOnly(call.i32(1), PathCalls.FOLLOW_LINKS);
         return put(
@@ -47,7 +47,7 @@ final class StatusCalls {
                 PathCalls.requireExisting(PathCalls.locate(environment, call, 0, 2, Creating.NOTHING)));
     }
 
-    static long setTimesOfDescriptor(Environment environment, Arguments call) {
+    static long setTimesOfDescriptor(HostState environment, Arguments call) {
         Inode inode = switch (environment.descriptors.get(call.i32(0))) {
             case OpenFile file -> file.inode;
             case Directory directory -> environment.inodes.inScratch(directory.name);
@@ -57,7 +57,7 @@ final class StatusCalls {
     }
 
     /** An object's time is that of its last write, and cannot be set. */
-    static long setTimesOfPath(Environment environment, Arguments call) {
+    static long setTimesOfPath(HostState environment, Arguments call) {
         Errno.requireOnly(call.i32(1), PathCalls.FOLLOW_LINKS);
         Location location = PathCalls.locate(environment, call, 0, 2, Creating.NOTHING);
         PathCalls.requireExisting(location);
@@ -65,7 +65,7 @@ final class StatusCalls {
         return inode == null ? Errno.NOT_SUPPORTED : setTimes(environment, inode, call, 4);
     }
 
-    private static FileStatus ofFolder(Environment environment, String name) {
+    private static FileStatus ofFolder(HostState environment, String name) {
         Inode inode = environment.inodes.inScratch(name);
         return inode == null
                 ? FileStatus.withoutContents(name, FileStatus.TYPE_DIRECTORY)
@@ -73,7 +73,7 @@ final class StatusCalls {
     }
 
     /** The two times and then the flags are the arguments from this index on. */
-    private static long setTimes(Environment environment, Inode inode, Arguments call, int index) {
+    private static long setTimes(HostState environment, Inode inode, Arguments call, int index) {
         int flags = call.i32(index + 2);
         Errno.requireOnly(flags, ALL_TIME_FLAGS);
         FileTime accessed = newTime(environment, inode.accessed, call.i64(index), flags);
@@ -82,7 +82,7 @@ final class StatusCalls {
         return Errno.SUCCESS;
     }
 
-    private static FileTime newTime(Environment environment, FileTime old, long givenNanos, int flags) {
+    private static FileTime newTime(HostState environment, FileTime old, long givenNanos, int flags) {
         return switch (flags & (SET_GIVEN | SET_NOW)) {
             case 0 -> old;
             case SET_GIVEN -> FileTime.newBuilder().setNanos(givenNanos).build();
@@ -91,7 +91,7 @@ final class StatusCalls {
         };
     }
 
-    private static long put(Environment environment, Struct filestat, FileStatus status) {
+    private static long put(HostState environment, Struct filestat, FileStatus status) {
         long modified = environment.entropy.nanosOf(status.modified());
         filestat.clear();
         filestat.put64(8, status.inode());

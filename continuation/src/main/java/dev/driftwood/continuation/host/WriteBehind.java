@@ -5,7 +5,7 @@ import dev.driftwood.continuation.Answer;
 import dev.driftwood.continuation.Condition;
 import dev.driftwood.continuation.Effect;
 import dev.driftwood.continuation.Outcome.Failed;
-import dev.driftwood.continuation.host.Interruption.Failure;
+import dev.driftwood.continuation.host.HostCallInterruption.Failure;
 import dev.driftwood.continuation.wire.WriteBehindState;
 import java.util.List;
 import java.util.function.Supplier;
@@ -29,21 +29,22 @@ import org.jspecify.annotations.Nullable;
  * flush is {@linkplain #continueFlush continued} first, and the call then starts afresh.
  */
 final class WriteBehind {
-    private final Environment environment;
+    private final HostState environment;
 
     private @Nullable Inode due;
 
     /** The object that the due file was renamed from. It is deleted once the file has been saved. */
-    private @Nullable Pin renamedFrom;
+    private @Nullable PinnedVersion renamedFrom;
 
     private boolean flushing;
 
-    WriteBehind(Environment environment, WriteBehindState state) {
+    WriteBehind(HostState environment, WriteBehindState state) {
         this.environment = environment;
         due = state.hasDue() ? environment.inodes.atIndex(state.getDue()) : null;
-        renamedFrom = state.hasRenamedFrom() ? new Pin(state.getRenamedFrom(), state.getRenamedVersion(), 0) : null;
+        renamedFrom =
+                state.hasRenamedFrom() ? new PinnedVersion(state.getRenamedFrom(), state.getRenamedVersion(), 0) : null;
         flushing = state.getFlushing();
-        Environment.requireSound(due == null || due.hasUnsavedChanges(), "the file that is due");
+        HostState.requireSound(due == null || due.hasUnsavedChanges(), "the file that is due");
     }
 
     WriteBehindState toWire() {
@@ -70,7 +71,7 @@ final class WriteBehind {
     }
 
     /** The caller has flushed everything else. The old key is deleted only if it still has that version. */
-    void makeDueAfterRename(Inode inode, @Nullable Pin oldObject) {
+    void makeDueAfterRename(Inode inode, @Nullable PinnedVersion oldObject) {
         assert (due == null || isDue(inode)) && renamedFrom == null : "a rename overtook another file's save";
         requireMayWrite();
         due = inode;
@@ -225,7 +226,7 @@ final class WriteBehind {
     }
 
     private void deleteRenamed() {
-        Pin old = renamedFrom;
+        PinnedVersion old = renamedFrom;
         if (old != null) {
             if (environment.effects.perform(new Effect.Delete(old.key(), old.isCurrent()))
                     instanceof Answer.ConditionFailed) {

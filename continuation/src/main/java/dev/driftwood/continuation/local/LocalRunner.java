@@ -9,9 +9,9 @@ import dev.driftwood.continuation.InvalidContinuationException;
 import dev.driftwood.continuation.Limits;
 import dev.driftwood.continuation.LoadedFunction;
 import dev.driftwood.continuation.Outcome;
+import dev.driftwood.continuation.ResourceUsage;
+import dev.driftwood.continuation.RunSupervisor;
 import dev.driftwood.continuation.Step;
-import dev.driftwood.continuation.Supervisor;
-import dev.driftwood.continuation.Usage;
 import java.lang.foreign.MemorySegment;
 import java.time.Duration;
 import java.time.Instant;
@@ -31,7 +31,7 @@ public final class LocalRunner {
      * @param effects the function's history, which leaves out refetches
      * @param continuationBytes its encoded size at each of those effects, if it moved
      */
-    public record Result(Outcome outcome, Usage usage, List<Effect> effects, List<Integer> continuationBytes) {}
+    public record Result(Outcome outcome, ResourceUsage usage, List<Effect> effects, List<Integer> continuationBytes) {}
 
     private final LoadedFunction function;
     private final LocalObjects objects;
@@ -59,8 +59,8 @@ public final class LocalRunner {
     public Result run(Inputs inputs, Limits limits) {
         var effects = new ArrayList<Effect>();
         var sizes = new ArrayList<Integer>();
-        Step.Finished end = onGuestThread(
-                () -> new Handler(limits, effects, sizes).handle(function.start(inputs, limits, Supervisor.UNBOUNDED)));
+        Step.Finished end = onGuestThread(() ->
+                new Handler(limits, effects, sizes).handle(function.start(inputs, limits, RunSupervisor.UNBOUNDED)));
         return new Result(end.outcome(), end.usage(), effects, sizes);
     }
 
@@ -131,7 +131,7 @@ public final class LocalRunner {
 
     private Step.Yielded restore(byte[] encoded) {
         try {
-            return (Step.Yielded) function.restore(MemorySegment.ofArray(encoded), Supervisor.UNBOUNDED);
+            return (Step.Yielded) function.restore(MemorySegment.ofArray(encoded), RunSupervisor.UNBOUNDED);
         } catch (InvalidContinuationException e) {
             throw new IllegalStateException("a continuation that was just encoded was rejected", e);
         }

@@ -4,6 +4,7 @@ import static java.lang.foreign.ValueLayout.ADDRESS;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
+import dev.driftwood.wasm.MemoryRefused;
 import java.lang.foreign.Arena;
 import java.lang.foreign.FunctionDescriptor;
 import java.lang.invoke.MethodHandle;
@@ -14,10 +15,10 @@ final class MemoryFile implements AutoCloseable {
     private static final int MFD_CLOEXEC = 1;
 
     private static final MethodHandle CREATE =
-            Mapping.libc("memfd_create", FunctionDescriptor.of(JAVA_INT, ADDRESS, JAVA_INT));
+            AnonymousMapping.libc("memfd_create", FunctionDescriptor.of(JAVA_INT, ADDRESS, JAVA_INT));
     private static final MethodHandle TRUNCATE =
-            Mapping.libc("ftruncate", FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_LONG));
-    private static final MethodHandle CLOSE = Mapping.libc("close", FunctionDescriptor.of(JAVA_INT, JAVA_INT));
+            AnonymousMapping.libc("ftruncate", FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_LONG));
+    private static final MethodHandle CLOSE = AnonymousMapping.libc("close", FunctionDescriptor.of(JAVA_INT, JAVA_INT));
 
     final int descriptor;
     private final Cleaner.Cleanable closing;
@@ -28,7 +29,7 @@ final class MemoryFile implements AutoCloseable {
             throw new MemoryRefused();
         }
         descriptor = created;
-        closing = Mapping.CLEANER.register(this, () -> close(created));
+        closing = AnonymousMapping.CLEANER.register(this, () -> close(created));
         if (!truncate(created, length)) {
             close();
             throw new MemoryRefused();

@@ -34,9 +34,9 @@ final class PagemapScan implements WrittenPages {
     private static final int REGION_WORDS = 3;
     private static final int REGIONS_PER_CALL = 32;
 
-    private static final MethodHandle OPEN =
-            Mapping.libc("open", FunctionDescriptor.of(JAVA_INT, ADDRESS, JAVA_INT), Linker.Option.firstVariadicArg(2));
-    private static final MethodHandle IOCTL = Mapping.libc(
+    private static final MethodHandle OPEN = AnonymousMapping.libc(
+            "open", FunctionDescriptor.of(JAVA_INT, ADDRESS, JAVA_INT), Linker.Option.firstVariadicArg(2));
+    private static final MethodHandle IOCTL = AnonymousMapping.libc(
             "ioctl", FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_LONG, ADDRESS), Linker.Option.firstVariadicArg(2));
 
     static final Optional<WrittenPages> WHERE_SUPPORTED = probe();
@@ -49,24 +49,26 @@ final class PagemapScan implements WrittenPages {
 
     /** Trusts the kernel only if it finds exactly the pages that were written, and none that was only read. */
     private static Optional<WrittenPages> probe() {
-        long half = Mapping.KERNEL_PAGE_BYTES;
+        long half = AnonymousMapping.KERNEL_PAGE_BYTES;
         try (var arena = Arena.ofConfined();
-                var mapping = new Mapping(2 * half);
+                var mapping = new AnonymousMapping(2 * half);
                 var file = new MemoryFile(2 * half)) {
             var scan = new PagemapScan(open(arena.allocateFrom("/proc/self/pagemap")));
-            mapping.copyOnWrite(file, new Range(half, 2 * half));
+            mapping.copyOnWrite(file, new AddressRange(half, 2 * half));
             byte one = (byte)
                     (1 + mapping.bytes().get(JAVA_BYTE, half) + mapping.bytes().get(JAVA_BYTE, 2 * half - 1));
             mapping.bytes().set(JAVA_BYTE, 0, one);
             mapping.bytes().set(JAVA_BYTE, half, one);
-            var written = List.of(new Range(0, Range.PAGE_BYTES), new Range(half, half + Range.PAGE_BYTES));
+            var written = List.of(
+                    new AddressRange(0, AddressRange.PAGE_BYTES),
+                    new AddressRange(half, half + AddressRange.PAGE_BYTES));
             return scan.candidates(mapping.bytes(), 2 * half).equals(written) ? Optional.of(scan) : Optional.empty();
         }
     }
 
     @Override
-    public List<Range> candidates(MemorySegment memory, long length) {
-        var found = new ArrayList<Range>();
+    public List<AddressRange> candidates(MemorySegment memory, long length) {
+        var found = new ArrayList<AddressRange>();
         long base = memory.address();
         try (var arena = Arena.ofConfined()) {
             MemorySegment request = arena.allocate(JAVA_LONG, REQUEST_WORDS + REGION_WORDS * REGIONS_PER_CALL);
@@ -85,7 +87,7 @@ final class PagemapScan implements WrittenPages {
                 }
                 for (int word = REQUEST_WORDS; word < REQUEST_WORDS + regions * REGION_WORDS; word += REGION_WORDS) {
                     long start = request.getAtIndex(JAVA_LONG, word);
-                    found.add(new Range(start - base, request.getAtIndex(JAVA_LONG, word + 1L) - base));
+                    found.add(new AddressRange(start - base, request.getAtIndex(JAVA_LONG, word + 1L) - base));
                 }
             }
         }

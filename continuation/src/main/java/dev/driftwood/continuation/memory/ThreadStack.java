@@ -1,6 +1,6 @@
 package dev.driftwood.continuation.memory;
 
-import static dev.driftwood.continuation.memory.Mapping.KERNEL_PAGE_BYTES;
+import static dev.driftwood.continuation.memory.AnonymousMapping.KERNEL_PAGE_BYTES;
 
 /** The stack of a guest thread, whose pages would stay resident after a deep recursion for as long as the thread lives. */
 public final class ThreadStack {
@@ -20,6 +20,6 @@ public final class ThreadStack {
     public static void release(long pointer, long reservedBytes) {
         long end = (pointer - KEPT_BYTES) & -KERNEL_PAGE_BYTES;
         long start = (end - reservedBytes - OVERSHOOT_BYTES) & -KERNEL_PAGE_BYTES;
-        Mapping.releaseAt(start, end - start);
+        AnonymousMapping.releaseAt(start, end - start);
     }
 }

@@ -6,10 +6,10 @@ import java.util.List;
 /** Narrows down which pages are worth comparing with the image. */
 public interface WrittenPages {
     /** For kernels that cannot say: every page is compared. */
-    WrittenPages ALL = (_, length) -> List.of(new Range(0, length));
+    WrittenPages ALL = (_, length) -> List.of(new AddressRange(0, length));
 
     /** Ascending ranges of whole pages below {@code length}. Everything outside them certainly matches the image. */
-    List<Range> candidates(MemorySegment memory, long length);
+    List<AddressRange> candidates(MemorySegment memory, long length);
 
     static WrittenPages best() {
         return PagemapScan.WHERE_SUPPORTED.orElse(ALL);

@@ -14,11 +14,11 @@ import static dev.driftwood.continuation.prepare.UnsupportedFeature.THREADS;
 import static java.util.stream.Collectors.joining;
 
 import com.google.protobuf.ByteString;
-import dev.driftwood.continuation.InvalidModuleException;
-import dev.driftwood.continuation.binary.BinaryModule;
-import dev.driftwood.continuation.binary.Decoder;
-import dev.driftwood.continuation.binary.Opcodes;
-import dev.driftwood.continuation.binary.ValueType;
+import dev.driftwood.wasm.InvalidModuleException;
+import dev.driftwood.wasm.binary.BinaryModule;
+import dev.driftwood.wasm.binary.Opcodes;
+import dev.driftwood.wasm.binary.ValueType;
+import dev.driftwood.wasm.binary.WasmDecoder;
 import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;
@@ -74,15 +74,15 @@ final class FeatureScan {
         return usesExceptions;
     }
 
-    private void read(ByteString bytes, Consumer<Decoder> reader) {
+    private void read(ByteString bytes, Consumer<WasmDecoder> reader) {
         try {
-            reader.accept(new Decoder(bytes));
+            reader.accept(new WasmDecoder(bytes));
         } catch (Found found) {
             unsupported.add(found.feature);
         }
     }
 
-    private void readTypes(Decoder in) {
+    private void readTypes(WasmDecoder in) {
         for (int left = in.u32(); left > 0; left--) {
             refuseIf(in.u8() != FUNCTION_TYPE, GARBAGE_COLLECTION);
             parametersOfTypes.add(readValueTypes(in));
@@ -90,7 +90,7 @@ final class FeatureScan {
         }
     }
 
-    private static List<ValueType> readValueTypes(Decoder in) {
+    private static List<ValueType> readValueTypes(WasmDecoder in) {
         var types = new ArrayList<ValueType>();
         for (int left = in.u32(); left > 0; left--) {
             types.add(valueType(in.u8()));
@@ -103,7 +103,7 @@ final class FeatureScan {
         return ValueType.ofCode(code);
     }
 
-    private void readMemories(Decoder in) {
+    private void readMemories(WasmDecoder in) {
         int count = in.u32();
         refuseIf(count > 1, SEVERAL_MEMORIES);
         int flags = count == 0 ? 0 : in.u8();
@@ -111,7 +111,7 @@ final class FeatureScan {
         refuseIf((flags & SHARED_FLAG) != 0, THREADS);
     }
 
-    private void readTags(Decoder in) {
+    private void readTags(WasmDecoder in) {
         usesExceptions = true;
         for (int left = in.u32(); left > 0; left--) {
             in.u8();
@@ -120,7 +120,7 @@ final class FeatureScan {
         }
     }
 
-    private void readBody(Decoder in) {
+    private void readBody(WasmDecoder in) {
         for (int groups = in.u32(); groups > 0; groups--) {
             in.u32();
             valueType(in.u8());
@@ -148,7 +148,7 @@ final class FeatureScan {
         }
     }
 
-    private static void readPrefixed(Decoder in) {
+    private static void readPrefixed(WasmDecoder in) {
         int second = in.u32();
         refuseIf(second == 8 || second == 9, PASSIVE_DATA);
         refuseIf(second >= 12 && second <= 17, REFERENCES);

@@ -1,8 +1,8 @@
 package dev.driftwood.continuation.prepare;
 
 import com.google.protobuf.ByteString;
-import dev.driftwood.continuation.binary.BinaryModule;
-import dev.driftwood.continuation.binary.Decoder;
+import dev.driftwood.wasm.binary.BinaryModule;
+import dev.driftwood.wasm.binary.WasmDecoder;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -18,11 +18,11 @@ final class FunctionNames {
     /** One for each function, which is empty if it has no name. */
     static List<String> of(BinaryModule module, int functions) {
         var names = new ArrayList<>(Collections.nCopies(functions, ""));
-        var section = new Decoder(module.customSection(SECTION).orElse(ByteString.EMPTY));
+        var section = new WasmDecoder(module.customSection(SECTION).orElse(ByteString.EMPTY));
         try {
             while (section.hasMore()) {
                 int kind = section.u8();
-                var entries = new Decoder(section.sized());
+                var entries = new WasmDecoder(section.sized());
                 for (int left = kind == FUNCTIONS_SUBSECTION ? entries.u32() : 0; left > 0; left--) {
                     int index = entries.u32();
                     ByteString name = entries.sized();

@@ -1,18 +1,18 @@
 package dev.driftwood.continuation.prepare;
 
 import com.google.protobuf.ByteString;
-import dev.driftwood.continuation.InvalidModuleException;
-import dev.driftwood.continuation.binary.BinaryModule;
-import dev.driftwood.continuation.binary.Decoder;
-import dev.driftwood.continuation.engine.Host;
-import dev.driftwood.continuation.mapped.MappedBytes;
-import dev.driftwood.continuation.mapped.MappedDecoder;
-import dev.driftwood.continuation.mapped.MessageFields;
-import dev.driftwood.continuation.memory.Image;
-import dev.driftwood.continuation.memory.Range;
+import dev.driftwood.continuation.memory.AddressRange;
+import dev.driftwood.continuation.memory.InitialMemoryImage;
 import dev.driftwood.continuation.wire.PreparedModule;
 import dev.driftwood.continuation.wire.ProgramImage;
 import dev.driftwood.continuation.wire.Resource;
+import dev.driftwood.wasm.InvalidModuleException;
+import dev.driftwood.wasm.binary.BinaryModule;
+import dev.driftwood.wasm.binary.WasmDecoder;
+import dev.driftwood.wasm.engine.GuestImports;
+import dev.driftwood.wasm.mapped.MappedBytes;
+import dev.driftwood.wasm.mapped.MappedDecoder;
+import dev.driftwood.wasm.mapped.MessageFields;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -70,7 +70,7 @@ public final class ModuleParts {
                 }
             }
         });
-        Decoder.require(
+        WasmDecoder.require(
                 declaredSegments.orElse(segments) == segments, "it has not as many data segments as it declares");
         code = MappedBytes.writtenBy(out -> {
             for (MappedBytes section : kept) {
@@ -126,7 +126,7 @@ public final class ModuleParts {
     private void requireInOrder(int id) {
         if (id != SectionId.CUSTOM) {
             int rank = BinaryModule.SECTION_ORDER.indexOf(id);
-            Decoder.require(rank > lastRank, "a section is unknown, repeated or out of order");
+            WasmDecoder.require(rank > lastRank, "a section is unknown, repeated or out of order");
             lastRank = rank;
         }
     }
@@ -137,7 +137,7 @@ public final class ModuleParts {
             case SectionId.DATA -> readData(section, out);
             case SectionId.DATA_COUNT -> {
                 declaredSegments = OptionalInt.of(section.u32());
-                Decoder.require(!section.hasMore(), "its count of data segments is malformed");
+                WasmDecoder.require(!section.hasMore(), "its count of data segments is malformed");
             }
             case SectionId.CUSTOM -> {
                 return readResource(section, out);
@@ -145,7 +145,7 @@ public final class ModuleParts {
             case SectionId.MEMORY -> {
                 if (section.u32() > 0) {
                     section.u8();
-                    initialMemoryBytes = (long) section.u32() * Host.WASM_PAGE_BYTES;
+                    initialMemoryBytes = (long) section.u32() * GuestImports.WASM_PAGE_BYTES;
                 }
                 return false;
             }
@@ -162,7 +162,7 @@ public final class ModuleParts {
                 storedName.size() <= MAX_NAME_BYTES,
                 "the name of one of its sections has over " + MAX_NAME_BYTES + " bytes");
         ByteString fullName = storedName.toByteString();
-        Decoder.require(fullName.isValidUtf8(), "a name is not UTF-8");
+        WasmDecoder.require(fullName.isValidUtf8(), "a name is not UTF-8");
         if (!fullName.startsWith(RESOURCE_PREFIX)) {
             return false;
         }
@@ -190,11 +190,12 @@ public final class ModuleParts {
                     initialMemoryBytes >= 0,
                     "it has data but no memory of its own; a function may not import its memory");
             require(end <= Math.min(initialMemoryBytes, Integer.MAX_VALUE), "a data segment lies outside its memory");
-            pagesWithData.set((int) (address / Range.PAGE_BYTES), (int) Math.ceilDiv(end, Range.PAGE_BYTES));
-            new Image.Segment((int) address, data).appendTo(out);
+            pagesWithData.set(
+                    (int) (address / AddressRange.PAGE_BYTES), (int) Math.ceilDiv(end, AddressRange.PAGE_BYTES));
+            new InitialMemoryImage.Segment((int) address, data).appendTo(out);
         }
         require(!section.hasMore(), "it is not valid WebAssembly: its data section is longer than its segments");
-        dataBytes = (long) pagesWithData.cardinality() * Range.PAGE_BYTES;
+        dataBytes = (long) pagesWithData.cardinality() * AddressRange.PAGE_BYTES;
         require(
                 dataBytes <= MAX_DATA_PAGE_BYTES,
                 "its data is scattered over more than " + (MAX_DATA_PAGE_BYTES >> 20) + " MiB of pages");

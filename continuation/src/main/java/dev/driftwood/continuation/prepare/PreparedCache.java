@@ -1,12 +1,12 @@
 package dev.driftwood.continuation.prepare;
 
 import com.google.protobuf.ByteString;
-import dev.driftwood.continuation.InvalidModuleException;
-import dev.driftwood.continuation.engine.Engine;
-import dev.driftwood.continuation.engine.jvm.JvmEngine;
-import dev.driftwood.continuation.job.JobMemory;
-import dev.driftwood.continuation.mapped.MappedBytes;
 import dev.driftwood.continuation.wire.PreparedModule;
+import dev.driftwood.wasm.InvalidModuleException;
+import dev.driftwood.wasm.engine.Engine;
+import dev.driftwood.wasm.engine.jvm.JvmEngine;
+import dev.driftwood.wasm.job.JobMemory;
+import dev.driftwood.wasm.mapped.MappedBytes;
 import java.io.File;
 import java.io.FileOutputStream;
 import java.io.IOException;
@@ -60,9 +60,9 @@ public record PreparedCache(Path folder, long maxBytes) {
     public MappedBytes prepareCode(MappedBytes code, JobMemory memory, IntConsumer progress)
             throws InvalidModuleException, IOException {
         return remembered(
-                Preparation.sha256(code),
-                Preparation.FORMAT + "." + new JvmEngine().name(),
-                () -> Preparation.inOwnProcesses(code, memory, progress));
+                ModulePreparation.sha256(code),
+                ModulePreparation.FORMAT + "." + new JvmEngine().name(),
+                () -> ModulePreparation.inOwnProcesses(code, memory, progress));
     }
 
     /** For a process that is not a node. */

@@ -1,9 +1,9 @@
 package dev.driftwood.continuation.prepare;
 
-import dev.driftwood.continuation.binary.ControlBlock;
-import dev.driftwood.continuation.binary.DecodedFunction;
-import dev.driftwood.continuation.binary.Opcodes;
-import dev.driftwood.continuation.binary.TypedInstruction;
+import dev.driftwood.wasm.binary.ControlBlock;
+import dev.driftwood.wasm.binary.DecodedFunction;
+import dev.driftwood.wasm.binary.Opcodes;
+import dev.driftwood.wasm.binary.TypedInstruction;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;

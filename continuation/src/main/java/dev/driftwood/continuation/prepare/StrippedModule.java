@@ -1,10 +1,10 @@
 package dev.driftwood.continuation.prepare;
 
 import com.google.protobuf.ByteString;
-import dev.driftwood.continuation.InvalidModuleException;
-import dev.driftwood.continuation.binary.Decoder;
-import dev.driftwood.continuation.binary.Encoder;
-import dev.driftwood.continuation.mapped.MappedBytes;
+import dev.driftwood.wasm.InvalidModuleException;
+import dev.driftwood.wasm.binary.WasmDecoder;
+import dev.driftwood.wasm.binary.WasmEncoder;
+import dev.driftwood.wasm.mapped.MappedBytes;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
@@ -15,7 +15,7 @@ import run.endive.wasm.types.SectionId;
 
 /**
  * A module without its debug information, which is often most of it. That is dropped as the module arrives, so it takes no
- * memory and does not count against {@link Preparation#MAX_MODULE_BYTES}.
+ * memory and does not count against {@link ModulePreparation#MAX_MODULE_BYTES}.
  *
  * @param sha256 of the module as it arrived
  */
@@ -39,7 +39,7 @@ public record StrippedModule(MappedBytes wasm, ByteString sha256) {
 
     /** Reads to the end of the stream, unless the module is refused. */
     public static StrippedModule read(InputStream source) throws InvalidModuleException, IOException {
-        var in = new DigestInputStream(source, Preparation.newSha256());
+        var in = new DigestInputStream(source, ModulePreparation.newSha256());
         try {
             MappedBytes wasm = MappedBytes.writtenBy(out -> copyWithoutDebugSections(in, out));
             return new StrippedModule(
@@ -71,10 +71,10 @@ public record StrippedModule(MappedBytes wasm, ByteString sha256) {
                 copy(in, OutputStream.nullOutputStream(), length - start.size());
                 continue;
             }
-            ByteString head = new Encoder().bytes(id).u32(length).build();
+            ByteString head = new WasmEncoder().bytes(id).u32(length).build();
             keptBytes += head.size() + (long) length;
-            if (keptBytes > Preparation.MAX_MODULE_BYTES) {
-                throw new Refusal("it is larger than " + (Preparation.MAX_MODULE_BYTES >> 20)
+            if (keptBytes > ModulePreparation.MAX_MODULE_BYTES) {
+                throw new Refusal("it is larger than " + (ModulePreparation.MAX_MODULE_BYTES >> 20)
                         + " MiB, even without its debug sections");
             }
             head.concat(start).writeTo(out);
@@ -83,7 +83,7 @@ public record StrippedModule(MappedBytes wasm, ByteString sha256) {
     }
 
     private static boolean isDebugSection(ByteString start) {
-        var in = new Decoder(start);
+        var in = new WasmDecoder(start);
         int length = in.u32();
         if (length > start.size() - in.position()) {
             return false;
@@ -93,7 +93,7 @@ public record StrippedModule(MappedBytes wasm, ByteString sha256) {
     }
 
     private static int readLength(InputStream in) throws IOException {
-        var number = new Encoder();
+        var number = new WasmEncoder();
         for (int i = 0, next = 0x80; i < MAX_LENGTH_BYTES && next >= 0x80; i++) {
             next = in.read();
             if (next < 0) {
@@ -101,7 +101,7 @@ public record StrippedModule(MappedBytes wasm, ByteString sha256) {
             }
             number.bytes(next);
         }
-        return new Decoder(number.build()).u32();
+        return new WasmDecoder(number.build()).u32();
     }
 
     private static void copy(InputStream in, OutputStream out, int length) throws IOException {

@@ -1,11 +1,11 @@
 package dev.driftwood.continuation.prepare;
 
 import com.google.protobuf.ByteString;
-import dev.driftwood.continuation.binary.DecodedFunction;
-import dev.driftwood.continuation.binary.ModuleDeclarations;
-import dev.driftwood.continuation.binary.Opcodes;
-import dev.driftwood.continuation.binary.Signature;
-import dev.driftwood.continuation.binary.TypedInstruction;
+import dev.driftwood.wasm.binary.DecodedFunction;
+import dev.driftwood.wasm.binary.ModuleDeclarations;
+import dev.driftwood.wasm.binary.Opcodes;
+import dev.driftwood.wasm.binary.Signature;
+import dev.driftwood.wasm.binary.TypedInstruction;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;

@@ -1,12 +1,12 @@
 package dev.driftwood.continuation.prepare;
 
 import com.google.protobuf.ByteString;
-import dev.driftwood.continuation.binary.BinaryModule;
-import dev.driftwood.continuation.binary.DecodedFunction;
-import dev.driftwood.continuation.binary.Encoder;
-import dev.driftwood.continuation.binary.ModuleDeclarations;
-import dev.driftwood.continuation.binary.ValueType;
 import dev.driftwood.continuation.host.Imports;
+import dev.driftwood.wasm.binary.BinaryModule;
+import dev.driftwood.wasm.binary.DecodedFunction;
+import dev.driftwood.wasm.binary.ModuleDeclarations;
+import dev.driftwood.wasm.binary.ValueType;
+import dev.driftwood.wasm.binary.WasmEncoder;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -28,7 +28,7 @@ import run.endive.wasm.types.SectionId;
 public final class UnwindTransform {
     /** One memory, with a maximum, of exactly one page. */
     private static final ByteString LEAST_MEMORY =
-            new Encoder().bytes(1, 1, 1, 1).build();
+            new WasmEncoder().bytes(1, 1, 1, 1).build();
 
     /** The indices of the three globals. */
     public record ControlGlobals(int depth, int flag, int top) {

@@ -4,7 +4,7 @@ import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
-import dev.driftwood.continuation.Encoding;
+import dev.driftwood.continuation.ContinuationBytes;
 import dev.driftwood.continuation.InvalidContinuationException;
 import dev.driftwood.continuation.Limits;
 import dev.driftwood.continuation.wire.ChangedRange;
@@ -26,7 +26,7 @@ import java.util.zip.CRC32C;
  *
  * The pages stay outside the message so that they are copied once each way, straight from and to the guest's memory.
  */
-record EncodedContinuation(PausedRun run, Encoding frame, long pagesAt) {
+record EncodedContinuation(PausedRun run, ContinuationBytes frame, long pagesAt) {
     private static final int MAGIC = 0x4E43_5744;
     private static final int VERSION = 2;
     private static final int VERSION_AT = 4;
@@ -65,15 +65,15 @@ record EncodedContinuation(PausedRun run, Encoding frame, long pagesAt) {
             MemorySegment.copy(memory, range.getAddress(), frame, at, range.getLength());
             at += range.getLength();
         }
-        frame.set(WORD, CRC_AT, checksum(Encoding.of(frame)));
+        frame.set(WORD, CRC_AT, checksum(ContinuationBytes.of(frame)));
     }
 
     /**
-     * Checks the frame. Whether the contents make sense is for {@link Capture#restore} to say.
+     * Checks the frame. Whether the contents make sense is for {@link CapturedRun#restore} to say.
      *
      * @param payForHeap is told how much of a sound frame is about to be copied to the heap
      */
-    static EncodedContinuation decode(Encoding frame, ByteString moduleHash, LongConsumer payForHeap)
+    static EncodedContinuation decode(ContinuationBytes frame, ByteString moduleHash, LongConsumer payForHeap)
             throws InvalidContinuationException {
         require(frame.size() >= RUN_AT, "it is not a continuation");
         MemorySegment header = MemorySegment.ofArray(new byte[RUN_AT]);
@@ -98,7 +98,7 @@ record EncodedContinuation(PausedRun run, Encoding frame, long pagesAt) {
         }
     }
 
-    private static int checksum(Encoding frame) {
+    private static int checksum(ContinuationBytes frame) {
         var crc = new CRC32C();
         for (long at = HASH_AT; at < frame.size(); ) {
             MemorySegment piece = frame.pieceAt(at);

@@ -1,17 +1,17 @@
 package dev.driftwood.continuation.run;
 
-import dev.driftwood.continuation.InvalidModuleException;
 import dev.driftwood.continuation.LoadedFunction;
-import dev.driftwood.continuation.engine.Engine;
-import dev.driftwood.continuation.engine.jvm.JvmEngine;
-import dev.driftwood.continuation.job.JobMemory;
-import dev.driftwood.continuation.mapped.MappedBytes;
-import dev.driftwood.continuation.mapped.MessageFields;
 import dev.driftwood.continuation.memory.WrittenPages;
 import dev.driftwood.continuation.prepare.ModuleParts;
-import dev.driftwood.continuation.prepare.Preparation;
+import dev.driftwood.continuation.prepare.ModulePreparation;
 import dev.driftwood.continuation.prepare.PreparedCache;
 import dev.driftwood.continuation.wire.PreparedModule;
+import dev.driftwood.wasm.InvalidModuleException;
+import dev.driftwood.wasm.engine.Engine;
+import dev.driftwood.wasm.engine.jvm.JvmEngine;
+import dev.driftwood.wasm.job.JobMemory;
+import dev.driftwood.wasm.mapped.MappedBytes;
+import dev.driftwood.wasm.mapped.MessageFields;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.Optional;
@@ -52,7 +52,7 @@ public final class FunctionRuntime {
         try {
             return cache.isPresent()
                     ? cache.get().prepareCode(code, memory, progress)
-                    : Preparation.inOwnProcesses(code, memory, progress);
+                    : ModulePreparation.inOwnProcesses(code, memory, progress);
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

@@ -1,14 +1,14 @@
 package dev.driftwood.continuation.run;
 
-import dev.driftwood.continuation.InvalidModuleException;
 import dev.driftwood.continuation.Limits;
 import dev.driftwood.continuation.LoadedFunction;
-import dev.driftwood.continuation.Supervisor;
-import dev.driftwood.continuation.engine.Engine;
-import dev.driftwood.continuation.mapped.MappedBytes;
-import dev.driftwood.continuation.memory.Image;
+import dev.driftwood.continuation.RunSupervisor;
+import dev.driftwood.continuation.memory.InitialMemoryImage;
 import dev.driftwood.continuation.memory.WrittenPages;
 import dev.driftwood.continuation.wire.ProgramImage;
+import dev.driftwood.wasm.InvalidModuleException;
+import dev.driftwood.wasm.engine.Engine;
+import dev.driftwood.wasm.mapped.MappedBytes;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -48,7 +48,7 @@ public final class LoadedCode {
 
     /** @param image a serialized {@link ProgramImage} of a module with this code, which must not come from a client */
     public LoadedFunction withImage(MappedBytes image) throws InvalidModuleException {
-        return withImage(image, Supervisor.UNBOUNDED);
+        return withImage(image, RunSupervisor.UNBOUNDED);
     }
 
     /**
@@ -56,7 +56,7 @@ public final class LoadedCode {
      * @param keeper pays for the code and the laid-out image that the function's runs share, for as long as those exist.
      *     While it refuses, and once the function is unloaded, each run loads them for itself, and pays for that
      */
-    public LoadedFunction withImage(MappedBytes image, Supervisor keeper) throws InvalidModuleException {
+    public LoadedFunction withImage(MappedBytes image, RunSupervisor keeper) throws InvalidModuleException {
         return program(image, keeper);
     }
 
@@ -64,13 +64,15 @@ public final class LoadedCode {
      * Runs the program until it first looks at its inputs or at an object, and makes that state its image. Call it on a
      * guest thread. The new image must be run only under limits that are no tighter than these.
      */
-    public StartUp captureStartUp(MappedBytes image, Limits limits, Supervisor supervisor)
+    public StartUpSnapshot captureStartUp(MappedBytes image, Limits limits, RunSupervisor supervisor)
             throws InvalidModuleException {
-        Program program = program(image, Supervisor.UNBOUNDED);
-        long declarations = Supervisor.HEAP_WEIGHT * program.footprint.heapBytes();
+        LoadedProgram program = program(image, RunSupervisor.UNBOUNDED);
+        long declarations = RunSupervisor.HEAP_WEIGHT * program.footprint.heapBytes();
         boolean isPaidFor = supervisor.tryReserve(declarations);
         try {
-            return isPaidFor ? StartUp.capture(program, limits, supervisor) : StartUp.withoutMemory(image);
+            return isPaidFor
+                    ? StartUpSnapshot.capture(program, limits, supervisor)
+                    : StartUpSnapshot.withoutMemory(image);
         } finally {
             program.unload();
             supervisor.release(isPaidFor ? declarations : 0);
@@ -95,16 +97,17 @@ public final class LoadedCode {
 
     /** @param whenFreed is run once the pool's code and image have been freed */
     SandboxPool newPool(StoredImage image, Runnable whenFreed) throws InvalidModuleException {
-        return new SandboxPool(this, new Image(image.segments()), writtenPages, idle, whenFreed);
+        return new SandboxPool(this, new InitialMemoryImage(image.segments()), writtenPages, idle, whenFreed);
     }
 
-    private Program program(MappedBytes serialized, Supervisor keeper) throws InvalidModuleException {
+    private LoadedProgram program(MappedBytes serialized, RunSupervisor keeper) throws InvalidModuleException {
         Engine.Code loaded = acquire();
         try {
             var image = new StoredImage(serialized);
             long offHeapBytes = Math.min(loaded.footprintBytes() - loaded.heapBytes(), Engine.Code.MOST_COUNTED_BYTES)
-                    + Image.footprintOf(image.segments());
-            return new Program(this, image, new Program.Footprint(loaded.heapBytes(), offHeapBytes), keeper);
+                    + InitialMemoryImage.footprintOf(image.segments());
+            return new LoadedProgram(
+                    this, image, new LoadedProgram.Footprint(loaded.heapBytes(), offHeapBytes), keeper);
         } catch (IllegalArgumentException e) {
             throw new InvalidModuleException("its image is damaged", e);
         } finally {

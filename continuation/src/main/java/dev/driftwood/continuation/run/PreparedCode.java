@@ -1,10 +1,10 @@
 package dev.driftwood.continuation.run;
 
-import dev.driftwood.continuation.InvalidModuleException;
-import dev.driftwood.continuation.mapped.MappedBytes;
-import dev.driftwood.continuation.mapped.MessageFields;
-import dev.driftwood.continuation.prepare.Preparation;
+import dev.driftwood.continuation.prepare.ModulePreparation;
 import dev.driftwood.continuation.wire.PreparedModule;
+import dev.driftwood.wasm.InvalidModuleException;
+import dev.driftwood.wasm.mapped.MappedBytes;
+import dev.driftwood.wasm.mapped.MessageFields;
 import java.io.IOException;
 import java.util.Map;
 import java.util.Set;
@@ -40,9 +40,9 @@ record PreparedCode(
         } catch (IOException e) {
             throw new InvalidModuleException("it is not a prepared module", e);
         }
-        if (code.module.getFormat() != Preparation.FORMAT) {
+        if (code.module.getFormat() != ModulePreparation.FORMAT) {
             throw new InvalidModuleException("it was prepared in format " + code.module.getFormat()
-                    + ", and this release reads " + Preparation.FORMAT + "; deploy it again");
+                    + ", and this release reads " + ModulePreparation.FORMAT + "; deploy it again");
         }
         return code;
     }

@@ -1,13 +1,13 @@
 package dev.driftwood.continuation.run;
 
 import com.google.protobuf.ByteString;
-import dev.driftwood.continuation.engine.Engine;
-import dev.driftwood.continuation.engine.Guest;
-import dev.driftwood.continuation.engine.Host;
-import dev.driftwood.continuation.engine.Trap;
-import dev.driftwood.continuation.memory.Range;
-import dev.driftwood.continuation.memory.Slot;
+import dev.driftwood.continuation.memory.AddressRange;
+import dev.driftwood.continuation.memory.GuestMemorySlot;
 import dev.driftwood.continuation.prepare.UnwindTransform.ControlGlobals;
+import dev.driftwood.wasm.engine.Engine;
+import dev.driftwood.wasm.engine.Guest;
+import dev.driftwood.wasm.engine.GuestImports;
+import dev.driftwood.wasm.engine.Trap;
 import java.lang.foreign.MemorySegment;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -24,27 +24,27 @@ import org.jspecify.annotations.Nullable;
  * | frames, innermost first ... top     |
  * </pre>
  */
-final class Sandbox implements Host {
+final class Sandbox implements GuestImports {
     /** Either engine has room for more, so it is this limit, which is the same everywhere, that a call to the host meets. */
-    static final int MAX_STACK_BYTES = Slot.SCRATCH_BYTES;
+    static final int MAX_STACK_BYTES = GuestMemorySlot.SCRATCH_BYTES;
 
     /** The kernel's page tables and mappings for a slot, and the small objects here. It also bounds their number. */
     private static final long OVERHEAD_BYTES = 64 << 10;
 
-    final Slot slot;
+    final GuestMemorySlot slot;
     private final SandboxPool pool;
     private final Engine.Code code;
     private final long[] initialGlobals;
     private final ControlGlobals control;
     private Guest guest;
-    private @Nullable Run tenant;
+    private @Nullable FunctionRun tenant;
     private boolean unwinding;
     private boolean rewinding;
     private int rewoundBytes;
     /** An exception went through the engine, which may have left anything behind in it. */
     private boolean interrupted;
 
-    Sandbox(SandboxPool pool, Slot slot, Engine.Code code) {
+    Sandbox(SandboxPool pool, GuestMemorySlot slot, Engine.Code code) {
         this.pool = pool;
         this.slot = slot;
         this.code = code;
@@ -70,7 +70,7 @@ final class Sandbox implements Host {
         return OVERHEAD_BYTES + slot.idleBytes() + heapBytes();
     }
 
-    void lendTo(Run run) {
+    void lendTo(FunctionRun run) {
         tenant = run;
     }
 
@@ -185,19 +185,19 @@ final class Sandbox implements Host {
     private MemorySegment openScratch(int stackBytes) {
         guest.setGlobal(control.flag(), 1);
         guest.setGlobal(control.top(), (int) slot.size() + stackBytes);
-        guest.setAccessibleBytes(slot.size() + Slot.SCRATCH_BYTES);
-        return slot.bytes().asSlice(slot.size(), Slot.SCRATCH_BYTES);
+        guest.setAccessibleBytes(slot.size() + GuestMemorySlot.SCRATCH_BYTES);
+        return slot.bytes().asSlice(slot.size(), GuestMemorySlot.SCRATCH_BYTES);
     }
 
     /** Zeroed, because the guest's memory may grow over it. */
     private void closeScratch(int stackBytes) {
         guest.setGlobal(control.flag(), 0);
         guest.setGlobal(control.top(), 0);
-        slot.zero(new Range(slot.size(), slot.size() + stackBytes));
+        slot.zero(new AddressRange(slot.size(), slot.size() + stackBytes));
         guest.setAccessibleBytes(slot.size());
     }
 
-    private Run tenant() {
+    private FunctionRun tenant() {
         return Objects.requireNonNull(tenant);
     }
 }

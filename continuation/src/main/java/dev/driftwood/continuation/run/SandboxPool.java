@@ -1,10 +1,10 @@
 package dev.driftwood.continuation.run;
 
-import dev.driftwood.continuation.InvalidModuleException;
-import dev.driftwood.continuation.engine.Engine;
-import dev.driftwood.continuation.memory.Image;
-import dev.driftwood.continuation.memory.Slot;
+import dev.driftwood.continuation.memory.GuestMemorySlot;
+import dev.driftwood.continuation.memory.InitialMemoryImage;
 import dev.driftwood.continuation.memory.WrittenPages;
+import dev.driftwood.wasm.InvalidModuleException;
+import dev.driftwood.wasm.engine.Engine;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 final class SandboxPool {
     private final LoadedCode shared;
     private final Engine.Code code;
-    private final Image image;
+    private final InitialMemoryImage image;
     private final WrittenPages writtenPages;
     private final IdleSandboxes idle;
     private final Runnable whenFreed;
@@ -24,7 +24,12 @@ final class SandboxPool {
     private int references = 1;
     private volatile boolean closed;
 
-    SandboxPool(LoadedCode shared, Image image, WrittenPages writtenPages, IdleSandboxes idle, Runnable whenFreed)
+    SandboxPool(
+            LoadedCode shared,
+            InitialMemoryImage image,
+            WrittenPages writtenPages,
+            IdleSandboxes idle,
+            Runnable whenFreed)
             throws InvalidModuleException {
         this.shared = shared;
         this.code = shared.acquire();
@@ -42,7 +47,7 @@ final class SandboxPool {
             return used;
         }
         try {
-            return new Sandbox(this, new Slot(image, writtenPages), code);
+            return new Sandbox(this, new GuestMemorySlot(image, writtenPages), code);
         } catch (RuntimeException | Error e) {
             release();
             throw e;

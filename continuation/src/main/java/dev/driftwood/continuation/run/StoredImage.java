@@ -3,14 +3,14 @@ package dev.driftwood.continuation.run;
 import static dev.driftwood.continuation.wire.Resource.DATA_FIELD_NUMBER;
 import static dev.driftwood.continuation.wire.Resource.NAME_FIELD_NUMBER;
 
-import dev.driftwood.continuation.host.Resource;
+import dev.driftwood.continuation.host.EmbeddedResource;
 import dev.driftwood.continuation.host.SqliteCode;
-import dev.driftwood.continuation.mapped.MappedBytes;
-import dev.driftwood.continuation.mapped.MessageFields;
-import dev.driftwood.continuation.memory.Image;
+import dev.driftwood.continuation.memory.InitialMemoryImage;
 import dev.driftwood.continuation.wire.ImageSegment;
 import dev.driftwood.continuation.wire.PausedRun;
 import dev.driftwood.continuation.wire.ProgramImage;
+import dev.driftwood.wasm.mapped.MappedBytes;
+import dev.driftwood.wasm.mapped.MessageFields;
 import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
@@ -25,7 +25,7 @@ final class StoredImage {
     private static final int MAX_PARSED_BYTES = 64 << 10;
 
     final MappedBytes bytes;
-    final List<Resource> resources;
+    final List<EmbeddedResource> resources;
     final SqliteCode sqlite;
 
     private final Optional<MappedBytes> startUp;
@@ -35,7 +35,7 @@ final class StoredImage {
     StoredImage(MappedBytes bytes) {
         this.bytes = bytes;
         resources = MessageFields.each(bytes, ProgramImage.RESOURCES_FIELD_NUMBER)
-                .map(resource -> new Resource(
+                .map(resource -> new EmbeddedResource(
                         fieldOf(resource, NAME_FIELD_NUMBER).toByteString(), fieldOf(resource, DATA_FIELD_NUMBER)))
                 .toList();
         sqlite = new SqliteCode(bytes);
@@ -46,9 +46,9 @@ final class StoredImage {
     }
 
     /** A new list, whose data is not copied. */
-    List<Image.Segment> segments() {
+    List<InitialMemoryImage.Segment> segments() {
         return MessageFields.each(bytes, ProgramImage.SEGMENTS_FIELD_NUMBER)
-                .map(segment -> new Image.Segment(
+                .map(segment -> new InitialMemoryImage.Segment(
                         MessageFields.number(segment, ImageSegment.ADDRESS_FIELD_NUMBER),
                         fieldOf(segment, ImageSegment.DATA_FIELD_NUMBER)))
                 .toList();

@@ -5,22 +5,22 @@ import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 
 import com.google.protobuf.ByteString;
 import dev.driftwood.continuation.Guests;
-import dev.driftwood.continuation.InvalidModuleException;
 import dev.driftwood.continuation.Outcome;
-import dev.driftwood.continuation.binary.BinaryModule;
-import dev.driftwood.continuation.binary.Encoder;
-import dev.driftwood.continuation.binary.Opcodes;
-import dev.driftwood.continuation.binary.ValueType;
-import dev.driftwood.continuation.engine.jvm.JvmEngine;
-import dev.driftwood.continuation.job.JobMemory;
 import dev.driftwood.continuation.local.LocalObjects;
 import dev.driftwood.continuation.local.LocalRunner;
-import dev.driftwood.continuation.mapped.MappedBytes;
-import dev.driftwood.continuation.mapped.MessageFields;
 import dev.driftwood.continuation.memory.WrittenPages;
 import dev.driftwood.continuation.run.FunctionRuntime;
 import dev.driftwood.continuation.run.LoadedCode;
 import dev.driftwood.continuation.wire.PreparedModule;
+import dev.driftwood.wasm.InvalidModuleException;
+import dev.driftwood.wasm.binary.BinaryModule;
+import dev.driftwood.wasm.binary.Opcodes;
+import dev.driftwood.wasm.binary.ValueType;
+import dev.driftwood.wasm.binary.WasmEncoder;
+import dev.driftwood.wasm.engine.jvm.JvmEngine;
+import dev.driftwood.wasm.job.JobMemory;
+import dev.driftwood.wasm.mapped.MappedBytes;
+import dev.driftwood.wasm.mapped.MessageFields;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -44,7 +44,7 @@ class LargeModuleTest {
         StrippedModule stripped = StrippedModule.read(sent.newInput());
 
         assertThat(stripped.wasm().toByteString()).isEqualTo(SMALL);
-        assertThat(stripped.sha256()).isEqualTo(Preparation.sha256(sent));
+        assertThat(stripped.sha256()).isEqualTo(ModulePreparation.sha256(sent));
     }
 
     @Test
@@ -66,7 +66,7 @@ class LargeModuleTest {
         assertThat(wasm.size()).isGreaterThan(64 << 20);
         ModuleParts parts = ModuleParts.of(StrippedModule.read(wasm.newInput()));
 
-        MappedBytes prepared = Preparation.inOwnProcesses(parts.code(), memory, progress::add);
+        MappedBytes prepared = ModulePreparation.inOwnProcesses(parts.code(), memory, progress::add);
 
         assertThat(List.of(parts.code(), prepared)).allMatch(MappedBytes::isMapped);
         assertThat(progress).isSorted().anyMatch(percent -> percent > 0 && percent < 100);
@@ -110,17 +110,17 @@ class LargeModuleTest {
                   (import "wasi_snapshot_preview1" "proc_exit" (func $exit (param i32))) (memory 1)
                   (func (export "_start") (call $exit (call 4)))
                   (func (type 0) (drop (call $stat (i32.const 0) (i32.const 0) (i32.const 16))) (i32.const 7)))""")));
-        var padding = new Encoder();
+        var padding = new WasmEncoder();
         for (int i = 0; i < 1600; i++) {
             padding.bytes(ValueType.F64.zero()).bytes(Opcodes.DROP);
         }
         var bodies = new ArrayList<>(module.bodies());
         for (int i = 0; i < functions; i++) {
-            var body = new Encoder().bytes(0).bytes(padding.build()).bytes(Opcodes.CALL);
+            var body = new WasmEncoder().bytes(0).bytes(padding.build()).bytes(Opcodes.CALL);
             body.u32(i + 1 < functions ? 5 + i : 3).bytes(Opcodes.I32_CONST, 1, Opcodes.I32_ADD, Opcodes.END);
             bodies.add(body.build());
         }
-        ByteString firstType = new Encoder().u32(0).build();
+        ByteString firstType = new WasmEncoder().u32(0).build();
         return module.withMore(SectionId.FUNCTION, Collections.nCopies(functions, firstType))
                 .withBodies(bodies)
                 .encode();
@@ -128,8 +128,8 @@ class LargeModuleTest {
 
     private static ByteString customSection(String name, int mebibytes) {
         ByteString contents =
-                new Encoder().name(name).build().concat(ByteString.copyFrom(Collections.nCopies(mebibytes, MIB)));
-        return new Encoder()
+                new WasmEncoder().name(name).build().concat(ByteString.copyFrom(Collections.nCopies(mebibytes, MIB)));
+        return new WasmEncoder()
                 .bytes(SectionId.CUSTOM)
                 .u32(contents.size())
                 .build()

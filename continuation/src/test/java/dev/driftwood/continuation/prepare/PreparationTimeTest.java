@@ -3,9 +3,9 @@ package dev.driftwood.continuation.prepare;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.driftwood.continuation.Guests;
-import dev.driftwood.continuation.InvalidModuleException;
-import dev.driftwood.continuation.job.JobMemory;
-import dev.driftwood.continuation.mapped.MappedBytes;
+import dev.driftwood.wasm.InvalidModuleException;
+import dev.driftwood.wasm.job.JobMemory;
+import dev.driftwood.wasm.mapped.MappedBytes;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
 
@@ -15,7 +15,7 @@ class PreparationTimeTest {
     void aModuleIsRefusedOnceItsStepsTogetherHaveTakenTooLong() throws Exception {
         byte[] wasm = Guests.assemble("(module (memory 1) (func (export \"_start\")))");
 
-        assertThatThrownBy(() -> Preparation.inOwnProcesses(
+        assertThatThrownBy(() -> ModulePreparation.inOwnProcesses(
                         MappedBytes.of(wasm), JobMemory.UNBUDGETED, _ -> {}, Duration.ofMillis(40)))
                 .isInstanceOf(InvalidModuleException.class)
                 .hasMessageContaining("minutes to prepare");

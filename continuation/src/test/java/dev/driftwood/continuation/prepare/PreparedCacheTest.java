@@ -3,10 +3,10 @@ package dev.driftwood.continuation.prepare;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
-import dev.driftwood.continuation.InvalidModuleException;
-import dev.driftwood.continuation.engine.Engine;
-import dev.driftwood.continuation.mapped.MappedBytes;
 import dev.driftwood.continuation.wire.PreparedModule;
+import dev.driftwood.wasm.InvalidModuleException;
+import dev.driftwood.wasm.engine.Engine;
+import dev.driftwood.wasm.mapped.MappedBytes;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

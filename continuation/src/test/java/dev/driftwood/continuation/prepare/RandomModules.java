@@ -2,9 +2,9 @@ package dev.driftwood.continuation.prepare;
 
 import com.google.protobuf.ByteString;
 import dev.driftwood.continuation.Guests;
-import dev.driftwood.continuation.binary.BinaryModule;
-import dev.driftwood.continuation.binary.Decoder;
-import dev.driftwood.continuation.binary.Encoder;
+import dev.driftwood.wasm.binary.BinaryModule;
+import dev.driftwood.wasm.binary.WasmDecoder;
+import dev.driftwood.wasm.binary.WasmEncoder;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HexFormat;
@@ -96,14 +96,14 @@ final class RandomModules {
     private byte[] withSectionsChanged() {
         record Section(int id, ByteString contents) {}
         var sections = new ArrayList<Section>();
-        for (var in = new Decoder(BASE.substring(HEADER_BYTES)); in.hasMore(); ) {
+        for (var in = new WasmDecoder(BASE.substring(HEADER_BYTES)); in.hasMore(); ) {
             int id = in.u8();
             if (id == 10 && random.nextBoolean()) {
-                sections.add(new Section(12, new Encoder().u32(2).build()));
+                sections.add(new Section(12, new WasmEncoder().u32(2).build()));
             }
             sections.add(new Section(id, in.sized()));
         }
-        sections.add(new Section(0, new Encoder().name(".debug_line").build()));
+        sections.add(new Section(0, new WasmEncoder().name(".debug_line").build()));
         int chosen = random.nextInt(sections.size());
         Section section = sections.get(chosen);
         switch (random.nextInt(12)) {
@@ -113,7 +113,7 @@ final class RandomModules {
             case 3 -> sections.set(chosen, new Section(random.nextInt(16), section.contents()));
             default -> sections.set(chosen, new Section(section.id(), damaged(section.contents(), random.nextInt(2))));
         }
-        var out = new Encoder().bytes(BASE.substring(0, HEADER_BYTES));
+        var out = new WasmEncoder().bytes(BASE.substring(0, HEADER_BYTES));
         sections.forEach(each -> out.bytes(each.id()).sized(each.contents()));
         return out.build().toByteArray();
     }
@@ -122,7 +122,7 @@ final class RandomModules {
         int at = random.nextInt(bytes.size() + 1);
         int old = at < bytes.size() ? bytes.byteAt(at) & 0xFF : 0;
         int any = BYTES[random.nextInt(BYTES.length)];
-        var out = new Encoder().bytes(bytes.substring(0, at));
+        var out = new WasmEncoder().bytes(bytes.substring(0, at));
         switch (random.nextInt(6)) {
             case 0 -> {}
             case 1 -> out.bytes(any, old);

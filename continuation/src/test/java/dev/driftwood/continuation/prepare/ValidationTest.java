@@ -7,9 +7,9 @@ import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 
 import com.google.protobuf.ByteString;
 import dev.driftwood.continuation.Guests;
-import dev.driftwood.continuation.InvalidModuleException;
-import dev.driftwood.continuation.binary.BinaryModule;
-import dev.driftwood.continuation.mapped.MappedBytes;
+import dev.driftwood.wasm.InvalidModuleException;
+import dev.driftwood.wasm.binary.BinaryModule;
+import dev.driftwood.wasm.mapped.MappedBytes;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HexFormat;
@@ -63,7 +63,7 @@ class ValidationTest {
                 .bytes();
 
         assertThatExceptionOfType(InvalidModuleException.class)
-                .isThrownBy(() -> Preparation.inThisProcess(wasm))
+                .isThrownBy(() -> ModulePreparation.inThisProcess(wasm))
                 .withMessageContaining("bytes after its end");
     }
 
@@ -103,7 +103,7 @@ class ValidationTest {
     /** Empty if it is accepted. */
     private static String refusalOf(byte[] wasm) throws IOException {
         try {
-            Preparation.inThisProcess(wasm);
+            ModulePreparation.inThisProcess(wasm);
             return "";
         } catch (InvalidModuleException e) {
             return String.valueOf(e.getMessage());

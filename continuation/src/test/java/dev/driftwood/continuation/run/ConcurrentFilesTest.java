@@ -14,8 +14,8 @@ import dev.driftwood.continuation.Limits;
 import dev.driftwood.continuation.LoadedFunction;
 import dev.driftwood.continuation.Outcome;
 import dev.driftwood.continuation.Outcome.Failed;
+import dev.driftwood.continuation.RunSupervisor;
 import dev.driftwood.continuation.Step;
-import dev.driftwood.continuation.Supervisor;
 import dev.driftwood.continuation.local.LocalObjects;
 import dev.driftwood.continuation.local.LocalRunner;
 import dev.driftwood.testing.ExpectedToFail;
@@ -565,7 +565,7 @@ class ConcurrentFilesTest {
     private Step.Finished runTask(Step.Yielded step, int index) {
         try {
             var copy = (Step.Yielded)
-                    FILES.restore(MemorySegment.ofArray(step.rest().encode()), Supervisor.UNBOUNDED);
+                    FILES.restore(MemorySegment.ofArray(step.rest().encode()), RunSupervisor.UNBOUNDED);
             Step task = copy.rest().resume(new Answer.Task(index, Limits.DEFAULT.cpu()));
             while (task instanceof Step.Yielded(var effect, var rest)) {
                 task = rest.resume(objects.answer(effect));
@@ -578,12 +578,12 @@ class ConcurrentFilesTest {
 
     private static Step start(LoadedFunction function, String... words) {
         Inputs inputs = Runs.inputs("{\"argv\": [\"program\", \"" + String.join("\", \"", words) + "\"]}");
-        return function.start(inputs, Limits.DEFAULT, Supervisor.UNBOUNDED);
+        return function.start(inputs, Limits.DEFAULT, RunSupervisor.UNBOUNDED);
     }
 
     private static Step.Yielded move(LoadedFunction function, Continuation here) {
         try (here) {
-            return (Step.Yielded) function.restore(MemorySegment.ofArray(here.encode()), Supervisor.UNBOUNDED);
+            return (Step.Yielded) function.restore(MemorySegment.ofArray(here.encode()), RunSupervisor.UNBOUNDED);
         } catch (InvalidContinuationException e) {
             throw new AssertionError(e);
         }

@@ -1,6 +1,6 @@
 package dev.driftwood.continuation.run;
 
-import static dev.driftwood.continuation.Supervisor.UNBOUNDED;
+import static dev.driftwood.continuation.RunSupervisor.UNBOUNDED;
 import static dev.driftwood.continuation.local.LocalRunner.onGuestThread;
 import static dev.driftwood.continuation.run.Runs.holding;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -18,8 +18,8 @@ import dev.driftwood.continuation.Limits;
 import dev.driftwood.continuation.LoadedFunction;
 import dev.driftwood.continuation.Outcome;
 import dev.driftwood.continuation.Outcome.Failed;
+import dev.driftwood.continuation.RunSupervisor;
 import dev.driftwood.continuation.Step;
-import dev.driftwood.continuation.Supervisor;
 import dev.driftwood.continuation.local.LocalRunner;
 import java.lang.foreign.MemorySegment;
 import java.util.ArrayList;
@@ -131,7 +131,7 @@ class ContinuationTest {
     @ValueSource(ints = {0, 1})
     void aRunningFunctionCanBeCancelledOnEitherEngine(int engine) {
         var polls = new AtomicInteger();
-        var cancelsOnceRunning = new Supervisor() {
+        var cancelsOnceRunning = new RunSupervisor() {
             @Override
             public boolean tryReserve(long bytes) {
                 return true;
@@ -175,7 +175,7 @@ class ContinuationTest {
                 .outcome();
     }
 
-    private static Continuation paused(int kib, Supervisor supervisor) {
+    private static Continuation paused(int kib, RunSupervisor supervisor) {
         return ((Step.Yielded) Runs.start(SDK, holding(kib), supervisor)).rest();
     }
 

@@ -9,15 +9,15 @@ import com.google.protobuf.Descriptors.FieldDescriptor;
 import com.google.protobuf.Message;
 import dev.driftwood.continuation.Answer;
 import dev.driftwood.continuation.BothEngines;
+import dev.driftwood.continuation.ContinuationBytes;
 import dev.driftwood.continuation.CountingSupervisor;
 import dev.driftwood.continuation.Effect;
-import dev.driftwood.continuation.Encoding;
 import dev.driftwood.continuation.Guests;
 import dev.driftwood.continuation.Inputs;
 import dev.driftwood.continuation.InvalidContinuationException;
 import dev.driftwood.continuation.Limits;
+import dev.driftwood.continuation.RunSupervisor;
 import dev.driftwood.continuation.Step;
-import dev.driftwood.continuation.Supervisor;
 import dev.driftwood.continuation.local.LocalRunner;
 import dev.driftwood.continuation.wire.PausedRun;
 import java.lang.foreign.Arena;
@@ -57,7 +57,7 @@ class DecoderFuzzTest {
     private static final int HEADER_BYTES = 48;
 
     @SuppressWarnings("ArrayRecordComponent")
-    private record Sample(Program program, byte[] encoded) {}
+    private record Sample(LoadedProgram program, byte[] encoded) {}
 
     private static final List<Sample> SAMPLES = new ArrayList<>();
 
@@ -93,7 +93,7 @@ class DecoderFuzzTest {
             throws InvalidContinuationException {
         Sample sample = SAMPLES.get(random.nextInt(SAMPLES.size()));
         MemorySegment frame = MemorySegment.ofArray(sample.encoded);
-        var genuine = EncodedContinuation.decode(Encoding.of(frame), sample.program.hash, _ -> {});
+        var genuine = EncodedContinuation.decode(ContinuationBytes.of(frame), sample.program.hash, _ -> {});
         Message forged = genuine.run();
         for (int changes = 1 + random.nextInt(2); changes > 0; changes--) {
             forged = mutate(forged, random);
@@ -121,7 +121,7 @@ class DecoderFuzzTest {
         var bytes = MemorySegment.ofArray(SAMPLES.getFirst().encoded);
 
         assertThatExceptionOfType(InvalidContinuationException.class)
-                .isThrownBy(() -> Guests.c("plain").restore(bytes, Supervisor.UNBOUNDED))
+                .isThrownBy(() -> Guests.c("plain").restore(bytes, RunSupervisor.UNBOUNDED))
                 .withMessageContaining("another module");
     }
 
@@ -133,13 +133,13 @@ class DecoderFuzzTest {
                 Arena.global().allocate(sample.encoded.length).copyFrom(MemorySegment.ofArray(sample.encoded));
 
         assertThatExceptionOfType(InvalidContinuationException.class)
-                .isThrownBy(() -> sample.program.restore(beginning.reinterpret(1L << 30), Supervisor.UNBOUNDED))
+                .isThrownBy(() -> sample.program.restore(beginning.reinterpret(1L << 30), RunSupervisor.UNBOUNDED))
                 .withMessageContaining("larger than");
     }
 
     private static void collect(BothEngines function, Inputs inputs) {
         for (byte[] encoded : Runs.encodedAtEachEffect(function, inputs, LIMITS)) {
-            function.each().forEach(engine -> SAMPLES.add(new Sample((Program) engine, encoded)));
+            function.each().forEach(engine -> SAMPLES.add(new Sample((LoadedProgram) engine, encoded)));
         }
     }
 

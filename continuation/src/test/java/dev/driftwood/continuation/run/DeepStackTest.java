@@ -1,6 +1,6 @@
 package dev.driftwood.continuation.run;
 
-import static dev.driftwood.continuation.Supervisor.HEAP_WEIGHT;
+import static dev.driftwood.continuation.RunSupervisor.HEAP_WEIGHT;
 import static dev.driftwood.continuation.run.Runs.bothWays;
 import static dev.driftwood.continuation.run.Runs.failure;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -13,8 +13,8 @@ import dev.driftwood.continuation.Inputs;
 import dev.driftwood.continuation.InvalidContinuationException;
 import dev.driftwood.continuation.LoadedFunction;
 import dev.driftwood.continuation.Outcome;
+import dev.driftwood.continuation.RunSupervisor;
 import dev.driftwood.continuation.Step;
-import dev.driftwood.continuation.Supervisor;
 import dev.driftwood.continuation.local.LocalRunner;
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
@@ -91,7 +91,7 @@ class DeepStackTest {
         for (LoadedFunction engine : COMPUTES.each()) {
             try (var thread = Executors.newSingleThreadExecutor(GuestThread.factory("deep"))) {
                 long before = thread.submit(DeepStackTest::residentStackBytes).get();
-                thread.submit(() -> Runs.finish(Runs.start(engine, NONE, Supervisor.UNBOUNDED), Runs.objects()))
+                thread.submit(() -> Runs.finish(Runs.start(engine, NONE, RunSupervisor.UNBOUNDED), Runs.objects()))
                         .get();
 
                 assertThat(thread.submit(DeepStackTest::residentStackBytes).get())
@@ -115,7 +115,7 @@ class DeepStackTest {
                 .orElseThrow();
     }
 
-    private static Step.Yielded pauseAtTheBottom(LoadedFunction engine, Supervisor budget) {
+    private static Step.Yielded pauseAtTheBottom(LoadedFunction engine, RunSupervisor budget) {
         var objects = Runs.objects();
         return LocalRunner.onGuestThread(() -> {
             var step = (Step.Yielded) Runs.start(engine, NONE, budget);

@@ -3,15 +3,15 @@ package dev.driftwood.continuation.run;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.driftwood.continuation.Guests;
-import dev.driftwood.continuation.InvalidModuleException;
 import dev.driftwood.continuation.LoadedFunction;
 import dev.driftwood.continuation.Outcome;
+import dev.driftwood.continuation.RunSupervisor;
 import dev.driftwood.continuation.Step;
-import dev.driftwood.continuation.Supervisor;
-import dev.driftwood.continuation.engine.Engine;
-import dev.driftwood.continuation.engine.jvm.JvmEngine;
 import dev.driftwood.continuation.local.LocalRunner;
 import dev.driftwood.continuation.memory.WrittenPages;
+import dev.driftwood.wasm.InvalidModuleException;
+import dev.driftwood.wasm.engine.Engine;
+import dev.driftwood.wasm.engine.jvm.JvmEngine;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -85,7 +85,7 @@ class IdleSandboxesTest {
         LoadedFunction function = load(Guests.NATIVE, FOUR_MIB);
         var own = new HashSet<>(mappedLibraries());
         own.removeAll(others);
-        Step paused = Runs.start(function, Runs.inputs("{}"), Supervisor.UNBOUNDED);
+        Step paused = Runs.start(function, Runs.inputs("{}"), RunSupervisor.UNBOUNDED);
         succeeds(function);
 
         function.unload();

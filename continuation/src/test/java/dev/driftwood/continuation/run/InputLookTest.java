@@ -5,12 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.driftwood.continuation.BothEngines;
 import dev.driftwood.continuation.Effect;
 import dev.driftwood.continuation.Guests;
-import dev.driftwood.continuation.InputLook;
+import dev.driftwood.continuation.InputQuery;
 import dev.driftwood.continuation.Inputs;
 import dev.driftwood.continuation.Limits;
 import dev.driftwood.continuation.Outcome;
+import dev.driftwood.continuation.RunSupervisor;
 import dev.driftwood.continuation.Step;
-import dev.driftwood.continuation.Supervisor;
 import dev.driftwood.continuation.local.LocalRunner;
 import java.lang.foreign.MemorySegment;
 import java.time.Instant;
@@ -34,7 +34,7 @@ class InputLookTest {
                 .map(effect -> ((Effect.Look) effect).look())
                 .isEqualTo(paused.usage().looks());
         assertThat(paused.usage().looks())
-                .map(InputLook::toString)
+                .map(InputQuery::toString)
                 .containsExactly(
                         "OUTLINE ",
                         "VALUE /a~1~0b",
@@ -51,7 +51,7 @@ class InputLookTest {
         MemorySegment beforeOutput = MemorySegment.ofArray(states.get(states.size() - 2));
 
         Step other = LOOKS.restoreForAnother(
-                beforeOutput, inputs(MINE.replace("mine", "yours"), 9, true), Supervisor.UNBOUNDED);
+                beforeOutput, inputs(MINE.replace("mine", "yours"), 9, true), RunSupervisor.UNBOUNDED);
 
         assertThat(((Step.Yielded) other).rest().encode()).asString().doesNotContain("mine");
         assertThat(((Step.Finished) Runs.finish(other, Runs.objects())).outcome())
@@ -63,7 +63,7 @@ class InputLookTest {
         String many = MINE.replace("'list'", "'many': [" + "1,".repeat(500) + "2], 'list'");
 
         assertThat(Runs.bothWays(LOOKS, inputs(many, 5, false)).usage().looks())
-                .contains(InputLook.ALL_ARGUMENTS, InputLook.ENTROPY)
+                .contains(InputQuery.ALL_ARGUMENTS, InputQuery.ENTROPY)
                 .hasSizeLessThan(100);
     }
 
@@ -72,7 +72,7 @@ class InputLookTest {
         assertThat(Runs.bothWays(Guests.c("plain"), Runs.plain("numbers"))
                         .usage()
                         .looks())
-                .contains(new InputLook(InputLook.Kind.VALUE, "/argv"));
+                .contains(new InputQuery(InputQuery.Kind.VALUE, "/argv"));
     }
 
     @ParameterizedTest
@@ -90,7 +90,7 @@ class InputLookTest {
             IDENTITY /b       | {'a': 'x', 'b': 'y'}             | 4
             """)
     void eachKindOfLookSeesOnlyItsPart(String look, String arguments, String answer) {
-        assertThat(InputLook.parse(look)
+        assertThat(InputQuery.parse(look)
                         .answerFor(inputs(arguments, 0, false))
                         .map(text -> text.toStringUtf8().replace('"', '\''))
                         .orElse(null))

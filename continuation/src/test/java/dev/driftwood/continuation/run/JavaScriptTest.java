@@ -11,7 +11,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.driftwood.continuation.BothEngines;
 import dev.driftwood.continuation.Guests;
-import dev.driftwood.continuation.InputLook;
+import dev.driftwood.continuation.InputQuery;
 import dev.driftwood.continuation.Inputs;
 import dev.driftwood.continuation.Limits;
 import dev.driftwood.continuation.Outcome.Failed;
@@ -157,7 +157,8 @@ class JavaScriptTest {
         Result odd = bothWays(script, inputs("{\"all\": 1, \"n\": 2, \"a/~\\u0000\": null}"));
 
         assertThat(stdout(one)).isEqualTo("2\n");
-        assertThat(one.usage().looks()).containsExactly(InputLook.OUTLINE, new InputLook(InputLook.Kind.VALUE, "/n"));
+        assertThat(one.usage().looks())
+                .containsExactly(InputQuery.OUTLINE, new InputQuery(InputQuery.Kind.VALUE, "/n"));
         assertThat(stdout(all)).isEqualTo("{\"all\":[true,{}],\"n\":2.5,\"text\":\"" + longText + "\"}\n");
         assertThat(stdout(odd)).isEqualTo("{\"all\":1,\"n\":3,\"a/~\\u0000\":null}\n");
     }

@@ -6,17 +6,17 @@ import com.google.protobuf.ByteString;
 import com.sun.management.ThreadMXBean;
 import dev.driftwood.continuation.CountingSupervisor;
 import dev.driftwood.continuation.Guests;
-import dev.driftwood.continuation.InvalidModuleException;
 import dev.driftwood.continuation.Limits;
 import dev.driftwood.continuation.LoadedFunction;
+import dev.driftwood.continuation.RunSupervisor;
 import dev.driftwood.continuation.Step;
-import dev.driftwood.continuation.Supervisor;
-import dev.driftwood.continuation.binary.BinaryModule;
-import dev.driftwood.continuation.binary.Encoder;
 import dev.driftwood.continuation.local.LocalRunner;
-import dev.driftwood.continuation.mapped.MappedBytes;
 import dev.driftwood.continuation.prepare.ModuleParts;
 import dev.driftwood.continuation.prepare.StrippedModule;
+import dev.driftwood.wasm.InvalidModuleException;
+import dev.driftwood.wasm.binary.BinaryModule;
+import dev.driftwood.wasm.binary.WasmEncoder;
+import dev.driftwood.wasm.mapped.MappedBytes;
 import java.lang.management.ManagementFactory;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -47,10 +47,10 @@ class LargeImageTest {
         long allocated = LocalRunner.onGuestThread(() -> {
             var threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
             try {
-                code.captureStartUp(code.ownImage(), Limits.DEFAULT, Supervisor.UNBOUNDED);
+                code.captureStartUp(code.ownImage(), Limits.DEFAULT, RunSupervisor.UNBOUNDED);
                 long before = threads.getCurrentThreadAllocatedBytes();
-                StartUp startUp =
-                        code.captureStartUp(ModuleParts.of(module).image(), Limits.DEFAULT, Supervisor.UNBOUNDED);
+                StartUpSnapshot startUp =
+                        code.captureStartUp(ModuleParts.of(module).image(), Limits.DEFAULT, RunSupervisor.UNBOUNDED);
                 LoadedFunction function = code.withImage(startUp.image());
                 long after = threads.getCurrentThreadAllocatedBytes();
                 assertThat(startUp.problem()).isEmpty();
@@ -87,7 +87,7 @@ class LargeImageTest {
         var keeper = new CountingSupervisor(DATA_BYTES + 2 * MIB);
         MappedBytes image = ModuleParts.of(module).image();
         LoadedFunction dropped = code.withImage(image, keeper);
-        Step running = Runs.start(dropped, Runs.inputs("{}"), Supervisor.UNBOUNDED);
+        Step running = Runs.start(dropped, Runs.inputs("{}"), RunSupervisor.UNBOUNDED);
         dropped.unload();
         LoadedFunction next = code.withImage(image, keeper);
         var withoutRoomForAnImage = new CountingSupervisor(MEMORY_BYTES + MIB);
@@ -106,12 +106,13 @@ class LargeImageTest {
 
     private static StrippedModule module() throws Exception {
         ByteString sevens = ByteString.copyFromUtf8("\7".repeat(DATA_BYTES));
-        ByteString segment = new Encoder().bytes(0, 0x41, 0, 0x0B).sized(sevens).build();
+        ByteString segment =
+                new WasmEncoder().bytes(0, 0x41, 0, 0x0B).sized(sevens).build();
         return StrippedModule.read(BinaryModule.of(ByteString.copyFrom(CODE))
                 .withMore(SectionId.DATA, List.of(segment))
                 .with(
                         SectionId.CUSTOM,
-                        new Encoder()
+                        new WasmEncoder()
                                 .name("driftwood.resource.model")
                                 .bytes(sevens)
                                 .build())

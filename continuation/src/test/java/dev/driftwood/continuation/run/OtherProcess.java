@@ -4,8 +4,8 @@ import dev.driftwood.continuation.Effect;
 import dev.driftwood.continuation.Guests;
 import dev.driftwood.continuation.InvalidContinuationException;
 import dev.driftwood.continuation.LoadedFunction;
+import dev.driftwood.continuation.RunSupervisor;
 import dev.driftwood.continuation.Step;
-import dev.driftwood.continuation.Supervisor;
 import dev.driftwood.continuation.local.LocalObjects;
 import dev.driftwood.continuation.local.LocalRunner;
 import java.io.DataInputStream;
@@ -72,7 +72,7 @@ final class OtherProcess implements AutoCloseable {
         var requests = new DataInputStream(System.in);
         while (true) {
             var encoded = MemorySegment.ofArray(requests.readNBytes(requests.readInt()));
-            var pending = (Step.Yielded) function.restore(encoded, Supervisor.UNBOUNDED);
+            var pending = (Step.Yielded) function.restore(encoded, RunSupervisor.UNBOUNDED);
             try (var rest = ((Step.Yielded) answerOne(pending, objects)).rest()) {
                 send(new DataOutputStream(System.out), rest.encode());
             }

@@ -9,7 +9,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.driftwood.continuation.BothEngines;
 import dev.driftwood.continuation.Effect;
 import dev.driftwood.continuation.Guests;
-import dev.driftwood.continuation.InputLook;
+import dev.driftwood.continuation.InputQuery;
 import dev.driftwood.continuation.Inputs;
 import dev.driftwood.continuation.Limits;
 import dev.driftwood.continuation.Outcome.Failed;
@@ -102,8 +102,8 @@ class PlainProgramTest {
 
         assertThat(stdout(first)).startsWith("1800000000 1800003600 ").isNotEqualTo(stdout(otherSeed));
         assertThat(stdout(first).split(" ")).doesNotHaveDuplicates();
-        assertThat(first.usage().looks()).contains(InputLook.ENTROPY);
-        assertThat(bothWays(PLAIN, plain("numbers")).usage().looks()).doesNotContain(InputLook.ENTROPY);
+        assertThat(first.usage().looks()).contains(InputQuery.ENTROPY);
+        assertThat(bothWays(PLAIN, plain("numbers")).usage().looks()).doesNotContain(InputQuery.ENTROPY);
     }
 
     @Test

@@ -5,16 +5,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.driftwood.continuation.Effect;
 import dev.driftwood.continuation.Guests;
 import dev.driftwood.continuation.InvalidContinuationException;
-import dev.driftwood.continuation.InvalidModuleException;
 import dev.driftwood.continuation.Limits;
 import dev.driftwood.continuation.LoadedFunction;
 import dev.driftwood.continuation.Outcome;
+import dev.driftwood.continuation.RunSupervisor;
 import dev.driftwood.continuation.Step;
-import dev.driftwood.continuation.Supervisor;
 import dev.driftwood.continuation.local.LocalObjects;
 import dev.driftwood.continuation.local.LocalRunner;
 import dev.driftwood.continuation.local.LocalRunner.Result;
 import dev.driftwood.continuation.prepare.PreparedCache;
+import dev.driftwood.wasm.InvalidModuleException;
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
 import java.nio.file.Files;
@@ -64,14 +64,14 @@ class RealCodecTest {
         LocalObjects objects = OtherProcess.objectsIn(store.resolve("b"));
         int hops = 0;
 
-        Step step = Runs.start(thumbnail, Runs.inputs(THUMBNAIL), Supervisor.UNBOUNDED);
+        Step step = Runs.start(thumbnail, Runs.inputs(THUMBNAIL), RunSupervisor.UNBOUNDED);
         try (var other = new OtherProcess(Files.write(scratch.resolve("prepared"), prepared), store.resolve("b"))) {
             // Every second effect is answered over there. The write is answered here, where it can be checked.
             for (boolean away = true; step instanceof Step.Yielded pending; away = !away) {
                 if (away && !(pending.effect() instanceof Effect.Mutation)) {
                     try (var rest = pending.rest()) {
                         step = thumbnail.restore(
-                                MemorySegment.ofArray(other.advance(rest.encode())), Supervisor.UNBOUNDED);
+                                MemorySegment.ofArray(other.advance(rest.encode())), RunSupervisor.UNBOUNDED);
                     }
                     hops += 2;
                 } else {

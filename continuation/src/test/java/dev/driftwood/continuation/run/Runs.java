@@ -10,8 +10,8 @@ import dev.driftwood.continuation.Inputs;
 import dev.driftwood.continuation.Limits;
 import dev.driftwood.continuation.LoadedFunction;
 import dev.driftwood.continuation.Outcome;
+import dev.driftwood.continuation.RunSupervisor;
 import dev.driftwood.continuation.Step;
-import dev.driftwood.continuation.Supervisor;
 import dev.driftwood.continuation.local.LocalObjects;
 import dev.driftwood.continuation.local.LocalRunner;
 import dev.driftwood.continuation.local.LocalRunner.Result;
@@ -77,7 +77,7 @@ final class Runs {
         return bothWays(function, Runs::objects, inputs, Limits.DEFAULT);
     }
 
-    static Step start(LoadedFunction function, Inputs inputs, Supervisor supervisor) {
+    static Step start(LoadedFunction function, Inputs inputs, RunSupervisor supervisor) {
         return LocalRunner.onGuestThread(() -> function.start(inputs, Limits.DEFAULT, supervisor));
     }
 
@@ -101,7 +101,7 @@ final class Runs {
             var steps = new ArrayList<Step>();
             for (int run = 0; run < runs; run++) {
                 steps.add(function.start(
-                        new Inputs(inputs.arguments(), run, inputs.time()), Limits.DEFAULT, Supervisor.UNBOUNDED));
+                        new Inputs(inputs.arguments(), run, inputs.time()), Limits.DEFAULT, RunSupervisor.UNBOUNDED));
             }
             var outcomes = new ArrayList<Outcome>();
             while (!steps.isEmpty()) {
@@ -119,7 +119,7 @@ final class Runs {
         LocalObjects objects = objects();
         return LocalRunner.onGuestThread(() -> {
             var encoded = new ArrayList<byte[]>();
-            Step step = function.start(inputs, limits, Supervisor.UNBOUNDED);
+            Step step = function.start(inputs, limits, RunSupervisor.UNBOUNDED);
             while (step instanceof Step.Yielded(var effect, var rest)) {
                 encoded.add(rest.encode());
                 step = rest.resume(objects.answer(effect));

@@ -11,8 +11,8 @@ import dev.driftwood.continuation.Inputs;
 import dev.driftwood.continuation.Limits;
 import dev.driftwood.continuation.LoadedFunction;
 import dev.driftwood.continuation.Outcome;
+import dev.driftwood.continuation.RunSupervisor;
 import dev.driftwood.continuation.Step;
-import dev.driftwood.continuation.Supervisor;
 import dev.driftwood.continuation.local.LocalObjects;
 import dev.driftwood.continuation.local.LocalRunner;
 import dev.driftwood.continuation.local.LocalRunner.Result;
@@ -113,7 +113,7 @@ class SqliteTest {
         stdout(run(DATABASE, "create table t(n); insert into t values (0)"));
         List<Effect> written = LocalRunner.onGuestThread(() -> {
             var writes = new ArrayList<Effect>();
-            Step step = sqlite.start(inputs(DATABASE, "update t set n = 7"), Limits.DEFAULT, Supervisor.UNBOUNDED);
+            Step step = sqlite.start(inputs(DATABASE, "update t set n = 7"), Limits.DEFAULT, RunSupervisor.UNBOUNDED);
             while (step instanceof Step.Yielded(var effect, var rest)) {
                 if (effect instanceof Effect.Mutation) {
                     if (DATABASE.equals("/" + effect.key())) {
@@ -149,7 +149,7 @@ class SqliteTest {
             int readersTurn = turn;
             var performed = new AtomicInteger();
             Outcome outcome = LocalRunner.onGuestThread(() -> {
-                Step step = sqlite.start(inputs(first, sql), Limits.DEFAULT, Supervisor.UNBOUNDED);
+                Step step = sqlite.start(inputs(first, sql), Limits.DEFAULT, RunSupervisor.UNBOUNDED);
                 while (step instanceof Step.Yielded(var effect, var rest)) {
                     if (performed.getAndIncrement() == readersTurn) {
                         var _ = runWithinData(second, "pragma busy_timeout = 0; select * from u");
@@ -171,7 +171,7 @@ class SqliteTest {
 
     private Outcome runWithinData(String database, String sql) {
         return LocalRunner.onGuestThread(() -> {
-            Step step = sqlite.start(inputs(database, sql), Limits.DEFAULT, Supervisor.UNBOUNDED);
+            Step step = sqlite.start(inputs(database, sql), Limits.DEFAULT, RunSupervisor.UNBOUNDED);
             while (step instanceof Step.Yielded(var effect, var rest)) {
                 boolean isAllowed =
                         effect instanceof Effect.List || effect.key().startsWith("data/");

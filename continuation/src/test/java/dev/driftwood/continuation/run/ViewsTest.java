@@ -1,6 +1,6 @@
 package dev.driftwood.continuation.run;
 
-import static dev.driftwood.continuation.memory.Range.PAGE_BYTES;
+import static dev.driftwood.continuation.memory.AddressRange.PAGE_BYTES;
 import static dev.driftwood.continuation.run.Runs.bothWays;
 import static dev.driftwood.continuation.run.Runs.sdk;
 import static dev.driftwood.continuation.run.Runs.stdout;
@@ -11,8 +11,8 @@ import dev.driftwood.continuation.Effect;
 import dev.driftwood.continuation.Guests;
 import dev.driftwood.continuation.InvalidContinuationException;
 import dev.driftwood.continuation.Limits;
+import dev.driftwood.continuation.RunSupervisor;
 import dev.driftwood.continuation.Step;
-import dev.driftwood.continuation.Supervisor;
 import dev.driftwood.continuation.local.LocalObjects;
 import dev.driftwood.continuation.local.LocalRunner;
 import java.lang.foreign.MemorySegment;
@@ -75,10 +75,11 @@ class ViewsTest {
         LocalObjects objects = Runs.objects();
         return LocalRunner.onGuestThread(() -> {
             var effects = new ArrayList<Effect>();
-            Step step = Runs.start(SDK, sdk(name), Supervisor.UNBOUNDED);
+            Step step = Runs.start(SDK, sdk(name), RunSupervisor.UNBOUNDED);
             while (step instanceof Step.Yielded(var effect, var rest)) {
                 try (rest) {
-                    var copy = (Step.Yielded) SDK.restore(MemorySegment.ofArray(rest.encode()), Supervisor.UNBOUNDED);
+                    var copy =
+                            (Step.Yielded) SDK.restore(MemorySegment.ofArray(rest.encode()), RunSupervisor.UNBOUNDED);
                     assertThat(copy.effect()).isEqualTo(effect);
                     effects.add(effect);
                     step = copy.rest().resume(objects.answer(effect));

@@ -6,8 +6,8 @@ import dev.driftwood.continuation.BothEngines;
 import dev.driftwood.continuation.Guests;
 import dev.driftwood.continuation.LoadedFunction;
 import dev.driftwood.continuation.Outcome;
+import dev.driftwood.continuation.RunSupervisor;
 import dev.driftwood.continuation.Step;
-import dev.driftwood.continuation.Supervisor;
 import dev.driftwood.continuation.local.LocalRunner;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -103,7 +103,7 @@ class WideFramesTest {
     }
 
     private static Step run(LoadedFunction engine, int depth) {
-        return Runs.start(engine, Runs.inputs(" ".repeat(depth)), Supervisor.UNBOUNDED);
+        return Runs.start(engine, Runs.inputs(" ".repeat(depth)), RunSupervisor.UNBOUNDED);
     }
 
     /** It goes as deep as its arguments are long. */

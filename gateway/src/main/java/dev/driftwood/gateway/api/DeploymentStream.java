@@ -5,7 +5,7 @@ import dev.driftwood.gateway.http.RequestFailure;
 import dev.driftwood.gateway.http.Response;
 import dev.driftwood.gateway.http.ResponseBody;
 import dev.driftwood.gateway.route.StoreFailures;
-import dev.driftwood.invocation.function.Progress;
+import dev.driftwood.invocation.function.DeploymentStage;
 import dev.driftwood.store.object.StoreException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -20,7 +20,7 @@ final class DeploymentStream {
 
     @FunctionalInterface
     interface Work {
-        FunctionEndpoints.Description complete(Consumer<Progress> progress) throws RequestFailure;
+        FunctionEndpoints.Description complete(Consumer<DeploymentStage> progress) throws RequestFailure;
     }
 
     record Deployed(String stage, FunctionEndpoints.Description function) {}

@@ -1,22 +1,22 @@
 package dev.driftwood.gateway.api;
 
-import dev.driftwood.continuation.InvalidModuleException;
 import dev.driftwood.continuation.Limits;
 import dev.driftwood.continuation.prepare.StrippedModule;
 import dev.driftwood.gateway.api.Endpoint.Audience;
 import dev.driftwood.gateway.auth.Permissions;
 import dev.driftwood.gateway.http.ErrorCode;
 import dev.driftwood.gateway.http.RequestFailure;
+import dev.driftwood.gateway.http.RequestTarget;
 import dev.driftwood.gateway.http.Response;
-import dev.driftwood.gateway.http.Target;
 import dev.driftwood.gateway.route.AcceptedInputs;
 import dev.driftwood.invocation.function.Deployment;
+import dev.driftwood.invocation.function.DeploymentStage;
 import dev.driftwood.invocation.function.EngineChoice;
 import dev.driftwood.invocation.function.FunctionVersion;
 import dev.driftwood.invocation.function.Functions;
 import dev.driftwood.invocation.function.Grants;
 import dev.driftwood.invocation.function.NodeEngine;
-import dev.driftwood.invocation.function.Progress;
+import dev.driftwood.wasm.InvalidModuleException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.time.Duration;
@@ -108,7 +108,8 @@ public record FunctionEndpoints(Functions functions) {
         }
     }
 
-    private static Description complete(Deployment deployment, Consumer<Progress> progress) throws RequestFailure {
+    private static Description complete(Deployment deployment, Consumer<DeploymentStage> progress)
+            throws RequestFailure {
         try {
             return Description.of(deployment.complete(progress));
         } catch (InvalidModuleException e) {
@@ -150,16 +151,16 @@ public record FunctionEndpoints(Functions functions) {
     }
 
     /** A function that names no grant may reach every bucket; one that names any may reach only what it names. */
-    private static Grants grantsIn(Target query) throws RequestFailure {
+    private static Grants grantsIn(RequestTarget query) throws RequestFailure {
         return query.has("read") || query.has("write")
                 ? Permissions.parseGrants(query.all("read"), query.all("write"))
                 : Grants.ALL;
     }
 
-    private static Limits limitsIn(Target query) throws RequestFailure {
+    private static Limits limitsIn(RequestTarget query) throws RequestFailure {
         Map<String, Long> limits = byName(Limits.DEFAULT);
         try {
-            for (Target.Parameter parameter : query.parameters()) {
+            for (RequestTarget.Parameter parameter : query.parameters()) {
                 if (limits.containsKey(parameter.name())) {
                     limits.put(parameter.name(), Long.parseLong(parameter.value()));
                 }

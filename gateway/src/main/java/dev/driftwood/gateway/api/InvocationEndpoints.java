@@ -1,6 +1,6 @@
 package dev.driftwood.gateway.api;
 
-import dev.driftwood.cluster.load.Flow;
+import dev.driftwood.base.load.Flow;
 import dev.driftwood.gateway.api.Endpoint.Audience;
 import dev.driftwood.gateway.api.InvocationBody.State;
 import dev.driftwood.gateway.api.Json.Problem;

@@ -5,7 +5,7 @@ import static java.util.stream.Collectors.joining;
 import dev.driftwood.gateway.api.Endpoint.Audience;
 import dev.driftwood.gateway.auth.Caller;
 import dev.driftwood.gateway.http.ErrorCode;
-import dev.driftwood.gateway.http.Exchange;
+import dev.driftwood.gateway.http.HttpExchange;
 import dev.driftwood.gateway.http.Request;
 import dev.driftwood.gateway.http.RequestFailure;
 import dev.driftwood.gateway.http.Response;
@@ -23,7 +23,7 @@ public final class JsonApi implements Api {
     private final RequestAdmission admission;
 
     public JsonApi(List<Endpoint> endpoints, RequestAdmission admission) {
-        byte[] openApi = Resources.read(JsonApi.class, "openapi.yaml");
+        byte[] openApi = ClasspathResources.read(JsonApi.class, "openapi.yaml");
         var descriptions = Stream.of(
                         Endpoint.of("index", "GET", "/v1", _ -> index()),
                         Endpoint.of(
@@ -59,7 +59,7 @@ public final class JsonApi implements Api {
     }
 
     @Override
-    public Response render(RequestFailure failure, Exchange exchange) {
+    public Response render(RequestFailure failure, HttpExchange exchange) {
         Response response = find(exchange.method(), exchange.rawPath())
                 .map(endpoint -> endpoint.errors().apply(failure))
                 .orElseGet(() -> Json.error(failure));

@@ -6,7 +6,7 @@ import dev.driftwood.gateway.api.Endpoint.Audience;
 import dev.driftwood.gateway.http.ErrorCode;
 import dev.driftwood.gateway.http.Response;
 import dev.driftwood.gateway.route.AcceptedInputs;
-import dev.driftwood.invocation.placement.Policy;
+import dev.driftwood.invocation.placement.PlacementPolicy;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
@@ -21,10 +21,11 @@ import java.util.function.Supplier;
  * @param scrape the node's meters, in Prometheus's text format
  * @param usePlacement changes the rule while the node runs, so that rules can be compared on a cluster that stays warm
  */
-public record NodeEndpoints(Supplier<Readiness> readiness, Supplier<String> scrape, Consumer<Policy> usePlacement) {
+public record NodeEndpoints(
+        Supplier<Readiness> readiness, Supplier<String> scrape, Consumer<PlacementPolicy> usePlacement) {
     private static final String PROMETHEUS_TEXT = "text/plain; version=0.0.4; charset=utf-8";
     private static final int MAX_RULE_BYTES = 64;
-    private static final List<String> RULES = Arrays.stream(Policy.values())
+    private static final List<String> RULES = Arrays.stream(PlacementPolicy.values())
             .map(policy -> policy.name().toLowerCase(Locale.ROOT))
             .toList();
 
@@ -54,7 +55,7 @@ public record NodeEndpoints(Supplier<Readiness> readiness, Supplier<String> scra
         if (!RULES.contains(rule)) {
             throw ErrorCode.INVALID_ARGUMENT.because("The body must be one of " + RULES + ".");
         }
-        usePlacement.accept(Policy.valueOf(rule.toUpperCase(Locale.ROOT)));
+        usePlacement.accept(PlacementPolicy.valueOf(rule.toUpperCase(Locale.ROOT)));
         return Json.response(200, Map.of("placement", rule));
     }
 }

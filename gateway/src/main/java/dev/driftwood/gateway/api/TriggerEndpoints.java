@@ -1,11 +1,11 @@
 package dev.driftwood.gateway.api;
 
-import dev.driftwood.cluster.Budget;
-import dev.driftwood.cluster.load.Flow;
+import dev.driftwood.base.Budget;
+import dev.driftwood.base.load.Flow;
 import dev.driftwood.gateway.api.Endpoint.Audience;
-import dev.driftwood.gateway.api.TriggerBodies.Counts;
-import dev.driftwood.gateway.api.TriggerBodies.Description;
-import dev.driftwood.gateway.api.TriggerBodies.Failure;
+import dev.driftwood.gateway.api.TriggerReplies.Counts;
+import dev.driftwood.gateway.api.TriggerReplies.Description;
+import dev.driftwood.gateway.api.TriggerReplies.Failure;
 import dev.driftwood.gateway.auth.Caller;
 import dev.driftwood.gateway.http.ErrorCode;
 import dev.driftwood.gateway.http.RequestFailure;
@@ -101,7 +101,7 @@ public final class TriggerEndpoints {
             throw ErrorCode.INVALID_ARGUMENT.because("A trigger's name is 1 to 128 letters, digits, dots, dashes and"
                     + " underscores, and starts with a letter or a digit.");
         }
-        TriggerDraft wanted = TriggerDraft.parse(call.request().readBody(TriggerDraft.MAX_BODY_BYTES));
+        TriggerRequest wanted = TriggerRequest.parse(call.request().readBody(TriggerRequest.MAX_BODY_BYTES));
         Caller caller = call.caller();
         caller.requireRead(wanted.prefix());
         caller.requireInvoke(wanted.function());
@@ -175,7 +175,7 @@ public final class TriggerEndpoints {
         List<Failure> failures = failed.value().stream()
                 .map(event -> Failure.of(event, call.caller().invocationPrefix()))
                 .toList();
-        return Json.response(200, new TriggerBodies.Failures(failures, failed.unreachableShards()));
+        return Json.response(200, new TriggerReplies.Failures(failures, failed.unreachableShards()));
     }
 
     private Response changeFailures(

@@ -50,7 +50,7 @@ public final class Authenticator {
 
     /** For a request that anybody may make. */
     public static Authenticated anonymous(Request request) throws RequestFailure {
-        return new Authenticated(Payload.unwrap(QueryHeaders.moveToHeaders(request)), Caller.NOBODY);
+        return new Authenticated(PayloadVerifier.unwrap(QueryHeaders.moveToHeaders(request)), Caller.NOBODY);
     }
 
     public Authenticated authenticate(Request request) throws IOException {
@@ -71,8 +71,8 @@ public final class Authenticator {
             SignatureV4 signature = SignatureV4.fromQuery(request.target());
             refuseUnsignedEtagConditions(request, signature.signedHeaders());
             String payloadHash = QueryHeaders.moveToHeaders(request)
-                    .header(Payload.SHA256_HEADER)
-                    .orElse(Payload.UNSIGNED);
+                    .header(PayloadVerifier.SHA256_HEADER)
+                    .orElse(PayloadVerifier.UNSIGNED);
             return signed(request, signature, payloadHash);
         }
         if (request.target().has("AWSAccessKeyId")) {
@@ -138,27 +138,31 @@ public final class Authenticator {
     }
 
     private Credentials bearerOf(String token) throws RequestFailure {
-        if (Hashes.matches(token, owner.token())) {
+        if (SignatureHashes.matches(token, owner.token())) {
             return owner;
         }
         return Optional.of(token.split("\\.", 2)[0])
                 .filter(Credentials::isDerivedAccessKey)
                 .map(owner::derive)
-                .filter(key -> Hashes.matches(token, key.token()))
+                .filter(key -> SignatureHashes.matches(token, key.token()))
                 .orElseThrow(() -> ErrorCode.UNAUTHENTICATED.because("That is not a token of this cluster."));
     }
 
     private Authenticated signedInHeader(Request request, SignatureV4 signature) throws IOException {
-        Optional<String> declaredHash = request.header(Payload.SHA256_HEADER);
+        Optional<String> declaredHash = request.header(PayloadVerifier.SHA256_HEADER);
         if (declaredHash.isPresent()) {
             return signed(request, signature, declaredHash.get());
         }
         if (request.length() < 0 || request.length() > MAX_UNDECLARED_PAYLOAD_BYTES) {
-            throw ErrorCode.INVALID_REQUEST.because("A signed body this large needs " + Payload.SHA256_HEADER + ".");
+            throw ErrorCode.INVALID_REQUEST.because(
+                    "A signed body this large needs " + PayloadVerifier.SHA256_HEADER + ".");
         }
         request.hold((long) SIGNED_NAME_BYTES * signature.signedHeaders().size());
         byte[] body = request.readBody(MAX_UNDECLARED_PAYLOAD_BYTES);
-        return signed(request.withBody(body.length, new ByteArrayInputStream(body)), signature, Hashes.sha256Hex(body));
+        return signed(
+                request.withBody(body.length, new ByteArrayInputStream(body)),
+                signature,
+                SignatureHashes.sha256Hex(body));
     }
 
     private Authenticated signed(Request request, SignatureV4 signature, String payloadHash) throws RequestFailure {
@@ -170,7 +174,7 @@ public final class Authenticator {
     private Authenticated admit(Request request, Credentials proved, Optional<SignatureChain> chain)
             throws RequestFailure {
         Caller caller = callerFor(proved);
-        return new Authenticated(Payload.unwrap(QueryHeaders.moveToHeaders(request), chain), caller);
+        return new Authenticated(PayloadVerifier.unwrap(QueryHeaders.moveToHeaders(request), chain), caller);
     }
 
     private Caller callerFor(Credentials proved) throws RequestFailure {

@@ -2,7 +2,7 @@ package dev.driftwood.gateway.auth;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
-import dev.driftwood.cluster.Hashing;
+import dev.driftwood.base.HashAlgorithm;
 import dev.driftwood.gateway.http.BlockInputStream;
 import dev.driftwood.gateway.http.ErrorCode;
 import dev.driftwood.gateway.http.RequestFailure;
@@ -38,7 +38,7 @@ final class AwsChunkedStream extends BlockInputStream {
     private final long declaredLength;
     private final Optional<SignatureChain> chain;
     private final String announcedTrailer;
-    private final MessageDigest chunkDigest = Hashing.SHA_256.begin();
+    private final MessageDigest chunkDigest = HashAlgorithm.SHA_256.begin();
     private final Map<String, String> trailers = new LinkedHashMap<>();
     private String chunkSignature = "";
     private long leftInChunk;
@@ -125,7 +125,8 @@ final class AwsChunkedStream extends BlockInputStream {
         if (chain.isPresent() && !trailers.isEmpty()) {
             var signed = new StringBuilder();
             trailers.forEach((name, value) -> signed.append(name + ":" + value + "\n"));
-            chain.get().verifyTrailer(Hashes.sha256Hex(signed.toString().getBytes(ISO_8859_1)), signature);
+            chain.get()
+                    .verifyTrailer(SignatureHashes.sha256Hex(signed.toString().getBytes(ISO_8859_1)), signature);
         }
     }
 

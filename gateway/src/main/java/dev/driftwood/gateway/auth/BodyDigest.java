@@ -1,6 +1,6 @@
 package dev.driftwood.gateway.auth;
 
-import dev.driftwood.cluster.Hashing;
+import dev.driftwood.base.HashAlgorithm;
 import dev.driftwood.gateway.http.ErrorCode;
 import dev.driftwood.gateway.http.RequestFailure;
 import java.nio.ByteBuffer;
@@ -24,7 +24,7 @@ public enum BodyDigest {
     CRC_32C("x-amz-checksum-crc32c", 4),
     CRC_64_NVME("x-amz-checksum-crc64nvme", 8);
 
-    /** Those that S3 calls checksums, which is all but {@code Content-MD5}. */
+    /** Those that S3 calls checksums, which is all but {@code SeededContent-MD5}. */
     public static final List<BodyDigest> CHECKSUMS =
             Arrays.stream(values()).filter(digest -> digest != MD5).toList();
 
@@ -77,10 +77,10 @@ public enum BodyDigest {
 
     public MessageDigest start() {
         return switch (this) {
-            case MD5, CHECKSUM_MD5 -> Hashing.MD5.begin();
-            case SHA1 -> Hashing.SHA_1.begin();
-            case SHA256 -> Hashing.SHA_256.begin();
-            case SHA512 -> Hashing.SHA_512.begin();
+            case MD5, CHECKSUM_MD5 -> HashAlgorithm.MD5.begin();
+            case SHA1 -> HashAlgorithm.SHA_1.begin();
+            case SHA256 -> HashAlgorithm.SHA_256.begin();
+            case SHA512 -> HashAlgorithm.SHA_512.begin();
             case CRC_32 -> new ChecksumDigest(new CRC32(), bytes);
             case CRC_32C -> new ChecksumDigest(new CRC32C(), bytes);
             case CRC_64_NVME -> new ChecksumDigest(new Crc64Nvme(), bytes);

@@ -49,7 +49,7 @@ public record Credentials(String token, String accessKey, String secretKey) {
 
     /** These credentials, or derived ones, by the access key that a signature names. */
     Credentials named(String offeredAccessKey) throws RequestFailure {
-        if (Hashes.matches(offeredAccessKey, accessKey)) {
+        if (SignatureHashes.matches(offeredAccessKey, accessKey)) {
             return this;
         }
         if (isDerivedAccessKey(offeredAccessKey)) {
@@ -59,7 +59,7 @@ public record Credentials(String token, String accessKey, String secretKey) {
     }
 
     private byte[] mac(String text) {
-        return Hashes.hmac("HmacSHA256", secretKey.getBytes(UTF_8), text.getBytes(UTF_8));
+        return SignatureHashes.hmac("HmacSHA256", secretKey.getBytes(UTF_8), text.getBytes(UTF_8));
     }
 
     @Override

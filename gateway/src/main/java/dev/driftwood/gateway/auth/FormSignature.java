@@ -28,10 +28,10 @@ final class FormSignature {
             throw ErrorCode.ACCESS_DENIED.because("A form needs a policy and its signature, before its file.");
         }
         Credentials signer = owner.named(accessKey);
-        byte[] expected = Hashes.hmac("HmacSHA1", signer.secretKey().getBytes(UTF_8), policy.getBytes(UTF_8));
-        if (!Hashes.matches(
+        byte[] expected = SignatureHashes.hmac("HmacSHA1", signer.secretKey().getBytes(UTF_8), policy.getBytes(UTF_8));
+        if (!SignatureHashes.matches(
                 fields.getOrDefault("signature", ""), Base64.getEncoder().encodeToString(expected))) {
-            throw Hashes.wrongSignature();
+            throw SignatureHashes.wrongSignature();
         }
         return signer;
     }

@@ -6,8 +6,8 @@ import static java.util.stream.Collectors.joining;
 import dev.driftwood.gateway.http.ErrorCode;
 import dev.driftwood.gateway.http.Request;
 import dev.driftwood.gateway.http.RequestFailure;
-import dev.driftwood.gateway.http.Target;
-import dev.driftwood.gateway.http.Target.Parameter;
+import dev.driftwood.gateway.http.RequestTarget;
+import dev.driftwood.gateway.http.RequestTarget.Parameter;
 import java.time.Instant;
 import java.util.Base64;
 import java.util.Comparator;
@@ -20,7 +20,7 @@ final class PresignedV2 {
 
     static Credentials signerOf(Request sent, Credentials owner, UrlLifetime allowed, Instant now)
             throws RequestFailure {
-        Target target = sent.target();
+        RequestTarget target = sent.target();
         Credentials credentials = owner.named(target.parameter("AWSAccessKeyId").orElse(""));
         String expires = target.parameter("Expires").orElse("");
         if (!expires.matches("\\d{1,15}")) {
@@ -36,10 +36,11 @@ final class PresignedV2 {
                 request.header("Content-Type").orElse(""),
                 expires,
                 amazonHeaders(request) + target.hostPrefix() + target.rawPath() + subresources(request.target()));
-        byte[] expected = Hashes.hmac("HmacSHA1", credentials.secretKey().getBytes(UTF_8), signed.getBytes(UTF_8));
-        if (!Hashes.matches(
+        byte[] expected =
+                SignatureHashes.hmac("HmacSHA1", credentials.secretKey().getBytes(UTF_8), signed.getBytes(UTF_8));
+        if (!SignatureHashes.matches(
                 target.parameter("Signature").orElse(""), Base64.getEncoder().encodeToString(expected))) {
-            throw Hashes.wrongSignature();
+            throw SignatureHashes.wrongSignature();
         }
         return credentials;
     }
@@ -56,7 +57,7 @@ final class PresignedV2 {
     }
 
     /** Version 2 leaves unknown parameters unsigned. Here every one that has a meaning counts, so none can be added. */
-    private static String subresources(Target target) {
+    private static String subresources(RequestTarget target) {
         String query = target.parameters().stream()
                 .sorted(Comparator.comparing(Parameter::name))
                 .map(parameter -> parameter.name() + (parameter.value().isEmpty() ? "" : "=" + parameter.value()))

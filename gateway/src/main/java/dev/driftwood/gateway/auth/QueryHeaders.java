@@ -3,7 +3,7 @@ package dev.driftwood.gateway.auth;
 import dev.driftwood.gateway.http.ErrorCode;
 import dev.driftwood.gateway.http.Request;
 import dev.driftwood.gateway.http.RequestFailure;
-import dev.driftwood.gateway.http.Target.Parameter;
+import dev.driftwood.gateway.http.RequestTarget.Parameter;
 import io.netty.handler.codec.http.HttpHeaders;
 import java.util.ArrayList;
 import java.util.Base64;
@@ -59,7 +59,7 @@ final class QueryHeaders {
      */
     private static List<Parameter> withoutPlaceholderChecksum(List<Parameter> parameters) {
         for (BodyDigest digest : BodyDigest.CHECKSUMS) {
-            var algorithm = new Parameter(Payload.ALGORITHM_HEADER, digest.algorithm());
+            var algorithm = new Parameter(PayloadVerifier.ALGORITHM_HEADER, digest.algorithm());
             if (parameters.contains(algorithm)) {
                 String ofNothing =
                         Base64.getEncoder().encodeToString(digest.start().digest());

@@ -6,7 +6,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.driftwood.gateway.http.ErrorCode;
 import dev.driftwood.gateway.http.PercentEncoding;
 import dev.driftwood.gateway.http.RequestFailure;
-import dev.driftwood.gateway.http.Target;
+import dev.driftwood.gateway.http.RequestTarget;
 import java.time.Instant;
 import java.util.HexFormat;
 import java.util.List;
@@ -57,7 +57,7 @@ public final class RenditionUrl {
         return DOT_SEGMENT.matcher(source).find() ? PercentEncoding.encode(source) : PercentEncoding.encodePath(source);
     }
 
-    public static Optional<Instant> expiryOf(Target target) throws RequestFailure {
+    public static Optional<Instant> expiryOf(RequestTarget target) throws RequestFailure {
         List<String> expires = target.all("expires");
         if (expires.size() > 1 || !expires.stream().allMatch(time -> time.matches("\\d{1,15}"))) {
             throw ErrorCode.INVALID_ARGUMENT.because("The parameter expires is one time, in Unix seconds.");
@@ -65,7 +65,7 @@ public final class RenditionUrl {
         return expires.stream().findFirst().map(Long::parseLong).map(Instant::ofEpochSecond);
     }
 
-    static Credentials signerOf(Target target, Credentials owner, Instant now) throws RequestFailure {
+    static Credentials signerOf(RequestTarget target, Credentials owner, Instant now) throws RequestFailure {
         String sent = target.rawPath() + "?" + target.rawQuery();
         int end = sent.lastIndexOf(SIGNATURE);
         if (end < target.rawPath().length()
@@ -74,8 +74,9 @@ public final class RenditionUrl {
             throw ErrorCode.ACCESS_DENIED.because("A rendition's URL has one key, and ends with its signature.");
         }
         Credentials signer = owner.named(target.parameter("key").orElseThrow());
-        if (!Hashes.matches(sent.substring(end + SIGNATURE.length()), signatureOf(sent.substring(0, end), signer))) {
-            throw Hashes.wrongSignature();
+        if (!SignatureHashes.matches(
+                sent.substring(end + SIGNATURE.length()), signatureOf(sent.substring(0, end), signer))) {
+            throw SignatureHashes.wrongSignature();
         }
         if (expiryOf(target).filter(now::isAfter).isPresent()) {
             throw ErrorCode.ACCESS_DENIED.because("The URL has expired.");
@@ -86,6 +87,7 @@ public final class RenditionUrl {
     /** In a request's head, each character stands for one byte. */
     private static String signatureOf(String signed, Credentials signer) {
         return HexFormat.of()
-                .formatHex(Hashes.hmac("HmacSHA256", signer.secretKey().getBytes(UTF_8), signed.getBytes(ISO_8859_1)));
+                .formatHex(SignatureHashes.hmac(
+                        "HmacSHA256", signer.secretKey().getBytes(UTF_8), signed.getBytes(ISO_8859_1)));
     }
 }

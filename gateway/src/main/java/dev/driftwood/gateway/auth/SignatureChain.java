@@ -11,7 +11,7 @@ import java.util.HexFormat;
  */
 final class SignatureChain {
     private static final String HMAC = "HmacSHA256";
-    private static final String EMPTY_SHA256 = Hashes.sha256Hex(new byte[0]);
+    private static final String EMPTY_SHA256 = SignatureHashes.sha256Hex(new byte[0]);
 
     private final byte[] signingKey;
     private final String timeAndScope;
@@ -20,7 +20,7 @@ final class SignatureChain {
     SignatureChain(String secretKey, String timestamp, String scope) {
         byte[] key = ("AWS4" + secretKey).getBytes(UTF_8);
         for (String part : scope.split("/", -1)) {
-            key = Hashes.hmac(HMAC, key, part.getBytes(UTF_8));
+            key = SignatureHashes.hmac(HMAC, key, part.getBytes(UTF_8));
         }
         this.signingKey = key;
         this.timeAndScope = timestamp + "\n" + scope;
@@ -43,9 +43,10 @@ final class SignatureChain {
     }
 
     private void verify(String signature, String... lines) throws RequestFailure {
-        byte[] expected = Hashes.hmac(HMAC, signingKey, String.join("\n", lines).getBytes(UTF_8));
-        if (!Hashes.matches(signature, HexFormat.of().formatHex(expected))) {
-            throw Hashes.wrongSignature();
+        byte[] expected =
+                SignatureHashes.hmac(HMAC, signingKey, String.join("\n", lines).getBytes(UTF_8));
+        if (!SignatureHashes.matches(signature, HexFormat.of().formatHex(expected))) {
+            throw SignatureHashes.wrongSignature();
         }
         previous = signature;
     }

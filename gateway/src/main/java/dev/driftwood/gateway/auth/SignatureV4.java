@@ -8,8 +8,8 @@ import dev.driftwood.gateway.http.HttpLimits;
 import dev.driftwood.gateway.http.PercentEncoding;
 import dev.driftwood.gateway.http.Request;
 import dev.driftwood.gateway.http.RequestFailure;
-import dev.driftwood.gateway.http.Target;
-import dev.driftwood.gateway.http.Target.Parameter;
+import dev.driftwood.gateway.http.RequestTarget;
+import dev.driftwood.gateway.http.RequestTarget.Parameter;
 import java.time.DateTimeException;
 import java.time.Duration;
 import java.time.Instant;
@@ -62,7 +62,7 @@ record SignatureV4(
                 fields.getOrDefault("Signature", ""));
     }
 
-    static SignatureV4 fromQuery(Target target) throws RequestFailure {
+    static SignatureV4 fromQuery(RequestTarget target) throws RequestFailure {
         if (!target.parameter("X-Amz-Algorithm").orElse("").equals(ALGORITHM)) {
             throw malformed("X-Amz-Algorithm must be " + ALGORITHM);
         }
@@ -138,7 +138,9 @@ record SignatureV4(
         for (String header : request.headers().names()) {
             String name = header.toLowerCase(Locale.ROOT);
             // Otherwise the holder of a URL for one upload could turn it into a copy of any object.
-            if (name.startsWith("x-amz-") && !name.equals(Payload.SHA256_HEADER) && !signedHeaders.contains(name)) {
+            if (name.startsWith("x-amz-")
+                    && !name.equals(PayloadVerifier.SHA256_HEADER)
+                    && !signedHeaders.contains(name)) {
                 throw ErrorCode.ACCESS_DENIED.because("The header " + name + " must be signed.");
             }
         }
@@ -151,11 +153,11 @@ record SignatureV4(
                 String.join(";", signedHeaders),
                 payloadHash);
         var chain = new SignatureChain(credentials.secretKey(), timestamp, scope);
-        chain.verifyRequest(Hashes.sha256Hex(canonicalRequest.getBytes(ISO_8859_1)), signature);
+        chain.verifyRequest(SignatureHashes.sha256Hex(canonicalRequest.getBytes(ISO_8859_1)), signature);
         return chain;
     }
 
-    private static String canonicalPath(Target target) throws RequestFailure {
+    private static String canonicalPath(RequestTarget target) throws RequestFailure {
         var segments = new ArrayList<String>();
         for (String segment : target.rawPath().split("/", -1)) {
             segments.add(PercentEncoding.encode(PercentEncoding.decode(segment)));
@@ -163,7 +165,7 @@ record SignatureV4(
         return String.join("/", segments);
     }
 
-    private static String canonicalQuery(Target target) {
+    private static String canonicalQuery(RequestTarget target) {
         return target.parameters().stream()
                 .filter(parameter -> !parameter.name().equals("X-Amz-Signature"))
                 .map(raw -> new Parameter(PercentEncoding.encode(raw.name()), PercentEncoding.encode(raw.value())))

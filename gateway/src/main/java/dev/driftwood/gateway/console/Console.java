@@ -5,22 +5,22 @@ import static java.util.stream.Collectors.joining;
 
 import com.google.protobuf.Empty;
 import com.google.protobuf.MessageLite;
-import dev.driftwood.cluster.identity.NodeId;
-import dev.driftwood.cluster.map.MapCache;
-import dev.driftwood.cluster.transport.Lane;
-import dev.driftwood.cluster.transport.Rpc;
-import dev.driftwood.cluster.transport.Transport;
+import dev.driftwood.gateway.api.ClasspathResources;
 import dev.driftwood.gateway.api.Endpoint;
 import dev.driftwood.gateway.api.Endpoint.Audience;
 import dev.driftwood.gateway.api.Json;
 import dev.driftwood.gateway.api.Readiness;
-import dev.driftwood.gateway.api.Resources;
 import dev.driftwood.gateway.auth.Caller;
 import dev.driftwood.gateway.http.Response;
 import dev.driftwood.gateway.wire.NodeActivity;
 import dev.driftwood.invocation.InvocationService;
 import dev.driftwood.invocation.statistics.StatisticsSum;
 import dev.driftwood.invocation.wire.StatisticsReport;
+import dev.driftwood.net.identity.NodeId;
+import dev.driftwood.net.transport.Rpc;
+import dev.driftwood.net.transport.TrafficClass;
+import dev.driftwood.net.transport.Transport;
+import dev.driftwood.replication.map.MapCache;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.time.Duration;
 import java.time.InstantSource;
@@ -39,11 +39,11 @@ import org.jspecify.annotations.Nullable;
 /** Serves the console's page, and asks every node what it is doing, but only while somebody is looking. */
 public final class Console {
     private static final Rpc<Empty, NodeActivity> ACTIVITY =
-            Rpc.of("console.activity", Lane.CONTROL, Empty.parser(), NodeActivity.parser());
+            Rpc.of("console.activity", TrafficClass.CONTROL, Empty.parser(), NodeActivity.parser());
 
     /** A report can be tens of kilobytes, which look-ups and proposals should not wait behind. */
     private static final Rpc<Empty, StatisticsReport> STATISTICS =
-            Rpc.of("console.statistics", Lane.CONTINUATION, Empty.parser(), StatisticsReport.parser());
+            Rpc.of("console.statistics", TrafficClass.CONTINUATION, Empty.parser(), StatisticsReport.parser());
 
     private static final Duration ACTIVITY_LIFE = Duration.ofSeconds(1);
     private static final Duration LEAST_STATISTICS_LIFE = Duration.ofSeconds(3);
@@ -200,7 +200,7 @@ public final class Console {
     }
 
     private static String resource(String name) {
-        return new String(Resources.read(Console.class, name), UTF_8);
+        return new String(ClasspathResources.read(Console.class, name), UTF_8);
     }
 
     /** No other page may frame the console, or keep a handle on its window. */

@@ -1,8 +1,8 @@
 package dev.driftwood.gateway.console;
 
-import dev.driftwood.cluster.Deadline;
-import dev.driftwood.cluster.identity.NodeId;
-import dev.driftwood.cluster.transport.CallFailed;
+import dev.driftwood.base.Deadline;
+import dev.driftwood.net.identity.NodeId;
+import dev.driftwood.net.transport.CallFailed;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;

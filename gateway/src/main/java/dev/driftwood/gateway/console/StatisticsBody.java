@@ -1,7 +1,7 @@
 package dev.driftwood.gateway.console;
 
 import dev.driftwood.gateway.auth.Caller;
-import dev.driftwood.invocation.statistics.CallTally;
+import dev.driftwood.invocation.statistics.CallOutcomeCounts;
 import dev.driftwood.invocation.statistics.InvocationStatistics;
 import dev.driftwood.invocation.wire.CallCounts;
 import dev.driftwood.invocation.wire.EndedInvocation;
@@ -85,8 +85,8 @@ record StatisticsBody(
                 calls.getSucceeded(),
                 calls.getFailed(),
                 calls.getRefused(),
-                CallTally.percentileMillis(calls, 0.5),
-                CallTally.percentileMillis(calls, 0.99),
+                CallOutcomeCounts.percentileMillis(calls, 0.5),
+                CallOutcomeCounts.percentileMillis(calls, 0.99),
                 calls.getLongestWaitMillis());
     }
 

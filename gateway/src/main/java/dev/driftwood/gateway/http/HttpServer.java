@@ -1,10 +1,10 @@
 package dev.driftwood.gateway.http;
 
-import dev.driftwood.cluster.Borrower;
-import dev.driftwood.cluster.Budget;
-import dev.driftwood.cluster.Deadline;
-import dev.driftwood.cluster.tls.Tls;
-import dev.driftwood.cluster.tls.UnfinishedHandshakes;
+import dev.driftwood.base.Budget;
+import dev.driftwood.base.BudgetOwner;
+import dev.driftwood.base.Deadline;
+import dev.driftwood.net.tls.Tls;
+import dev.driftwood.net.tls.UnfinishedHandshakes;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
@@ -57,19 +57,23 @@ public final class HttpServer implements AutoCloseable {
     /** For what connections hold beyond an ordinary request and a small reply. */
     private final Budget held;
 
-    private final Handler handler;
+    private final HttpHandler handler;
     private final Channel listener;
     private volatile boolean finishing;
 
     /** Returns once the address is bound. */
-    public HttpServer(InetSocketAddress address, Optional<Tls> tls, HttpLimits limits, Handler handler)
+    public HttpServer(InetSocketAddress address, Optional<Tls> tls, HttpLimits limits, HttpHandler handler)
             throws IOException {
         this(address, tls, limits, handler, () -> false);
     }
 
     /** @param isStarved whether this node has so little CPU that requests must be handled in batches */
     public HttpServer(
-            InetSocketAddress address, Optional<Tls> tls, HttpLimits limits, Handler handler, BooleanSupplier isStarved)
+            InetSocketAddress address,
+            Optional<Tls> tls,
+            HttpLimits limits,
+            HttpHandler handler,
+            BooleanSupplier isStarved)
             throws IOException {
         this.tls = tls;
         this.handshakes = new UnfinishedHandshakes(limits.memoryBytes());
@@ -127,7 +131,7 @@ public final class HttpServer implements AutoCloseable {
         Deadline lastCall = deadline.atMost(LAST_CALL);
         while (!connections.isEmpty() && deadline.pause(POLL)) {
             if (lastCall.hasPassed()) {
-                var _ = connections.close(Connection::isIdle);
+                var _ = connections.close(HttpConnection::isIdle);
             }
         }
     }
@@ -156,21 +160,21 @@ public final class HttpServer implements AutoCloseable {
     }
 
     private void accept(SocketChannel channel) {
-        var client = new Client(channel, held, limits.patience());
+        var client = new ClientMemoryAccount(channel, held, limits.patience());
         Optional<Budget.Lease> slot = slots.tryTake(HttpLimits.BUDGET_FOR_EACH_CONNECTION, client);
         if (slot.isEmpty()) {
             var _ = channel.close();
             return;
         }
         connections.add(channel);
-        var inbox = new Inbox(channel, client);
+        var inbox = new InboundMessageQueue(channel, client);
         tls.ifPresent(keys -> channel.pipeline().addLast(keys.forClient(channel.alloc(), handshakes)));
         channel.pipeline().addLast(new TimedRequestDecoder(limits.head(), client), new WholeResponseEncoder(), inbox);
-        var connection = new Connection(
+        var connection = new HttpConnection(
                 channel, client, inbox, limits, handler, () -> finishing || (client.isStranger() && isCrowded()));
         Thread.ofVirtual().name("http-connection").start(() -> {
             try (var _ = slot.get()) {
-                ScopedValue.where(Borrower.CURRENT, client).run(connection);
+                ScopedValue.where(BudgetOwner.CURRENT, client).run(connection);
             }
         });
     }

@@ -3,7 +3,7 @@ package dev.driftwood.gateway.http;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.driftwood.cluster.Borrower;
+import dev.driftwood.base.BudgetOwner;
 import io.netty.handler.codec.http.HttpHeaders;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -19,7 +19,12 @@ import java.util.function.LongSupplier;
  * @param clientsClock in nanoseconds. It runs only while the client keeps this node waiting
  */
 public record Request(
-        String method, Target target, HttpHeaders headers, long length, InputStream body, LongSupplier clientsClock) {
+        String method,
+        RequestTarget target,
+        HttpHeaders headers,
+        long length,
+        InputStream body,
+        LongSupplier clientsClock) {
     private static final int MAX_TRACEPARENT_LENGTH = 128;
     private static final int READ_STEP_BYTES = 1024;
 
@@ -47,7 +52,7 @@ public record Request(
         return method.equals("GET") || method.equals("HEAD");
     }
 
-    public Request withHead(Target target, HttpHeaders headers) {
+    public Request withHead(RequestTarget target, HttpHeaders headers) {
         return new Request(method, target, headers, length, body, clientsClock);
     }
 
@@ -83,7 +88,7 @@ public record Request(
 
     /** Charges memory to the connection until the request ends. Call it before anything has been changed. */
     public void hold(long bytes) throws RequestFailure {
-        if (Borrower.current() instanceof Client client && !client.holdForRequest(bytes)) {
+        if (BudgetOwner.current() instanceof ClientMemoryAccount client && !client.holdForRequest(bytes)) {
             throw RequestFailure.noMemory();
         }
     }

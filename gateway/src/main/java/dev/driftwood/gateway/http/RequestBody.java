@@ -21,12 +21,12 @@ import java.time.Duration;
  */
 final class RequestBody extends BlockInputStream {
     /** An unread body up to this size is read and dropped, which is cheaper than a new connection. */
-    private static final int MAX_SKIPPED_BYTES = Inbox.NARROW_WINDOW_BYTES;
+    private static final int MAX_SKIPPED_BYTES = InboundMessageQueue.NARROW_WINDOW_BYTES;
 
     private static final Duration SKIP_TIMEOUT = Duration.ofMillis(200);
 
-    private final Inbox inbox;
-    private final Outbox outbox;
+    private final InboundMessageQueue inbox;
+    private final BlockingSocketWriter outbox;
     private final Duration stall;
     private final long declaredLength;
     private boolean awaitsContinue;
@@ -35,7 +35,7 @@ final class RequestBody extends BlockInputStream {
     private long bytesRead;
     private ByteBuf part = Unpooled.EMPTY_BUFFER;
 
-    RequestBody(HttpRequest request, Inbox inbox, Outbox outbox, Duration stall) {
+    RequestBody(HttpRequest request, InboundMessageQueue inbox, BlockingSocketWriter outbox, Duration stall) {
         this.inbox = inbox;
         this.outbox = outbox;
         this.stall = stall;
@@ -63,8 +63,8 @@ final class RequestBody extends BlockInputStream {
             awaitsContinue = false;
             outbox.send(new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.CONTINUE));
         }
-        if (bytesRead > Inbox.MAX_NARROW_BODY_BYTES) {
-            inbox.setWindow(Inbox.WIDE_WINDOW_BYTES);
+        if (bytesRead > InboundMessageQueue.MAX_NARROW_BODY_BYTES) {
+            inbox.setWindow(InboundMessageQueue.WIDE_WINDOW_BYTES);
         }
         while (!part.isReadable()) {
             if (complete) {
@@ -97,7 +97,7 @@ final class RequestBody extends BlockInputStream {
     void release() {
         part.release();
         part = Unpooled.EMPTY_BUFFER;
-        inbox.setWindow(Inbox.NARROW_WINDOW_BYTES);
+        inbox.setWindow(InboundMessageQueue.NARROW_WINDOW_BYTES);
     }
 
     private void advance(Duration timeout) throws RequestFailure {

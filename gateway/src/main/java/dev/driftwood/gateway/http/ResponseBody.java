@@ -12,18 +12,18 @@ import java.util.function.Supplier;
 /** A response body on its way out. Each write blocks until the socket has taken it, and only borrows its bytes. */
 public final class ResponseBody {
     /** A connection may hold this much after its handler has given its memory back. */
-    private static final int MAX_POSTED_BYTES = Inbox.NARROW_WINDOW_BYTES;
+    private static final int MAX_POSTED_BYTES = InboundMessageQueue.NARROW_WINDOW_BYTES;
 
     /** A body that is in memory is sent in pieces, because Netty copies what it is given. */
     static final int PIECE_BYTES = 64 << 10;
 
-    private final Outbox outbox;
+    private final BlockingSocketWriter outbox;
     private final Supplier<HttpResponse> head;
     private final long length;
     private long sent;
     private boolean hasBegunChunks;
 
-    ResponseBody(Outbox outbox, Supplier<HttpResponse> head, long length) {
+    ResponseBody(BlockingSocketWriter outbox, Supplier<HttpResponse> head, long length) {
         this.outbox = outbox;
         this.head = head;
         this.length = length;

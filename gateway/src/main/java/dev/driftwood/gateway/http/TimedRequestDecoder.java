@@ -20,11 +20,11 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Decodes requests, and passes on as a failed one a request whose head the client dribbles out. The headers of a message that is
- * not yet whole are charged to the {@link Client}.
+ * not yet whole are charged to the {@link ClientMemoryAccount}.
  */
 final class TimedRequestDecoder extends HttpRequestDecoder {
     private final Duration headTimeout;
-    private final Client client;
+    private final ClientMemoryAccount client;
     private int headers;
     private long unfinishedBytes;
 
@@ -34,11 +34,11 @@ final class TimedRequestDecoder extends HttpRequestDecoder {
     private boolean inBody;
     private @Nullable Future<?> headDeadline;
 
-    TimedRequestDecoder(Duration headTimeout, Client client) {
+    TimedRequestDecoder(Duration headTimeout, ClientMemoryAccount client) {
         super(new HttpDecoderConfig()
                 .setMaxInitialLineLength(HttpLimits.REQUEST_LINE_BYTES)
                 .setMaxHeaderSize(HttpLimits.HEADER_BYTES)
-                .setMaxChunkSize(Inbox.WIDE_WINDOW_BYTES));
+                .setMaxChunkSize(InboundMessageQueue.WIDE_WINDOW_BYTES));
         this.headTimeout = headTimeout;
         this.client = client;
     }
@@ -59,7 +59,7 @@ final class TimedRequestDecoder extends HttpRequestDecoder {
         }
         if (!charge(textBytes, headers - headersBefore, decoded.size() > alreadyDecoded)) {
             cancelDeadline();
-            decoded.add(Inbox.refusal());
+            decoded.add(InboundMessageQueue.refusal());
             bytes.skipBytes(bytes.readableBytes());
             context.pipeline().remove(this);
             return;
@@ -78,7 +78,7 @@ final class TimedRequestDecoder extends HttpRequestDecoder {
         return super.splitHeaderName(line, start, length);
     }
 
-    /** The {@link Inbox} takes over the charge for a message that is whole. */
+    /** The {@link InboundMessageQueue} takes over the charge for a message that is whole. */
     private boolean charge(long textBytes, int newHeaders, boolean isWhole) {
         long growth = Math.max(0, Math.min(textBytes, HttpLimits.HEADER_BYTES) - lineBufferBytes);
         lineBufferBytes += growth;
@@ -87,7 +87,8 @@ final class TimedRequestDecoder extends HttpRequestDecoder {
             unfinishedBytes = 0;
             headers = 0;
         }
-        long added = isWhole || headers == 0 ? 0 : textBytes + (long) newHeaders * Client.HEADER_OVERHEAD_BYTES;
+        long added =
+                isWhole || headers == 0 ? 0 : textBytes + (long) newHeaders * ClientMemoryAccount.HEADER_OVERHEAD_BYTES;
         unfinishedBytes += added;
         return growth + added == 0 || client.hold(growth + added);
     }

@@ -17,7 +17,7 @@ import java.util.List;
 import java.util.Map;
 
 /** For the owner alone. A key's secret is in the reply that makes it, and in no other. */
-public record KeyEndpoints(Keys keys, Credentials owner) {
+public record KeyEndpoints(AccessKeys keys, Credentials owner) {
     private static final int MAX_REQUEST_BYTES = 4096;
 
     record NewKey(

@@ -2,7 +2,7 @@ package dev.driftwood.gateway.render;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.protobuf.ByteString;
-import dev.driftwood.cluster.load.Flow;
+import dev.driftwood.base.load.Flow;
 import dev.driftwood.gateway.api.Endpoint;
 import dev.driftwood.gateway.api.Endpoint.Audience;
 import dev.driftwood.gateway.api.Json;

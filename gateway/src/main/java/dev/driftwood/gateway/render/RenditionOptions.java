@@ -14,7 +14,7 @@ import dev.driftwood.gateway.auth.RenditionUrl;
 import dev.driftwood.gateway.http.ErrorCode;
 import dev.driftwood.gateway.http.PercentEncoding;
 import dev.driftwood.gateway.http.RequestFailure;
-import dev.driftwood.gateway.http.Target;
+import dev.driftwood.gateway.http.RequestTarget;
 import dev.driftwood.store.object.ObjectName;
 import java.util.Map;
 import java.util.SortedMap;
@@ -36,9 +36,9 @@ record RenditionOptions(SortedMap<String, JsonNode> values) {
     private static final Pattern NUMBERS = Pattern.compile("[-\\d.]+,[-\\d.,]+");
     private static final Pattern EXTENSION = Pattern.compile("[a-z0-9]{1,8}");
 
-    static RenditionOptions of(Target target) throws RequestFailure {
+    static RenditionOptions of(RequestTarget target) throws RequestFailure {
         var options = new RenditionOptions(new TreeMap<>());
-        for (Target.Parameter parameter : target.parameters()) {
+        for (RequestTarget.Parameter parameter : target.parameters()) {
             if (!RenditionUrl.PARAMETERS.contains(parameter.name())) {
                 options.add(parameter.name(), typed(parameter.value()));
             }
@@ -77,7 +77,7 @@ record RenditionOptions(SortedMap<String, JsonNode> values) {
         return arguments.setAll(values).toString();
     }
 
-    /** Each option as {@code NAME=VALUE&}, such that {@link #of(Target)} gives it back. */
+    /** Each option as {@code NAME=VALUE&}, such that {@link #of(RequestTarget)} gives it back. */
     String toQuery() {
         var query = new StringBuilder();
         values.forEach((name, value) -> {

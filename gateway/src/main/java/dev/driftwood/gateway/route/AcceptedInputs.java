@@ -1,9 +1,9 @@
 package dev.driftwood.gateway.route;
 
-import dev.driftwood.gateway.auth.Payload;
+import dev.driftwood.gateway.auth.PayloadVerifier;
 import dev.driftwood.gateway.http.ErrorCode;
 import dev.driftwood.gateway.http.Request;
-import dev.driftwood.gateway.http.Target.Parameter;
+import dev.driftwood.gateway.http.RequestTarget.Parameter;
 import java.io.IOException;
 import java.util.List;
 import java.util.Locale;
@@ -70,7 +70,7 @@ public record AcceptedInputs(List<String> parameters, List<String> headers, bool
             if (includes(INSTRUCTIONS, name)
                     && !includes(headers, name)
                     && !INFORMATIVE.contains(name)
-                    && !Payload.actsOn(name)) {
+                    && !PayloadVerifier.actsOn(name)) {
                 throw unsupported.because("Driftwood does not support what " + name + " asks for in this operation.");
             }
         }

@@ -1,8 +1,8 @@
 package dev.driftwood.gateway.route;
 
-import dev.driftwood.cluster.Deadline;
+import dev.driftwood.base.Deadline;
 import dev.driftwood.gateway.auth.Caller;
-import dev.driftwood.gateway.http.Exchange;
+import dev.driftwood.gateway.http.HttpExchange;
 import dev.driftwood.gateway.http.Request;
 import dev.driftwood.gateway.http.RequestFailure;
 import dev.driftwood.gateway.http.Response;
@@ -22,7 +22,7 @@ public interface Api {
         return false;
     }
 
-    Response render(RequestFailure failure, Exchange exchange);
+    Response render(RequestFailure failure, HttpExchange exchange);
 
     static Deadline deadline() {
         return Deadline.after(PATIENCE);

@@ -1,11 +1,11 @@
 package dev.driftwood.gateway.route;
 
-import dev.driftwood.cluster.Budget;
-import dev.driftwood.cluster.Deadline;
-import dev.driftwood.cluster.load.AdmissionController;
-import dev.driftwood.cluster.load.Flow;
+import dev.driftwood.base.Budget;
+import dev.driftwood.base.Deadline;
+import dev.driftwood.base.load.AdmissionController;
+import dev.driftwood.base.load.Flow;
 import dev.driftwood.gateway.http.ErrorCode;
-import dev.driftwood.gateway.http.Exchange;
+import dev.driftwood.gateway.http.HttpExchange;
 import dev.driftwood.gateway.http.Request;
 import dev.driftwood.gateway.http.RequestFailure;
 import java.time.Duration;
@@ -45,6 +45,6 @@ public record RequestAdmission(Budget budget, AdmissionController controller) {
             throw Request.tooLarge(maxBytes);
         }
         long bytes = request.length() < 0 ? maxBytes : request.length();
-        return bytes * copies + Math.min(bytes, Exchange.BODY_BUFFER_BYTES);
+        return bytes * copies + Math.min(bytes, HttpExchange.BODY_BUFFER_BYTES);
     }
 }

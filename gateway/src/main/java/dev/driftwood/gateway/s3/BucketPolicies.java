@@ -13,11 +13,11 @@ import java.io.IOException;
 final class BucketPolicies {
     private final BucketSetting<PublicAccess> setting;
 
-    BucketPolicies(Storage storage) {
+    BucketPolicies(S3StoreAdapter storage) {
         setting = new BucketSetting<>(storage, "policy", PublicAccess.parser());
     }
 
-    boolean allowsAnybody(Operation operation, Resource resource) {
+    boolean allowsAnybody(S3Operation operation, S3Resource resource) {
         return switch (operation) {
             case GET_OBJECT, HEAD_OBJECT ->
                 accessTo(resource).getReadableList().stream().anyMatch(keys -> Wildcards.match(keys, resource.key()));
@@ -46,7 +46,7 @@ final class BucketPolicies {
         return setting.delete(bucket);
     }
 
-    private PublicAccess accessTo(Resource resource) {
+    private PublicAccess accessTo(S3Resource resource) {
         return setting.get(resource.bucket()).orElse(PublicAccess.getDefaultInstance());
     }
 }

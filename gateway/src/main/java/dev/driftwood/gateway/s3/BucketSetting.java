@@ -12,7 +12,7 @@ import dev.driftwood.store.BucketSettings;
 import java.util.Optional;
 
 /** One of the {@link BucketSettings}, with its type, as S3's operations put, get and delete it. */
-record BucketSetting<T extends MessageLite>(Storage storage, String name, Parser<T> parser) {
+record BucketSetting<T extends MessageLite>(S3StoreAdapter storage, String name, Parser<T> parser) {
     /** Of the document that a client sends. Every node keeps every bucket's settings in memory. */
     static final int MAX_DOCUMENT_BYTES = 20 * 1024;
 
@@ -47,7 +47,7 @@ record BucketSetting<T extends MessageLite>(Storage storage, String name, Parser
 
     private void set(String bucket, Optional<ByteString> value) throws RequestFailure {
         if (!settings().set(bucket, name, value, Api.deadline())) {
-            throw Storage.noSuchBucket(bucket);
+            throw S3StoreAdapter.noSuchBucket(bucket);
         }
     }
 

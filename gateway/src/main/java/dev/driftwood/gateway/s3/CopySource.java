@@ -1,6 +1,6 @@
 package dev.driftwood.gateway.s3;
 
-import dev.driftwood.cluster.Deadline;
+import dev.driftwood.base.Deadline;
 import dev.driftwood.gateway.http.EntityTags;
 import dev.driftwood.gateway.http.ErrorCode;
 import dev.driftwood.gateway.http.PercentEncoding;
@@ -30,7 +30,7 @@ final class CopySource {
     }
 
     /** The bytes that the request's headers select, pinned. */
-    static Slice open(Storage storage, Request request, Deadline deadline) throws RequestFailure {
+    static ObjectSlice open(S3StoreAdapter storage, Request request, Deadline deadline) throws RequestFailure {
         ObjectVersion object = storage.open(nameIn(request), deadline);
         request.hold(ObjectHeaders.heapBytes(object.metadata()));
         if (!Preconditions.allowRead(request, HEADER + "-", object)) {
@@ -38,7 +38,7 @@ final class CopySource {
         }
         Optional<String> range = request.header(RANGE);
         if (range.isEmpty()) {
-            return Slice.whole(object);
+            return ObjectSlice.whole(object);
         }
         // A download's range is cut to fit the object, but a copy that was cut short would go unnoticed.
         var ends = FIRST_AND_LAST.matcher(range.get());
@@ -51,10 +51,10 @@ final class CopySource {
             throw ErrorCode.INVALID_ARGUMENT.because(
                     "The range is not within the source object, which has " + object.size() + " bytes.");
         }
-        return new Slice(object, first, last - first + 1);
+        return new ObjectSlice(object, first, last - first + 1);
     }
 
-    static Response result(String root, Copies.Copied copied) {
+    static Response result(String root, CopyOperations.Copied copied) {
         return XmlDocument.of(root)
                 .add("LastModified", copied.modified())
                 .add("ETag", EntityTags.quote(copied.written().etag()))

@@ -23,7 +23,7 @@ public final class CorsRules {
 
     private final BucketSetting<CorsConfiguration> setting;
 
-    CorsRules(Storage storage) {
+    CorsRules(S3StoreAdapter storage) {
         setting = new BucketSetting<>(storage, "CORS", CorsConfiguration.parser());
     }
 

@@ -41,7 +41,7 @@ record FormPolicy(Instant expires, List<FieldCondition> conditions, long leastBy
         }
         var conditions = new ArrayList<FieldCondition>();
         long least = 0;
-        long most = Storage.MAX_OBJECT_BYTES;
+        long most = S3StoreAdapter.MAX_OBJECT_BYTES;
         for (JsonNode condition : document.path("conditions")) {
             if (condition.isObject()) {
                 condition.forEachEntry((field, value) ->

@@ -1,9 +1,9 @@
 package dev.driftwood.gateway.s3;
 
-import dev.driftwood.cluster.load.Flow;
+import dev.driftwood.base.load.Flow;
 import dev.driftwood.gateway.auth.Authenticator;
 import dev.driftwood.gateway.auth.Caller;
-import dev.driftwood.gateway.auth.Payload;
+import dev.driftwood.gateway.auth.PayloadVerifier;
 import dev.driftwood.gateway.http.EntityTags;
 import dev.driftwood.gateway.http.ErrorCode;
 import dev.driftwood.gateway.http.PercentEncoding;
@@ -29,7 +29,7 @@ import java.util.Set;
  * {@code POST /BUCKET}: an upload from an HTML form, whose fields carry a signed policy. Once the policy has been checked, the
  * fields become the headers of an ordinary put, so they are honoured or refused exactly as those would be.
  */
-record FormUploads(Storage storage, Authenticator authenticator) {
+record FormUploads(S3StoreAdapter storage, Authenticator authenticator) {
     private static final String KEY = "key";
     private static final String FILE_NAME = "${filename}";
     private static final String STATUS = "success_action_status";
@@ -57,10 +57,10 @@ record FormUploads(Storage storage, Authenticator authenticator) {
 
         InputStream file = form.file(policy.leastBytes(), policy.mostBytes(), FormUploads::isInstruction);
         Request put = request.withHead(request.target(), headersOf(fields)).withBody(-1, file);
-        Operation.PUT_OBJECT.check(put);
+        S3Operation.PUT_OBJECT.check(put);
         storage.admission().awaitTurn(Flow.OBJECT_WRITES, ErrorCode.SLOW_DOWN);
         WriteResult.Written written = storage.upload(
-                name, Payload.unwrap(put), ObjectHeaders.toMetadata(put), Condition.ALWAYS, Api.deadline());
+                name, PayloadVerifier.unwrap(put), ObjectHeaders.toMetadata(put), Condition.ALWAYS, Api.deadline());
         Response response = redirect.isPresent()
                 ? redirectTo(redirect.get(), name, written)
                 : confirm(fields.getOrDefault(STATUS, ""), request, name, written);

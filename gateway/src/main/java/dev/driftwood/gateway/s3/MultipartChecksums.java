@@ -39,7 +39,8 @@ final class MultipartChecksums {
     private record Expected(long start, long end, MessageDigest digest, byte[] value, String what) {}
 
     /** @param elements what the request says about each of the parts */
-    MultipartChecksums(Request request, List<Map<String, String>> elements, List<Slice> parts) throws RequestFailure {
+    MultipartChecksums(Request request, List<Map<String, String>> elements, List<ObjectSlice> parts)
+            throws RequestFailure {
         for (BodyDigest kind : BodyDigest.CHECKSUMS) {
             var ofParts = new ArrayDeque<Expected>();
             long start = 0;

@@ -1,7 +1,7 @@
 package dev.driftwood.gateway.s3;
 
-import dev.driftwood.cluster.Deadline;
-import dev.driftwood.cluster.Hashing;
+import dev.driftwood.base.Deadline;
+import dev.driftwood.base.HashAlgorithm;
 import dev.driftwood.gateway.auth.BodyDigest;
 import dev.driftwood.gateway.auth.Caller;
 import dev.driftwood.gateway.http.EntityTags;
@@ -55,11 +55,11 @@ final class MultipartUploads {
                             Stream.of("PartNumber", "ETag"),
                             BodyDigest.CHECKSUMS.stream().map(BodyDigest::element))
                     .collect(Collectors.toUnmodifiableSet()),
-            Staging.MAX_PARTS);
+            MultipartStaging.MAX_PARTS);
 
-    private final Storage storage;
-    private final Staging staging;
-    private final Copies copies;
+    private final S3StoreAdapter storage;
+    private final MultipartStaging staging;
+    private final CopyOperations copies;
 
     /** By the upload's id, and whether the store failed it. Each has a request under way, which bounds them. */
     private final Map<String, CompletableFuture<Boolean>> completing = new ConcurrentHashMap<>();
@@ -67,10 +67,10 @@ final class MultipartUploads {
     /** A part as the completing request names it. */
     private record NamedPart(int number, String etag, Map<String, String> elements) {}
 
-    MultipartUploads(Storage storage, Staging staging) {
+    MultipartUploads(S3StoreAdapter storage, MultipartStaging staging) {
         this.storage = storage;
         this.staging = staging;
-        this.copies = new Copies(storage);
+        this.copies = new CopyOperations(storage);
     }
 
     Response create(ObjectName name, Request request, Caller caller) throws RequestFailure {
@@ -93,7 +93,7 @@ final class MultipartUploads {
     Response copyPart(ObjectName name, Request request, Caller caller) throws IOException {
         Deadline deadline = Api.deadline();
         ObjectName part = partName(name, request, caller);
-        Slice source = CopySource.open(storage, request, deadline);
+        ObjectSlice source = CopySource.open(storage, request, deadline);
         return CopySource.result(
                 "CopyPartResult",
                 copies.copy(request, new PutRequest(part, Metadata.NONE, Condition.ALWAYS), source, deadline));
@@ -132,8 +132,8 @@ final class MultipartUploads {
         String etag = etagOf(named);
         Deadline shared = Api.deadline();
         Supplier<Deadline> deadline = named.size() > MAX_PARTS_IN_ONE_DEADLINE ? Api::deadline : () -> shared;
-        Upload upload;
-        List<Slice> parts;
+        MultipartUpload upload;
+        List<ObjectSlice> parts;
         try {
             upload = staging.require(name, uploadId(request), caller, deadline.get());
             request.hold(ObjectHeaders.heapBytes(upload.metadata()));
@@ -142,22 +142,22 @@ final class MultipartUploads {
             // Another send of this completion may have ended the upload, and removed its parts.
             WriteResult end = staging.endSeenBy(caller, name, uploadId(request), deadline.get())
                     .orElseThrow(() -> missing);
-            return completed(name, etag, Storage.written(name, end));
+            return completed(name, etag, S3StoreAdapter.written(name, end));
         }
         requireAnnouncedSize(request, parts);
-        request.hold(Deletes.bytesWhileDeleting(parts.size()));
+        request.hold(DeleteOperations.bytesWhileDeleting(parts.size()));
         var checksums = new MultipartChecksums(
                 request, named.stream().map(NamedPart::elements).toList(), parts);
-        var completion = new PutRequest.Completion(Staging.parse(upload.id()), upload.bucketId(), etag);
+        var completion = new PutRequest.Completion(MultipartStaging.parse(upload.id()), upload.bucketId(), etag);
         var put = new PutRequest(name, upload.metadata(), condition, Optional.of(completion));
         WriteResult.Written written = storage.join(put, parts, checksums::verifying, deadline.get());
-        staging.remove(upload, () -> parts.stream().map(Slice::object));
+        staging.remove(upload, () -> parts.stream().map(ObjectSlice::object));
         return completed(name, etag, written);
     }
 
     Response abort(ObjectName name, Request request, Caller caller) throws RequestFailure {
         try (var _ = storage.acrossShards()
-                .admit(UploadListings.PARTS_BYTES + Deletes.bytesWhileDeleting(Staging.MAX_PARTS))) {
+                .admit(UploadListings.PARTS_BYTES + DeleteOperations.bytesWhileDeleting(MultipartStaging.MAX_PARTS))) {
             staging.abort(name, uploadId(request), caller);
         }
         return Response.empty(204);
@@ -165,7 +165,7 @@ final class MultipartUploads {
 
     private ObjectName partName(ObjectName name, Request request, Caller caller) throws RequestFailure {
         int number = partNumber(request.target().parameter("partNumber").orElseThrow());
-        return Staging.partName(staging.require(name, uploadId(request), caller), number);
+        return MultipartStaging.partName(staging.require(name, uploadId(request), caller), number);
     }
 
     private List<NamedPart> namedParts(Request request) throws IOException {
@@ -192,23 +192,25 @@ final class MultipartUploads {
     }
 
     /** Pinned versions cannot change under the copy, whatever the client uploads meanwhile. */
-    private List<Slice> pin(Upload upload, List<NamedPart> named, Supplier<Deadline> deadline) throws RequestFailure {
-        var slices = new ArrayList<Slice>();
+    private List<ObjectSlice> pin(MultipartUpload upload, List<NamedPart> named, Supplier<Deadline> deadline)
+            throws RequestFailure {
+        var slices = new ArrayList<ObjectSlice>();
         for (NamedPart part : named) {
             ObjectVersion stored = storage.store()
-                    .open(Staging.partName(upload, part.number()), deadline.get())
+                    .open(MultipartStaging.partName(upload, part.number()), deadline.get())
                     .filter(version -> version.etag().equals(part.etag()))
                     .orElseThrow(() -> invalidPart(part.number()));
             if (stored.size() < MIN_PART_BYTES && !part.equals(named.getLast())) {
                 throw ErrorCode.ENTITY_TOO_SMALL.because("Each part but the last needs " + MIN_PART_BYTES + " bytes.");
             }
-            slices.add(Slice.whole(stored));
+            slices.add(ObjectSlice.whole(stored));
         }
         return slices;
     }
 
-    private static void requireAnnouncedSize(Request request, List<Slice> parts) throws RequestFailure {
-        String size = Long.toString(parts.stream().mapToLong(Slice::length).sum());
+    private static void requireAnnouncedSize(Request request, List<ObjectSlice> parts) throws RequestFailure {
+        String size =
+                Long.toString(parts.stream().mapToLong(ObjectSlice::length).sum());
         if (!request.header(OBJECT_SIZE).orElse(size).equals(size)) {
             throw ErrorCode.INVALID_REQUEST.because(
                     "The parts have " + size + " bytes, which is not " + OBJECT_SIZE + ".");
@@ -217,7 +219,7 @@ final class MultipartUploads {
 
     /** S3's rule: the MD5 of the parts' MD5s, and their number. */
     private static String etagOf(List<NamedPart> parts) {
-        MessageDigest md5 = Hashing.MD5.begin();
+        MessageDigest md5 = HashAlgorithm.MD5.begin();
         parts.forEach(part -> md5.update(HexFormat.of().parseHex(part.etag())));
         return HexFormat.of().formatHex(md5.digest()) + "-" + parts.size();
     }
@@ -225,7 +227,7 @@ final class MultipartUploads {
     /** The upload may have been completed by another request, from other parts. */
     private static Response completed(ObjectName name, String etag, WriteResult.Written written) throws RequestFailure {
         if (!written.etag().equals(etag)) {
-            throw Staging.noSuchUpload();
+            throw MultipartStaging.noSuchUpload();
         }
         Response response = XmlDocument.about("CompleteMultipartUploadResult", name)
                 .add("ETag", EntityTags.quote(written.etag()))
@@ -239,8 +241,9 @@ final class MultipartUploads {
 
     private static int partNumber(String text) throws RequestFailure {
         int number = text.matches("\\d{1,5}") ? Integer.parseInt(text) : 0;
-        if (number < 1 || number > Staging.MAX_PARTS) {
-            throw ErrorCode.INVALID_ARGUMENT.because("Parts are numbered from 1 to " + Staging.MAX_PARTS + ".");
+        if (number < 1 || number > MultipartStaging.MAX_PARTS) {
+            throw ErrorCode.INVALID_ARGUMENT.because(
+                    "Parts are numbered from 1 to " + MultipartStaging.MAX_PARTS + ".");
         }
         return number;
     }

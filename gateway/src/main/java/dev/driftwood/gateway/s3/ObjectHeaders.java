@@ -6,8 +6,8 @@ import dev.driftwood.gateway.http.ErrorCode;
 import dev.driftwood.gateway.http.HttpDates;
 import dev.driftwood.gateway.http.Request;
 import dev.driftwood.gateway.http.RequestFailure;
+import dev.driftwood.gateway.http.RequestTarget;
 import dev.driftwood.gateway.http.Response;
-import dev.driftwood.gateway.http.Target;
 import dev.driftwood.store.object.Metadata;
 import dev.driftwood.store.object.ObjectVersion;
 import dev.driftwood.store.object.WriteResult;
@@ -39,7 +39,7 @@ final class ObjectHeaders {
         return STANDARD.stream().map(header -> OVERRIDE_PREFIX + header).toArray(String[]::new);
     }
 
-    static boolean hasOverrides(Target target) {
+    static boolean hasOverrides(RequestTarget target) {
         return target.parameters().stream()
                 .anyMatch(parameter -> parameter.name().startsWith(OVERRIDE_PREFIX));
     }
@@ -92,7 +92,7 @@ final class ObjectHeaders {
                 .strip();
     }
 
-    static Response describe(Response response, ObjectVersion object, Target target) throws RequestFailure {
+    static Response describe(Response response, ObjectVersion object, RequestTarget target) throws RequestFailure {
         object.metadata().user().forEach((name, value) -> {
             if (!name.startsWith(NOTE_PREFIX)) {
                 response.with(name, value);
@@ -103,7 +103,7 @@ final class ObjectHeaders {
                 .with("Last-Modified", HttpDates.format(object.modified()))
                 .with("Accept-Ranges", "bytes")
                 .with(VERSION, object.version());
-        for (Target.Parameter parameter : target.parameters()) {
+        for (RequestTarget.Parameter parameter : target.parameters()) {
             if (parameter.name().startsWith(OVERRIDE_PREFIX)) {
                 if (parameter.value().chars().anyMatch(c -> c < ' ' || c == 0x7f)) {
                     throw ErrorCode.INVALID_ARGUMENT.because(parameter.name() + " holds a control character.");

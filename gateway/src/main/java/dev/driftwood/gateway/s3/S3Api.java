@@ -1,16 +1,16 @@
 package dev.driftwood.gateway.s3;
 
-import dev.driftwood.cluster.load.Flow;
-import dev.driftwood.cluster.map.KeyHash;
+import dev.driftwood.base.load.Flow;
 import dev.driftwood.gateway.auth.Authenticator;
 import dev.driftwood.gateway.auth.Caller;
 import dev.driftwood.gateway.http.ErrorCode;
-import dev.driftwood.gateway.http.Exchange;
+import dev.driftwood.gateway.http.HttpExchange;
 import dev.driftwood.gateway.http.Request;
 import dev.driftwood.gateway.http.RequestFailure;
 import dev.driftwood.gateway.http.Response;
 import dev.driftwood.gateway.route.Api;
 import dev.driftwood.gateway.route.RequestAdmission;
+import dev.driftwood.replication.map.KeyHash;
 import dev.driftwood.store.ObjectStore;
 import dev.driftwood.store.object.InvalidNameException;
 import java.io.IOException;
@@ -20,11 +20,11 @@ import java.util.function.Predicate;
 /** Sends each S3 request to its operation, and words errors as S3 does. */
 public final class S3Api implements Api {
     private final RequestAdmission admission;
-    private final Buckets buckets;
-    private final Listings listings;
-    private final Downloads downloads;
-    private final Writes writes;
-    private final Deletes deletes;
+    private final BucketOperations buckets;
+    private final ListOperations listings;
+    private final GetOperations downloads;
+    private final PutOperations writes;
+    private final DeleteOperations deletes;
     private final MultipartUploads multipart;
     private final UploadListings uploadListings;
     private final CorsRules cors;
@@ -38,14 +38,14 @@ public final class S3Api implements Api {
             Authenticator authenticator,
             RequestAdmission admission,
             InstantSource clock) {
-        var storage = new Storage(store, admission, mayAnswer);
-        var staging = new Staging(store, clock);
+        var storage = new S3StoreAdapter(store, admission, mayAnswer);
+        var staging = new MultipartStaging(store, clock);
         this.admission = admission;
-        this.buckets = new Buckets(storage);
-        this.listings = new Listings(storage);
-        this.downloads = new Downloads(storage);
-        this.writes = new Writes(storage);
-        this.deletes = new Deletes(storage);
+        this.buckets = new BucketOperations(storage);
+        this.listings = new ListOperations(storage);
+        this.downloads = new GetOperations(storage);
+        this.writes = new PutOperations(storage);
+        this.deletes = new DeleteOperations(storage);
         this.multipart = new MultipartUploads(storage, staging);
         this.uploadListings = new UploadListings(storage, staging);
         this.cors = new CorsRules(storage);
@@ -66,10 +66,10 @@ public final class S3Api implements Api {
     @Override
     public Route route(Request request, Caller caller) throws IOException {
         boolean isStranger = caller.equals(Caller.NOBODY);
-        Resource resource = isStranger
+        S3Resource resource = isStranger
                 ? strangersResource(request)
-                : Resource.of(request.target().path());
-        Operation operation = Operation.of(request, resource);
+                : S3Resource.of(request.target().path());
+        S3Operation operation = S3Operation.of(request, resource);
         try {
             authorize(operation, resource, request, caller);
         } catch (RequestFailure denied) {
@@ -85,13 +85,13 @@ public final class S3Api implements Api {
         return new Route(
                 operation.label(),
                 () -> perform(operation, resource, request, caller),
-                EarlyReply.suits(operation, request));
+                KeepAliveReply.suits(operation, request));
     }
 
     /** A stranger learns nothing about a bucket that has no policy, not even that it exists. */
-    private Resource strangersResource(Request request) throws RequestFailure {
+    private S3Resource strangersResource(Request request) throws RequestFailure {
         try {
-            Resource resource = Resource.of(request.target().path());
+            S3Resource resource = S3Resource.of(request.target().path());
             if (!resource.bucket().isEmpty()
                     && (isForm(request) ? resource.key().isEmpty() : policies.hasPolicy(resource.bucket()))) {
                 return resource;
@@ -106,7 +106,7 @@ public final class S3Api implements Api {
         return request.method().equals("POST") && request.target().parameters().isEmpty();
     }
 
-    private static void authorize(Operation operation, Resource resource, Request request, Caller caller)
+    private static void authorize(S3Operation operation, S3Resource resource, Request request, Caller caller)
             throws RequestFailure {
         String name = resource.bucket() + "/" + resource.key();
         String listed =
@@ -136,10 +136,10 @@ public final class S3Api implements Api {
         }
     }
 
-    private Response perform(Operation operation, Resource resource, Request request, Caller caller)
+    private Response perform(S3Operation operation, S3Resource resource, Request request, Caller caller)
             throws IOException {
         // A form takes its turn once its signature has been checked.
-        if (operation != Operation.POST_OBJECT) {
+        if (operation != S3Operation.POST_OBJECT) {
             admission.awaitTurn(request.isRead() ? Flow.OBJECT_READS : Flow.OBJECT_WRITES, ErrorCode.SLOW_DOWN);
         }
         String bucket = resource.bucket();
@@ -176,7 +176,7 @@ public final class S3Api implements Api {
     }
 
     @Override
-    public Response render(RequestFailure failure, Exchange exchange) {
+    public Response render(RequestFailure failure, HttpExchange exchange) {
         // S3 knows no 401: to its clients, a stranger is simply denied.
         RequestFailure worded = failure.code() == ErrorCode.UNAUTHENTICATED
                 ? ErrorCode.ACCESS_DENIED.because(failure.explanation())

@@ -1,6 +1,6 @@
 package dev.driftwood.gateway.s3;
 
-import dev.driftwood.cluster.Deadline;
+import dev.driftwood.base.Deadline;
 import dev.driftwood.gateway.route.Api;
 import dev.driftwood.store.ObjectStore;
 import dev.driftwood.store.read.ObjectReader;
@@ -30,17 +30,17 @@ final class SliceChannel implements ReadableByteChannel {
 
     private final ObjectStore store;
     private final Deadline toBegin;
-    private final ArrayDeque<Slice> slices;
+    private final ArrayDeque<ObjectSlice> slices;
     private final boolean isShort;
     private @Nullable ObjectReader reader;
     private long doneInSlice;
     private long done;
 
-    SliceChannel(ObjectStore store, List<Slice> slices, Deadline toBegin) {
+    SliceChannel(ObjectStore store, List<ObjectSlice> slices, Deadline toBegin) {
         this.toBegin = toBegin;
         this.store = store;
         this.slices = new ArrayDeque<>(slices);
-        isShort = slices.stream().mapToLong(Slice::length).sum() <= FEW_BYTES;
+        isShort = slices.stream().mapToLong(ObjectSlice::length).sum() <= FEW_BYTES;
     }
 
     @Override
@@ -53,7 +53,7 @@ final class SliceChannel implements ReadableByteChannel {
         if (slices.isEmpty()) {
             return -1;
         }
-        Slice slice = slices.getFirst();
+        ObjectSlice slice = slices.getFirst();
         if (reader == null) {
             reader = store.reader(slice.object().name(), slice.object().version());
         }

@@ -3,8 +3,8 @@ package dev.driftwood.gateway.s3;
 import dev.driftwood.gateway.auth.Caller;
 import dev.driftwood.gateway.http.ErrorCode;
 import dev.driftwood.gateway.http.RequestFailure;
+import dev.driftwood.gateway.http.RequestTarget;
 import dev.driftwood.gateway.http.Response;
-import dev.driftwood.gateway.http.Target;
 import dev.driftwood.gateway.route.Api;
 import dev.driftwood.store.object.Listing;
 import dev.driftwood.store.object.ObjectName;
@@ -19,18 +19,18 @@ final class UploadListings {
 
     private static final int UPLOADS_BYTES = 4 << 20;
 
-    private final Storage storage;
-    private final Staging staging;
+    private final S3StoreAdapter storage;
+    private final MultipartStaging staging;
 
-    UploadListings(Storage storage, Staging staging) {
+    UploadListings(S3StoreAdapter storage, MultipartStaging staging) {
         this.storage = storage;
         this.staging = staging;
     }
 
-    Response parts(ObjectName name, Target query, Caller caller) throws RequestFailure {
-        int limit = Listings.count(query, "max-parts", Listing.MAX_ENTRIES, Listing.MAX_ENTRIES);
-        int marker = Listings.count(query, "part-number-marker", 0, Staging.MAX_PARTS);
-        Upload upload;
+    Response parts(ObjectName name, RequestTarget query, Caller caller) throws RequestFailure {
+        int limit = ListOperations.count(query, "max-parts", Listing.MAX_ENTRIES, Listing.MAX_ENTRIES);
+        int marker = ListOperations.count(query, "part-number-marker", 0, MultipartStaging.MAX_PARTS);
+        MultipartUpload upload;
         List<ObjectVersion> found;
         try (var _ = storage.acrossShards().admit(PARTS_BYTES)) {
             upload = staging.require(name, query.parameter("uploadId").orElseThrow(), caller);
@@ -41,12 +41,12 @@ final class UploadListings {
         var document = XmlDocument.about("ListPartsResult", name)
                 .add("UploadId", upload.id())
                 .add("PartNumberMarker", marker)
-                .add("NextPartNumberMarker", page.isEmpty() ? marker : Staging.partNumber(page.getLast()))
+                .add("NextPartNumberMarker", page.isEmpty() ? marker : MultipartStaging.partNumber(page.getLast()))
                 .add("MaxParts", limit)
                 .add("IsTruncated", found.size() > limit);
         for (ObjectVersion part : page) {
             document.begin("Part")
-                    .add("PartNumber", Staging.partNumber(part))
+                    .add("PartNumber", MultipartStaging.partNumber(part))
                     .describe(part)
                     .end();
         }
@@ -54,16 +54,16 @@ final class UploadListings {
     }
 
     /** Oldest first, where S3 sorts by key. So the upload's id alone marks where a page ends. */
-    Response uploads(String bucket, Target query, Caller caller) throws RequestFailure {
-        int limit = Listings.count(query, "max-uploads", Listing.MAX_ENTRIES, Listing.MAX_ENTRIES);
+    Response uploads(String bucket, RequestTarget query, Caller caller) throws RequestFailure {
+        int limit = ListOperations.count(query, "max-uploads", Listing.MAX_ENTRIES, Listing.MAX_ENTRIES);
         String prefix = query.parameter("prefix").orElse("");
-        UnaryOperator<String> encoding = Listings.encodingOfKeys(query);
+        UnaryOperator<String> encoding = ListOperations.encodingOfKeys(query);
         String afterId = query.parameter("upload-id-marker").orElse("");
         if (afterId.isEmpty() && !query.parameter("key-marker").orElse("").isEmpty()) {
             throw ErrorCode.NOT_IMPLEMENTED.because("Uploads are listed by age, so key-marker needs upload-id-marker.");
         }
         long bucketId = storage.requireBucket(bucket, Api.deadline()).id();
-        List<Upload> found;
+        List<MultipartUpload> found;
         try (var _ = storage.acrossShards().admit(UPLOADS_BYTES)) {
             found = staging.uploads(afterId)
                     .filter(upload -> upload.target().bucket().equals(bucket) && upload.bucketId() == bucketId)
@@ -72,7 +72,7 @@ final class UploadListings {
                     .limit(limit + 1L)
                     .toList();
         }
-        List<Upload> page = found.stream().limit(limit).toList();
+        List<MultipartUpload> page = found.stream().limit(limit).toList();
 
         var document = XmlDocument.of("ListMultipartUploadsResult")
                 .add("Bucket", bucket)
@@ -84,7 +84,7 @@ final class UploadListings {
             document.add("NextKeyMarker", encoding.apply(page.getLast().target().key()));
             document.add("NextUploadIdMarker", page.getLast().id());
         }
-        for (Upload upload : page) {
+        for (MultipartUpload upload : page) {
             document.begin("Upload")
                     .add("Key", encoding.apply(upload.target().key()))
                     .add("UploadId", upload.id());

@@ -2,7 +2,7 @@ package dev.driftwood.gateway.api;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.driftwood.gateway.http.Exchange;
+import dev.driftwood.gateway.http.HttpExchange;
 import dev.driftwood.gateway.http.HttpLimits;
 import dev.driftwood.gateway.http.HttpServer;
 import dev.driftwood.gateway.http.RawClient;
@@ -36,7 +36,7 @@ class InvocationEndpointsTest {
         }
     }
 
-    private void answerWithoutRoom(Exchange exchange) throws IOException {
+    private void answerWithoutRoom(HttpExchange exchange) throws IOException {
         var record = new InvocationRecord(
                 ID,
                 "f",

@@ -16,7 +16,7 @@ import static software.amazon.awssdk.http.auth.aws.signer.AwsV4FamilyHttpSigner.
 import dev.driftwood.gateway.http.ErrorCode;
 import dev.driftwood.gateway.http.Request;
 import dev.driftwood.gateway.http.RequestFailure;
-import dev.driftwood.gateway.http.Target;
+import dev.driftwood.gateway.http.RequestTarget;
 import dev.driftwood.testing.ExpectedToFail;
 import io.netty.handler.codec.http.DefaultHttpHeaders;
 import io.netty.handler.codec.http.HttpHeaders;
@@ -191,8 +191,8 @@ class AuthenticatorTest {
     void soIsOneWithSignatureVersion2() {
         Instant expires = NOW.plus(Duration.ofDays(365));
         String signed = "PUT\n\n\n" + expires.getEpochSecond() + "\n/photos/a.jpg";
-        byte[] signature =
-                Hashes.hmac("HmacSHA1", CREDENTIALS.secretKey().getBytes(ISO_8859_1), signed.getBytes(ISO_8859_1));
+        byte[] signature = SignatureHashes.hmac(
+                "HmacSHA1", CREDENTIALS.secretKey().getBytes(ISO_8859_1), signed.getBytes(ISO_8859_1));
         String uri = "/photos/a.jpg?AWSAccessKeyId=AKID&Expires=%d&Signature=%s"
                 .formatted(
                         expires.getEpochSecond(),
@@ -314,7 +314,12 @@ class AuthenticatorTest {
 
         byte[] receive(Instant now) throws IOException {
             var request = new Request(
-                    method, Target.parse(uri), headers, body.length, new ByteArrayInputStream(body), System::nanoTime);
+                    method,
+                    RequestTarget.parse(uri),
+                    headers,
+                    body.length,
+                    new ByteArrayInputStream(body),
+                    System::nanoTime);
             return new Authenticator(
                             CREDENTIALS, _ -> Optional.empty(), new UrlLifetime(Duration.ofHours(2)), () -> now)
                     .authenticate(request)

@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.driftwood.gateway.http.RequestFailure;
-import dev.driftwood.gateway.http.Target;
+import dev.driftwood.gateway.http.RequestTarget;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -24,7 +24,7 @@ class SignatureV4Test {
     }
 
     private static SignatureV4 signing(String names) throws RequestFailure {
-        return SignatureV4.fromQuery(Target.parse("/?X-Amz-Algorithm=AWS4-HMAC-SHA256&X-Amz-Expires=9"
+        return SignatureV4.fromQuery(RequestTarget.parse("/?X-Amz-Algorithm=AWS4-HMAC-SHA256&X-Amz-Expires=9"
                 + "&X-Amz-Credential=k/20270104/r/s3/aws4_request&X-Amz-Date=20270104T000000Z&X-Amz-SignedHeaders="
                 + names));
     }

@@ -4,7 +4,7 @@ import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.driftwood.gateway.http.BlockInputStream;
-import dev.driftwood.gateway.http.Exchange;
+import dev.driftwood.gateway.http.HttpExchange;
 import dev.driftwood.gateway.http.HttpLimits;
 import dev.driftwood.gateway.http.HttpServer;
 import dev.driftwood.gateway.http.RawClient;
@@ -61,7 +61,7 @@ class UnprovenSignatureTest {
         assertThat(heldWhileWaiting).isGreaterThan(NAMES * LEAST_BYTES_OF_A_STRING);
     }
 
-    private void handle(Exchange exchange) throws IOException {
+    private void handle(HttpExchange exchange) throws IOException {
         var body = new BlockInputStream() {
             @Override
             protected int readBlock(byte[] destination, int offset, int length) {

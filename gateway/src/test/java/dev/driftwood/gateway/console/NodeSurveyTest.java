@@ -2,8 +2,8 @@ package dev.driftwood.gateway.console;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.driftwood.cluster.identity.NodeId;
-import dev.driftwood.cluster.transport.CallFailed;
+import dev.driftwood.net.identity.NodeId;
+import dev.driftwood.net.transport.CallFailed;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Semaphore;

@@ -4,8 +4,8 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.driftwood.cluster.Budget;
-import dev.driftwood.cluster.Deadline;
+import dev.driftwood.base.Budget;
+import dev.driftwood.base.Deadline;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.embedded.EmbeddedChannel;
@@ -181,9 +181,10 @@ class ClientMemoryTest {
     @Test
     void aSmallPieceOfABodyThatHasToWaitLetsGoOfItsReceiveBuffer() {
         var channel = new EmbeddedChannel();
-        var inbox = new Inbox(channel, new Client(channel, uploads, LONG));
+        var inbox = new InboundMessageQueue(channel, new ClientMemoryAccount(channel, uploads, LONG));
         channel.pipeline().addLast(inbox);
-        ByteBuf received = Unpooled.buffer(Inbox.WIDE_WINDOW_BYTES).writeByte('x');
+        ByteBuf received =
+                Unpooled.buffer(InboundMessageQueue.WIDE_WINDOW_BYTES).writeByte('x');
 
         channel.writeInbound(
                 new DefaultHttpContent(Unpooled.buffer().writeByte('x')), new DefaultHttpContent(received));
@@ -196,10 +197,10 @@ class ClientMemoryTest {
     @Test
     void whatAConnectionStillHoldsStaysChargedWhenItReleasesTheRest() {
         Budget budget = Budget.forClients("held", 256 * KIB, 64 * KIB);
-        var client = new Client(new EmbeddedChannel(), budget, LONG);
+        var client = new ClientMemoryAccount(new EmbeddedChannel(), budget, LONG);
         client.setStranger(false);
         assertThat(client.hold(128 * KIB)).isTrue();
-        assertThat(new Client(new EmbeddedChannel(), budget, LONG).hold(72 * KIB))
+        assertThat(new ClientMemoryAccount(new EmbeddedChannel(), budget, LONG).hold(72 * KIB))
                 .isTrue();
         long chargedToTheOther = budget.bytesUsedByStrangers();
         client.setStranger(true);
@@ -215,9 +216,9 @@ class ClientMemoryTest {
     @Test
     void connectionsThatHaveGivenWayMakeNoMoreRoomWhileTheyStillHoldTheirMemory() {
         Budget budget = Budget.forClients("held", 2 * MIB, MIB);
-        var holders = new ArrayList<Client>();
+        var holders = new ArrayList<ClientMemoryAccount>();
         for (int i = 0; i < 100; i++) {
-            var overdue = new Client(new EmbeddedChannel(), budget, LONG.negated());
+            var overdue = new ClientMemoryAccount(new EmbeddedChannel(), budget, LONG.negated());
             overdue.beginWait();
             if (overdue.hold(136 * KIB)) {
                 holders.add(overdue);
@@ -226,12 +227,13 @@ class ClientMemoryTest {
 
         assertThat(holders).hasSizeBetween(9, 13);
 
-        holders.forEach(Client::close);
+        holders.forEach(ClientMemoryAccount::close);
         assertThat(budget.usedBytes()).isZero();
-        var last = new Client(new EmbeddedChannel(), budget, LONG.negated());
+        var last = new ClientMemoryAccount(new EmbeddedChannel(), budget, LONG.negated());
         last.beginWait();
         assertThat(last.hold(MIB)).isTrue();
-        assertThat(new Client(new EmbeddedChannel(), budget, LONG).hold(MIB)).isTrue();
+        assertThat(new ClientMemoryAccount(new EmbeddedChannel(), budget, LONG).hold(MIB))
+                .isTrue();
     }
 
     @Test
@@ -282,7 +284,7 @@ class ClientMemoryTest {
         assertThat(last.head("GET / HTTP/1.1").reply().headers()).containsEntry("connection", "close");
     }
 
-    private void handle(Exchange exchange) throws IOException {
+    private void handle(HttpExchange exchange) throws IOException {
         try {
             Request request = exchange.request();
             if (request.header("Key").isPresent()) {

@@ -289,7 +289,7 @@ class HttpServerTest {
         assertThat(first.head("GET /b HTTP/1.1").reply().body()).isEqualTo("/b:");
     }
 
-    private static void echo(Exchange exchange) throws IOException {
+    private static void echo(HttpExchange exchange) throws IOException {
         try {
             Request request = exchange.request();
             String text = request.target().path() + ":" + new String(request.readBody(MIB), ISO_8859_1);
@@ -299,7 +299,7 @@ class HttpServerTest {
         }
     }
 
-    private static void refuse(Exchange exchange) throws IOException {
+    private static void refuse(HttpExchange exchange) throws IOException {
         exchange.send(Response.empty(403));
     }
 
@@ -319,11 +319,11 @@ class HttpServerTest {
         return connect(server).head(head).reply().status();
     }
 
-    private HttpServer serve(Handler handler) throws IOException {
+    private HttpServer serve(HttpHandler handler) throws IOException {
         return serve(new HttpLimits(1000, LONG, LONG, LONG, LONG), handler);
     }
 
-    private HttpServer serve(HttpLimits limits, Handler handler) throws IOException {
+    private HttpServer serve(HttpLimits limits, HttpHandler handler) throws IOException {
         var server = new HttpServer(new InetSocketAddress("127.0.0.1", 0), Optional.empty(), limits, handler);
         opened.add(server);
         return server;

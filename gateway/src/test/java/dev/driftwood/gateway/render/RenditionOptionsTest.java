@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import dev.driftwood.gateway.http.RequestFailure;
-import dev.driftwood.gateway.http.Target;
+import dev.driftwood.gateway.http.RequestTarget;
 import dev.driftwood.store.object.ObjectName;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
@@ -19,8 +19,8 @@ class RenditionOptionsTest {
 
     @Test
     void valuesBecomeJsonOfTheirOwnTypesInOrderOfTheirNames() throws RequestFailure {
-        var target =
-                Target.parse("/?h=1+2&g=%222%22&f=007&e=cover&d=0.5,0&c=[1]&b=true&a=-3&format=webp&expires=9&key=k");
+        var target = RequestTarget.parse(
+                "/?h=1+2&g=%222%22&f=007&e=cover&d=0.5,0&c=[1]&b=true&a=-3&format=webp&expires=9&key=k");
 
         assertThat(RenditionOptions.of(target).argumentsFor(SOURCE)).isEqualToIgnoringNewLines("""
                         {"source":"photos/cat.jpg","output":"photos/.rendition.webp","a":-3,"b":true,"c":[1],"d":[0.5,0],
@@ -30,9 +30,9 @@ class RenditionOptionsTest {
 
     @Test
     void noValueCausesAnInternalError() throws RequestFailure {
-        assertThat(RenditionOptions.of(Target.parse("/?a=1e9999999999")).argumentsFor(SOURCE))
+        assertThat(RenditionOptions.of(RequestTarget.parse("/?a=1e9999999999")).argumentsFor(SOURCE))
                 .contains("\"a\":\"1e9999999999\"");
-        assertThatThrownBy(() -> RenditionOptions.of(Target.parse("/?a=" + "[".repeat(1000) + "]".repeat(1000)))
+        assertThatThrownBy(() -> RenditionOptions.of(RequestTarget.parse("/?a=" + "[".repeat(1000) + "]".repeat(1000)))
                         .argumentsFor(SOURCE))
                 .isInstanceOf(RequestFailure.class);
     }
@@ -40,11 +40,11 @@ class RenditionOptionsTest {
     @Test
     void aNestedValueIsNotKeptAsATree() throws RequestFailure {
         String nested = "[{},{\"b\":[1.5,\"c\"]}]";
-        var options = RenditionOptions.of(Target.parse("/?a=" + nested));
+        var options = RenditionOptions.of(RequestTarget.parse("/?a=" + nested));
 
         assertThat(options.values().values()).noneMatch(JsonNode::isContainerNode);
         assertThat(options.argumentsFor(SOURCE)).endsWith("\"a\":" + nested + "}");
-        assertThat(Target.parse("/?" + options.toQuery()).parameter("a")).contains(nested);
+        assertThat(RequestTarget.parse("/?" + options.toQuery()).parameter("a")).contains(nested);
     }
 
     @Test
@@ -52,9 +52,9 @@ class RenditionOptionsTest {
         var arguments = JsonNodeFactory.instance.objectNode().put("logo", "box/\uD83D");
 
         assertThatThrownBy(() -> RenditionOptions.of(arguments)).hasMessageContaining("surrogate");
-        assertThatThrownBy(() -> RenditionOptions.of(Target.parse("/?logo=[%22box/%5Cud83d%22]")))
+        assertThatThrownBy(() -> RenditionOptions.of(RequestTarget.parse("/?logo=[%22box/%5Cud83d%22]")))
                 .hasMessageContaining("surrogate");
-        assertThat(RenditionOptions.of(Target.parse("/?logo=%22%5Cud83d%5Cude00%22"))
+        assertThat(RenditionOptions.of(RequestTarget.parse("/?logo=%22%5Cud83d%5Cude00%22"))
                         .argumentsFor(SOURCE))
                 .contains("😀");
     }
@@ -66,6 +66,7 @@ class RenditionOptionsTest {
             throws RequestFailure {
         var options = RenditionOptions.of(JsonNodeFactory.instance.objectNode().put("caption", text));
 
-        assertThat(RenditionOptions.of(Target.parse("/?" + options.toQuery()))).isEqualTo(options);
+        assertThat(RenditionOptions.of(RequestTarget.parse("/?" + options.toQuery())))
+                .isEqualTo(options);
     }
 }

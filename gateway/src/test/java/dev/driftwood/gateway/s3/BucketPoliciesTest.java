@@ -6,15 +6,15 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import com.google.protobuf.ByteString;
-import dev.driftwood.cluster.Budget;
-import dev.driftwood.cluster.Deadline;
-import dev.driftwood.cluster.consensus.GroupCalls;
-import dev.driftwood.cluster.consensus.MachineId;
-import dev.driftwood.cluster.consensus.NotApplied;
-import dev.driftwood.cluster.load.AdmissionController;
-import dev.driftwood.cluster.map.Recipient;
+import dev.driftwood.base.Budget;
+import dev.driftwood.base.Deadline;
+import dev.driftwood.base.load.AdmissionController;
 import dev.driftwood.gateway.http.RequestFailure;
 import dev.driftwood.gateway.route.RequestAdmission;
+import dev.driftwood.replication.GroupCalls;
+import dev.driftwood.replication.MachineId;
+import dev.driftwood.replication.NotApplied;
+import dev.driftwood.replication.map.GroupRecipient;
 import dev.driftwood.store.ObjectStore;
 import dev.driftwood.store.catalog.Catalog;
 import dev.driftwood.store.object.StoreException;
@@ -38,7 +38,7 @@ class BucketPoliciesTest {
                 getClass().getClassLoader(), new Class<?>[] {ObjectStore.class}, (_, _, _) -> catalog);
         var admission = new RequestAdmission(
                 new Budget("unused", 0), new AdmissionController(1, () -> Duration.ZERO, System::nanoTime));
-        var policies = new BucketPolicies(new Storage(store, admission, _ -> true));
+        var policies = new BucketPolicies(new S3StoreAdapter(store, admission, _ -> true));
 
         // A busy machine may let the lease run out between the two calls.
         await().atMost(Duration.ofMinutes(1))
@@ -73,12 +73,12 @@ class BucketPoliciesTest {
 
     private final class EmptyCatalog implements GroupCalls {
         @Override
-        public ByteString propose(Recipient to, MachineId machine, ByteString command, Deadline deadline) {
+        public ByteString propose(GroupRecipient to, MachineId machine, ByteString command, Deadline deadline) {
             throw new UnsupportedOperationException("nothing is changed");
         }
 
         @Override
-        public ByteString query(Recipient to, MachineId machine, ByteString query, Deadline deadline)
+        public ByteString query(GroupRecipient to, MachineId machine, ByteString query, Deadline deadline)
                 throws NotApplied {
             if (!isReachable) {
                 throw new NotApplied("cut off");

@@ -4,11 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.sun.management.ThreadMXBean;
-import dev.driftwood.cluster.Budget;
-import dev.driftwood.cluster.load.AdmissionController;
+import dev.driftwood.base.Budget;
+import dev.driftwood.base.load.AdmissionController;
 import dev.driftwood.gateway.http.Request;
 import dev.driftwood.gateway.http.RequestFailure;
-import dev.driftwood.gateway.http.Target;
+import dev.driftwood.gateway.http.RequestTarget;
 import dev.driftwood.gateway.route.RequestAdmission;
 import dev.driftwood.store.ObjectStore;
 import dev.driftwood.store.object.StoreException;
@@ -32,13 +32,13 @@ class CorsRulesTest {
                 });
         var admission = new RequestAdmission(
                 new Budget("objects", 1 << 20), new AdmissionController(1, () -> Duration.ZERO, System::nanoTime));
-        var rules = new CorsRules(new Storage(store, admission, _ -> true));
+        var rules = new CorsRules(new S3StoreAdapter(store, admission, _ -> true));
         var headers = new DefaultHttpHeaders()
                 .add("Origin", "https://example.com")
                 .add("Access-Control-Request-Method", "GET")
                 .add("Access-Control-Request-Headers", "a,".repeat(8000));
         var preflight =
-                new Request("OPTIONS", Target.parse("/box"), headers, 0, InputStream.nullInputStream(), () -> 0);
+                new Request("OPTIONS", RequestTarget.parse("/box"), headers, 0, InputStream.nullInputStream(), () -> 0);
 
         long before = 0;
         // The first round loads classes.

@@ -7,13 +7,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.sun.management.ThreadMXBean;
-import dev.driftwood.cluster.Budget;
-import dev.driftwood.cluster.load.AdmissionController;
+import dev.driftwood.base.Budget;
+import dev.driftwood.base.load.AdmissionController;
 import dev.driftwood.gateway.auth.Authenticator;
 import dev.driftwood.gateway.auth.Credentials;
 import dev.driftwood.gateway.auth.UrlLifetime;
 import dev.driftwood.gateway.http.Request;
-import dev.driftwood.gateway.http.Target;
+import dev.driftwood.gateway.http.RequestTarget;
 import dev.driftwood.gateway.route.RequestAdmission;
 import dev.driftwood.store.ObjectStore;
 import dev.driftwood.store.object.PutRequest;
@@ -45,7 +45,7 @@ class FormUploadsTest {
     private Map<String, String> storedMetadata = Map.of();
 
     private final FormUploads forms = new FormUploads(
-            new Storage(
+            new S3StoreAdapter(
                     (ObjectStore) Proxy.newProxyInstance(
                             getClass().getClassLoader(), new Class<?>[] {ObjectStore.class}, (_, method, arguments) -> {
                                 storedMetadata =
@@ -175,7 +175,7 @@ class FormUploadsTest {
         byte[] body = (fields + part.formatted("file; filename=" + fileName, "x") + "--b--\r\n").getBytes(encoding);
         return new Request(
                 "POST",
-                Target.parse("/box"),
+                RequestTarget.parse("/box"),
                 new DefaultHttpHeaders().add("Content-Type", "multipart/form-data; boundary=b"),
                 body.length,
                 new ByteArrayInputStream(body),

@@ -2,13 +2,13 @@ package dev.driftwood.gateway.s3;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.driftwood.cluster.Budget;
-import dev.driftwood.cluster.load.AdmissionController;
+import dev.driftwood.base.Budget;
+import dev.driftwood.base.load.AdmissionController;
 import dev.driftwood.gateway.auth.Caller;
 import dev.driftwood.gateway.auth.Permissions;
 import dev.driftwood.gateway.http.Request;
 import dev.driftwood.gateway.http.RequestFailure;
-import dev.driftwood.gateway.http.Target;
+import dev.driftwood.gateway.http.RequestTarget;
 import dev.driftwood.gateway.route.RequestAdmission;
 import dev.driftwood.invocation.function.Grants;
 import dev.driftwood.store.ObjectStore;
@@ -108,11 +108,12 @@ class SelfCopyTest {
         var headers =
                 new DefaultHttpHeaders().add(CopySource.HEADER, NAME.toString()).add(header, value);
         if (replaces) {
-            headers.add(Writes.DIRECTIVE, "REPLACE");
+            headers.add(PutOperations.DIRECTIVE, "REPLACE");
         }
-        var request = new Request("PUT", Target.parse("/" + NAME), headers, 0, InputStream.nullInputStream(), () -> 0);
+        var request =
+                new Request("PUT", RequestTarget.parse("/" + NAME), headers, 0, InputStream.nullInputStream(), () -> 0);
         try {
-            return new Writes(new Storage(store, admission, _ -> true))
+            return new PutOperations(new S3StoreAdapter(store, admission, _ -> true))
                     .copy(NAME, request, OWNER)
                     .status();
         } catch (RequestFailure failure) {

@@ -6,18 +6,18 @@ import static java.util.stream.Collectors.toMap;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 
-import dev.driftwood.cluster.Budget;
-import dev.driftwood.cluster.Deadline;
-import dev.driftwood.cluster.load.AdmissionController;
+import dev.driftwood.base.Budget;
+import dev.driftwood.base.Deadline;
+import dev.driftwood.base.load.AdmissionController;
 import dev.driftwood.gateway.auth.Caller;
 import dev.driftwood.gateway.auth.Permissions;
-import dev.driftwood.gateway.http.Exchange;
+import dev.driftwood.gateway.http.HttpExchange;
 import dev.driftwood.gateway.http.HttpLimits;
 import dev.driftwood.gateway.http.HttpServer;
 import dev.driftwood.gateway.http.RawClient;
 import dev.driftwood.gateway.http.Request;
+import dev.driftwood.gateway.http.RequestTarget;
 import dev.driftwood.gateway.http.Response;
-import dev.driftwood.gateway.http.Target;
 import dev.driftwood.gateway.route.RequestAdmission;
 import dev.driftwood.invocation.function.Grants;
 import dev.driftwood.store.ObjectStore;
@@ -61,19 +61,19 @@ import org.junit.jupiter.params.provider.ValueSource;
 class WaitingWritesTest {
     private static final int MIB = 1 << 20;
     private static final int LEAST_FOR_A_THOUSAND = 100_000;
-    private static final int LEAST_FOR_WAITING_DELETES = Deletes.CONCURRENCY * 4096;
+    private static final int LEAST_FOR_WAITING_DELETES = DeleteOperations.CONCURRENCY * 4096;
     private static final Caller WRITER = new Caller("", false, new Permissions(Grants.ALL, List.of(), false));
     private static final ObjectName TARGET = ObjectName.parse("box/clip");
     private static final String ETAG = "0".repeat(32);
 
-    private final Storage storage = new Storage(
+    private final S3StoreAdapter storage = new S3StoreAdapter(
             store(),
             new RequestAdmission(
                     new Budget("objects", 64 * MIB), new AdmissionController(1, () -> Duration.ZERO, System::nanoTime)),
             _ -> !this.looksDown);
     private final MultipartUploads uploads =
-            new MultipartUploads(storage, new Staging(storage.store(), InstantSource.system()));
-    private final Writes writes = new Writes(storage);
+            new MultipartUploads(storage, new MultipartStaging(storage.store(), InstantSource.system()));
+    private final PutOperations writes = new PutOperations(storage);
     private final AtomicInteger puts = new AtomicInteger();
     private volatile boolean arePutsSlow;
     private volatile boolean doPutsFail;
@@ -197,7 +197,7 @@ class WaitingWritesTest {
         var headers =
                 new DefaultHttpHeaders().add(CopySource.HEADER, "box/source").add("amz-sdk-invocation-id", "one");
         var request = new Request(
-                "PUT", Target.parse("/box/clip"), headers, 0, new ByteArrayInputStream(new byte[0]), () -> 0);
+                "PUT", RequestTarget.parse("/box/clip"), headers, 0, new ByteArrayInputStream(new byte[0]), () -> 0);
         return writes.copy(TARGET, request, Caller.NOBODY);
     }
 
@@ -296,7 +296,7 @@ class WaitingWritesTest {
 
     @Test
     void aBatchIsChargedForTheDeletesThatItHasUnderWay() throws IOException {
-        String body = "<Delete>" + "<Object><Key>a</Key></Object>".repeat(Deletes.CONCURRENCY) + "</Delete>";
+        String body = "<Delete>" + "<Object><Key>a</Key></Object>".repeat(DeleteOperations.CONCURRENCY) + "</Delete>";
 
         assertThat(statusOf("POST /box?delete HTTP/1.1", body)).isEqualTo(200);
         assertThat(chargedDuringDelete).isGreaterThan(LEAST_FOR_WAITING_DELETES);
@@ -311,7 +311,7 @@ class WaitingWritesTest {
 
     @Test
     void aCompletionIsChargedForTheRemovalOfItsParts() throws IOException {
-        assertThat(complete(Deletes.CONCURRENCY)).isEqualTo(200);
+        assertThat(complete(DeleteOperations.CONCURRENCY)).isEqualTo(200);
         assertThat(chargedDuringDelete).isGreaterThan(LEAST_FOR_WAITING_DELETES);
     }
 
@@ -346,7 +346,7 @@ class WaitingWritesTest {
         };
         var store = (ObjectStore)
                 Proxy.newProxyInstance(getClass().getClassLoader(), new Class<?>[] {ObjectStore.class}, down);
-        var stuck = new Storage(store, storage.admission(), _ -> true);
+        var stuck = new S3StoreAdapter(store, storage.admission(), _ -> true);
 
         try (var threads = Executors.newVirtualThreadPerTaskExecutor()) {
             for (int i = 0; i < requests; i++) {
@@ -366,14 +366,14 @@ class WaitingWritesTest {
         }
     }
 
-    private static Response askAcrossShards(String kind, Storage storage) throws IOException {
-        var staging = new Staging(storage.store(), InstantSource.system());
+    private static Response askAcrossShards(String kind, S3StoreAdapter storage) throws IOException {
+        var staging = new MultipartStaging(storage.store(), InstantSource.system());
         byte[] body = ("<Delete>" + "<Object><Key>a</Key></Object>".repeat(1000) + "</Delete>").getBytes(UTF_8);
-        Target query = Target.parse("/box/clip?uploadId=" + "0".repeat(64));
+        RequestTarget query = RequestTarget.parse("/box/clip?uploadId=" + "0".repeat(64));
         var request = new Request(
                 "POST", query, new DefaultHttpHeaders(), body.length, new ByteArrayInputStream(body), () -> 0);
         return switch (kind) {
-            case "batch" -> new Deletes(storage).many("box", request, WRITER);
+            case "batch" -> new DeleteOperations(storage).many("box", request, WRITER);
             case "abort" -> new MultipartUploads(storage, staging).abort(TARGET, request, WRITER);
             case "parts" -> new UploadListings(storage, staging).parts(TARGET, query, WRITER);
             default -> new UploadListings(storage, staging).uploads("box", query, WRITER);
@@ -382,7 +382,7 @@ class WaitingWritesTest {
 
     private Response completeDirectly() throws IOException {
         byte[] body = completionOf(1).getBytes(UTF_8);
-        Target query = Target.parse("/box/clip?uploadId=" + "0".repeat(64));
+        RequestTarget query = RequestTarget.parse("/box/clip?uploadId=" + "0".repeat(64));
         var request = new Request(
                 "POST", query, new DefaultHttpHeaders(), body.length, new ByteArrayInputStream(body), () -> 0);
         return uploads.complete(TARGET, request, Caller.NOBODY);
@@ -407,7 +407,7 @@ class WaitingWritesTest {
         }
     }
 
-    private void handle(Exchange exchange) throws IOException {
+    private void handle(HttpExchange exchange) throws IOException {
         Request request = exchange.request();
         exchange.send(
                 switch (request.method()) {
@@ -418,7 +418,7 @@ class WaitingWritesTest {
                     case "DELETE" -> uploads.abort(TARGET, request, Caller.NOBODY);
                     default ->
                         request.target().has("delete")
-                                ? new Deletes(storage).many("box", request, WRITER)
+                                ? new DeleteOperations(storage).many("box", request, WRITER)
                                 : uploads.complete(TARGET, request, Caller.NOBODY);
                 });
     }

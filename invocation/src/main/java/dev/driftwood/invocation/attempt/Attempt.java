@@ -3,12 +3,12 @@ package dev.driftwood.invocation.attempt;
 import com.google.protobuf.ByteString;
 import dev.driftwood.continuation.Effect;
 import dev.driftwood.continuation.Outcome;
+import dev.driftwood.continuation.RunSupervisor;
 import dev.driftwood.continuation.Step;
-import dev.driftwood.continuation.Supervisor;
 import dev.driftwood.invocation.home.InvocationIds;
 import dev.driftwood.invocation.home.InvocationNumber;
-import dev.driftwood.invocation.memory.Lodger;
-import dev.driftwood.invocation.placement.Journey;
+import dev.driftwood.invocation.memory.GuestMemoryLease;
+import dev.driftwood.invocation.placement.AttemptTrace;
 import dev.driftwood.invocation.wire.CaptureProgress;
 import dev.driftwood.invocation.wire.Ending;
 import dev.driftwood.invocation.wire.Fault;
@@ -41,7 +41,7 @@ public final class Attempt {
     private static final int HISTORY_GRAIN_BYTES = 4 << 10;
 
     private final Request request;
-    private final Journey journey;
+    private final AttemptTrace journey;
     private volatile @Nullable InvocationNumber number;
     private History history;
     private CaptureProgress capture = CaptureProgress.getDefaultInstance();
@@ -53,10 +53,10 @@ public final class Attempt {
     private @Nullable HeldWrite held;
     private volatile @Nullable TaskOrder task;
     private BooleanSupplier isCancelled = () -> false;
-    private @Nullable Lodger lodger;
+    private @Nullable GuestMemoryLease lodger;
     private long paidHistoryBytes;
 
-    private Attempt(@Nullable InvocationNumber number, Request request, History history, Journey journey) {
+    private Attempt(@Nullable InvocationNumber number, Request request, History history, AttemptTrace journey) {
         this.number = number;
         this.request = request;
         this.history = history;
@@ -64,31 +64,32 @@ public final class Attempt {
     }
 
     /** @param granted home's verdict on an acceptance or a retry */
-    public static Attempt begin(Verdict granted, Journey.Stop here) {
+    public static Attempt begin(Verdict granted, AttemptTrace.Stop here) {
         var attempt = new Attempt(
                 InvocationNumber.of(granted.getEntry()),
                 granted.getEntry().getRequest(),
                 History.replaying(granted.getIntentsList(), granted.getMark()),
-                Journey.begin(here, granted.getEntry().getRequest().getCode().getHash()));
+                AttemptTrace.begin(
+                        here, granted.getEntry().getRequest().getCode().getHash()));
         attempt.isRetry = granted.getEntry().getAttempts() > 1;
         return attempt;
     }
 
     /** For a send that is not accepted yet. */
-    public static Attempt beginEarly(Request request, Journey.Stop here) {
+    public static Attempt beginEarly(Request request, AttemptTrace.Stop here) {
         return new Attempt(
                 null,
                 request,
                 History.replaying(List.of(), 0),
-                Journey.begin(here, request.getCode().getHash()));
+                AttemptTrace.begin(here, request.getCode().getHash()));
     }
 
-    public static Attempt unpack(Luggage luggage, int continuationBytes, Journey.Stop here) {
+    public static Attempt unpack(Luggage luggage, int continuationBytes, AttemptTrace.Stop here) {
         var attempt = new Attempt(
                 luggage.hasNumber() ? InvocationNumber.of(luggage.getNumber()) : null,
                 luggage.getRequest(),
                 new History(luggage.getHistory()),
-                Journey.arrive(here, luggage, continuationBytes));
+                AttemptTrace.arrive(here, luggage, continuationBytes));
         if (luggage.hasLeading()) {
             attempt.lead(luggage.getLeading().toBuilder());
         }
@@ -124,13 +125,13 @@ public final class Attempt {
     }
 
     /** Call it before the attempt runs. */
-    public void lodgeWith(Lodger here) {
+    public void lodgeWith(GuestMemoryLease here) {
         lodger = here;
         cancelledWhen(here::isCancelled);
     }
 
     /** What pays for its memory. It is absent in a simulation. */
-    public Optional<Lodger> lodger() {
+    public Optional<GuestMemoryLease> lodger() {
         return Optional.ofNullable(lodger);
     }
 
@@ -167,7 +168,7 @@ public final class Attempt {
     /** Call it for each task in turn. */
     void join(int index, TaskEnding ended) {
         history.join(ended.getHistory());
-        capture = Dependencies.merge(capture, ended.getCapture());
+        capture = RenditionDependencies.merge(capture, ended.getCapture());
         ended.getLookUpsList().forEach(this::lookedUp);
         journey.join(index, ended.getTraceList(), ended.getCpuNanos());
     }
@@ -224,7 +225,7 @@ public final class Attempt {
     }
 
     /** Hands over the prefix, if it leads and this step ends it. */
-    void share(Step step, PrefixListener listener) {
+    void share(Step step, SharedRunListener listener) {
         if (leading == null) {
             return;
         }
@@ -299,7 +300,7 @@ public final class Attempt {
         return request;
     }
 
-    public Journey journey() {
+    public AttemptTrace journey() {
         return journey;
     }
 
@@ -309,11 +310,11 @@ public final class Attempt {
     }
 
     /** Call it before each effect. It may wait for memory, which stays reserved until the attempt leaves this node. */
-    void payForHistory() throws Superseded {
+    void payForHistory() throws SupersededException {
         long more = (history.heapBytes() - paidHistoryBytes) / HISTORY_GRAIN_BYTES * HISTORY_GRAIN_BYTES;
         if (more > 0 && lodger != null) {
-            if (!lodger.tryReserve(Supervisor.HEAP_WEIGHT * more)) {
-                throw new Superseded("this node has no memory for its history");
+            if (!lodger.tryReserve(RunSupervisor.HEAP_WEIGHT * more)) {
+                throw new SupersededException("this node has no memory for its history");
             }
             paidHistoryBytes += more;
         }

@@ -1,7 +1,6 @@
 package dev.driftwood.invocation.attempt;
 
 import com.google.protobuf.ByteString;
-import dev.driftwood.cluster.map.KeyHash;
 import dev.driftwood.continuation.Answer;
 import dev.driftwood.continuation.Condition;
 import dev.driftwood.continuation.Continuation;
@@ -12,6 +11,7 @@ import dev.driftwood.invocation.wire.CaptureDelivery;
 import dev.driftwood.invocation.wire.CaptureProgress;
 import dev.driftwood.invocation.wire.OutputCapture;
 import dev.driftwood.invocation.wire.Request;
+import dev.driftwood.replication.map.KeyHash;
 import java.time.Instant;
 import java.util.Optional;
 import java.util.concurrent.ThreadLocalRandom;
@@ -55,7 +55,7 @@ public record CapturedOutputs(Recipient recipient) {
                 && effect.key().equals(attempt.request().getCapture().getOutput());
     }
 
-    Answer perform(Attempt attempt, Effect effect, Continuation rest) throws Doomed {
+    Answer perform(Attempt attempt, Effect effect, Continuation rest) throws PermanentFailureException {
         attempt.journey().resumed(effect, rest, false);
         CaptureProgress output = attempt.capture();
         return switch (effect) {
@@ -75,14 +75,14 @@ public record CapturedOutputs(Recipient recipient) {
     }
 
     /** Does nothing unless the attempt has just computed a rendition. */
-    void complete(Attempt attempt, Outcome outcome) throws Doomed {
+    void complete(Attempt attempt, Outcome outcome) throws PermanentFailureException {
         if (attempt.request().hasCapture() && outcome instanceof Outcome.Succeeded) {
             deliver(attempt, CaptureDelivery.newBuilder().setCompleted(attempt.capture()));
         }
     }
 
     private CaptureProgress.Builder extend(Attempt attempt, CaptureProgress.Builder output, ByteString bytes)
-            throws Doomed {
+            throws PermanentFailureException {
         int sent = 0;
         do {
             ByteString part = bytes.substring(sent, Math.min(bytes.size(), sent + MAX_DELIVERY_BYTES));
@@ -98,9 +98,9 @@ public record CapturedOutputs(Recipient recipient) {
         return output;
     }
 
-    private void deliver(Attempt attempt, CaptureDelivery.Builder delivery) throws Doomed {
+    private void deliver(Attempt attempt, CaptureDelivery.Builder delivery) throws PermanentFailureException {
         if (!recipient.deliver(attempt.request(), delivery)) {
-            throw Doomed.undelivered();
+            throw PermanentFailureException.undelivered();
         }
     }
 

@@ -21,7 +21,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * An attempt's side of exactly-once: its writes and its outcome. All that it must never do is write before home has granted
- * the intent, unless home itself applies the write together with the outcome. {@code Ledger} has the argument.
+ * the intent, unless home itself applies the write together with the outcome. {@code InvocationLedger} has the argument.
  */
 public record CommitProtocol(StoreEffects store, Steps steps) {
     private static final Logger log = LoggerFactory.getLogger(CommitProtocol.class);
@@ -35,7 +35,8 @@ public record CommitProtocol(StoreEffects store, Steps steps) {
         return held.map(HeldWrite::assumedAnswer);
     }
 
-    Answer writeOnce(Attempt attempt, Effect.Mutation mutation) throws Doomed, Superseded, HomeUnreachable {
+    Answer writeOnce(Attempt attempt, Effect.Mutation mutation)
+            throws PermanentFailureException, SupersededException, HomeUnreachable {
         Optional<Answer> badName = StoreEffects.rejectBadName(mutation.key());
         if (badName.isPresent()) {
             return badName.get();
@@ -59,18 +60,19 @@ public record CommitProtocol(StoreEffects store, Steps steps) {
     }
 
     /** The function did not end after its blind write, or home could not apply that, so it takes the ordinary way. */
-    void saveHeldWrite(Attempt attempt) throws Doomed, Superseded, HomeUnreachable {
+    void saveHeldWrite(Attempt attempt) throws PermanentFailureException, SupersededException, HomeUnreachable {
         try (HeldWrite held = attempt.takeHeldWrite().orElse(null)) {
             if (held != null && !(writeOnce(attempt, held.write()) instanceof Answer.Written)) {
-                throw new Superseded("its function had run on past a write that was not saved");
+                throw new SupersededException("its function had run on past a write that was not saved");
             }
         }
     }
 
     /** Returns the ended entry, if its gateway has yet to hear of it. */
-    Optional<Entry> finish(Attempt attempt, Outcome outcome) throws Doomed, Superseded, HomeUnreachable {
+    Optional<Entry> finish(Attempt attempt, Outcome outcome)
+            throws PermanentFailureException, SupersededException, HomeUnreachable {
         if (attempt.history().isReplaying()) {
-            throw Doomed.endedEarly(outcome);
+            throw PermanentFailureException.endedEarly(outcome);
         }
         if (outcome instanceof Outcome.Failed failed) {
             // The function chose its code, and must not be able to forge a line of the log with it.
@@ -96,7 +98,7 @@ public record CommitProtocol(StoreEffects store, Steps steps) {
     }
 
     private Steps.Finish finishWith(Attempt attempt, Ending ending, Effect.Write write)
-            throws Superseded, HomeUnreachable {
+            throws SupersededException, HomeUnreachable {
         try (PreparedWrite prepared = store.prepare(write, causesOf(attempt)).orElse(null)) {
             if (prepared == null) {
                 return new Steps.Finish.Denied();

@@ -35,7 +35,7 @@ import java.util.function.Supplier;
 public record DryRun(
         ContinuationCopier copier,
         StoreEffects store,
-        Workers workers,
+        GuestExecutor workers,
         Supplier<Duration> waitForCore,
         LongSupplier nanoTime) {
     /**
@@ -63,7 +63,7 @@ public record DryRun(
             var run = new Run(attempt, session, new WriteOverlay(store), _ -> isOver(attempt, endsAt) || isBusy());
             attempt.heldWrite().ifPresent(run.overlay::apply);
             var _ = run.toItsEnd(session.copy(rest));
-        } catch (Superseded | StoreException _) {
+        } catch (SupersededException | StoreException _) {
             // The attempt will meet the same trouble if it matters.
         }
     }
@@ -76,7 +76,7 @@ public record DryRun(
                     attempt, session, new WriteOverlay(store), writes -> writes >= limit || isOver(attempt, endsAt));
             var _ = run.toItsEnd(workers.run(attempt, session.starter()));
             return OptionalLong.of(run.writes);
-        } catch (Superseded | StoreException | ShardUnavailable _) {
+        } catch (SupersededException | StoreException | ShardUnavailable _) {
             return OptionalLong.empty();
         }
     }
@@ -105,7 +105,7 @@ public record DryRun(
             grants = Grants.of(attempt.request().getCode());
         }
 
-        Step.Finished toItsEnd(Step step) throws Superseded {
+        Step.Finished toItsEnd(Step step) throws SupersededException {
             while (step instanceof Step.Yielded(Effect effect, Continuation rest)) {
                 try (rest;
                         var scratch = store.scratch()) {
@@ -115,7 +115,7 @@ public record DryRun(
             if (step instanceof Step.Finished end) {
                 return end;
             }
-            throw new Superseded("its dry run was abandoned: " + step);
+            throw new SupersededException("its dry run was abandoned: " + step);
         }
 
         private Step resume(Continuation rest, Answer answer) {
@@ -124,7 +124,7 @@ public record DryRun(
                     : workers.run(attempt, () -> rest.resume(answer));
         }
 
-        private Answer answer(Effect effect, Continuation rest, Scratch scratch) throws Superseded {
+        private Answer answer(Effect effect, Continuation rest, ReadBuffer scratch) throws SupersededException {
             Optional<Answer> denied = StoreEffects.deny(effect, grants);
             if (denied.isPresent()) {
                 return denied.get();
@@ -139,7 +139,7 @@ public record DryRun(
                 case Effect.Fork fork -> runTasksInTurn(fork, rest);
                 case Effect.Mutation mutation -> {
                     if (!session.tryKeep(mutation.bytes().size())) {
-                        throw new Superseded("there is no memory for the writes of its dry run");
+                        throw new SupersededException("there is no memory for the writes of its dry run");
                     }
                     writes++;
                     yield overlay.apply(mutation);
@@ -147,11 +147,11 @@ public record DryRun(
             };
         }
 
-        private Answer runTasksInTurn(Effect.Fork fork, Continuation rest) throws Superseded {
+        private Answer runTasksInTurn(Effect.Fork fork, Continuation rest) throws SupersededException {
             List<Step.Finished> tasks = new ArrayList<>();
             while (tasks.size() < fork.tasks()) {
                 if (!(session.copy(rest) instanceof Step.Yielded(Effect.Fork _, Continuation task))) {
-                    throw new Superseded("there is no memory for the tasks of its dry run");
+                    throw new SupersededException("there is no memory for the tasks of its dry run");
                 }
                 try (task) {
                     tasks.add(toItsEnd(resume(task, new Answer.Task(tasks.size(), Limits.MAX_CPU))));
@@ -161,7 +161,7 @@ public record DryRun(
                 }
                 if (!session.tryKeep(
                         (long) returned.result().size() + returned.reads().size())) {
-                    throw new Superseded("there is no memory for the results of its dry run");
+                    throw new SupersededException("there is no memory for the results of its dry run");
                 }
             }
             return new Answer.Joined(tasks);

@@ -6,8 +6,8 @@ import dev.driftwood.continuation.Effect;
 import dev.driftwood.continuation.Step;
 import dev.driftwood.invocation.function.Grants;
 import dev.driftwood.invocation.home.HomeUnreachable;
-import dev.driftwood.invocation.placement.Place;
 import dev.driftwood.invocation.placement.Placement;
+import dev.driftwood.invocation.placement.PlacementDecision;
 import dev.driftwood.invocation.wire.Entry;
 import dev.driftwood.store.object.StoreException;
 import java.util.Optional;
@@ -23,19 +23,20 @@ import org.slf4j.LoggerFactory;
  */
 public record EffectHandler(
         Placement placement,
-        Courier courier,
-        Workers workers,
+        AttemptShipper courier,
+        GuestExecutor workers,
         StoreEffects store,
         CommitProtocol commits,
         DryRun dryRun,
         Forks forks,
-        PrefixListener followers,
+        SharedRunListener followers,
         CapturedOutputs outputs) {
     private static final int MAX_READS_IN_A_TURN = 8;
     private static final Logger log = LoggerFactory.getLogger(EffectHandler.class);
 
     /** Returns how the function ended, or nothing if it has gone on to another node. */
-    private Optional<Step.Finished> handle(Attempt attempt, Step step) throws Doomed, Superseded, HomeUnreachable {
+    private Optional<Step.Finished> handle(Attempt attempt, Step step)
+            throws PermanentFailureException, SupersededException, HomeUnreachable {
         while (step instanceof Step.Yielded(Effect effect, Continuation rest)) {
             try (rest) {
                 attempt.payForHistory();
@@ -48,7 +49,7 @@ public record EffectHandler(
                     dryRun.checkBeforeWriting(attempt, rest);
                 }
                 commits.saveHeldWrite(attempt);
-                while (placement.choose(effect, rest, attempt.journey()) instanceof Place.At(var node)) {
+                while (placement.choose(effect, rest, attempt.journey()) instanceof PlacementDecision.At(var node)) {
                     if (courier.ship(node, attempt, rest)) {
                         store.missed(effect);
                         return Optional.empty();
@@ -59,21 +60,22 @@ public record EffectHandler(
             }
         }
         if (!(step instanceof Step.Finished end)) {
-            throw new Superseded("this node abandoned it: " + step);
+            throw new SupersededException("this node abandoned it: " + step);
         }
-        if (Doomed.ranOutOfCpu(end.outcome()) && attempt.fallbackReason().isPresent()) {
-            throw Doomed.slowEngine(attempt.fallbackReason().get());
+        if (PermanentFailureException.ranOutOfCpu(end.outcome())
+                && attempt.fallbackReason().isPresent()) {
+            throw PermanentFailureException.slowEngine(attempt.fallbackReason().get());
         }
         outputs.complete(attempt, end.outcome());
         return Optional.of(end);
     }
 
-    private Answer perform(Attempt attempt, Effect effect, Continuation rest, Scratch scratch)
-            throws Doomed, Superseded, HomeUnreachable {
+    private Answer perform(Attempt attempt, Effect effect, Continuation rest, ReadBuffer scratch)
+            throws PermanentFailureException, SupersededException, HomeUnreachable {
         Grants grants = Grants.of(attempt.request().getCode());
         Optional<Answer> denied = StoreEffects.deny(effect, grants);
         if (denied.isPresent()) {
-            return Dependencies.note(attempt, effect, denied.get());
+            return RenditionDependencies.note(attempt, effect, denied.get());
         }
         return switch (effect) {
             case Effect.Read read -> store.read(read, attempt, scratch);
@@ -81,7 +83,7 @@ public record EffectHandler(
             case Effect.Open(var key) -> lookUp(attempt, key);
             case Effect.Stat(var key) -> lookUp(attempt, key);
             case Effect.List list ->
-                Dependencies.note(attempt, list, attempt.history().answer(() -> store.list(list, grants)));
+                RenditionDependencies.note(attempt, list, attempt.history().answer(() -> store.list(list, grants)));
             case Effect.Look _ -> throw new IllegalStateException("a turn does not end at a look");
             case Effect.Fork fork -> forks.answer(attempt, fork, rest);
             case Effect.Mutation mutation -> {
@@ -103,13 +105,13 @@ public record EffectHandler(
                 return end.isEmpty()
                         ? Optional.empty()
                         : commits.finish(attempt, end.get().outcome());
-            } catch (Doomed doomed) {
+            } catch (PermanentFailureException doomed) {
                 return commits.steps().giveUp(attempt, doomed.faultOf(attempt));
             } catch (ShardUnavailable unavailable) {
                 commits.steps().block(attempt, unavailable.blocked());
                 return Optional.empty();
             }
-        } catch (Superseded | HomeUnreachable | StoreException e) {
+        } catch (SupersededException | HomeUnreachable | StoreException e) {
             log.info("An attempt stopped: {}", e.getMessage());
             if (e instanceof HomeUnreachable
                     || e instanceof StoreException.Unavailable
@@ -122,7 +124,8 @@ public record EffectHandler(
         }
     }
 
-    private Step resume(Attempt attempt, Effect effect, Continuation rest) throws Doomed, Superseded, HomeUnreachable {
+    private Step resume(Attempt attempt, Effect effect, Continuation rest)
+            throws PermanentFailureException, SupersededException, HomeUnreachable {
         History history = attempt.history();
         history.note(effect);
         Optional<Answer> assumed = commits.tryHold(attempt, effect);
@@ -138,7 +141,7 @@ public record EffectHandler(
             return turn(attempt, () -> readOn(attempt, rest.resume(answer)));
         } catch (StoreException.VersionGone gone) {
             if (history.isBoundByIntents()) {
-                throw Doomed.versionGone(gone);
+                throw PermanentFailureException.versionGone(gone);
             }
             throw gone;
         } finally {
@@ -179,13 +182,13 @@ public record EffectHandler(
         return step;
     }
 
-    private Answer lookUp(Attempt attempt, String key) throws Doomed, Superseded {
+    private Answer lookUp(Attempt attempt, String key) throws PermanentFailureException, SupersededException {
         Optional<Answer> pinned = CapturedOutputs.pinnedSource(attempt, key);
         if (pinned.isPresent()) {
             return pinned.get();
         }
         attempt.lookedUp(key);
-        return Dependencies.note(
+        return RenditionDependencies.note(
                 attempt, new Effect.Stat(key), attempt.history().answer(() -> store.lookUp(key)));
     }
 }

@@ -72,10 +72,10 @@ final class ForkJoin {
         effectsLeft = limits.effects();
     }
 
-    Answer.Joined run() throws Doomed, Superseded {
+    Answer.Joined run() throws PermanentFailureException, SupersededException {
         while (!waiting.isEmpty() || !running.isEmpty()) {
             if (parent.isCancelled()) {
-                throw new Superseded("it was cancelled while it waited for its tasks");
+                throw new SupersededException("it was cancelled while it waited for its tasks");
             }
             while (!waiting.isEmpty() && running.size() < width) {
                 start(waiting.removeFirst());
@@ -110,7 +110,7 @@ final class ForkJoin {
         copies.start(parent.branch(order));
     }
 
-    private void hear(TaskReport report) throws Doomed, Superseded {
+    private void hear(TaskReport report) throws PermanentFailureException, SupersededException {
         Run run = running.get(report.getRun());
         if (run == null) {
             return;
@@ -118,7 +118,7 @@ final class ForkJoin {
         run.heardAt = copies.nanoTime();
         Fault fault =
                 report.hasDoomed() ? report.getDoomed() : report.getEnding().getFault();
-        if (Doomed.isForLackOfCpu(fault) && hadOnlyAShare()) {
+        if (PermanentFailureException.isForLackOfCpu(fault) && hadOnlyAShare()) {
             stop(run);
             waiting.add(run.order.getIndex());
             width = 1;
@@ -126,7 +126,7 @@ final class ForkJoin {
         }
         switch (report.getKindCase()) {
             case ENDING -> end(run, report.getEnding());
-            case DOOMED -> throw new Doomed(report.getDoomed());
+            case DOOMED -> throw new PermanentFailureException(report.getDoomed());
             case BLOCKED -> {
                 if (!report.getBlocked().getIsOverloaded() || parent.mayBeRefused()) {
                     throw new ShardUnavailable(report.getBlocked());
@@ -147,9 +147,9 @@ final class ForkJoin {
         return running.size() > 1 || unallottedCpuNanos > 0;
     }
 
-    private void end(Run run, TaskEnding ending) throws Superseded {
+    private void end(Run run, TaskEnding ending) throws SupersededException {
         if (!copies.awaitRoom()) {
-            throw new Superseded("this node has no memory for the results of its tasks");
+            throw new SupersededException("this node has no memory for the results of its tasks");
         }
         int index = run.order.getIndex();
         stop(run);
@@ -174,10 +174,10 @@ final class ForkJoin {
                 .forEach(this::stop);
     }
 
-    private void lose(Run run, String why) throws Superseded {
+    private void lose(Run run, String why) throws SupersededException {
         int index = run.order.getIndex();
         if (++losses[index] == MAX_RUNS_OF_A_TASK) {
-            throw new Superseded("task " + index + " of its fork was lost again: " + why);
+            throw new SupersededException("task " + index + " of its fork was lost again: " + why);
         }
         stop(run);
         waiting.add(index);
@@ -194,7 +194,7 @@ final class ForkJoin {
         for (TaskEnding ending : ended.values()) {
             assert ended.containsKey(tasks.size()) : "no task before the last that counts is left out";
             parent.join(tasks.size(), ending);
-            tasks.add(TaskEndings.decode(ending));
+            tasks.add(TaskOutcomeCodec.decode(ending));
             if (tasks.getLast().outcome() instanceof Outcome.Failed) {
                 break;
             }

@@ -16,17 +16,18 @@ import java.util.Optional;
 public record Forks(TaskRunner runner) {
     /** Handles a task's effects, and returns its end unless it has moved on. */
     interface TaskBody {
-        Optional<Step.Finished> run() throws Doomed, Superseded, HomeUnreachable;
+        Optional<Step.Finished> run() throws PermanentFailureException, SupersededException, HomeUnreachable;
     }
 
     /** A task meets a fork only as its first effect, since that is where it was copied. */
-    Answer answer(Attempt attempt, Effect.Fork fork, Continuation rest) throws Doomed, Superseded {
+    Answer answer(Attempt attempt, Effect.Fork fork, Continuation rest)
+            throws PermanentFailureException, SupersededException {
         if (attempt.task().isPresent()) {
             TaskOrder order = attempt.task().get();
             return new Answer.Task(order.getIndex(), Duration.ofNanos(order.getCpuLimitNanos()));
         }
-        try (TaskRunner.Copies copies =
-                runner.copy(attempt, rest).orElseThrow(() -> new Superseded("this node has no memory to fork it"))) {
+        try (TaskRunner.Copies copies = runner.copy(attempt, rest)
+                .orElseThrow(() -> new SupersededException("this node has no memory to fork it"))) {
             return new ForkJoin(
                             attempt, fork, Functions.limitsOf(attempt.request().getCode()), copies)
                     .run();
@@ -41,12 +42,12 @@ public record Forks(TaskRunner runner) {
             if (end.isEmpty()) {
                 return;
             }
-            report.setEnding(TaskEndings.encode(task, end.get()));
-        } catch (Doomed doomed) {
+            report.setEnding(TaskOutcomeCodec.encode(task, end.get()));
+        } catch (PermanentFailureException doomed) {
             report.setDoomed(doomed.fault());
         } catch (ShardUnavailable unavailable) {
             report.setBlocked(unavailable.blocked());
-        } catch (Superseded | HomeUnreachable | StoreException e) {
+        } catch (SupersededException | HomeUnreachable | StoreException e) {
             report.setStopped(String.valueOf(e.getMessage()));
         }
         var _ = runner.report(task, report);

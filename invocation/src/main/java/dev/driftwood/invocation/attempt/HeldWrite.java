@@ -1,6 +1,6 @@
 package dev.driftwood.invocation.attempt;
 
-import dev.driftwood.cluster.Budget;
+import dev.driftwood.base.Budget;
 import dev.driftwood.continuation.Answer;
 import dev.driftwood.continuation.Effect;
 

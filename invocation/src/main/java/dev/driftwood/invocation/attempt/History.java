@@ -3,7 +3,7 @@ package dev.driftwood.invocation.attempt;
 import com.google.protobuf.ByteString;
 import dev.driftwood.continuation.Answer;
 import dev.driftwood.continuation.Effect;
-import dev.driftwood.invocation.home.Digests;
+import dev.driftwood.invocation.home.RequestDigests;
 import dev.driftwood.invocation.wire.Intent;
 import dev.driftwood.invocation.wire.Observation;
 import dev.driftwood.invocation.wire.PackedHistory;
@@ -25,7 +25,7 @@ final class History {
     static final int MAX_BYTES = 768 * 1024;
 
     interface Source {
-        Answer ask() throws Doomed, Superseded;
+        Answer ask() throws PermanentFailureException, SupersededException;
     }
 
     private final Deque<Intent> ahead;
@@ -67,7 +67,7 @@ final class History {
 
     /** For a task of the fork that was last noted. If the parent is replaying, the task replays what it saw before. */
     History branch(int task) {
-        ByteString name = Digests.of(draft.getDigest(), "task " + task, ByteString.EMPTY);
+        ByteString name = RequestDigests.of(draft.getDigest(), "task " + task, ByteString.EMPTY);
         PackedHistory.Builder branched = PackedHistory.newBuilder()
                 .setStep(step)
                 .setBranch(name)
@@ -105,12 +105,13 @@ final class History {
     /** Adds an effect to the digest, before it is answered. */
     void note(Effect effect) {
         if (!(effect instanceof Effect.Refetch)) {
-            draft.setDigest(Digests.of(draft.getDigest(), Recordings.describe(effect), Recordings.payload(effect)));
+            draft.setDigest(
+                    RequestDigests.of(draft.getDigest(), Recordings.describe(effect), Recordings.payload(effect)));
         }
     }
 
     /** Answers the effect that was last noted: as it was answered before if home knows, and otherwise afresh. */
-    Answer answer(Source source) throws Doomed, Superseded {
+    Answer answer(Source source) throws PermanentFailureException, SupersededException {
         Answer answer = isReplaying() ? replay() : source.ask();
         if (answer instanceof Answer.Written written) {
             draft.setPreviousWriteVersion(written.version());
@@ -129,32 +130,32 @@ final class History {
         return answer;
     }
 
-    private Answer replay() throws Doomed {
+    private Answer replay() throws PermanentFailureException {
         List<Observation> known = ahead.getFirst().getObservationsList();
         int next = draft.getObservationsCount();
         if (next >= known.size() || !known.get(next).getDigest().equals(draft.getDigest())) {
-            throw Doomed.diverged();
+            throw PermanentFailureException.diverged();
         }
         return Recordings.play(known.get(next).getAnswer());
     }
 
     /** The intent for the write that was last noted. */
-    Intent intent(String key) throws Doomed {
+    Intent intent(String key) throws PermanentFailureException {
         bytes += draft.setKey(key).getKeyBytes().size() + draft.getDigest().size() + 2 * Long.BYTES;
         if (!isWhole()) {
-            throw Doomed.historyTooLarge(MAX_BYTES);
+            throw PermanentFailureException.historyTooLarge(MAX_BYTES);
         }
         return draft.build();
     }
 
     /** Moves past an intent that home holds. */
-    void advance(Intent intent) throws Doomed {
+    void advance(Intent intent) throws PermanentFailureException {
         if (isReplaying()) {
             if (!ahead.getFirst()
                     .equals(intent.toBuilder()
                             .setIsOutOfCpu(replaysAStopForCpu())
                             .build())) {
-                throw Doomed.diverged();
+                throw PermanentFailureException.diverged();
             }
             ahead.removeFirst();
         }

@@ -1,10 +1,10 @@
 package dev.driftwood.invocation.attempt;
 
-import dev.driftwood.cluster.Deadline;
-import dev.driftwood.cluster.liveness.ShardCircuitBreaker;
-import dev.driftwood.cluster.map.KeyHash;
+import dev.driftwood.base.Deadline;
 import dev.driftwood.continuation.Answer;
 import dev.driftwood.continuation.Effect;
+import dev.driftwood.replication.liveness.ShardCircuitBreaker;
+import dev.driftwood.replication.map.KeyHash;
 import dev.driftwood.store.ObjectCalls;
 import dev.driftwood.store.object.InvalidNameException;
 import dev.driftwood.store.object.Listing;

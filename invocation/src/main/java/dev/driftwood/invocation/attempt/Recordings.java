@@ -63,12 +63,12 @@ final class Recordings {
         return recorded.build().toByteString();
     }
 
-    static Answer play(ByteString bytes) throws Doomed {
+    static Answer play(ByteString bytes) throws PermanentFailureException {
         RecordedAnswer recorded;
         try {
             recorded = RecordedAnswer.parseFrom(bytes);
         } catch (InvalidProtocolBufferException _) {
-            throw Doomed.diverged();
+            throw PermanentFailureException.diverged();
         }
         return switch (recorded.getKindCase()) {
             case FOUND ->
@@ -87,7 +87,7 @@ final class Recordings {
                         recorded.getWritten().getSize());
             case CONDITION_FAILED -> new Answer.ConditionFailed();
             case REJECTED -> new Answer.Rejected(recorded.getRejected());
-            case KIND_NOT_SET -> throw Doomed.diverged();
+            case KIND_NOT_SET -> throw PermanentFailureException.diverged();
         };
     }
 

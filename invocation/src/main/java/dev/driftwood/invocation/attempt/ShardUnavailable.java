@@ -1,7 +1,7 @@
 package dev.driftwood.invocation.attempt;
 
-import dev.driftwood.cluster.map.KeyHash;
 import dev.driftwood.invocation.wire.Blocked;
+import dev.driftwood.replication.map.KeyHash;
 
 /** An effect needs a shard that is known to be unavailable or overloaded, so no attempt can get past it for now. */
 final class ShardUnavailable extends RuntimeException {

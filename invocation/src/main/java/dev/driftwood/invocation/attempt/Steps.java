@@ -1,8 +1,8 @@
 package dev.driftwood.invocation.attempt;
 
-import dev.driftwood.invocation.home.Closing;
+import dev.driftwood.invocation.home.AbortProtocol;
+import dev.driftwood.invocation.home.HomeClient;
 import dev.driftwood.invocation.home.HomeUnreachable;
-import dev.driftwood.invocation.home.Homes;
 import dev.driftwood.invocation.home.InvocationNumber;
 import dev.driftwood.invocation.wire.Acceptance;
 import dev.driftwood.invocation.wire.Blocked;
@@ -16,18 +16,18 @@ import dev.driftwood.invocation.wire.Verdict;
 import java.util.Optional;
 
 /** Commits an attempt's steps at its home. If it started early, the first goes by its gateway, with the acceptance. */
-public record Steps(Homes homes, Gateways gateways, Closing closing) {
+public record Steps(HomeClient homes, WaitingGateways gateways, AbortProtocol closing) {
     /** Every resend of an id runs early, and its claim is copied at the gateway and at the home, though only one is accepted. */
     private static final int MAX_CLAIMED_ENDING_BYTES = 64 << 10;
 
     /** Returns once the intent is the next step of the invocation's history. */
-    void intend(Attempt attempt, Intent intent) throws Superseded, HomeUnreachable {
+    void intend(Attempt attempt, Intent intent) throws SupersededException, HomeUnreachable {
         if (!attempt.isAccepted() && claim(attempt, FirstStep.newBuilder().setIntent(intent))) {
             return;
         }
         Verdict verdict = homes.intend(attempt.number(), attempt.history().step(), intent);
         if (!verdict.getGranted()) {
-            throw new Superseded("its home has taken another step, or has given up");
+            throw new SupersededException("its home has taken another step, or has given up");
         }
         attempt.history().learnMark(verdict.getMark());
     }
@@ -41,7 +41,8 @@ public record Steps(Homes homes, Gateways gateways, Closing closing) {
         record Denied() implements Finish {}
     }
 
-    Finish finish(Attempt attempt, Ending ending, Optional<FinalWrite> write) throws Superseded, HomeUnreachable {
+    Finish finish(Attempt attempt, Ending ending, Optional<FinalWrite> write)
+            throws SupersededException, HomeUnreachable {
         FirstStep.Builder first = FirstStep.newBuilder();
         if (ending.getSerializedSize() <= MAX_CLAIMED_ENDING_BYTES) {
             first.setEnding(ending);
@@ -56,7 +57,7 @@ public record Steps(Homes homes, Gateways gateways, Closing closing) {
         return ended.isPresent() ? new Finish.Ended(ended) : new Finish.Denied();
     }
 
-    Optional<Entry> giveUp(Attempt attempt, Fault fault) throws Superseded, HomeUnreachable {
+    Optional<Entry> giveUp(Attempt attempt, Fault fault) throws SupersededException, HomeUnreachable {
         if (!attempt.isAccepted()) {
             claim(attempt, FirstStep.newBuilder());
         }
@@ -64,7 +65,7 @@ public record Steps(Homes homes, Gateways gateways, Closing closing) {
     }
 
     /** Has the send refused if it is not accepted yet. Otherwise home waits for the shard before it tries again. */
-    void block(Attempt attempt, Blocked at) throws Superseded, HomeUnreachable {
+    void block(Attempt attempt, Blocked at) throws SupersededException, HomeUnreachable {
         Blocked blocked = at.toBuilder()
                 .setCpuMicros(attempt.journey().cpuNanos() / 1000)
                 .setFailedConditions(attempt.history().failedConditions())
@@ -78,10 +79,10 @@ public record Steps(Homes homes, Gateways gateways, Closing closing) {
     }
 
     /** Returns whether the step was granted with the acceptance. */
-    private boolean claim(Attempt attempt, FirstStep.Builder first) throws Superseded {
+    private boolean claim(Attempt attempt, FirstStep.Builder first) throws SupersededException {
         Acceptance acceptance = gateways.claim(attempt.request(), first.build())
                 .filter(Acceptance::hasNumber)
-                .orElseThrow(() -> new Superseded("its gateway did not have this send accepted"));
+                .orElseThrow(() -> new SupersededException("its gateway did not have this send accepted"));
         attempt.acceptedAs(InvocationNumber.of(acceptance.getNumber()));
         attempt.history().learnMark(acceptance.getMark());
         return acceptance.getTookStep();

@@ -1,17 +1,17 @@
 package dev.driftwood.invocation.attempt;
 
-import dev.driftwood.cluster.Budget;
-import dev.driftwood.cluster.Deadline;
-import dev.driftwood.cluster.liveness.ShardCircuitBreaker;
-import dev.driftwood.cluster.map.KeyHash;
+import dev.driftwood.base.Budget;
+import dev.driftwood.base.Deadline;
 import dev.driftwood.continuation.Answer;
 import dev.driftwood.continuation.Effect;
-import dev.driftwood.continuation.Supervisor;
+import dev.driftwood.continuation.RunSupervisor;
 import dev.driftwood.invocation.function.Grants;
-import dev.driftwood.invocation.placement.Journey;
+import dev.driftwood.invocation.placement.AttemptTrace;
 import dev.driftwood.invocation.wire.Blocked;
 import dev.driftwood.invocation.wire.Observation;
 import dev.driftwood.invocation.wire.Prefix;
+import dev.driftwood.replication.liveness.ShardCircuitBreaker;
+import dev.driftwood.replication.map.KeyHash;
 import dev.driftwood.store.ObjectCalls;
 import dev.driftwood.store.object.Condition;
 import dev.driftwood.store.object.InvalidNameException;
@@ -93,8 +93,8 @@ public final class StoreEffects {
         return stalledReads.get() < MAX_STALLED_READS_PER_CORE * cores;
     }
 
-    Scratch scratch() {
-        return new Scratch(memory);
+    ReadBuffer scratch() {
+        return new ReadBuffer(memory);
     }
 
     /** No object has a bad name, so one is simply missing. That is what a program that probes for a file expects. */
@@ -150,7 +150,7 @@ public final class StoreEffects {
         }
     }
 
-    Answer read(Effect.Read read, Attempt attempt, Scratch scratch) throws Superseded {
+    Answer read(Effect.Read read, Attempt attempt, ReadBuffer scratch) throws SupersededException {
         if (isAtHand(read)) {
             return readInPlace(read);
         }
@@ -159,11 +159,11 @@ public final class StoreEffects {
     }
 
     /** For a read that nothing forecasts. */
-    Answer read(Effect.Read read, Scratch scratch) throws Superseded {
+    Answer read(Effect.Read read, ReadBuffer scratch) throws SupersededException {
         return isAtHand(read) ? readInPlace(read) : fetch(read, System.nanoTime(), scratch);
     }
 
-    private Answer fetch(Effect.Read read, long since, Scratch scratch) throws Superseded {
+    private Answer fetch(Effect.Read read, long since, ReadBuffer scratch) throws SupersededException {
         if (store.isAHolderStalled(ObjectName.parse(read.key()))) {
             // Thousands may be waiting, and their buffers cannot be spilled. So each waits for one byte before it takes
             // one.
@@ -199,7 +199,7 @@ public final class StoreEffects {
      * and how much of it, so a call that is not accepted yet is refused here if its bytes would come too late.
      */
     private void queueAtTheDisk(Effect.Read read, Attempt attempt) {
-        Journey journey = attempt.journey();
+        AttemptTrace journey = attempt.journey();
         ObjectName name = ObjectName.parse(read.key());
         long expected = journey.forecast().within(read).readBytes();
         Optional<Duration> timeLeft = Optional.of(journey.timeLeftToRead()).filter(_ -> attempt.mayBeRefused());
@@ -261,7 +261,7 @@ public final class StoreEffects {
      *
      * @return whether the bytes come from another node
      */
-    boolean startPulling(Effect.Read read, Journey journey) {
+    boolean startPulling(Effect.Read read, AttemptTrace journey) {
         ObjectName name = ObjectName.parse(read.key());
         if (store.hasHere(name, read.version(), read.offset())) {
             // A small object is here because opening it pulled it.
@@ -287,13 +287,14 @@ public final class StoreEffects {
                 : keys.answer(list);
     }
 
-    Answer write(Effect.Mutation effect, List<Long> causes, WriteId id, long mark) throws Doomed, Superseded {
+    Answer write(Effect.Mutation effect, List<Long> causes, WriteId id, long mark)
+            throws PermanentFailureException, SupersededException {
         Deadline deadline = patience(effect.bytes().size());
         try {
             Mutation mutation = mutation(effect, causes);
             return answerTo(effect, watched(mutation.name(), true, () -> store.write(mutation, id, mark, deadline)));
         } catch (StoreException.DiskFull full) {
-            throw Doomed.diskFull(full);
+            throw PermanentFailureException.diskFull(full);
         }
     }
 
@@ -304,7 +305,8 @@ public final class StoreEffects {
         }
         requireWritable(write.key());
         return store.bucketExists(ObjectName.parse(write.key()).bucket(), patience(0))
-                ? memory.tryTake((long) Supervisor.HEAP_WEIGHT * write.bytes().size())
+                ? memory.tryTake(
+                                (long) RunSupervisor.HEAP_WEIGHT * write.bytes().size())
                         .map(lease -> new HeldWrite(write, lease))
                 : Optional.empty();
     }
@@ -322,13 +324,14 @@ public final class StoreEffects {
         }
     }
 
-    private static Answer answerTo(Effect.Mutation effect, WriteResult result) throws Superseded {
+    private static Answer answerTo(Effect.Mutation effect, WriteResult result) throws SupersededException {
         return switch (result) {
             case WriteResult.Written written -> new Answer.Written(written.version(), written.size());
             case WriteResult.ConditionFailed _ -> new Answer.ConditionFailed();
             case WriteResult.Rejected(var reason) ->
                 new Answer.Rejected("cannot write " + effect.key() + ": " + reason.message());
-            case WriteResult.Barred _, WriteResult.Forgotten _ -> throw new Superseded("its home has settled it");
+            case WriteResult.Barred _, WriteResult.Forgotten _ ->
+                throw new SupersededException("its home has settled it");
         };
     }
 

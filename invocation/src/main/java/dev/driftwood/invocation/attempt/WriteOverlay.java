@@ -59,7 +59,7 @@ final class WriteOverlay {
         return new Answer.Written(version, after.size());
     }
 
-    Answer read(Effect.Read read, Scratch scratch) throws Superseded {
+    Answer read(Effect.Read read, ReadBuffer scratch) throws SupersededException {
         Content content = contentsByVersion.get(read.version());
         if (content == null) {
             return store.read(read, scratch);

@@ -3,16 +3,16 @@ package dev.driftwood.invocation.function;
 import static dev.driftwood.invocation.function.FunctionCatalog.FUNCTIONS;
 import static dev.driftwood.invocation.function.FunctionCatalog.MODULES;
 
-import dev.driftwood.cluster.Deadline;
-import dev.driftwood.cluster.map.KeyHash;
+import dev.driftwood.base.Deadline;
 import dev.driftwood.invocation.home.HomeUnreachable;
-import dev.driftwood.invocation.home.Send;
+import dev.driftwood.invocation.home.PendingSubmission;
 import dev.driftwood.invocation.wire.FunctionRecord;
 import dev.driftwood.invocation.wire.ModuleRecord;
+import dev.driftwood.replication.map.KeyHash;
 import dev.driftwood.store.catalog.Catalog;
-import dev.driftwood.store.catalog.Section.Entry;
-import dev.driftwood.store.catalog.Snapshot;
-import dev.driftwood.store.catalog.Transaction;
+import dev.driftwood.store.catalog.CatalogSection.Entry;
+import dev.driftwood.store.catalog.CatalogSnapshot;
+import dev.driftwood.store.catalog.CatalogTransaction;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -46,7 +46,7 @@ import org.slf4j.LoggerFactory;
  * </ol>
  */
 final class CodeCollector {
-    static final Duration GRACE = Send.TIME_TO_ACCEPT.multipliedBy(2);
+    static final Duration GRACE = PendingSubmission.TIME_TO_ACCEPT.multipliedBy(2);
     /** For what a deployment may still need: the module that it waits for, and the record of a deletion that overtook it. */
     static final Duration GRACE_FOR_DEPLOYMENTS = Deployment.TIME_LIMIT.multipliedBy(2);
 
@@ -86,7 +86,7 @@ final class CodeCollector {
     }
 
     /** One round. While there is nothing to collect, it sends no message. */
-    void collect(Snapshot recent) throws HomeUnreachable {
+    void collect(CatalogSnapshot recent) throws HomeUnreachable {
         Set<String> named = FunctionCatalog.hashesNamedBy(recent.list(FUNCTIONS), recent.list(MODULES));
         List<Entry<ModuleRecord>> modules = recent.list(MODULES).stream()
                 .filter(module -> !named.contains(module.name()))
@@ -152,7 +152,7 @@ final class CodeCollector {
     }
 
     /** The last image takes its code with it. */
-    private static boolean removeIfUnchanged(Transaction transaction, Entry<ModuleRecord> module) {
+    private static boolean removeIfUnchanged(CatalogTransaction transaction, Entry<ModuleRecord> module) {
         List<Entry<ModuleRecord>> others = transaction.list(MODULES).stream()
                 .filter(other -> !other.equals(module))
                 .toList();

@@ -1,11 +1,11 @@
 package dev.driftwood.invocation.function;
 
-import dev.driftwood.cluster.Alarms;
-import dev.driftwood.cluster.Budget;
-import dev.driftwood.cluster.Deadline;
-import dev.driftwood.continuation.mapped.MappedBytes;
+import dev.driftwood.base.Budget;
+import dev.driftwood.base.Deadline;
+import dev.driftwood.base.TimeoutScheduler;
 import dev.driftwood.store.object.StoreException;
 import dev.driftwood.store.read.ObjectReader;
+import dev.driftwood.wasm.mapped.MappedBytes;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
@@ -61,7 +61,7 @@ final class CodeDownloads {
                 },
                 Thread.ofPlatform().name("code-download").daemon()::start);
         try {
-            while (!Alarms.await(result, Deadline.after(POLL))) {
+            while (!TimeoutScheduler.await(result, Deadline.after(POLL))) {
                 if (download.giveUpIfTheDiskIsLate()) {
                     onStall.run();
                     throw new StoreException.Unavailable("this node's disk does not take the code", null);

@@ -1,14 +1,14 @@
 package dev.driftwood.invocation.function;
 
-import dev.driftwood.continuation.InvalidModuleException;
-import dev.driftwood.continuation.engine.jvm.JvmEngine;
-import dev.driftwood.continuation.job.JobMemory;
-import dev.driftwood.continuation.mapped.MappedBytes;
-import dev.driftwood.continuation.prepare.Preparation;
+import dev.driftwood.continuation.prepare.ModulePreparation;
 import dev.driftwood.continuation.run.FunctionRuntime;
+import dev.driftwood.invocation.function.DeploymentStage.Stage;
 import dev.driftwood.invocation.function.ModuleRegistry.AwaitedPart;
-import dev.driftwood.invocation.function.Progress.Stage;
 import dev.driftwood.store.object.StoreException;
+import dev.driftwood.wasm.InvalidModuleException;
+import dev.driftwood.wasm.engine.jvm.JvmEngine;
+import dev.driftwood.wasm.job.JobMemory;
+import dev.driftwood.wasm.mapped.MappedBytes;
 import java.io.UncheckedIOException;
 import java.util.Optional;
 import java.util.concurrent.Semaphore;
@@ -39,8 +39,9 @@ final class CodePreparer implements AutoCloseable {
     }
 
     /** Code that the cluster has is not prepared again, whether for a resent deployment or for one with other data. */
-    AwaitedPart await(MappedBytes code, long version, Consumer<Progress> progress) throws InvalidModuleException {
-        String source = ModuleRegistry.sha256(code) + "." + Preparation.FORMAT + "." + new JvmEngine().name();
+    AwaitedPart await(MappedBytes code, long version, Consumer<DeploymentStage> progress)
+            throws InvalidModuleException {
+        String source = ModuleRegistry.sha256(code) + "." + ModulePreparation.FORMAT + "." + new JvmEngine().name();
         Optional<AwaitedPart> known = registry.awaitSavedCode(source, version);
         if (known.isPresent()) {
             return known.get();
@@ -72,12 +73,12 @@ final class CodePreparer implements AutoCloseable {
         large.threads.close();
     }
 
-    private static Progress describe(int percent) {
-        return new Progress(
+    private static DeploymentStage describe(int percent) {
+        return new DeploymentStage(
                 Stage.PREPARING,
                 percent == NOT_BEGUN
                         ? "Waiting for its turn to be prepared"
-                        : "Checking and preparing the module" + Progress.suffixFor(percent));
+                        : "Checking and preparing the module" + DeploymentStage.suffixFor(percent));
     }
 
     private MappedBytes prepare(MappedBytes code, IntConsumer progress) throws InvalidModuleException {

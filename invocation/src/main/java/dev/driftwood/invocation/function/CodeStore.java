@@ -1,13 +1,11 @@
 package dev.driftwood.invocation.function;
 
-import dev.driftwood.cluster.Deadline;
-import dev.driftwood.cluster.identity.NodeId;
-import dev.driftwood.cluster.liveness.Liveness;
-import dev.driftwood.cluster.map.ClusterMap;
-import dev.driftwood.cluster.map.MapCache;
-import dev.driftwood.continuation.engine.StalledDiskException;
-import dev.driftwood.continuation.mapped.MappedBytes;
+import dev.driftwood.base.Deadline;
 import dev.driftwood.invocation.wire.StoredCode;
+import dev.driftwood.net.identity.NodeId;
+import dev.driftwood.replication.liveness.PeerSuspicion;
+import dev.driftwood.replication.map.ClusterMap;
+import dev.driftwood.replication.map.MapCache;
 import dev.driftwood.store.ObjectStore;
 import dev.driftwood.store.object.Condition;
 import dev.driftwood.store.object.Metadata;
@@ -17,6 +15,8 @@ import dev.driftwood.store.object.ObjectVersion;
 import dev.driftwood.store.object.PutRequest;
 import dev.driftwood.store.object.StoreException;
 import dev.driftwood.store.object.WriteResult;
+import dev.driftwood.wasm.engine.StalledDiskException;
+import dev.driftwood.wasm.mapped.MappedBytes;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.channels.Channels;
@@ -47,12 +47,12 @@ final class CodeStore implements CodeCollector.CodeObjects {
     private final CodeDownloads downloads;
     private final ObjectStore store;
     private final MapCache maps;
-    private final Liveness liveness;
+    private final PeerSuspicion liveness;
 
     /** An object that holds code for the module with this id. */
     record StoredObject(ObjectName name, long moduleId) {}
 
-    CodeStore(ObjectStore store, MapCache maps, Liveness liveness) {
+    CodeStore(ObjectStore store, MapCache maps, PeerSuspicion liveness) {
         this.store = store;
         this.maps = maps;
         this.liveness = liveness;

@@ -1,7 +1,7 @@
 package dev.driftwood.invocation.function;
 
-import dev.driftwood.continuation.InvalidModuleException;
 import dev.driftwood.store.object.StoreException;
+import dev.driftwood.wasm.InvalidModuleException;
 import java.time.Duration;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;

@@ -2,21 +2,21 @@ package dev.driftwood.invocation.function;
 
 import static dev.driftwood.invocation.function.FunctionCatalog.FUNCTIONS;
 
-import dev.driftwood.cluster.Deadline;
-import dev.driftwood.continuation.InvalidModuleException;
+import dev.driftwood.base.Deadline;
 import dev.driftwood.continuation.Limits;
-import dev.driftwood.continuation.engine.StalledDiskException;
-import dev.driftwood.continuation.job.JobMemory;
 import dev.driftwood.continuation.prepare.ModuleParts;
 import dev.driftwood.continuation.run.LoadedCode;
-import dev.driftwood.continuation.run.StartUp;
+import dev.driftwood.continuation.run.StartUpSnapshot;
+import dev.driftwood.invocation.function.DeploymentStage.Stage;
 import dev.driftwood.invocation.function.ModuleRegistry.AwaitedPart;
-import dev.driftwood.invocation.function.Progress.Stage;
 import dev.driftwood.invocation.wire.FunctionRecord;
 import dev.driftwood.store.catalog.Catalog;
-import dev.driftwood.store.catalog.Section.Entry;
-import dev.driftwood.store.catalog.Transaction;
+import dev.driftwood.store.catalog.CatalogSection.Entry;
+import dev.driftwood.store.catalog.CatalogTransaction;
 import dev.driftwood.store.object.StoreException;
+import dev.driftwood.wasm.InvalidModuleException;
+import dev.driftwood.wasm.engine.StalledDiskException;
+import dev.driftwood.wasm.job.JobMemory;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -49,7 +49,7 @@ public final class Deployment {
             ModuleRegistry registry,
             CodePreparer preparer,
             NativeBuilds nativeBuilds,
-            Modules modules,
+            LoadedModules modules,
             CodeThreads starters,
             JobMemory memory) {}
 
@@ -74,14 +74,14 @@ public final class Deployment {
      *
      * @throws StoreException.OutcomeUnknown if it may have taken over. After any other exception it never will
      */
-    public FunctionVersion complete(Consumer<Progress> progress) throws Overtaken, InvalidModuleException {
+    public FunctionVersion complete(Consumer<DeploymentStage> progress) throws Overtaken, InvalidModuleException {
         AwaitedPart code = services.preparer().await(parts.code(), draft.getVersion(), progress);
         FunctionRecord.Builder record = draft.toBuilder();
         AwaitedPart image;
         try {
             services.nativeBuilds().build(code.hash(), progress, deadline);
-            progress.accept(new Progress(Stage.STARTING_UP, "Running its start-up"));
-            StartUp startUp = captureStartUp(code);
+            progress.accept(new DeploymentStage(Stage.STARTING_UP, "Running its start-up"));
+            StartUpSnapshot startUp = captureStartUp(code);
             startUp.problem()
                     .ifPresent(
                             why -> record.setStartUpError(why.substring(0, Math.min(why.length(), MAX_ERROR_CHARS))));
@@ -91,11 +91,11 @@ public final class Deployment {
             throw e;
         }
         record.getCodeBuilder().setHash(image.hash());
-        progress.accept(new Progress(Stage.TAKING_OVER, "Making it the current version"));
+        progress.accept(new DeploymentStage(Stage.TAKING_OVER, "Making it the current version"));
         return takeOver(record.build(), image, progress);
     }
 
-    private StartUp captureStartUp(AwaitedPart code) {
+    private StartUpSnapshot captureStartUp(AwaitedPart code) {
         try {
             LoadedCode loaded = services.modules().loadCode(code.hash()).code();
             Limits limits = Functions.limitsOf(draft.getCode());
@@ -113,7 +113,7 @@ public final class Deployment {
         }
     }
 
-    private FunctionVersion takeOver(FunctionRecord record, AwaitedPart image, Consumer<Progress> progress)
+    private FunctionVersion takeOver(FunctionRecord record, AwaitedPart image, Consumer<DeploymentStage> progress)
             throws Overtaken {
         Catalog catalog = services.catalog();
         Takeover takeover;
@@ -127,13 +127,14 @@ public final class Deployment {
             throw new Overtaken(name());
         }
         if (takeover.nameWasKnown()) {
-            progress.accept(new Progress(Stage.SPREADING, "Waiting until no node would start the older version"));
+            progress.accept(
+                    new DeploymentStage(Stage.SPREADING, "Waiting until no node would start the older version"));
             catalog.awaitOldLeases();
         }
         return Functions.describe(takeover.current(), catalog.lastKnown());
     }
 
-    private Takeover point(Transaction transaction, FunctionRecord record, AwaitedPart image) {
+    private Takeover point(CatalogTransaction transaction, FunctionRecord record, AwaitedPart image) {
         Optional<FunctionRecord> current = transaction.get(FUNCTIONS, name()).map(Entry::value);
         boolean isNewest = current.isEmpty() || current.get().getVersion() < record.getVersion();
         if (isNewest) {

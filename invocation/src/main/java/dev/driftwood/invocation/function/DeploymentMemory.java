@@ -1,8 +1,8 @@
 package dev.driftwood.invocation.function;
 
-import dev.driftwood.cluster.Deadline;
-import dev.driftwood.continuation.Supervisor;
-import dev.driftwood.continuation.job.JobMemory;
+import dev.driftwood.base.Deadline;
+import dev.driftwood.continuation.RunSupervisor;
+import dev.driftwood.wasm.job.JobMemory;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -12,7 +12,7 @@ import java.util.Optional;
  * What one deployment holds of the compilers' budget: its laid-out data, and the memory of its
  * start-up. It keeps the most that it has needed until it is closed. Thread-safe.
  */
-final class DeploymentMemory implements Supervisor, AutoCloseable {
+final class DeploymentMemory implements RunSupervisor, AutoCloseable {
     private static final Duration PATIENCE = Duration.ofSeconds(10);
     private static final Duration RETRY_PAUSE = Duration.ofMillis(100);
 

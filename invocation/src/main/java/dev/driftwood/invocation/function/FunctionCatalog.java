@@ -1,15 +1,15 @@
 package dev.driftwood.invocation.function;
 
 import com.google.protobuf.Empty;
-import dev.driftwood.cluster.Deadline;
-import dev.driftwood.cluster.consensus.Era;
+import dev.driftwood.base.Deadline;
 import dev.driftwood.invocation.wire.FunctionRecord;
 import dev.driftwood.invocation.wire.ModuleRecord;
+import dev.driftwood.replication.RecoveryEpoch;
 import dev.driftwood.store.catalog.Catalog;
-import dev.driftwood.store.catalog.Section;
-import dev.driftwood.store.catalog.Section.Entry;
-import dev.driftwood.store.catalog.Snapshot;
-import dev.driftwood.store.catalog.Transaction;
+import dev.driftwood.store.catalog.CatalogSection;
+import dev.driftwood.store.catalog.CatalogSection.Entry;
+import dev.driftwood.store.catalog.CatalogSnapshot;
+import dev.driftwood.store.catalog.CatalogTransaction;
 import dev.driftwood.store.object.StoreException;
 import java.time.Duration;
 import java.util.List;
@@ -24,26 +24,26 @@ import org.slf4j.LoggerFactory;
 /** The sections of the catalog that describe functions, and the edits of them that several classes make. */
 final class FunctionCatalog {
     /** By the function's name. */
-    static final Section<FunctionRecord> FUNCTIONS = new Section<>("functions", FunctionRecord.parser());
+    static final CatalogSection<FunctionRecord> FUNCTIONS = new CatalogSection<>("functions", FunctionRecord.parser());
     /** By the hash of an image, or of prepared code. */
-    static final Section<ModuleRecord> MODULES = new Section<>("modules", ModuleRecord.parser());
+    static final CatalogSection<ModuleRecord> MODULES = new CatalogSection<>("modules", ModuleRecord.parser());
 
     private static final Logger log = LoggerFactory.getLogger(FunctionCatalog.class);
     private static final Duration PATIENCE = Duration.ofSeconds(8);
-    private static final Section<Empty> COUNTERS = new Section<>("counters", Empty.parser());
+    private static final CatalogSection<Empty> COUNTERS = new CatalogSection<>("counters", Empty.parser());
 
     private FunctionCatalog() {}
 
     /** A number that is higher than every earlier one, for any function. */
-    static long nextVersion(Transaction transaction) {
-        return Era.versionAt(transaction.put(COUNTERS, "function-versions", Empty.getDefaultInstance()));
+    static long nextVersion(CatalogTransaction transaction) {
+        return RecoveryEpoch.versionAt(transaction.put(COUNTERS, "function-versions", Empty.getDefaultInstance()));
     }
 
     /**
      * Gives the name its new meaning. The module that it meant before gets a new revision, from which the {@link
      * CodeCollector} counts the time that the module has been unused.
      */
-    static void point(Transaction transaction, String name, FunctionRecord record) {
+    static void point(CatalogTransaction transaction, String name, FunctionRecord record) {
         transaction
                 .get(FUNCTIONS, name)
                 .flatMap(before ->
@@ -53,7 +53,8 @@ final class FunctionCatalog {
     }
 
     /** Edits a module's record, provided that it is still the one with this id. Returns the result. */
-    static ModuleRecord edit(Transaction transaction, String hash, long id, UnaryOperator<ModuleRecord.Builder> edit) {
+    static ModuleRecord edit(
+            CatalogTransaction transaction, String hash, long id, UnaryOperator<ModuleRecord.Builder> edit) {
         ModuleRecord edited = transaction
                 .get(MODULES, hash)
                 .map(Entry::value)
@@ -65,7 +66,7 @@ final class FunctionCatalog {
     }
 
     /** Notes that the deployment with this version no longer waits for the module. */
-    static ModuleRecord stopAwaiting(Transaction transaction, String hash, long id, long version) {
+    static ModuleRecord stopAwaiting(CatalogTransaction transaction, String hash, long id, long version) {
         return edit(
                 transaction, hash, id, module -> module.getAwaitedBy() == version ? module.clearAwaitedBy() : module);
     }
@@ -85,7 +86,7 @@ final class FunctionCatalog {
         return module.map(Entry::value).filter(ModuleRecord::hasPortable).orElseThrow(() -> collected(hash));
     }
 
-    static Optional<String> codeHashOf(Snapshot catalog, String imageHash) {
+    static Optional<String> codeHashOf(CatalogSnapshot catalog, String imageHash) {
         return catalog.get(MODULES, imageHash).map(image -> image.value().getCodeHash());
     }
 

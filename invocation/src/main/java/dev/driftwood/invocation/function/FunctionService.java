@@ -2,18 +2,18 @@ package dev.driftwood.invocation.function;
 
 import static dev.driftwood.invocation.function.FunctionCatalog.MODULES;
 
-import dev.driftwood.cluster.Chore;
-import dev.driftwood.cluster.Deadline;
-import dev.driftwood.cluster.consensus.Replica;
-import dev.driftwood.cluster.map.GroupId;
+import dev.driftwood.base.Deadline;
+import dev.driftwood.base.PeriodicTask;
 import dev.driftwood.continuation.GuestThread;
 import dev.driftwood.invocation.InvocationService;
+import dev.driftwood.invocation.home.HomeClient;
 import dev.driftwood.invocation.home.HomeUnreachable;
-import dev.driftwood.invocation.home.Homes;
 import dev.driftwood.invocation.memory.CompilerMemory;
+import dev.driftwood.replication.Replica;
+import dev.driftwood.replication.map.GroupId;
 import dev.driftwood.store.catalog.Catalog;
-import dev.driftwood.store.catalog.Section.Entry;
-import dev.driftwood.store.catalog.Snapshot;
+import dev.driftwood.store.catalog.CatalogSection.Entry;
+import dev.driftwood.store.catalog.CatalogSnapshot;
 import dev.driftwood.store.object.StoreException;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -41,12 +41,12 @@ public final class FunctionService implements AutoCloseable {
     private final CodeThreads loaders = new CodeThreads("module-loader", THREADS);
     private final NativeCompiler compiler;
     private final Functions functions;
-    private final Modules modules;
+    private final LoadedModules modules;
     private final CodeCollector collector;
     private final BooleanSupplier leadsTheMap;
     private final Consumer<Set<String>> keepProfilesOf;
-    private final Chore following = new Chore("module-upkeep", INTERVAL, this::followCatalog);
-    private final Chore collecting = new Chore("code-collection", INTERVAL, this::collect);
+    private final PeriodicTask following = new PeriodicTask("module-upkeep", INTERVAL, this::followCatalog);
+    private final PeriodicTask collecting = new PeriodicTask("code-collection", INTERVAL, this::collect);
     private Set<String> knownModules = Set.of();
     private volatile boolean hasPreloaded;
 
@@ -54,7 +54,7 @@ public final class FunctionService implements AutoCloseable {
     public FunctionService(
             InvocationService.Settings settings,
             InvocationService.Cluster cluster,
-            Homes homes,
+            HomeClient homes,
             CompilerMemory compilerMemory,
             Consumer<Set<String>> keepProfilesOf,
             MeterRegistry metrics) {
@@ -63,7 +63,7 @@ public final class FunctionService implements AutoCloseable {
         var codeStore = new CodeStore(cluster.store(), cluster.maps(), cluster.liveness());
         var nativeBuilds = new NativeBuilds(cluster.transport(), cluster.maps(), cluster.liveness(), catalog);
         compiler = new NativeCompiler(catalog, codeStore, settings.engine(), settings.cores(), compilerMemory);
-        modules = new Modules(catalog, codeStore, compiler, nativeBuilds, loaders);
+        modules = new LoadedModules(catalog, codeStore, compiler, nativeBuilds, loaders);
         compiler.serve(cluster.transport(), modules::fallbackCount);
         var registry = new ModuleRegistry(catalog, codeStore);
         preparer = new CodePreparer(registry, compilerMemory);
@@ -112,7 +112,7 @@ public final class FunctionService implements AutoCloseable {
         return !hasPreloaded || !catalog.lastKnown().list(MODULES).isEmpty();
     }
 
-    public Modules modules() {
+    public LoadedModules modules() {
         return modules;
     }
 
@@ -128,7 +128,7 @@ public final class FunctionService implements AutoCloseable {
 
     private void followCatalog() {
         try {
-            Snapshot latest = catalog.latest(Deadline.after(INTERVAL));
+            CatalogSnapshot latest = catalog.latest(Deadline.after(INTERVAL));
             Set<String> hashes = latest.list(MODULES).stream().map(Entry::name).collect(Collectors.toSet());
             if (!hashes.containsAll(knownModules)) {
                 keepProfilesOf.accept(hashes);

@@ -3,8 +3,7 @@ package dev.driftwood.invocation.function;
 import static dev.driftwood.invocation.function.FunctionCatalog.FUNCTIONS;
 import static dev.driftwood.invocation.function.FunctionCatalog.MODULES;
 
-import dev.driftwood.cluster.Deadline;
-import dev.driftwood.continuation.InvalidModuleException;
+import dev.driftwood.base.Deadline;
 import dev.driftwood.continuation.Limits;
 import dev.driftwood.continuation.prepare.ModuleParts;
 import dev.driftwood.continuation.prepare.StrippedModule;
@@ -13,9 +12,10 @@ import dev.driftwood.invocation.wire.Code;
 import dev.driftwood.invocation.wire.FunctionRecord;
 import dev.driftwood.invocation.wire.ModuleRecord;
 import dev.driftwood.store.catalog.Catalog;
-import dev.driftwood.store.catalog.Section.Entry;
-import dev.driftwood.store.catalog.Snapshot;
+import dev.driftwood.store.catalog.CatalogSection.Entry;
+import dev.driftwood.store.catalog.CatalogSnapshot;
 import dev.driftwood.store.object.StoreException;
+import dev.driftwood.wasm.InvalidModuleException;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.HexFormat;
@@ -100,13 +100,13 @@ public final class Functions {
     }
 
     public Optional<FunctionVersion> find(String name) {
-        Snapshot latest = catalog.latest(Deadline.after(PATIENCE));
+        CatalogSnapshot latest = catalog.latest(Deadline.after(PATIENCE));
         return live(latest.get(FUNCTIONS, name)).map(record -> describe(record, latest));
     }
 
     /** The newest version of each function, by name. */
     public List<FunctionVersion> list() {
-        Snapshot latest = catalog.latest(Deadline.after(PATIENCE));
+        CatalogSnapshot latest = catalog.latest(Deadline.after(PATIENCE));
         return latest.list(FUNCTIONS).stream()
                 .map(Entry::value)
                 .filter(FunctionRecord::hasCode)
@@ -136,7 +136,7 @@ public final class Functions {
                 limits.getEffects());
     }
 
-    static FunctionVersion describe(FunctionRecord record, Snapshot catalog) {
+    static FunctionVersion describe(FunctionRecord record, CatalogSnapshot catalog) {
         Code code = record.getCode();
         ModuleRecord module = FunctionCatalog.codeHashOf(catalog, code.getHash())
                 .flatMap(hash -> catalog.get(MODULES, hash))

@@ -3,15 +3,15 @@ package dev.driftwood.invocation.function;
 import static dev.driftwood.invocation.function.FunctionCatalog.MODULES;
 
 import com.google.protobuf.ByteString;
-import dev.driftwood.cluster.Deadline;
-import dev.driftwood.continuation.mapped.MappedBytes;
-import dev.driftwood.continuation.prepare.Preparation;
+import dev.driftwood.base.Deadline;
+import dev.driftwood.continuation.prepare.ModulePreparation;
 import dev.driftwood.invocation.wire.ModuleRecord;
 import dev.driftwood.invocation.wire.StoredCode;
 import dev.driftwood.store.catalog.Catalog;
-import dev.driftwood.store.catalog.Section.Entry;
-import dev.driftwood.store.catalog.Transaction;
+import dev.driftwood.store.catalog.CatalogSection.Entry;
+import dev.driftwood.store.catalog.CatalogTransaction;
 import dev.driftwood.store.object.StoreException;
+import dev.driftwood.wasm.mapped.MappedBytes;
 import java.time.Duration;
 import java.util.HexFormat;
 import java.util.Optional;
@@ -27,7 +27,7 @@ final class ModuleRegistry {
     /** A part whose record says that the deployment with this version is waiting for it. */
     record AwaitedPart(String hash, ModuleRecord record, long version) {
         /** This fails the transaction if the part has been collected. */
-        ModuleRecord stopAwaiting(Transaction transaction) {
+        ModuleRecord stopAwaiting(CatalogTransaction transaction) {
             return FunctionCatalog.stopAwaiting(transaction, hash, record.getId(), version);
         }
     }
@@ -81,7 +81,7 @@ final class ModuleRegistry {
     }
 
     static String sha256(MappedBytes bytes) {
-        return HexFormat.of().formatHex(Preparation.sha256(bytes).toByteArray());
+        return HexFormat.of().formatHex(ModulePreparation.sha256(bytes).toByteArray());
     }
 
     private AwaitedPart save(AwaitedPart part, MappedBytes bytes) {
@@ -102,7 +102,7 @@ final class ModuleRegistry {
         }
     }
 
-    private static ModuleRecord.Builder recordOf(Transaction transaction, String hash) {
+    private static ModuleRecord.Builder recordOf(CatalogTransaction transaction, String hash) {
         return transaction
                 .get(MODULES, hash)
                 .map(known -> known.value().toBuilder())
@@ -110,7 +110,8 @@ final class ModuleRegistry {
     }
 
     /** Deploying a module again also gives a compiler that rejected it another try. */
-    private static AwaitedPart await(Transaction transaction, String hash, ModuleRecord.Builder module, long version) {
+    private static AwaitedPart await(
+            CatalogTransaction transaction, String hash, ModuleRecord.Builder module, long version) {
         ModuleRecord record = module.setAwaitedBy(Math.max(version, module.getAwaitedBy()))
                 .clearCompileErrors()
                 .build();
@@ -119,7 +120,7 @@ final class ModuleRegistry {
     }
 
     /** Whatever becomes of such a change, the deployment has had no effect that a client could see. */
-    private <R> R change(Function<Transaction, R> body) {
+    private <R> R change(Function<CatalogTransaction, R> body) {
         try {
             return catalog.change(Deadline.after(PATIENCE), body);
         } catch (StoreException.OutcomeUnknown e) {

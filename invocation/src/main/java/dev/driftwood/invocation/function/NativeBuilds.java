@@ -4,20 +4,20 @@ import static dev.driftwood.invocation.function.FunctionCatalog.MODULES;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
-import dev.driftwood.cluster.Deadline;
-import dev.driftwood.cluster.identity.NodeId;
-import dev.driftwood.cluster.liveness.Liveness;
-import dev.driftwood.cluster.map.KeyHash;
-import dev.driftwood.cluster.map.MapCache;
-import dev.driftwood.cluster.map.Member;
-import dev.driftwood.cluster.transport.CallFailed;
-import dev.driftwood.cluster.transport.Poll;
-import dev.driftwood.cluster.transport.Transport;
-import dev.driftwood.invocation.function.Progress.Stage;
+import dev.driftwood.base.Deadline;
+import dev.driftwood.invocation.function.DeploymentStage.Stage;
 import dev.driftwood.invocation.wire.CompileRequest;
 import dev.driftwood.invocation.wire.CompileRequest.Action;
 import dev.driftwood.invocation.wire.CompilerStatus;
 import dev.driftwood.invocation.wire.ModuleRecord;
+import dev.driftwood.net.identity.NodeId;
+import dev.driftwood.net.transport.CallFailed;
+import dev.driftwood.net.transport.ParallelQuery;
+import dev.driftwood.net.transport.Transport;
+import dev.driftwood.replication.liveness.PeerSuspicion;
+import dev.driftwood.replication.map.KeyHash;
+import dev.driftwood.replication.map.MapCache;
+import dev.driftwood.replication.map.Member;
 import dev.driftwood.store.catalog.Catalog;
 import dev.driftwood.store.object.StoreException;
 import java.time.Duration;
@@ -61,7 +61,7 @@ final class NativeBuilds {
 
     private final Transport transport;
     private final MapCache maps;
-    private final Liveness liveness;
+    private final PeerSuspicion liveness;
     private final Catalog catalog;
     private final Cache<String, Boolean> requestedInBackground = Caffeine.newBuilder()
             .maximumSize(MAX_BACKGROUND_REQUESTS)
@@ -69,7 +69,7 @@ final class NativeBuilds {
             .executor(Runnable::run)
             .build();
 
-    NativeBuilds(Transport transport, MapCache maps, Liveness liveness, Catalog catalog) {
+    NativeBuilds(Transport transport, MapCache maps, PeerSuspicion liveness, Catalog catalog) {
         this.transport = transport;
         this.maps = maps;
         this.liveness = liveness;
@@ -86,7 +86,7 @@ final class NativeBuilds {
      *
      * @throws StoreException.Unavailable if the compilers failed for reasons of their own, or the deadline passed
      */
-    void build(String hash, Consumer<Progress> progress, Deadline deadline) {
+    void build(String hash, Consumer<DeploymentStage> progress, Deadline deadline) {
         survey(hash, Integer.MAX_VALUE).forEach((engine, nodes) -> {
             List<Candidate> compilers = bestCompilers(nodes);
             ModuleRecord module =
@@ -96,7 +96,8 @@ final class NativeBuilds {
                         engine,
                         "no node can compile it: on " + nodes.getFirst().node().name() + ", "
                                 + nodes.getFirst().status().getHindrance());
-                progress.accept(new Progress(Stage.NO_NATIVE_CODE, "It will run on the JVM engine, because " + why));
+                progress.accept(
+                        new DeploymentStage(Stage.NO_NATIVE_CODE, "It will run on the JVM engine, because " + why));
             }
         });
     }
@@ -123,8 +124,8 @@ final class NativeBuilds {
                 .map(Member::id)
                 .filter(node -> !liveness.isSuspect(node))
                 .toList();
-        Map<NodeId, CompilerStatus> answers =
-                Poll.of(nodes, node -> ask(node, "", Action.ASK)).await(_ -> false, Deadline.after(CALL_TIMEOUT));
+        Map<NodeId, CompilerStatus> answers = ParallelQuery.of(nodes, node -> ask(node, "", Action.ASK))
+                .await(_ -> false, Deadline.after(CALL_TIMEOUT));
         return answers.entrySet().stream()
                 .map(answer -> describe(answer.getKey(), answer.getValue()))
                 .sorted(Comparator.comparing(NodeEngine::name))
@@ -157,8 +158,8 @@ final class NativeBuilds {
             } else {
                 batch.remove(transport.self());
             }
-            Map<NodeId, CompilerStatus> answers =
-                    Poll.of(batch, node -> ask(node, hash, Action.ASK)).await(_ -> false, Deadline.after(CALL_TIMEOUT));
+            Map<NodeId, CompilerStatus> answers = ParallelQuery.of(batch, node -> ask(node, hash, Action.ASK))
+                    .await(_ -> false, Deadline.after(CALL_TIMEOUT));
             for (NodeId node : batch) {
                 CompilerStatus status = answers.get(node);
                 if (status != null && !status.getEngine().isEmpty()) {
@@ -183,7 +184,7 @@ final class NativeBuilds {
     }
 
     private ModuleRecord buildOnAny(
-            List<Candidate> compilers, String hash, Consumer<Progress> progress, Deadline deadline) {
+            List<Candidate> compilers, String hash, Consumer<DeploymentStage> progress, Deadline deadline) {
         String engine = compilers.getFirst().status().getEngine();
         var failures = new ArrayList<String>();
         ModuleRecord module = FunctionCatalog.require(catalog.lastKnown().get(MODULES, hash), hash);
@@ -200,7 +201,7 @@ final class NativeBuilds {
     }
 
     /** Returns once the compiler is no longer working on the module, with the reason in case it has not succeeded. */
-    private String watch(NodeId compiler, String hash, Consumer<Progress> progress, Deadline deadline) {
+    private String watch(NodeId compiler, String hash, Consumer<DeploymentStage> progress, Deadline deadline) {
         Deadline silentUntil = Deadline.after(SILENCE_LIMIT);
         Action action = Action.START;
         while (!deadline.hasPassed()) {
@@ -221,12 +222,13 @@ final class NativeBuilds {
         return "it took too long";
     }
 
-    private static Progress progressOf(NodeId compiler, CompilerStatus status) {
+    private static DeploymentStage progressOf(NodeId compiler, CompilerStatus status) {
         return status.getPlace() == 1
-                ? new Progress(
+                ? new DeploymentStage(
                         Stage.COMPILING,
-                        "Compiling to native code on " + compiler.name() + Progress.suffixFor(status.getPercent()))
-                : new Progress(
+                        "Compiling to native code on " + compiler.name()
+                                + DeploymentStage.suffixFor(status.getPercent()))
+                : new DeploymentStage(
                         Stage.QUEUED,
                         "Waiting for the compiler on %s, behind %d".formatted(compiler.name(), status.getPlace() - 1));
     }

@@ -4,22 +4,22 @@ import static dev.driftwood.invocation.function.FunctionCatalog.MODULES;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
-import dev.driftwood.cluster.Deadline;
-import dev.driftwood.cluster.transport.CallFailed;
-import dev.driftwood.cluster.transport.Lane;
-import dev.driftwood.cluster.transport.Rpc;
-import dev.driftwood.cluster.transport.Transport;
-import dev.driftwood.continuation.InvalidModuleException;
-import dev.driftwood.continuation.engine.aot.NativeEngine;
-import dev.driftwood.continuation.job.JobMemory;
-import dev.driftwood.continuation.mapped.MappedBytes;
+import dev.driftwood.base.Deadline;
 import dev.driftwood.continuation.memory.WrittenPages;
 import dev.driftwood.continuation.run.FunctionRuntime;
 import dev.driftwood.invocation.wire.CompileRequest;
 import dev.driftwood.invocation.wire.CompilerStatus;
 import dev.driftwood.invocation.wire.ModuleRecord;
 import dev.driftwood.invocation.wire.StoredCode;
+import dev.driftwood.net.transport.CallFailed;
+import dev.driftwood.net.transport.Rpc;
+import dev.driftwood.net.transport.TrafficClass;
+import dev.driftwood.net.transport.Transport;
 import dev.driftwood.store.catalog.Catalog;
+import dev.driftwood.wasm.InvalidModuleException;
+import dev.driftwood.wasm.engine.aot.NativeEngine;
+import dev.driftwood.wasm.job.JobMemory;
+import dev.driftwood.wasm.mapped.MappedBytes;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -37,7 +37,7 @@ import org.slf4j.LoggerFactory;
  */
 final class NativeCompiler implements AutoCloseable {
     static final Rpc<CompileRequest, CompilerStatus> RPC =
-            Rpc.of("function.compile", Lane.CONTROL, CompileRequest.parser(), CompilerStatus.parser());
+            Rpc.of("function.compile", TrafficClass.CONTROL, CompileRequest.parser(), CompilerStatus.parser());
     /** How long a request to await a module is held. */
     static final Duration LONGEST_WAIT = Duration.ofSeconds(1);
 

@@ -1,6 +1,6 @@
 package dev.driftwood.invocation.home;
 
-import dev.driftwood.cluster.liveness.ShardCircuitBreaker;
+import dev.driftwood.replication.liveness.ShardCircuitBreaker;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.HashMap;
@@ -10,10 +10,10 @@ import java.util.Map;
 import java.util.Set;
 
 /**
- * The invocations that one home already had when this node started. Its {@link Recovery} guards it.
+ * The invocations that one home already had when this node started. Its {@link InvocationRecovery} guards it.
  *
  * <p>Their promised time runs from when the holders hear each other, and cold nodes can spend half of it on an election. No
- * {@link Watch} sees that, since most of them appear only when the new leader has the log replayed. Each is older than this
+ * {@link AttemptLiveness} sees that, since most of them appear only when the new leader has the log replayed. Each is older than this
  * replica, so the time is never more than it has really used.
  */
 final class Backlog {
@@ -63,7 +63,7 @@ final class Backlog {
         waitedUntil.merge(sequence, until, (known, _) -> known - until > 0 ? known : until);
     }
 
-    void see(long index, List<Unfinished> active, boolean holdersLookGone, long now) {
+    void see(long index, List<UnfinishedInvocation> active, boolean holdersLookGone, long now) {
         if (holdersLookGone || now - seenAt >= ShardCircuitBreaker.OUTAGE.toNanos()) {
             majoritySince = now;
         }
@@ -73,12 +73,12 @@ final class Backlog {
             stoodStillUntil = now;
         }
         // A failure that could no longer be on time would only leave one half done.
-        List<Unfinished> old = active.stream()
+        List<UnfinishedInvocation> old = active.stream()
                 .filter(invocation -> sequences.contains(invocation.sequence())
                         || (isReplaying()
                                 && invocation.sequence() < firstNewSequence
                                 && invocation.sentAt().isBefore(nodeStartedAt)))
-                .filter(invocation -> timeWithMajorities(invocation).compareTo(Watch.PROMISED_TIME) < 0)
+                .filter(invocation -> timeWithMajorities(invocation).compareTo(AttemptLiveness.PROMISED_TIME) < 0)
                 .toList();
         sequences.clear();
         old.forEach(invocation -> sequences.add(invocation.sequence()));
@@ -90,7 +90,7 @@ final class Backlog {
     }
 
     /** How much of its promised time the invocation has used at least. That is zero unless it is one of these. */
-    Duration timeUsedBy(Unfinished invocation) {
+    Duration timeUsedBy(UnfinishedInvocation invocation) {
         return sequences.contains(invocation.sequence()) ? timeWithMajorities(invocation) : Duration.ZERO;
     }
 
@@ -103,7 +103,7 @@ final class Backlog {
         return firstIndex == Long.MIN_VALUE || seenAt - stoodStillUntil < TIME_TO_REPLAY.toNanos();
     }
 
-    private Duration timeWithMajorities(Unfinished invocation) {
+    private Duration timeWithMajorities(UnfinishedInvocation invocation) {
         long waitEnded = waitedUntil.getOrDefault(invocation.sequence(), majoritySince);
         return Duration.ofNanos(Math.min(seenAt - majoritySince, seenAt - waitEnded));
     }

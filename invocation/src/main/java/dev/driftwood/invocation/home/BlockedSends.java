@@ -3,10 +3,10 @@ package dev.driftwood.invocation.home;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.protobuf.ByteString;
-import dev.driftwood.cluster.liveness.ShardCircuitBreaker;
-import dev.driftwood.cluster.map.KeyHash;
 import dev.driftwood.invocation.wire.Blocked;
 import dev.driftwood.invocation.wire.Request;
+import dev.driftwood.replication.liveness.ShardCircuitBreaker;
+import dev.driftwood.replication.map.KeyHash;
 import java.util.Optional;
 
 /**
@@ -45,7 +45,7 @@ public final class BlockedSends {
     }
 
     private static ByteString keyOf(Request request) {
-        ByteString work = Digests.ofRequest(request.getCode().getHash(), request.getArguments());
-        return Digests.of(work, request.getId(), ByteString.EMPTY);
+        ByteString work = RequestDigests.ofRequest(request.getCode().getHash(), request.getArguments());
+        return RequestDigests.of(work, request.getId(), ByteString.EMPTY);
     }
 }

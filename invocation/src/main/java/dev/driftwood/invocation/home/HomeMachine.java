@@ -1,22 +1,22 @@
 package dev.driftwood.invocation.home;
 
 import com.google.protobuf.ByteString;
-import dev.driftwood.cluster.consensus.Context;
-import dev.driftwood.cluster.consensus.Era;
-import dev.driftwood.cluster.consensus.Machine;
-import dev.driftwood.cluster.consensus.MachineId;
-import dev.driftwood.cluster.consensus.Table;
-import dev.driftwood.cluster.consensus.TableView;
 import dev.driftwood.invocation.wire.Command;
 import dev.driftwood.invocation.wire.ModulesInUse;
 import dev.driftwood.invocation.wire.Verdict;
+import dev.driftwood.replication.ApplyContext;
+import dev.driftwood.replication.MachineId;
+import dev.driftwood.replication.RecoveryEpoch;
+import dev.driftwood.replication.ReplicatedMachine;
+import dev.driftwood.replication.Table;
+import dev.driftwood.replication.TableView;
 import dev.driftwood.store.shard.ObjectMachine;
 import java.nio.ByteBuffer;
 import java.util.Optional;
 import java.util.OptionalLong;
 
 /**
- * Runs the {@link Ledger} in each shard's log. No id is like the second or the third kind of query, which are not UTF-8.
+ * Runs the {@link InvocationLedger} in each shard's log. No id is like the second or the third kind of query, which are not UTF-8.
  *
  * <pre>
  *   id                          its entry
@@ -24,7 +24,7 @@ import java.util.OptionalLong;
  *   0xff                        the modules in use
  * </pre>
  */
-public final class HomeMachine implements Machine {
+public final class HomeMachine implements ReplicatedMachine {
     static final MachineId ID = new MachineId(3);
     static final ByteString MODULES_IN_USE = ByteString.fromHex("ff");
 
@@ -34,7 +34,7 @@ public final class HomeMachine implements Machine {
     /** The objects of the same shard. */
     public interface LocalObjects {
         /** Returns the version that the write made, or nothing if it changed nothing. */
-        OptionalLong apply(ByteString preparedWrite, Table homes, Context context);
+        OptionalLong apply(ByteString preparedWrite, Table homes, ApplyContext context);
     }
 
     private final LocalObjects objects;
@@ -53,30 +53,30 @@ public final class HomeMachine implements Machine {
     }
 
     @Override
-    public ByteString apply(ByteString command, Table state, Context context) {
-        return new Ledger(
+    public ByteString apply(ByteString command, Table state, ApplyContext context) {
+        return new InvocationLedger(
                         context.group(),
-                        Era.of(context.index()),
-                        new Entries.Editor(state),
+                        RecoveryEpoch.of(context.index()),
+                        new LedgerTable.Editor(state),
                         write -> objects.apply(write, state, context),
-                        new Deliveries(state))
-                .apply(Entries.parse(Command.parser(), command))
+                        new TriggerDeliveries(state))
+                .apply(LedgerTable.parse(Command.parser(), command))
                 .toByteString();
     }
 
     /** Every other command ends an invocation that was accepted, or forgets one. */
     @Override
     public boolean mayUseDiskReserve(ByteString command) {
-        return !Entries.parse(Command.parser(), command).hasAccept();
+        return !LedgerTable.parse(Command.parser(), command).hasAccept();
     }
 
     @Override
     public Optional<ByteString> accountOf(ByteString command) {
-        String account = Entries.parse(Command.parser(), command)
+        String account = LedgerTable.parse(Command.parser(), command)
                 .getAccept()
                 .getRequest()
                 .getAccount();
-        return account.isEmpty() ? Optional.empty() : Optional.of(Entries.accountKey(account));
+        return account.isEmpty() ? Optional.empty() : Optional.of(LedgerTable.accountKey(account));
     }
 
     static ByteString queryFor(String id, int mostBytes) {
@@ -85,16 +85,16 @@ public final class HomeMachine implements Machine {
     }
 
     @Override
-    public ByteString query(ByteString query, TableView state, Context context) {
+    public ByteString query(ByteString query, TableView state, ApplyContext context) {
         if (query.equals(MODULES_IN_USE)) {
             return ModulesInUse.newBuilder()
-                    .addAllHashes(new Entries(state)
+                    .addAllHashes(new LedgerTable(state)
                             .unfinished()
                             .map(entry -> entry.getRequest().getCode().getHash())
                             .distinct()
                             .toList())
                     .setLastKeyHash(context.range().last())
-                    .setLastFence(new Entries(state).counters().getLastFence())
+                    .setLastFence(new LedgerTable(state).counters().getLastFence())
                     .build()
                     .toByteString();
         }
@@ -102,15 +102,15 @@ public final class HomeMachine implements Machine {
         int mostBytes = isLimited ? query.substring(1).asReadOnlyByteBuffer().getInt() : Integer.MAX_VALUE;
         ByteString id = query.substring(isLimited ? LIMIT_BYTES : 0);
         Verdict.Builder verdict = Verdict.newBuilder();
-        new Entries(state)
+        new LedgerTable(state)
                 .named(id.toStringUtf8())
                 .filter(entry -> !entry.getSuspension().getPrecedesStart())
                 .ifPresent(verdict::setEntry);
-        return Ledger.within(mostBytes, verdict.build()).toByteString();
+        return InvocationLedger.within(mostBytes, verdict.build()).toByteString();
     }
 
     @Override
-    public void narrow(Table state, Context context) {
-        new Entries.Editor(state).narrow(context.range());
+    public void narrow(Table state, ApplyContext context) {
+        new LedgerTable.Editor(state).narrow(context.range());
     }
 }

@@ -1,6 +1,6 @@
 package dev.driftwood.invocation.home;
 
-import dev.driftwood.cluster.consensus.NotApplied;
+import dev.driftwood.replication.NotApplied;
 
 /** A majority of an invocation's home did not answer in time, or had no room for the command. */
 public final class HomeUnreachable extends Exception {

@@ -1,6 +1,6 @@
 package dev.driftwood.invocation.home;
 
-import dev.driftwood.cluster.map.KeyHash;
+import dev.driftwood.replication.map.KeyHash;
 import java.util.HexFormat;
 
 /**

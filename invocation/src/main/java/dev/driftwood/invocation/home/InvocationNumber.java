@@ -1,10 +1,10 @@
 package dev.driftwood.invocation.home;
 
-import dev.driftwood.cluster.consensus.Era;
-import dev.driftwood.cluster.map.GroupId;
-import dev.driftwood.cluster.map.KeyHash;
 import dev.driftwood.invocation.wire.Entry;
 import dev.driftwood.invocation.wire.WireNumber;
+import dev.driftwood.replication.RecoveryEpoch;
+import dev.driftwood.replication.map.GroupId;
+import dev.driftwood.replication.map.KeyHash;
 import dev.driftwood.store.object.WriteId;
 
 /**
@@ -17,7 +17,7 @@ public record InvocationNumber(KeyHash home, long series, long sequence) {
     /** A series holds its era, its splits and its shard, from the highest bits to the lowest. */
     private static final int SHARD_BITS = 24;
 
-    private static final int SPLITS_BITS = Long.SIZE - 1 - Era.BITS - SHARD_BITS;
+    private static final int SPLITS_BITS = Long.SIZE - 1 - RecoveryEpoch.BITS - SHARD_BITS;
 
     public static InvocationNumber of(Entry entry) {
         return new InvocationNumber(
@@ -29,7 +29,7 @@ public record InvocationNumber(KeyHash home, long series, long sequence) {
     }
 
     /** A shard that was revived may have forgotten numbers that it gave out, so it too begins a new series. */
-    static long seriesOf(GroupId shard, Era era, int splits) {
+    static long seriesOf(GroupId shard, RecoveryEpoch era, int splits) {
         return ((long) era.number() << SPLITS_BITS | splits) << SHARD_BITS | shard.value();
     }
 

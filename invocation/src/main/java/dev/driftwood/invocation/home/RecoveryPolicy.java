@@ -1,16 +1,16 @@
 package dev.driftwood.invocation.home;
 
-import static dev.driftwood.invocation.home.Recovery.QUIET;
+import static dev.driftwood.invocation.home.InvocationRecovery.QUIET;
 
-import dev.driftwood.cluster.liveness.ShardCircuitBreaker;
-import dev.driftwood.cluster.liveness.ShardCircuitBreaker.Status;
-import dev.driftwood.cluster.map.KeyHash;
-import dev.driftwood.cluster.map.ShardId;
-import dev.driftwood.invocation.home.Recovery.Task;
+import dev.driftwood.invocation.home.InvocationRecovery.Task;
 import dev.driftwood.invocation.wire.Command;
 import dev.driftwood.invocation.wire.Counters;
 import dev.driftwood.invocation.wire.Fault;
 import dev.driftwood.invocation.wire.Verdict;
+import dev.driftwood.replication.liveness.ShardCircuitBreaker;
+import dev.driftwood.replication.liveness.ShardCircuitBreaker.Status;
+import dev.driftwood.replication.map.KeyHash;
+import dev.driftwood.replication.map.ShardId;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
@@ -28,7 +28,7 @@ import org.slf4j.LoggerFactory;
  *   <li>When time or attempts run out, it gives up.
  * </ul>
  */
-record RecoveryPolicy(ShardId home, Recovery.Surroundings node) {
+record RecoveryPolicy(ShardId home, InvocationRecovery.Surroundings node) {
     /** Leaves room, within the promised 30 seconds, for closing and for settling the last write. */
     static final Duration TIME_LIMIT = Duration.ofSeconds(22);
 
@@ -56,45 +56,45 @@ record RecoveryPolicy(ShardId home, Recovery.Surroundings node) {
     private static final int SLOWDOWN_AFTER_OUTAGE = 8;
 
     /** Operators search a node's log for one name, whichever part of recovery speaks. */
-    private static final Logger log = LoggerFactory.getLogger(Recovery.class);
+    private static final Logger log = LoggerFactory.getLogger(InvocationRecovery.class);
 
     /** Returns what should be done about the invocation now, if anything. It never waits. */
-    Optional<Task> nextStep(Unfinished invocation, Watch watch, Counters counters) {
-        if (watch.age().plus(watch.usedSinceRestart).compareTo(QUIET) < 0
+    Optional<Task> nextStep(UnfinishedInvocation invocation, AttemptLiveness attemptLiveness, Counters counters) {
+        if (attemptLiveness.age().plus(attemptLiveness.usedSinceRestart).compareTo(QUIET) < 0
                 && invocation.closing().isEmpty()) {
             return Optional.empty();
         }
         // Its last write must be settled before it can be replayed or failed, so both would only wait for that shard.
-        Status lastWrite = watch.hasJustIntended() ? Status.ANSWERING : statusOf(invocation.lastWrite());
+        Status lastWrite = attemptLiveness.hasJustIntended() ? Status.ANSWERING : statusOf(invocation.lastWrite());
         Status obstacle = statusOf(invocation.blockedAt());
         boolean needsStarvedShard = obstacle == Status.STARVED || node.breaker().isStarved(home);
         if (seesOutageOfShardToWrite(invocation)) {
-            watch.seeOutageOfShardToWrite();
+            attemptLiveness.seeOutageOfShardToWrite();
         }
         if (lastWrite == Status.DOWN) {
             // A suspension gives new time, which a shard that is only slow does not earn while the promise can be kept.
-            return earnsNoTime(invocation.lastWrite(), watch)
-                            && watch.timeUsed(false).compareTo(Watch.PROMISED_TIME) < 0
+            return earnsNoTime(invocation.lastWrite(), attemptLiveness)
+                            && attemptLiveness.timeUsed(false).compareTo(AttemptLiveness.PROMISED_TIME) < 0
                     ? Optional.empty()
                     : Optional.of(() -> suspend(invocation, invocation.lastWrite()));
         } else if (obstacle == Status.DOWN
-                && !earnsNoTime(invocation.blockedAt(), watch)
+                && !earnsNoTime(invocation.blockedAt(), attemptLiveness)
                 && invocation.isBlockedAtWrite()
                 && invocation.intents() > 0
                 // A trigger's gets a successor, and so leaves the room for suspensions to those of clients.
                 && !invocation.isTriggered()
-                && Ledger.maySuspendMore(counters)) {
+                && InvocationLedger.maySuspendMore(counters)) {
             return Optional.of(() -> suspend(invocation, invocation.blockedAt()));
         } else if (lastWrite == Status.STARVED || (lastWrite == Status.ANSWERING && needsStarvedShard)) {
-            return retryOrGiveUp(invocation, watch, Status.STARVED, STARVED_TIME_LIMIT);
+            return retryOrGiveUp(invocation, attemptLiveness, Status.STARVED, STARVED_TIME_LIMIT);
         } else if (lastWrite == Status.ANSWERING) {
-            return retryOrGiveUp(invocation, watch, obstacle, timeLimit(invocation));
+            return retryOrGiveUp(invocation, attemptLiveness, obstacle, timeLimit(invocation));
         }
         return Optional.empty();
     }
 
     /** However short it is, the promised time starts again after it. A leader that is itself cut off cannot tell. */
-    private boolean seesOutageOfShardToWrite(Unfinished invocation) {
+    private boolean seesOutageOfShardToWrite(UnfinishedInvocation invocation) {
         ShardCircuitBreaker breaker = node.breaker();
         return invocation.keysToWrite().anyMatch(key -> breaker.holdersLookGone(key) && breaker.isOpen(key))
                 && !breaker.holdersLookGone(invocation.number().home());
@@ -105,8 +105,8 @@ record RecoveryPolicy(ShardId home, Recovery.Surroundings node) {
     }
 
     /** After a restart, a silent shard whose holders are heard is only slow to elect a leader. */
-    private boolean earnsNoTime(Optional<KeyHash> silent, Watch watch) {
-        return isOnlySlow(silent) || (watch.usedSinceRestart.isPositive() && !holdersLookGone(silent));
+    private boolean earnsNoTime(Optional<KeyHash> silent, AttemptLiveness attemptLiveness) {
+        return isOnlySlow(silent) || (attemptLiveness.usedSinceRestart.isPositive() && !holdersLookGone(silent));
     }
 
     private boolean isOnlySlow(Optional<KeyHash> key) {
@@ -117,18 +117,20 @@ record RecoveryPolicy(ShardId home, Recovery.Surroundings node) {
         return needed.map(node.breaker()::probe).orElse(Status.ANSWERING);
     }
 
-    private Optional<Task> retryOrGiveUp(Unfinished invocation, Watch watch, Status obstacle, Duration limit) {
+    private Optional<Task> retryOrGiveUp(
+            UnfinishedInvocation invocation, AttemptLiveness attemptLiveness, Status obstacle, Duration limit) {
         boolean isUnblocked = obstacle == Status.ANSWERING;
         // A function may have found a way to kill a process, but a reboot is far more likely to be a power cut.
         boolean hasRebooted =
                 node.bootedAt().isAfter(invocation.bootsSeenUntil()) && invocation.attempts() <= MAX_REBOOTS;
-        boolean isLastExcused = watch.isAttemptExcused || invocation.blocked().isPresent() || hasRebooted;
+        boolean isLastExcused =
+                attemptLiveness.isAttemptExcused || invocation.blocked().isPresent() || hasRebooted;
         int excused = Math.min(invocation.attempts(), invocation.excused() + (isLastExcused ? 1 : 0));
         int attempts = invocation.attempts() - excused;
         Duration quiet = QUIET.multipliedBy(Math.max(1, attempts));
-        boolean needsAttempt = isUnblocked && node.nanoTime().getAsLong() - watch.heardAt >= quiet.toNanos();
+        boolean needsAttempt = isUnblocked && node.nanoTime().getAsLong() - attemptLiveness.heardAt >= quiet.toNanos();
         // The shard is probed again each second, and is not taken to be down while the answer is on its way.
-        Duration used = watch.timeUsed(isUnblocked || obstacle == Status.UNKNOWN);
+        Duration used = attemptLiveness.timeUsed(isUnblocked || obstacle == Status.UNKNOWN);
 
         if (invocation.closing().isPresent()) {
             return Optional.of(() -> close(invocation, invocation.closing().orElseThrow()));
@@ -144,7 +146,7 @@ record RecoveryPolicy(ShardId home, Recovery.Surroundings node) {
                     "each of " + attempts + " attempts was lost with its node, or needed more memory than its node has";
             return Optional.of(() -> giveUp(invocation, "too_many_attempts", why));
         } else if (needsAttempt && mayRetry(invocation, limit.minus(used))) {
-            watch.isAttemptExcused = false;
+            attemptLiveness.isAttemptExcused = false;
             return Optional.of(() -> retry(invocation, excused));
         }
         return Optional.empty();
@@ -159,7 +161,7 @@ record RecoveryPolicy(ShardId home, Recovery.Surroundings node) {
     }
 
     /** One that has waited for a shard goes at the node's pace, unless it has written and its time is running out. */
-    private boolean mayRetry(Unfinished invocation, Duration timeLeft) {
+    private boolean mayRetry(UnfinishedInvocation invocation, Duration timeLeft) {
         if (invocation.blocked().isEmpty()) {
             return isRetryAdmitted(invocation);
         }
@@ -183,17 +185,17 @@ record RecoveryPolicy(ShardId home, Recovery.Surroundings node) {
      * One that has written would be left half done if it ran out of time, so it does not wait for its turn. There are few of
      * them, and the delay that they cause makes admission hold new work back.
      */
-    private boolean isRetryAdmitted(Unfinished invocation) {
+    private boolean isRetryAdmitted(UnfinishedInvocation invocation) {
         return invocation.intents() > 0
                 ? node.runner().hasRoom()
                 : node.runner().admitRetry(expectedCpu(invocation));
     }
 
-    private Duration expectedCpu(Unfinished invocation) {
+    private Duration expectedCpu(UnfinishedInvocation invocation) {
         return Collections.max(List.of(invocation.replayCpu(), node.runner().usualCpu(invocation.code())));
     }
 
-    private Duration timeLimit(Unfinished invocation) {
+    private Duration timeLimit(UnfinishedInvocation invocation) {
         if (isOnlySlow(invocation.lastWrite())
                 || node.breaker().isOnlySlow(invocation.number().home())) {
             return LEAST_TIME_LIMIT;
@@ -202,7 +204,7 @@ record RecoveryPolicy(ShardId home, Recovery.Surroundings node) {
                 List.of(LEAST_TIME_LIMIT, TIME_LIMIT.minus(node.runner().lag().multipliedBy(LAGS_TO_CLOSE))));
     }
 
-    private void retry(Unfinished invocation, int excused) throws HomeUnreachable {
+    private void retry(UnfinishedInvocation invocation, int excused) throws HomeUnreachable {
         Verdict verdict = node.homes().retry(invocation.number(), invocation.attempts() + 1, excused, node.bootedAt());
         if (verdict.getGranted()) {
             log.info("Its attempt went quiet; starting attempt {}", invocation.attempts() + 1);
@@ -210,26 +212,28 @@ record RecoveryPolicy(ShardId home, Recovery.Surroundings node) {
         }
     }
 
-    private void suspend(Unfinished invocation, Optional<KeyHash> until) throws HomeUnreachable {
+    private void suspend(UnfinishedInvocation invocation, Optional<KeyHash> until) throws HomeUnreachable {
         var suspend = Command.Suspend.newBuilder()
                 .setSequence(invocation.sequence())
                 .setAttempts(invocation.attempts())
                 .setIntents(invocation.intents())
                 .setKeyHash(until.orElseThrow().value())
                 .setCpuMicros(expectedCpu(invocation).toNanos() / 1000)
-                .setAgeMillis((holdersLookGone(until) ? Watch.AGE_AFTER_OUTAGE : Watch.AGE_AFTER_SILENCE).toMillis())
+                .setAgeMillis(
+                        (holdersLookGone(until) ? AttemptLiveness.AGE_AFTER_OUTAGE : AttemptLiveness.AGE_AFTER_SILENCE)
+                                .toMillis())
                 .setCouldFailInstead(!until.equals(invocation.lastWrite()));
         if (node.homes().suspend(invocation.number(), suspend.build())) {
             log.info("It is suspended until the shard that it writes is back");
         }
     }
 
-    private void giveUp(Unfinished invocation, String code, String why) throws HomeUnreachable {
+    private void giveUp(UnfinishedInvocation invocation, String code, String why) throws HomeUnreachable {
         log.warn("Giving up: {}", why);
         close(invocation, Fault.newBuilder().setCode(code).setMessage(why).build());
     }
 
-    private void close(Unfinished invocation, Fault fault) throws HomeUnreachable {
+    private void close(UnfinishedInvocation invocation, Fault fault) throws HomeUnreachable {
         node.closing().giveUp(invocation.number(), fault).ifPresent(node.announce());
     }
 }

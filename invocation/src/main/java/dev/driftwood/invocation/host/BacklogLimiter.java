@@ -1,7 +1,7 @@
 package dev.driftwood.invocation.host;
 
-import dev.driftwood.cluster.DecayingMean;
-import dev.driftwood.cluster.load.Flow;
+import dev.driftwood.base.DecayingMean;
+import dev.driftwood.base.load.Flow;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.LinkedHashMap;

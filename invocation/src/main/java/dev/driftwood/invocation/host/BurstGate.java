@@ -2,8 +2,8 @@ package dev.driftwood.invocation.host;
 
 import com.github.benmanes.caffeine.cache.AsyncCache;
 import com.github.benmanes.caffeine.cache.Caffeine;
-import dev.driftwood.cluster.Alarms;
-import dev.driftwood.cluster.Deadline;
+import dev.driftwood.base.Deadline;
+import dev.driftwood.base.TimeoutScheduler;
 import dev.driftwood.invocation.home.HomeUnreachable;
 import dev.driftwood.invocation.wire.Entry;
 import dev.driftwood.invocation.wire.Request;
@@ -58,7 +58,7 @@ public final class BurstGate {
 
     private void awaitLookUp(SendId send) {
         try {
-            var _ = Alarms.await(lookUps.get(send, this::lookUp), Deadline.after(LOOK_UP_PATIENCE));
+            var _ = TimeoutScheduler.await(lookUps.get(send, this::lookUp), Deadline.after(LOOK_UP_PATIENCE));
         } catch (InterruptedException _) {
             Thread.currentThread().interrupt();
         }

@@ -1,7 +1,7 @@
 package dev.driftwood.invocation.host;
 
-import dev.driftwood.cluster.identity.NodeId;
 import dev.driftwood.invocation.home.InvocationNumber;
+import dev.driftwood.net.identity.NodeId;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.LinkedHashMap;

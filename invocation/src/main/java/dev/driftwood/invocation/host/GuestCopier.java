@@ -2,16 +2,16 @@ package dev.driftwood.invocation.host;
 
 import dev.driftwood.continuation.Continuation;
 import dev.driftwood.continuation.InvalidContinuationException;
-import dev.driftwood.continuation.InvalidModuleException;
 import dev.driftwood.continuation.LoadedFunction;
+import dev.driftwood.continuation.RunSupervisor;
 import dev.driftwood.continuation.Step;
-import dev.driftwood.continuation.Supervisor;
 import dev.driftwood.invocation.attempt.Attempt;
 import dev.driftwood.invocation.attempt.ContinuationCopier;
-import dev.driftwood.invocation.function.Modules;
-import dev.driftwood.invocation.memory.Lodger;
-import dev.driftwood.invocation.memory.Lodgings;
+import dev.driftwood.invocation.function.LoadedModules;
+import dev.driftwood.invocation.memory.GuestMemoryLease;
+import dev.driftwood.invocation.memory.GuestMemoryPool;
 import dev.driftwood.invocation.reuse.PrefixSharing;
+import dev.driftwood.wasm.InvalidModuleException;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import java.lang.foreign.MemorySegment;
@@ -19,21 +19,21 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 
 /** Copies a continuation by encoding and restoring it. A copy never waits for memory, and never evicts anything. */
-public record GuestCopier(Modules modules, Lodgings lodgings) implements ContinuationCopier {
+public record GuestCopier(LoadedModules modules, GuestMemoryPool lodgings) implements ContinuationCopier {
     @Override
     public Session open(Attempt attempt, BooleanSupplier isCancelled) {
         return new BudgetedSession(attempt, isCancelled);
     }
 
-    private final class BudgetedSession implements Session, Supervisor {
+    private final class BudgetedSession implements Session, RunSupervisor {
         private final Attempt attempt;
         private final BooleanSupplier isCancelled;
-        private final Lodger lodger;
+        private final GuestMemoryLease lease;
 
         BudgetedSession(Attempt attempt, BooleanSupplier isCancelled) {
             this.attempt = attempt;
             this.isCancelled = isCancelled;
-            lodger = lodgings.newLodger(attempt.journey().beganAtNanos(), () -> 0);
+            lease = lodgings.newLodger(attempt.journey().beganAtNanos(), () -> 0);
         }
 
         @Override
@@ -76,12 +76,12 @@ public record GuestCopier(Modules modules, Lodgings lodgings) implements Continu
 
         @Override
         public boolean tryReserve(long bytes) {
-            return lodger.tryHold(bytes);
+            return lease.tryHold(bytes);
         }
 
         @Override
         public void release(long bytes) {
-            lodger.release(bytes);
+            lease.release(bytes);
         }
 
         @Override
@@ -91,7 +91,7 @@ public record GuestCopier(Modules modules, Lodgings lodgings) implements Continu
 
         @Override
         public void close() {
-            lodger.close();
+            lease.close();
         }
     }
 }

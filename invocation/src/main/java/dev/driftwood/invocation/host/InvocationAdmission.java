@@ -2,10 +2,10 @@ package dev.driftwood.invocation.host;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
-import dev.driftwood.cluster.load.AdmissionController;
-import dev.driftwood.cluster.load.Flow;
-import dev.driftwood.invocation.placement.Forecast;
+import dev.driftwood.base.load.AdmissionController;
+import dev.driftwood.base.load.Flow;
 import dev.driftwood.invocation.placement.HotObjects;
+import dev.driftwood.invocation.placement.LegForecast;
 import dev.driftwood.invocation.placement.QueueObserver;
 import dev.driftwood.invocation.wire.Entry;
 import dev.driftwood.invocation.wire.Request;
@@ -130,7 +130,7 @@ public final class InvocationAdmission {
                 || !backlogs.tryAdd(flow, SendId.of(request), usual.ofFunction())) {
             return CompletableFuture.completedFuture(refuse("backlog"));
         }
-        boolean isShort = new Forecast(0, usual.ofFunction().toNanos()).isShort();
+        boolean isShort = new LegForecast(0, usual.ofFunction().toNanos()).isShort();
         // A surge of cheap calls never waits for a long turn, but it slows those that run. So it yields when they
         // queue.
         boolean isCheapSurge = isShared || (isShort && !flow.name().equals(code));

@@ -1,38 +1,38 @@
 package dev.driftwood.invocation.host;
 
-import dev.driftwood.cluster.consensus.Groups;
-import dev.driftwood.cluster.consensus.NotApplied;
-import dev.driftwood.cluster.consensus.Replica;
-import dev.driftwood.cluster.map.ShardId;
-import dev.driftwood.cluster.transport.Transport;
 import dev.driftwood.invocation.home.InvocationNumber;
-import dev.driftwood.invocation.home.Recovery;
+import dev.driftwood.invocation.home.InvocationRecovery;
 import dev.driftwood.invocation.wire.Numbers;
 import dev.driftwood.invocation.wire.WireNumber;
+import dev.driftwood.net.transport.Transport;
+import dev.driftwood.replication.Groups;
+import dev.driftwood.replication.NotApplied;
+import dev.driftwood.replication.Replica;
+import dev.driftwood.replication.map.ShardId;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Objects;
 
-/** Keeps a {@link Recovery} going for each shard that has a replica on this node, and passes it the reports. */
+/** Keeps a {@link InvocationRecovery} going for each shard that has a replica on this node, and passes it the reports. */
 public final class LocalHomes {
     private final Groups groups;
-    private final Recovery.Surroundings surroundings;
-    private volatile Map<ShardId, Recovery> recoveries = Map.of();
+    private final InvocationRecovery.Surroundings surroundings;
+    private volatile Map<ShardId, InvocationRecovery> recoveries = Map.of();
 
-    public LocalHomes(Groups groups, Transport transport, Recovery.Surroundings surroundings) {
+    public LocalHomes(Groups groups, Transport transport, InvocationRecovery.Surroundings surroundings) {
         this.groups = groups;
         this.surroundings = surroundings;
-        transport.serve(Reports.ALIVE, (report, _) -> hear(report));
+        transport.serve(AttemptHeartbeats.ALIVE, (report, _) -> hear(report));
     }
 
     /** Call this a few times a second, from one thread. */
     public void review(boolean hasBeenReady) {
-        Map<Replica, Recovery> watched = new LinkedHashMap<>();
+        Map<Replica, InvocationRecovery> watched = new LinkedHashMap<>();
         for (Replica replica : groups.replicas()) {
             if (replica.group() instanceof ShardId home) {
-                Recovery recovery =
-                        Objects.requireNonNullElseGet(recoveries.get(home), () -> new Recovery(home, surroundings));
+                InvocationRecovery recovery = Objects.requireNonNullElseGet(
+                        recoveries.get(home), () -> new InvocationRecovery(home, surroundings));
                 try {
                     recovery.inheritFrom(recoveries.values(), replica);
                     watched.put(replica, recovery);
@@ -41,7 +41,7 @@ public final class LocalHomes {
                 }
             }
         }
-        Map<ShardId, Recovery> current = new HashMap<>();
+        Map<ShardId, InvocationRecovery> current = new HashMap<>();
         watched.forEach((replica, recovery) -> {
             try {
                 if (hasBeenReady) {
@@ -57,9 +57,9 @@ public final class LocalHomes {
         recoveries = current;
     }
 
-    /** See {@link Recovery#hasBacklog}. */
+    /** See {@link InvocationRecovery#hasBacklog}. */
     public boolean hasBacklog() {
-        return recoveries.values().stream().anyMatch(Recovery::hasBacklog);
+        return recoveries.values().stream().anyMatch(InvocationRecovery::hasBacklog);
     }
 
     public int suspendedCount() {
@@ -73,7 +73,7 @@ public final class LocalHomes {
     private Numbers hear(Numbers report) {
         Numbers.Builder over = Numbers.newBuilder();
         for (WireNumber number : report.getNumbersList()) {
-            for (Recovery recovery : recoveries.values()) {
+            for (InvocationRecovery recovery : recoveries.values()) {
                 if (!recovery.heardFrom(InvocationNumber.of(number))) {
                     over.addNumbers(number);
                 }

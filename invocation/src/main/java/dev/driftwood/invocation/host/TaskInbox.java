@@ -1,6 +1,6 @@
 package dev.driftwood.invocation.host;
 
-import dev.driftwood.invocation.memory.Lodger;
+import dev.driftwood.invocation.memory.GuestMemoryLease;
 import dev.driftwood.invocation.wire.TaskReport;
 import java.time.Duration;
 import java.util.Optional;
@@ -11,10 +11,10 @@ import java.util.concurrent.TimeUnit;
 /** The reports of a fork's tasks. A result is charged to their parent from the moment that it arrives. Thread-safe. */
 final class TaskInbox implements AutoCloseable {
     private final BlockingQueue<TaskReport> reports = new LinkedBlockingQueue<>();
-    private final Lodger parent;
+    private final GuestMemoryLease parent;
     private boolean isClosed;
 
-    TaskInbox(Lodger parent) {
+    TaskInbox(GuestMemoryLease parent) {
         this.parent = parent;
     }
 

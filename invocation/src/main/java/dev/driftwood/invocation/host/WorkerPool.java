@@ -1,14 +1,14 @@
 package dev.driftwood.invocation.host;
 
-import dev.driftwood.cluster.Deadline;
+import dev.driftwood.base.Deadline;
 import dev.driftwood.continuation.GuestThread;
 import dev.driftwood.continuation.Step;
 import dev.driftwood.invocation.attempt.Attempt;
-import dev.driftwood.invocation.attempt.Workers;
-import dev.driftwood.invocation.memory.Lodger;
-import dev.driftwood.invocation.memory.Stalls;
-import dev.driftwood.invocation.placement.Forecast;
-import dev.driftwood.invocation.placement.Leg;
+import dev.driftwood.invocation.attempt.GuestExecutor;
+import dev.driftwood.invocation.memory.BlockingListener;
+import dev.driftwood.invocation.memory.GuestMemoryLease;
+import dev.driftwood.invocation.placement.ExecutionLeg;
+import dev.driftwood.invocation.placement.LegForecast;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
 import java.time.Duration;
@@ -47,7 +47,7 @@ import org.jspecify.annotations.Nullable;
  * short turns have overstayed to fill the cores, its other short turns are <em>held back</em> until one of those ends.
  * Likewise, while several of a function's turns stall, its new runs are held back. They would only take a part of what they need.
  */
-public final class WorkerPool implements Workers, Stalls {
+public final class WorkerPool implements GuestExecutor, BlockingListener {
     private static final Duration SLICE = Duration.ofMillis(50);
     private static final Duration TENURE = Duration.ofMillis(250);
 
@@ -145,16 +145,17 @@ public final class WorkerPool implements Workers, Stalls {
 
     @Override
     public Step run(Attempt attempt, Supplier<Step> guest) {
-        Forecast rest = attempt.journey().forecast();
+        LegForecast rest = attempt.journey().forecast();
         long cpuNanos = attempt.journey().cpuNanos() + rest.cpuNanos();
         long allowedNanos = attempt.journey().isAwaited() || attempt.finishesWrites()
                 ? 0
                 : Math.max(DUE_AFTER.toNanos(), DUE_AFTER_CPU_TIMES * cpuNanos);
         Lane lane = rest.isShort() ? shortLane : longLane;
         var turn = new Turn(lane, attempt, attempt.journey().beganAtNanos() + allowedNanos, rest.cpuNanos(), guest);
-        turn.holdsNoMemory = attempt.lodger().map(Lodger::holdsNothing).orElse(false)
-                && attempt.journey().cpuNanos() == 0;
-        if (attempt.journey().leg().kind() != Leg.Kind.READ) {
+        turn.holdsNoMemory =
+                attempt.lodger().map(GuestMemoryLease::holdsNothing).orElse(false)
+                        && attempt.journey().cpuNanos() == 0;
+        if (attempt.journey().leg().kind() != ExecutionLeg.Kind.READ) {
             // Placement has spoken for a leg that reads, on the node that chose where it runs.
             attempt.journey().joinsQueue(waitFor(rest.isShort()));
         }

@@ -1,6 +1,6 @@
 package dev.driftwood.invocation.host;
 
-import dev.driftwood.cluster.load.Flow;
+import dev.driftwood.base.load.Flow;
 import dev.driftwood.invocation.wire.Request;
 import java.util.HashMap;
 import java.util.Map;

@@ -1,7 +1,7 @@
 package dev.driftwood.invocation.memory;
 
-import dev.driftwood.cluster.Budget;
-import dev.driftwood.continuation.job.JobMemory;
+import dev.driftwood.base.Budget;
+import dev.driftwood.wasm.job.JobMemory;
 import java.util.Optional;
 
 /**

@@ -4,12 +4,12 @@ import static java.nio.file.StandardOpenOption.CREATE_NEW;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
-import dev.driftwood.cluster.Alarms;
-import dev.driftwood.cluster.Budget;
-import dev.driftwood.cluster.Deadline;
-import dev.driftwood.cluster.consensus.state.FreeSpace;
+import dev.driftwood.base.Budget;
+import dev.driftwood.base.Deadline;
+import dev.driftwood.base.TimeoutScheduler;
 import dev.driftwood.continuation.Continuation;
-import dev.driftwood.continuation.Encoding;
+import dev.driftwood.continuation.ContinuationBytes;
+import dev.driftwood.replication.state.FreeSpace;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -137,7 +137,7 @@ public final class SpillFolder {
 
     private void await(CompletableFuture<Void> transfer, Duration limit) throws IOException {
         try {
-            var _ = Alarms.await(transfer, Deadline.after(limit));
+            var _ = TimeoutScheduler.await(transfer, Deadline.after(limit));
         } catch (InterruptedException _) {
             Thread.currentThread().interrupt();
         }
@@ -185,7 +185,7 @@ public final class SpillFolder {
         }
 
         /** Its bytes, which throw {@link UncheckedIOException} if the disk does not give them back in time. */
-        Encoding read() {
+        ContinuationBytes read() {
             return new Pieces(path, bytes);
         }
 
@@ -200,7 +200,7 @@ public final class SpillFolder {
     }
 
     /** Its reader never touches the file, not even through a mapping, whose pages the kernel could drop at any moment. */
-    private final class Pieces implements Encoding {
+    private final class Pieces implements ContinuationBytes {
         private final Path path;
         private final int size;
         private final ByteBuffer piece;

@@ -1,7 +1,7 @@
 package dev.driftwood.invocation.placement;
 
-import dev.driftwood.cluster.identity.NodeId;
-import dev.driftwood.cluster.map.KeyHash;
+import dev.driftwood.net.identity.NodeId;
+import dev.driftwood.replication.map.KeyHash;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
@@ -27,7 +27,7 @@ public final class HotObjectServers {
     private HotObjectServers() {}
 
     /** Holders included, though there may be more of those. */
-    public static int countFor(double opensPerSecond, Forecast leg, int coresOfANode) {
+    public static int countFor(double opensPerSecond, LegForecast leg, int coresOfANode) {
         double cores = opensPerSecond * (double) (leg.cpuNanos() + OVERHEAD_NANOS) / 1e9;
         double mostThatPay = opensPerSecond / LEAST_RUNS_PER_SECOND;
         return (int) Math.min(Math.ceil(cores / (MOST_SHARE * coresOfANode)), mostThatPay);

@@ -3,7 +3,7 @@ package dev.driftwood.invocation.placement;
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
-import dev.driftwood.cluster.map.KeyHash;
+import dev.driftwood.replication.map.KeyHash;
 import dev.driftwood.store.heat.ObjectHeat;
 import java.io.IOException;
 import java.util.ArrayList;

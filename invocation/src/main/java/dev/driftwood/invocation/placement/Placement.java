@@ -5,6 +5,6 @@ import dev.driftwood.continuation.Effect;
 
 /** Decides, at each effect and from what this node knows, whether the function goes to its data. */
 public interface Placement {
-    /** Asked again after each refusal. It must not name a node that {@link Journey#mayGoTo} rules out. */
-    Place choose(Effect effect, Continuation rest, Journey journey);
+    /** Asked again after each refusal. It must not name a node that {@link AttemptTrace#mayGoTo} rules out. */
+    PlacementDecision choose(Effect effect, Continuation rest, AttemptTrace attemptTrace);
 }

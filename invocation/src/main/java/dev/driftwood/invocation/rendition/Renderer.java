@@ -1,13 +1,13 @@
 package dev.driftwood.invocation.rendition;
 
 import com.google.protobuf.ByteString;
-import dev.driftwood.cluster.Deadline;
+import dev.driftwood.base.Deadline;
 import dev.driftwood.continuation.Outcome;
 import dev.driftwood.invocation.InvocationRecord;
 import dev.driftwood.invocation.InvocationReply;
 import dev.driftwood.invocation.InvocationRequest;
 import dev.driftwood.invocation.Invocations;
-import dev.driftwood.invocation.attempt.Dependencies;
+import dev.driftwood.invocation.attempt.RenditionDependencies;
 import dev.driftwood.invocation.function.Grants;
 import dev.driftwood.invocation.home.InvocationIds;
 import dev.driftwood.invocation.rendition.RenditionException.Reason;
@@ -121,7 +121,7 @@ public final class Renderer {
         if (progress.getHasTooManyDependencies()) {
             throw new RenditionException(
                     Reason.FUNCTION_FAILED,
-                    "A rendition may depend on at most " + Dependencies.MAX_COUNT + " objects.");
+                    "A rendition may depend on at most " + RenditionDependencies.MAX_COUNT + " objects.");
         }
         ByteString bytes = output.bytes()
                 .orElseThrow(() -> new RenditionException(Reason.FUNCTION_FAILED, "The function wrote no output."));

@@ -1,9 +1,9 @@
 package dev.driftwood.invocation.rendition;
 
-import dev.driftwood.cluster.consensus.state.DiskReserve;
-import dev.driftwood.cluster.consensus.state.FreeSpace;
 import dev.driftwood.invocation.wire.RenditionHeader;
 import dev.driftwood.invocation.wire.RenditionPiece;
+import dev.driftwood.replication.state.DiskReserve;
+import dev.driftwood.replication.state.FreeSpace;
 import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.nio.file.DirectoryStream;

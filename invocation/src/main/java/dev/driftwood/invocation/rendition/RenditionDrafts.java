@@ -2,18 +2,18 @@ package dev.driftwood.invocation.rendition;
 
 import com.google.protobuf.BoolValue;
 import com.google.protobuf.ByteString;
-import dev.driftwood.cluster.Budget;
-import dev.driftwood.cluster.Deadline;
-import dev.driftwood.cluster.identity.NodeId;
-import dev.driftwood.cluster.transport.CallFailed;
-import dev.driftwood.cluster.transport.Lane;
-import dev.driftwood.cluster.transport.Rpc;
-import dev.driftwood.cluster.transport.Transport;
-import dev.driftwood.continuation.Supervisor;
+import dev.driftwood.base.Budget;
+import dev.driftwood.base.Deadline;
+import dev.driftwood.continuation.RunSupervisor;
 import dev.driftwood.invocation.attempt.CapturedOutputs;
 import dev.driftwood.invocation.wire.CaptureDelivery;
 import dev.driftwood.invocation.wire.CaptureProgress;
 import dev.driftwood.invocation.wire.Request;
+import dev.driftwood.net.identity.NodeId;
+import dev.driftwood.net.transport.CallFailed;
+import dev.driftwood.net.transport.Rpc;
+import dev.driftwood.net.transport.TrafficClass;
+import dev.driftwood.net.transport.Transport;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -26,7 +26,7 @@ import java.util.concurrent.ConcurrentHashMap;
 /** Takes what a function writes to its output, from wherever it runs, to the node that waits for the rendition. */
 public final class RenditionDrafts implements CapturedOutputs.Recipient {
     private static final Rpc<CaptureDelivery, BoolValue> DELIVER =
-            Rpc.of("rendition.deliver", Lane.CONTINUATION, CaptureDelivery.parser(), BoolValue.parser());
+            Rpc.of("rendition.deliver", TrafficClass.CONTINUATION, CaptureDelivery.parser(), BoolValue.parser());
     private static final Duration PATIENCE = Duration.ofSeconds(5);
 
     /** Charged for each draft on top of its bytes, so that many small appends are bounded too. */
@@ -94,7 +94,7 @@ public final class RenditionDrafts implements CapturedOutputs.Recipient {
             }
             CaptureDelivery.Extension extension = delivery.getExtension();
             Optional<Budget.Lease> lease = memory.tryTake(
-                    (long) Supervisor.HEAP_WEIGHT * (extension.getBytes().size() + DRAFT_OVERHEAD_BYTES));
+                    (long) RunSupervisor.HEAP_WEIGHT * (extension.getBytes().size() + DRAFT_OVERHEAD_BYTES));
             if (lease.isPresent()) {
                 leases.add(lease.get());
                 ByteString base = drafts.getOrDefault(extension.getBase(), ByteString.EMPTY);

@@ -1,7 +1,7 @@
 package dev.driftwood.invocation.rendition;
 
 import com.google.protobuf.ByteString;
-import dev.driftwood.invocation.home.Digests;
+import dev.driftwood.invocation.home.RequestDigests;
 import dev.driftwood.invocation.wire.Dependency;
 import dev.driftwood.invocation.wire.RenditionOrder;
 import java.util.HexFormat;
@@ -14,7 +14,7 @@ import java.util.List;
 record RenditionId(String hex) {
     static RenditionId of(RenditionOrder order) {
         String function = order.getCode().getVersion() + " " + order.getCode().getHash() + "\n";
-        return new RenditionId(hexOf(Digests.of(
+        return new RenditionId(hexOf(RequestDigests.of(
                 ByteString.EMPTY,
                 function + order.getArguments(),
                 order.getCapture().toByteString())));
@@ -24,7 +24,7 @@ record RenditionId(String hex) {
     String etag(List<Dependency> dependencies) {
         ByteString digest = ByteString.EMPTY;
         for (Dependency dependency : dependencies) {
-            digest = Digests.of(digest, "", dependency.toByteString());
+            digest = RequestDigests.of(digest, "", dependency.toByteString());
         }
         return digest.isEmpty() ? hex : hex + "-" + hexOf(digest);
     }

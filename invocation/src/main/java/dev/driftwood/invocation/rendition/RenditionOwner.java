@@ -1,7 +1,7 @@
 package dev.driftwood.invocation.rendition;
 
 import com.google.protobuf.ByteString;
-import dev.driftwood.invocation.attempt.Dependencies;
+import dev.driftwood.invocation.attempt.RenditionDependencies;
 import dev.driftwood.invocation.function.Grants;
 import dev.driftwood.invocation.wire.RenditionHeader;
 import dev.driftwood.invocation.wire.RenditionOrder;
@@ -24,13 +24,13 @@ final class RenditionOwner {
 
     private final RenditionCache cache;
     private final Renderer renderer;
-    private final Dependencies dependencies;
+    private final RenditionDependencies dependencies;
     private final SingleFlight<Work, RenditionPiece> computations = new SingleFlight<>(MAX_COMPUTATIONS);
 
     /** Callers with other grants do not share a computation, since one might fail where the other would not. */
     private record Work(RenditionId id, Grants grants) {}
 
-    RenditionOwner(RenditionCache cache, Renderer renderer, Dependencies dependencies) {
+    RenditionOwner(RenditionCache cache, Renderer renderer, RenditionDependencies dependencies) {
         this.cache = cache;
         this.renderer = renderer;
         this.dependencies = dependencies;

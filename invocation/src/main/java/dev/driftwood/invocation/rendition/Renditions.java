@@ -2,16 +2,10 @@ package dev.driftwood.invocation.rendition;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
-import dev.driftwood.cluster.Chore;
-import dev.driftwood.cluster.Deadline;
-import dev.driftwood.cluster.identity.NodeId;
-import dev.driftwood.cluster.map.ClusterMap;
-import dev.driftwood.cluster.map.KeyHash;
-import dev.driftwood.cluster.transport.CallFailed;
-import dev.driftwood.cluster.transport.Lane;
-import dev.driftwood.cluster.transport.Rpc;
+import dev.driftwood.base.Deadline;
+import dev.driftwood.base.PeriodicTask;
 import dev.driftwood.invocation.InvocationService;
-import dev.driftwood.invocation.attempt.Dependencies;
+import dev.driftwood.invocation.attempt.RenditionDependencies;
 import dev.driftwood.invocation.function.Functions;
 import dev.driftwood.invocation.function.Grants;
 import dev.driftwood.invocation.rendition.RenditionException.Reason;
@@ -20,6 +14,12 @@ import dev.driftwood.invocation.wire.OutputCapture;
 import dev.driftwood.invocation.wire.RenditionOrder;
 import dev.driftwood.invocation.wire.RenditionPiece;
 import dev.driftwood.invocation.wire.RenditionReply;
+import dev.driftwood.net.identity.NodeId;
+import dev.driftwood.net.transport.CallFailed;
+import dev.driftwood.net.transport.Rpc;
+import dev.driftwood.net.transport.TrafficClass;
+import dev.driftwood.replication.map.ClusterMap;
+import dev.driftwood.replication.map.KeyHash;
 import dev.driftwood.store.object.ObjectName;
 import dev.driftwood.store.object.ObjectVersion;
 import io.micrometer.core.instrument.Gauge;
@@ -46,10 +46,10 @@ import java.util.function.Predicate;
 public final class Renditions implements AutoCloseable {
     /** A page waits for the first piece. The rest of a large rendition is bulk, like an object's bytes. */
     private static final Rpc<RenditionOrder, RenditionReply> FIRST_PIECE =
-            Rpc.of("rendition.first", Lane.CONTINUATION, RenditionOrder.parser(), RenditionReply.parser());
+            Rpc.of("rendition.first", TrafficClass.CONTINUATION, RenditionOrder.parser(), RenditionReply.parser());
 
     private static final Rpc<RenditionOrder, RenditionReply> LATER_PIECE =
-            Rpc.of("rendition.later", Lane.BULK, RenditionOrder.parser(), RenditionReply.parser());
+            Rpc.of("rendition.later", TrafficClass.BULK, RenditionOrder.parser(), RenditionReply.parser());
 
     private static final Duration SWEEP_INTERVAL = Duration.ofMinutes(1);
     private static final int MAX_FETCHES = 512;
@@ -58,7 +58,7 @@ public final class Renditions implements AutoCloseable {
     private final InvocationService.Cluster cluster;
     private final Functions functions;
     private final RenditionCache cache;
-    private final Chore sweeper;
+    private final PeriodicTask sweeper;
     private final SingleFlight<RenditionOrder, RenditionPiece> fetches = new SingleFlight<>(MAX_FETCHES);
 
     /** So that a viral rendition is not served by its owner alone. They expire, so that the owner still sees it used. */
@@ -90,7 +90,7 @@ public final class Renditions implements AutoCloseable {
             InvocationService.Cluster cluster,
             Functions functions,
             Renderer renderer,
-            Dependencies dependencies,
+            RenditionDependencies dependencies,
             MeterRegistry metrics)
             throws IOException {
         this.cluster = cluster;
@@ -111,7 +111,7 @@ public final class Renditions implements AutoCloseable {
                 .description("The disk space of the renditions that this node owns")
                 .baseUnit("bytes")
                 .register(metrics);
-        sweeper = new Chore("rendition-sweep", interval, this::sweep);
+        sweeper = new PeriodicTask("rendition-sweep", interval, this::sweep);
         sweeper.start();
     }
 

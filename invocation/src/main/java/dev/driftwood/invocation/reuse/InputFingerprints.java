@@ -1,10 +1,10 @@
 package dev.driftwood.invocation.reuse;
 
 import com.google.protobuf.ByteString;
-import dev.driftwood.continuation.InputLook;
+import dev.driftwood.continuation.InputQuery;
 import dev.driftwood.continuation.Inputs;
 import dev.driftwood.invocation.function.Grants;
-import dev.driftwood.invocation.home.Digests;
+import dev.driftwood.invocation.home.RequestDigests;
 import dev.driftwood.invocation.wire.Code;
 import dev.driftwood.invocation.wire.Request;
 import java.time.Instant;
@@ -37,17 +37,17 @@ final class InputFingerprints {
         return new Inputs(request.getArguments(), request.getSeed(), time, pausesAtLooks);
     }
 
-    /** @param looks as {@link InputLook#toString} writes them, in any order */
+    /** @param looks as {@link InputQuery#toString} writes them, in any order */
     ByteString of(Collection<String> looks) {
         List<ByteString> pairs = new ArrayList<>();
         new TreeSet<>(looks).forEach(look -> pairs.add(answers.computeIfAbsent(look, this::framedAnswer)));
-        return Digests.of(code, "looks", ByteString.copyFrom(pairs));
+        return RequestDigests.of(code, "looks", ByteString.copyFrom(pairs));
     }
 
     /** Each part is preceded by its length, so that no two lists of answers have the same bytes. */
     private ByteString framedAnswer(String look) {
         ByteString answer =
-                InputLook.parse(look).answerFor(inputsOf(request, false)).orElse(null);
+                InputQuery.parse(look).answerFor(inputsOf(request, false)).orElse(null);
         ByteString head =
                 ByteString.copyFromUtf8(look.length() + " " + look + (answer == null ? -1 : answer.size()) + " ");
         return answer == null ? head : head.concat(answer);

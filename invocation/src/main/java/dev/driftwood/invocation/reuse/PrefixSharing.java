@@ -5,23 +5,18 @@ import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Empty;
 import com.google.protobuf.UnsafeByteOperations;
-import dev.driftwood.cluster.Deadline;
-import dev.driftwood.cluster.identity.NodeId;
-import dev.driftwood.cluster.transport.CallFailed;
-import dev.driftwood.cluster.transport.Lane;
-import dev.driftwood.cluster.transport.Rpc;
-import dev.driftwood.cluster.transport.Transport;
+import dev.driftwood.base.Deadline;
 import dev.driftwood.continuation.Effect;
-import dev.driftwood.continuation.InputLook;
+import dev.driftwood.continuation.InputQuery;
 import dev.driftwood.continuation.InvalidContinuationException;
 import dev.driftwood.continuation.LoadedFunction;
 import dev.driftwood.continuation.Outcome;
+import dev.driftwood.continuation.ResourceUsage;
+import dev.driftwood.continuation.RunSupervisor;
 import dev.driftwood.continuation.Step;
-import dev.driftwood.continuation.Supervisor;
-import dev.driftwood.continuation.Usage;
 import dev.driftwood.invocation.attempt.Attempt;
 import dev.driftwood.invocation.attempt.CapturedOutputs;
-import dev.driftwood.invocation.attempt.PrefixListener;
+import dev.driftwood.invocation.attempt.SharedRunListener;
 import dev.driftwood.invocation.attempt.StoreEffects;
 import dev.driftwood.invocation.function.Functions;
 import dev.driftwood.invocation.reuse.PrefixTable.Entry;
@@ -29,6 +24,11 @@ import dev.driftwood.invocation.reuse.PrefixTable.Known;
 import dev.driftwood.invocation.reuse.PrefixTable.Running;
 import dev.driftwood.invocation.wire.Prefix;
 import dev.driftwood.invocation.wire.Request;
+import dev.driftwood.net.identity.NodeId;
+import dev.driftwood.net.transport.CallFailed;
+import dev.driftwood.net.transport.Rpc;
+import dev.driftwood.net.transport.TrafficClass;
+import dev.driftwood.net.transport.Transport;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.lang.foreign.MemorySegment;
@@ -44,7 +44,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Starts an attempt from the longest <em>prefix</em> of another run that it would have computed itself. Thread-safe.
  *
- * <p>Work is named by a set of {@linkplain InputLook looks} and the answers to them, beginning with the looks that the
+ * <p>Work is named by a set of {@linkplain InputQuery looks} and the answers to them, beginning with the looks that the
  * function made before its first effect last time. One call leads that work, and its prefix ends just before its first look
  * outside the set, its first write, or its end. The others then add that look, with their own answers, and try again.
  *
@@ -54,16 +54,16 @@ import org.jspecify.annotations.Nullable;
  * An attempt that was waiting before the leader began need not repeat the look-ups, which are as fresh as its own would be.
  * So those who wait get on, however often the object is overwritten.
  */
-public final class PrefixSharing implements PrefixListener {
+public final class PrefixSharing implements SharedRunListener {
     private static final Rpc<Prefix, Empty> DELIVER =
-            Rpc.of("reuse.deliver", Lane.CONTINUATION, Prefix.parser(), Empty.parser());
+            Rpc.of("reuse.deliver", TrafficClass.CONTINUATION, Prefix.parser(), Empty.parser());
     private static final int MAX_STATE_BYTES = 768 << 10;
 
     /** Taking a prefix costs a restore, and waiting for it. */
     private static final Duration LEAST_CPU_WORTH_SHARING = Duration.ofMillis(5);
 
     /** @param turn runs guest code for the attempt on a worker, until its next effect */
-    public record Runner(LoadedFunction function, Supervisor supervisor, Function<Supplier<Step>, Step> turn) {}
+    public record Runner(LoadedFunction function, RunSupervisor supervisor, Function<Supplier<Step>, Step> turn) {}
 
     private final boolean isOn;
     private final PrefixTable table;
@@ -161,13 +161,13 @@ public final class PrefixSharing implements PrefixListener {
 
     @Override
     public void prefixEnded(Attempt leader, Prefix.Builder prefix, Step step) {
-        Usage usage = usageAt(step);
-        List<String> looks = usage.looks().stream().map(InputLook::toString).toList();
+        ResourceUsage usage = usageAt(step);
+        List<String> looks = usage.looks().stream().map(InputQuery::toString).toList();
         // A run that listed, or that looked up more than is worth repeating, has answers that nobody would check.
         boolean isWorthSharing = leader.remembersEveryAnswer()
                 && prefix.getLookUpsCount() == prefix.getHistory().getDraft().getObservationsCount()
                 && usage.cpu().toNanos() - prefix.getCpuNanos() >= LEAST_CPU_WORTH_SHARING.toNanos()
-                && !usage.looks().contains(InputLook.ENTROPY);
+                && !usage.looks().contains(InputQuery.ENTROPY);
         prefix.clearLooks()
                 .addAllLooks(looks)
                 .setAnswers(new InputFingerprints(leader.request()).of(looks))
@@ -203,7 +203,8 @@ public final class PrefixSharing implements PrefixListener {
         if (prefix.hasEnding()) {
             var outcome = new Outcome.Succeeded(
                     prefix.getEnding().getResult(), prefix.getEnding().getLog());
-            return new Step.Finished(outcome, new Usage(Duration.ofNanos(prefix.getCpuNanos()), 0, 0, List.of()));
+            return new Step.Finished(
+                    outcome, new ResourceUsage(Duration.ofNanos(prefix.getCpuNanos()), 0, 0, List.of()));
         }
         MemorySegment encoded = MemorySegment.ofBuffer(prefix.getContinuation().asReadOnlyByteBuffer());
         var inputs = InputFingerprints.inputsOf(attempt.request(), true);
@@ -233,7 +234,7 @@ public final class PrefixSharing implements PrefixListener {
                         .equals(known.prefix().getAnswers());
     }
 
-    private static Usage usageAt(Step step) {
+    private static ResourceUsage usageAt(Step step) {
         return step instanceof Step.Yielded(var _, var rest) ? rest.usage() : ((Step.Finished) step).usage();
     }
 
@@ -252,7 +253,7 @@ public final class PrefixSharing implements PrefixListener {
 
         Search(Request request) {
             prints = new InputFingerprints(request);
-            shape = prints.of(List.of(InputLook.OUTLINE.toString()));
+            shape = prints.of(List.of(InputQuery.OUTLINE.toString()));
         }
 
         /** Returns the entry at which the way ends, if the function is known to do anything that could be shared. */
@@ -280,9 +281,9 @@ public final class PrefixSharing implements PrefixListener {
         /** Notes the looks that led to the first step of a run. */
         Step learn(Step first) {
             if (!(first instanceof Step.Abandoned)) {
-                Usage usage = usageAt(first);
+                ResourceUsage usage = usageAt(first);
                 List<String> made =
-                        usage.looks().stream().map(InputLook::toString).toList();
+                        usage.looks().stream().map(InputQuery::toString).toList();
                 if (first instanceof Step.Yielded(var effect, var _) && !(effect instanceof Effect.Mutation)) {
                     earlyLooks.put(shape, made);
                 } else if (usage.cpu().compareTo(LEAST_CPU_WORTH_SHARING) >= 0) {

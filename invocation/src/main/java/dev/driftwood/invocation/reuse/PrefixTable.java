@@ -3,8 +3,8 @@ package dev.driftwood.invocation.reuse;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.protobuf.ByteString;
-import dev.driftwood.cluster.Alarms;
-import dev.driftwood.cluster.Deadline;
+import dev.driftwood.base.Deadline;
+import dev.driftwood.base.TimeoutScheduler;
 import dev.driftwood.invocation.wire.Prefix;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
@@ -135,8 +135,8 @@ final class PrefixTable {
         if (!(entry instanceof Running running)) {
             return entry;
         }
-        boolean came =
-                Alarms.await(running.result(), patience.atMost(running.timeout().remaining()));
+        boolean came = TimeoutScheduler.await(
+                running.result(), patience.atMost(running.timeout().remaining()));
         return came ? running.result().join() : NOTED;
     }
 }

@@ -34,7 +34,7 @@ public final class InvocationStatistics {
     private static final int SENDS_REMEMBERED = 8192;
 
     private final InstantSource clock;
-    private final Map<String, NavigableMap<Long, CallTally>> minutesByFunction = new HashMap<>();
+    private final Map<String, NavigableMap<Long, CallOutcomeCounts>> minutesByFunction = new HashMap<>();
     private final Deque<EndedInvocation> recent = new ArrayDeque<>();
     private final Deque<EndedInvocation> failed = new ArrayDeque<>();
 
@@ -71,7 +71,7 @@ public final class InvocationStatistics {
 
     public StatisticsReport report() {
         StatisticsReport.Builder report = StatisticsReport.newBuilder();
-        Map<String, NavigableMap<Long, CallTally>> functions;
+        Map<String, NavigableMap<Long, CallOutcomeCounts>> functions;
         synchronized (this) {
             expire();
             functions = Map.copyOf(minutesByFunction);
@@ -82,10 +82,10 @@ public final class InvocationStatistics {
         return report.build();
     }
 
-    private synchronized FunctionStatistics summarize(Map<Long, CallTally> minutes) {
+    private synchronized FunctionStatistics summarize(Map<Long, CallOutcomeCounts> minutes) {
         FunctionStatistics.Builder summary = FunctionStatistics.newBuilder();
-        var lastFiveMinutes = new CallTally();
-        var lastHour = new CallTally();
+        var lastFiveMinutes = new CallOutcomeCounts();
+        var lastHour = new CallOutcomeCounts();
         minutes.forEach((minute, tally) -> {
             CallCounts counts = tally.counts();
             summary.putMinutes(minute, counts.toBuilder().clearWaits().build());
@@ -99,12 +99,12 @@ public final class InvocationStatistics {
                 .build();
     }
 
-    private CallTally currentTally(String function) {
+    private CallOutcomeCounts currentTally(String function) {
         expire();
         boolean hasRoom = minutesByFunction.containsKey(function) || minutesByFunction.size() < MAX_FUNCTIONS;
         return minutesByFunction
                 .computeIfAbsent(hasRoom ? function : OTHERS, _ -> new TreeMap<>())
-                .computeIfAbsent(expiredAtMinute, _ -> new CallTally());
+                .computeIfAbsent(expiredAtMinute, _ -> new CallOutcomeCounts());
     }
 
     /** Minutes that lie ahead go too, so the bound holds even if the clock is set back. */

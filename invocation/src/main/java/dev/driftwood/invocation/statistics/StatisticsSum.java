@@ -18,9 +18,9 @@ public final class StatisticsSum {
     private List<EndedInvocation> failed = List.of();
 
     private static final class FunctionSum {
-        final Map<Long, CallTally> minutes = new HashMap<>();
-        final CallTally lastFiveMinutes = new CallTally();
-        final CallTally lastHour = new CallTally();
+        final Map<Long, CallOutcomeCounts> minutes = new HashMap<>();
+        final CallOutcomeCounts lastFiveMinutes = new CallOutcomeCounts();
+        final CallOutcomeCounts lastHour = new CallOutcomeCounts();
 
         FunctionStatistics total() {
             FunctionStatistics.Builder total = FunctionStatistics.newBuilder();
@@ -54,7 +54,7 @@ public final class StatisticsSum {
                 functions.computeIfAbsent(hasRoom ? name : InvocationStatistics.OTHERS, _ -> new FunctionSum());
         for (Map.Entry<Long, CallCounts> minute : more.getMinutesMap().entrySet()) {
             long shown = Math.clamp(minute.getKey(), currentMinute - InvocationStatistics.MINUTES + 1, currentMinute);
-            sum.minutes.computeIfAbsent(shown, _ -> new CallTally()).add(minute.getValue());
+            sum.minutes.computeIfAbsent(shown, _ -> new CallOutcomeCounts()).add(minute.getValue());
         }
         sum.lastFiveMinutes.add(more.getLastFiveMinutes());
         sum.lastHour.add(more.getLastHour());

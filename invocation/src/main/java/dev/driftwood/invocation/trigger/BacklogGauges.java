@@ -45,9 +45,9 @@ final class BacklogGauges {
     }
 
     /** Call it from one thread. */
-    void update(Map<String, Long> idsByName, List<LedOutbox> outboxes) {
-        Map<Long, Backlog> byId =
-                TriggerBacklogs.sum(outboxes.stream().map(LedOutbox::backlogs).toList());
+    void update(Map<String, Long> idsByName, List<OutboxSummary> outboxes) {
+        Map<Long, Backlog> byId = TriggerBacklogs.sum(
+                outboxes.stream().map(OutboxSummary::backlogs).toList());
         unmatched = byId.getOrDefault(Outbox.UNMATCHED, Backlog.getDefaultInstance())
                 .getWaiting();
         Map<String, Backlog> before = byName;

@@ -1,7 +1,7 @@
 package dev.driftwood.invocation.trigger;
 
-import dev.driftwood.cluster.map.HashRange;
-import dev.driftwood.cluster.map.KeyHash;
+import dev.driftwood.replication.map.HashRange;
+import dev.driftwood.replication.map.KeyHash;
 import dev.driftwood.store.outbox.OutboxView;
 import dev.driftwood.store.wire.Event;
 import dev.driftwood.store.wire.Stage;

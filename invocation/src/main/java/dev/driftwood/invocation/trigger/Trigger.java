@@ -6,7 +6,7 @@ import dev.driftwood.invocation.InvocationRequest;
 import dev.driftwood.invocation.home.InvocationIds;
 import dev.driftwood.invocation.wire.Origin;
 import dev.driftwood.invocation.wire.TriggerDefinition;
-import dev.driftwood.store.catalog.Section.Entry;
+import dev.driftwood.store.catalog.CatalogSection.Entry;
 import dev.driftwood.store.wire.Event;
 import dev.driftwood.store.wire.Subscription;
 import dev.driftwood.store.wire.Subscription.FormerPrefix;

@@ -1,6 +1,6 @@
 package dev.driftwood.invocation.trigger;
 
-import dev.driftwood.cluster.map.MapCache;
+import dev.driftwood.replication.map.MapCache;
 import dev.driftwood.store.outbox.Outbox;
 import dev.driftwood.store.outbox.Outboxes;
 import dev.driftwood.store.outbox.Outboxes.Survey;

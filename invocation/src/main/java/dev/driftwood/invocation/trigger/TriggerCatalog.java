@@ -1,11 +1,11 @@
 package dev.driftwood.invocation.trigger;
 
-import dev.driftwood.cluster.Deadline;
+import dev.driftwood.base.Deadline;
 import dev.driftwood.invocation.wire.TriggerDefinition;
 import dev.driftwood.store.catalog.Catalog;
-import dev.driftwood.store.catalog.Section.Entry;
-import dev.driftwood.store.catalog.Snapshot;
-import dev.driftwood.store.catalog.Transaction;
+import dev.driftwood.store.catalog.CatalogSection.Entry;
+import dev.driftwood.store.catalog.CatalogSnapshot;
+import dev.driftwood.store.catalog.CatalogTransaction;
 import dev.driftwood.store.outbox.Outbox;
 import dev.driftwood.store.outbox.Subscriptions;
 import dev.driftwood.store.wire.Subscription;
@@ -26,7 +26,7 @@ import java.util.stream.Stream;
  * Makes, finds and deletes triggers. Methods throw a {@code StoreException} if too little of the cluster can be reached.
  *
  * <p>Any key may make triggers, so their names must not decide where they lie in the catalog. Each keeps one
- * {@linkplain Transaction#freeSlot slot} for life. Where a name has come to have two, only the later counts, and a change removes the other.
+ * {@linkplain CatalogTransaction#freeSlot slot} for life. Where a name has come to have two, only the later counts, and a change removes the other.
  */
 public final class TriggerCatalog {
     public static final int MAX_TRIGGERS = Subscriptions.MAX_COUNT;
@@ -89,7 +89,7 @@ public final class TriggerCatalog {
     }
 
     private PutResult put(
-            Transaction transaction,
+            CatalogTransaction transaction,
             String name,
             Draft draft,
             Predicate<Trigger> mayReplace,
@@ -145,25 +145,25 @@ public final class TriggerCatalog {
                 .forEach(next::addFormerPrefixes);
     }
 
-    private static Optional<Entry<Subscription>> find(Transaction transaction, String name) {
+    private static Optional<Entry<Subscription>> find(CatalogTransaction transaction, String name) {
         return Subscriptions.latestOfEachName(entriesOf(name, transaction)).stream()
                 .findFirst();
     }
 
-    private static List<Entry<Subscription>> entriesOf(String name, Transaction transaction) {
+    private static List<Entry<Subscription>> entriesOf(String name, CatalogTransaction transaction) {
         return transaction.list(Subscriptions.SECTION).stream()
                 .filter(entry -> entry.value().getName().equals(name))
                 .toList();
     }
 
-    private static void removeAllBut(Optional<String> slot, String name, Transaction transaction) {
+    private static void removeAllBut(Optional<String> slot, String name, CatalogTransaction transaction) {
         entriesOf(name, transaction).stream()
                 .map(Entry::name)
                 .filter(other -> !slot.equals(Optional.of(other)))
                 .forEach(other -> transaction.remove(Subscriptions.SECTION, other));
     }
 
-    private static long countMadeBy(Optional<String> accessKey, Transaction transaction) {
+    private static long countMadeBy(Optional<String> accessKey, CatalogTransaction transaction) {
         return transaction.list(Subscriptions.SECTION).stream()
                 .filter(entry -> Trigger.of(entry).accessKey().equals(accessKey))
                 .count();
@@ -189,7 +189,7 @@ public final class TriggerCatalog {
         return existed.get();
     }
 
-    static boolean remove(Transaction transaction, String name, Predicate<Trigger> mayDelete) {
+    static boolean remove(CatalogTransaction transaction, String name, Predicate<Trigger> mayDelete) {
         boolean isFound =
                 find(transaction, name).map(Trigger::of).filter(mayDelete).isPresent();
         if (isFound) {
@@ -221,14 +221,14 @@ public final class TriggerCatalog {
         return subscriptions.all(catalog.lastKnown());
     }
 
-    private Optional<Trigger> withId(Snapshot snapshot, long id) {
+    private Optional<Trigger> withId(CatalogSnapshot snapshot, long id) {
         return subscriptions.all(snapshot).stream()
                 .filter(entry -> entry.value().getId() == id)
                 .findAny()
                 .map(Trigger::of);
     }
 
-    private Snapshot latest() {
+    private CatalogSnapshot latest() {
         return catalog.latest(Deadline.after(PATIENCE));
     }
 }

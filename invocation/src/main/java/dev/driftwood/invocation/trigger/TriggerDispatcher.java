@@ -1,9 +1,9 @@
 package dev.driftwood.invocation.trigger;
 
-import dev.driftwood.cluster.consensus.NotApplied;
-import dev.driftwood.cluster.consensus.Replica;
-import dev.driftwood.cluster.map.GroupId;
 import dev.driftwood.invocation.trigger.EventSender.Result;
+import dev.driftwood.replication.NotApplied;
+import dev.driftwood.replication.Replica;
+import dev.driftwood.replication.map.GroupId;
 import dev.driftwood.store.outbox.Outbox;
 import dev.driftwood.store.outbox.OutboxMachine;
 import dev.driftwood.store.outbox.OutboxView;
@@ -67,7 +67,7 @@ final class TriggerDispatcher {
     }
 
     /** Starts what may be started, and returns whether an event waits that may soon be started too. It never waits. */
-    synchronized boolean dispatch(List<LedOutbox> outboxes) {
+    synchronized boolean dispatch(List<OutboxSummary> outboxes) {
         Map<QueueId, Replica> waiting = queuesIn(outboxes);
         long now = nanoTime.getAsLong();
         cursors.entrySet()
@@ -100,9 +100,9 @@ final class TriggerDispatcher {
                 .anyMatch(window -> window == null || window.isOpen(now));
     }
 
-    private static Map<QueueId, Replica> queuesIn(List<LedOutbox> outboxes) {
+    private static Map<QueueId, Replica> queuesIn(List<OutboxSummary> outboxes) {
         Map<QueueId, Replica> queues = new LinkedHashMap<>();
-        for (LedOutbox outbox : outboxes) {
+        for (OutboxSummary outbox : outboxes) {
             outbox.backlogs().stream()
                     .filter(backlog -> backlog.getWaiting() > 0 && backlog.getSubscription() != Outbox.UNMATCHED)
                     .forEach(backlog -> queues.put(

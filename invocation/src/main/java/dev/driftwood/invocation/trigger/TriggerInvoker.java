@@ -2,13 +2,13 @@ package dev.driftwood.invocation.trigger;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.driftwood.cluster.consensus.NotApplied;
-import dev.driftwood.cluster.consensus.OutcomeUnknown;
-import dev.driftwood.cluster.map.KeyHash;
 import dev.driftwood.invocation.InvocationReply;
 import dev.driftwood.invocation.InvocationRequest;
 import dev.driftwood.invocation.Invocations;
 import dev.driftwood.invocation.function.Grants;
+import dev.driftwood.replication.NotApplied;
+import dev.driftwood.replication.OutcomeUnknown;
+import dev.driftwood.replication.map.KeyHash;
 import dev.driftwood.store.object.StoreException;
 import dev.driftwood.store.outbox.Outboxes;
 import dev.driftwood.store.wire.DeliveryFailure;

@@ -1,10 +1,10 @@
 package dev.driftwood.invocation.trigger;
 
-import dev.driftwood.cluster.Chore;
-import dev.driftwood.cluster.consensus.Groups;
+import dev.driftwood.base.PeriodicTask;
 import dev.driftwood.invocation.InvocationService;
 import dev.driftwood.invocation.function.Functions;
 import dev.driftwood.invocation.function.Grants;
+import dev.driftwood.replication.Groups;
 import dev.driftwood.store.outbox.Outboxes;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.time.Duration;
@@ -34,10 +34,10 @@ public final class TriggerService implements AutoCloseable {
     private final TriggerBacklogs backlogs;
     private final TriggerInvoker invoker;
     private final TriggerDispatcher dispatcher;
-    private final OutboxUpkeep upkeep;
+    private final OutboxMaintenance upkeep;
     private final BacklogGauges gauges;
-    private final Chore rounds = new Chore("triggers", IDLE_INTERVAL, this::round);
-    private List<LedOutbox> led = List.of();
+    private final PeriodicTask rounds = new PeriodicTask("triggers", IDLE_INTERVAL, this::round);
+    private List<OutboxSummary> led = List.of();
     private volatile boolean hasTriggers;
 
     /** @param grantsOfKey what an access key may reach, or nothing if it has been revoked */
@@ -55,7 +55,7 @@ public final class TriggerService implements AutoCloseable {
                 cluster.store().catalog(), cluster.transport().clock()::latest, backlogs::areAllMatched);
         invoker = new TriggerInvoker(catalog, grantsOfKey, invocations.invocations(), outboxes);
         dispatcher = new TriggerDispatcher(invoker, cores, Thread::startVirtualThread, System::nanoTime);
-        upkeep = new OutboxUpkeep(
+        upkeep = new OutboxMaintenance(
                 outboxes, id -> catalog.lastKnownWithId(id).isPresent(), catalog::list, Thread::startVirtualThread);
         gauges = new BacklogGauges(metrics, InstantSource.system());
         groups.onApplied(_ -> {
@@ -87,7 +87,7 @@ public final class TriggerService implements AutoCloseable {
     }
 
     private void round() throws InterruptedException {
-        led = LedOutbox.among(groups.replicas(), led);
+        led = OutboxSummary.among(groups.replicas(), led);
         led.forEach(upkeep::review);
         boolean hasWaitingEvents = dispatcher.dispatch(led);
         var triggers = catalog.lastKnown();

@@ -3,22 +3,22 @@ package dev.driftwood.invocation.attempt;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
-import dev.driftwood.cluster.Budget;
+import dev.driftwood.base.Budget;
 import dev.driftwood.continuation.Answer;
 import dev.driftwood.continuation.Condition;
 import dev.driftwood.continuation.Effect;
 import dev.driftwood.continuation.Outcome;
+import dev.driftwood.continuation.ResourceUsage;
 import dev.driftwood.continuation.Step;
-import dev.driftwood.continuation.Usage;
 import dev.driftwood.invocation.Heap;
 import dev.driftwood.invocation.LookUps;
-import dev.driftwood.invocation.home.Closing;
+import dev.driftwood.invocation.home.AbortProtocol;
+import dev.driftwood.invocation.home.HomeClient;
 import dev.driftwood.invocation.home.HomeUnreachable;
-import dev.driftwood.invocation.home.Homes;
 import dev.driftwood.invocation.home.MemoryHome;
-import dev.driftwood.invocation.home.Send;
-import dev.driftwood.invocation.placement.Habits;
-import dev.driftwood.invocation.placement.Journey;
+import dev.driftwood.invocation.home.PendingSubmission;
+import dev.driftwood.invocation.placement.AttemptTrace;
+import dev.driftwood.invocation.placement.FunctionProfiles;
 import dev.driftwood.invocation.wire.Blocked;
 import dev.driftwood.invocation.wire.Request;
 import dev.driftwood.store.ObjectCalls;
@@ -31,7 +31,7 @@ import org.junit.jupiter.api.Test;
 
 /** What an attempt and a dry run report of a function's writes. No guest code runs here. */
 class CountedWritesTest {
-    private static final Journey.Stop HERE = new Journey.Stop("s0", new Habits());
+    private static final AttemptTrace.Stop HERE = new AttemptTrace.Stop("s0", new FunctionProfiles());
     private static final Request REQUEST = Request.newBuilder().setId("id").build();
 
     /** It fails the test if anything is written to it. */
@@ -42,9 +42,12 @@ class CountedWritesTest {
 
     @Test
     void anAttemptThatStopsAtAShardTellsHomeHowManyConditionsFailedEvenAfterItHasTravelled() throws Exception {
-        Homes homes = new MemoryHome().homes();
+        HomeClient homes = new MemoryHome().homes();
         Attempt attempt = Attempt.begin(
-                new Send(homes, REQUEST, () -> Duration.ZERO).acceptFirst().orElseThrow(), HERE);
+                new PendingSubmission(homes, REQUEST, () -> Duration.ZERO)
+                        .acceptFirst()
+                        .orElseThrow(),
+                HERE);
         for (Answer answer : List.of(
                 new Answer.ConditionFailed(),
                 new Answer.Missing(),
@@ -53,7 +56,7 @@ class CountedWritesTest {
             var _ = attempt.history().answer(() -> answer);
         }
 
-        new Steps(homes, (_, _) -> Optional.empty(), new Closing(homes, objects))
+        new Steps(homes, (_, _) -> Optional.empty(), new AbortProtocol(homes, objects))
                 .block(attempt, Blocked.getDefaultInstance());
 
         assertThat(failedConditionsAt(homes)).isEqualTo(2);
@@ -77,17 +80,18 @@ class CountedWritesTest {
         assertThat(turns).isEqualTo(2);
     }
 
-    private static int failedConditionsAt(Homes homes) throws HomeUnreachable {
+    private static int failedConditionsAt(HomeClient homes) throws HomeUnreachable {
         return homes.find("id").orElseThrow().getBlocked().getFailedConditions();
     }
 
     private OptionalLong count(int writes, Duration eachTurn) {
-        Workers workers = (_, _) -> {
+        GuestExecutor workers = (_, _) -> {
             now += eachTurn.toNanos();
             return turns++ < writes
                     ? new Heap(0, Duration.ZERO)
                             .at(new Effect.Write("test/key", ByteString.EMPTY, new Condition.Always()))
-                    : new Step.Finished(new Outcome.Succeeded("", ""), new Usage(Duration.ZERO, 0, 0, List.of()));
+                    : new Step.Finished(
+                            new Outcome.Succeeded("", ""), new ResourceUsage(Duration.ZERO, 0, 0, List.of()));
         };
         var session = (ContinuationCopier.Session) Proxy.newProxyInstance(
                 getClass().getClassLoader(),

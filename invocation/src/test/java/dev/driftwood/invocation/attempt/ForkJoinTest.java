@@ -5,8 +5,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.driftwood.continuation.Effect;
 import dev.driftwood.continuation.Limits;
-import dev.driftwood.invocation.placement.Habits;
-import dev.driftwood.invocation.placement.Journey;
+import dev.driftwood.invocation.placement.AttemptTrace;
+import dev.driftwood.invocation.placement.FunctionProfiles;
 import dev.driftwood.invocation.wire.Entry;
 import dev.driftwood.invocation.wire.Request;
 import dev.driftwood.invocation.wire.TaskEnding;
@@ -26,11 +26,12 @@ class ForkJoinTest {
     @Test
     void aParentThatIsCancelledStartsNoMoreTasks() {
         var copies = new InstantTasks();
-        Attempt parent = Attempt.beginEarly(Request.getDefaultInstance(), new Journey.Stop("s0", new Habits()));
+        Attempt parent =
+                Attempt.beginEarly(Request.getDefaultInstance(), new AttemptTrace.Stop("s0", new FunctionProfiles()));
         parent.cancelledWhen(() -> copies.started > 0);
         var fork = new ForkJoin(parent, new Effect.Fork(Effect.Fork.MAX_TASKS), Limits.DEFAULT, copies);
 
-        assertThatThrownBy(fork::run).isInstanceOf(Superseded.class);
+        assertThatThrownBy(fork::run).isInstanceOf(SupersededException.class);
 
         assertThat(copies.started).isEqualTo(WIDTH);
     }
@@ -38,16 +39,17 @@ class ForkJoinTest {
     @Test
     void aTaskThatKillsItsNodeIsNotSentToAnother() {
         var copies = new SilentTasks();
-        Attempt first = Attempt.beginEarly(Request.getDefaultInstance(), new Journey.Stop("s0", new Habits()));
+        Attempt first =
+                Attempt.beginEarly(Request.getDefaultInstance(), new AttemptTrace.Stop("s0", new FunctionProfiles()));
         assertThatThrownBy(new ForkJoin(first, new Effect.Fork(1), Limits.DEFAULT, copies)::run)
-                .isInstanceOf(Superseded.class);
+                .isInstanceOf(SupersededException.class);
         assertThat(copies.runsThatMayMove).isOne();
 
-        var here = new Journey.Stop("s0", new Habits());
+        var here = new AttemptTrace.Stop("s0", new FunctionProfiles());
         var retry = Verdict.newBuilder().setEntry(Entry.newBuilder().setAttempts(2));
         Attempt shipped = Attempt.unpack(Attempt.begin(retry.build(), here).pack(), 1, here);
         assertThatThrownBy(new ForkJoin(shipped, new Effect.Fork(WIDTH), Limits.DEFAULT, copies)::run)
-                .isInstanceOf(Superseded.class);
+                .isInstanceOf(SupersededException.class);
         assertThat(copies.runsThatMayMove).isOne();
     }
 

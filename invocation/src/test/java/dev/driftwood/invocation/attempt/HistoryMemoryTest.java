@@ -1,16 +1,16 @@
 package dev.driftwood.invocation.attempt;
 
-import static dev.driftwood.continuation.Supervisor.HEAP_WEIGHT;
+import static dev.driftwood.continuation.RunSupervisor.HEAP_WEIGHT;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.driftwood.cluster.Budget;
+import dev.driftwood.base.Budget;
 import dev.driftwood.continuation.Answer;
 import dev.driftwood.continuation.Effect;
-import dev.driftwood.invocation.memory.Lodger;
-import dev.driftwood.invocation.memory.Lodgings;
+import dev.driftwood.invocation.memory.GuestMemoryLease;
+import dev.driftwood.invocation.memory.GuestMemoryPool;
 import dev.driftwood.invocation.memory.SpillFolder;
-import dev.driftwood.invocation.placement.Habits;
-import dev.driftwood.invocation.placement.Journey;
+import dev.driftwood.invocation.placement.AttemptTrace;
+import dev.driftwood.invocation.placement.FunctionProfiles;
 import dev.driftwood.invocation.wire.Request;
 import dev.driftwood.invocation.wire.Verdict;
 import java.nio.file.Path;
@@ -25,17 +25,17 @@ class HistoryMemoryTest {
     @Test
     void whatAnAttemptHasSeenOrWillReplayIsPaidForUntilItLeaves(@TempDir Path folder) throws Exception {
         var budget = new Budget("functions", 100 << 20);
-        var here = new Journey.Stop("s0", new Habits());
+        var here = new AttemptTrace.Stop("s0", new FunctionProfiles());
         Attempt first = Attempt.beginEarly(Request.getDefaultInstance(), here);
         var entry = new Answer.Listing.Entry("test/" + "k".repeat(KEY_BYTES), 1, 1);
         first.history().note(new Effect.List("test/", "", KEYS));
         first.history().answer(() -> new Answer.Listing(Collections.nCopies(KEYS, entry)));
         var recorded = Verdict.newBuilder().addIntents(first.history().intent("test/out"));
 
-        try (var lodgings = new Lodgings(budget, new SpillFolder(folder, 0), () -> () -> {})) {
+        try (var guestMemoryPool = new GuestMemoryPool(budget, new SpillFolder(folder, 0), () -> () -> {})) {
             for (Attempt attempt : new Attempt[] {first, Attempt.begin(recorded.build(), here)}) {
-                try (Lodger lodger = lodgings.newLodger(0, attempt::heapBytes)) {
-                    attempt.lodgeWith(lodger);
+                try (GuestMemoryLease lease = guestMemoryPool.newLodger(0, attempt::heapBytes)) {
+                    attempt.lodgeWith(lease);
                     attempt.payForHistory();
                     attempt.payForHistory();
 

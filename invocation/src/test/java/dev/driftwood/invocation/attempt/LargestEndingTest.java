@@ -6,14 +6,14 @@ import com.google.protobuf.ByteString;
 import dev.driftwood.invocation.InvocationRequest;
 import dev.driftwood.invocation.LookUps;
 import dev.driftwood.invocation.function.Functions;
-import dev.driftwood.invocation.home.Closing;
+import dev.driftwood.invocation.home.AbortProtocol;
+import dev.driftwood.invocation.home.HomeClient;
 import dev.driftwood.invocation.home.HomeUnreachable;
-import dev.driftwood.invocation.home.Homes;
 import dev.driftwood.invocation.home.InvocationNumber;
 import dev.driftwood.invocation.home.MemoryHome;
-import dev.driftwood.invocation.home.Send;
-import dev.driftwood.invocation.placement.Habits;
-import dev.driftwood.invocation.placement.Journey;
+import dev.driftwood.invocation.home.PendingSubmission;
+import dev.driftwood.invocation.placement.AttemptTrace;
+import dev.driftwood.invocation.placement.FunctionProfiles;
 import dev.driftwood.invocation.wire.Acceptance;
 import dev.driftwood.invocation.wire.Ending;
 import dev.driftwood.invocation.wire.FinalWrite;
@@ -32,10 +32,10 @@ class LargestEndingTest {
 
     @Test
     void aLargeEndingGoesToItsHomeOnlyOnceItsSendIsAccepted() throws Exception {
-        Homes homes = new MemoryHome().homes();
+        HomeClient homes = new MemoryHome().homes();
         Request request = Request.newBuilder().setId("id").build();
-        var send = new Send(homes, request, () -> Duration.ZERO);
-        Gateways gateway = (_, first) -> {
+        var send = new PendingSubmission(homes, request, () -> Duration.ZERO);
+        WaitingGateways gateway = (_, first) -> {
             assertThat(first.getSerializedSize()).as("the bytes of its claim").isLessThan(1024);
             return Optional.of(send.claim(first));
         };
@@ -43,8 +43,11 @@ class LargestEndingTest {
                 .setResult(WIDE.repeat(Functions.MAX_RESULT_BYTES))
                 .build();
 
-        Steps.Finish finish = new Steps(homes, gateway, new Closing(homes, LookUps.thatFirst(_ -> {})))
-                .finish(Attempt.beginEarly(request, new Journey.Stop("s0", new Habits())), ending, Optional.empty());
+        Steps.Finish finish = new Steps(homes, gateway, new AbortProtocol(homes, LookUps.thatFirst(_ -> {})))
+                .finish(
+                        Attempt.beginEarly(request, new AttemptTrace.Stop("s0", new FunctionProfiles())),
+                        ending,
+                        Optional.empty());
 
         assertThat(finish)
                 .isInstanceOfSatisfying(
@@ -54,7 +57,7 @@ class LargestEndingTest {
 
     @Test
     void aSendIsAcceptedThoughItsEndingDoesNotFitInTheSameCommand() throws HomeUnreachable {
-        Homes homes = new MemoryHome().homes();
+        HomeClient homes = new MemoryHome().homes();
         Request request = Request.newBuilder()
                 .setId("id")
                 .setArguments(" ".repeat(InvocationRequest.MAX_ARGUMENTS_BYTES))
@@ -76,7 +79,7 @@ class LargestEndingTest {
                 .setKey("box/out")
                 .setPrepared(ByteString.copyFrom(new byte[ObjectMachine.MAX_INLINE_BYTES]));
 
-        Acceptance acceptance = new Send(homes, request, () -> Duration.ZERO)
+        Acceptance acceptance = new PendingSubmission(homes, request, () -> Duration.ZERO)
                 .claim(FirstStep.newBuilder()
                         .setEnding(ending)
                         .setFinalWrite(write)

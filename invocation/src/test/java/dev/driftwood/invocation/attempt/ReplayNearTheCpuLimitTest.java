@@ -3,24 +3,24 @@ package dev.driftwood.invocation.attempt;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
-import dev.driftwood.cluster.Budget;
+import dev.driftwood.base.Budget;
 import dev.driftwood.continuation.Condition;
 import dev.driftwood.continuation.Continuation;
 import dev.driftwood.continuation.Effect;
 import dev.driftwood.continuation.Outcome;
+import dev.driftwood.continuation.ResourceUsage;
 import dev.driftwood.continuation.Step;
-import dev.driftwood.continuation.Usage;
 import dev.driftwood.invocation.Heap;
 import dev.driftwood.invocation.LookUps;
-import dev.driftwood.invocation.home.Closing;
+import dev.driftwood.invocation.home.AbortProtocol;
+import dev.driftwood.invocation.home.HomeClient;
 import dev.driftwood.invocation.home.HomeUnreachable;
-import dev.driftwood.invocation.home.Homes;
 import dev.driftwood.invocation.home.InvocationNumber;
 import dev.driftwood.invocation.home.MemoryHome;
-import dev.driftwood.invocation.home.Send;
-import dev.driftwood.invocation.placement.Habits;
-import dev.driftwood.invocation.placement.Journey;
-import dev.driftwood.invocation.placement.Place;
+import dev.driftwood.invocation.home.PendingSubmission;
+import dev.driftwood.invocation.placement.AttemptTrace;
+import dev.driftwood.invocation.placement.FunctionProfiles;
+import dev.driftwood.invocation.placement.PlacementDecision;
 import dev.driftwood.invocation.wire.AppliedWrite;
 import dev.driftwood.invocation.wire.Entry;
 import dev.driftwood.invocation.wire.Request;
@@ -42,9 +42,9 @@ class ReplayNearTheCpuLimitTest {
     private static final Duration LIMIT = Duration.ofSeconds(10);
     private static final Duration LESS = LIMIT.minusMillis(1);
     private static final Step SUCCESS =
-            new Step.Finished(new Outcome.Succeeded("", ""), new Usage(LESS, 0, 0, List.of()));
+            new Step.Finished(new Outcome.Succeeded("", ""), new ResourceUsage(LESS, 0, 0, List.of()));
 
-    private final Homes homes = new MemoryHome().homes();
+    private final HomeClient homes = new MemoryHome().homes();
 
     @Test
     void aReplayThatGetsFurtherThanAStoppedRunFailsForTheLimit() throws HomeUnreachable {
@@ -83,7 +83,7 @@ class ReplayNearTheCpuLimitTest {
     private Entry replay(Step first, Step second) throws HomeUnreachable {
         Request.Builder request = Request.newBuilder().setId("id");
         request.getCodeBuilder().getLimitsBuilder().setCpuMillis(LIMIT.toMillis());
-        Verdict accepted = new Send(homes, request.build(), () -> Duration.ZERO)
+        Verdict accepted = new PendingSubmission(homes, request.build(), () -> Duration.ZERO)
                 .acceptFirst()
                 .orElseThrow();
         assertThat(run(accepted, first, Step.Abandoned.CANCELLED)).isEmpty();
@@ -94,18 +94,19 @@ class ReplayNearTheCpuLimitTest {
     private Optional<Entry> run(Verdict granted, Step step, Step afterIt) {
         ObjectCalls calls = always(ObjectCalls.class, new WriteResult.Written(1, 0, ""));
         var store = new StoreEffects(calls, LookUps.breakerOfOneHealthyShard(), new Budget("reads", 0));
-        Workers workers = (_, _) -> afterIt;
+        GuestExecutor workers = (_, _) -> afterIt;
         var handler = new EffectHandler(
-                (_, _, _) -> Place.HERE,
+                (_, _, _) -> PlacementDecision.HERE,
                 (_, _, _) -> false,
                 workers,
                 store,
-                new CommitProtocol(store, new Steps(homes, (_, _) -> Optional.empty(), new Closing(homes, calls))),
+                new CommitProtocol(
+                        store, new Steps(homes, (_, _) -> Optional.empty(), new AbortProtocol(homes, calls))),
                 new DryRun(always(ContinuationCopier.class, "unused"), store, workers, () -> Duration.ZERO, () -> 0),
                 new Forks(always(TaskRunner.class, "unused")),
                 (_, _, _) -> {},
                 new CapturedOutputs((_, _) -> false));
-        Attempt attempt = Attempt.begin(granted, new Journey.Stop("s0", new Habits()));
+        Attempt attempt = Attempt.begin(granted, new AttemptTrace.Stop("s0", new FunctionProfiles()));
         attempt.journey().reached(step);
         return handler.run(attempt, step);
     }

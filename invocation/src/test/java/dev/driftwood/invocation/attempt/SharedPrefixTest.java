@@ -3,27 +3,27 @@ package dev.driftwood.invocation.attempt;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.fail;
 
-import dev.driftwood.cluster.Budget;
-import dev.driftwood.cluster.transport.Transport;
+import dev.driftwood.base.Budget;
 import dev.driftwood.continuation.Answer;
 import dev.driftwood.continuation.Continuation;
 import dev.driftwood.continuation.Effect;
-import dev.driftwood.continuation.InputLook;
+import dev.driftwood.continuation.InputQuery;
 import dev.driftwood.continuation.Outcome;
+import dev.driftwood.continuation.ResourceUsage;
+import dev.driftwood.continuation.RunSupervisor;
 import dev.driftwood.continuation.Step;
-import dev.driftwood.continuation.Supervisor;
-import dev.driftwood.continuation.Usage;
 import dev.driftwood.invocation.LoneTransport;
 import dev.driftwood.invocation.LookUps;
 import dev.driftwood.invocation.Reserving;
 import dev.driftwood.invocation.function.Grants;
-import dev.driftwood.invocation.placement.Habits;
-import dev.driftwood.invocation.placement.Journey;
+import dev.driftwood.invocation.placement.AttemptTrace;
+import dev.driftwood.invocation.placement.FunctionProfiles;
 import dev.driftwood.invocation.reuse.PrefixSharing;
 import dev.driftwood.invocation.wire.Code;
 import dev.driftwood.invocation.wire.Intent;
 import dev.driftwood.invocation.wire.Observation;
 import dev.driftwood.invocation.wire.Verdict;
+import dev.driftwood.net.transport.Transport;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.lang.foreign.MemorySegment;
 import java.time.Duration;
@@ -44,7 +44,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** No guest code runs here. A test says what the leader came to, and sees who takes that over. */
 @Timeout(60)
 class SharedPrefixTest {
-    private static final InputLook SIZE = new InputLook(InputLook.Kind.VALUE, "/size");
+    private static final InputQuery SIZE = new InputQuery(InputQuery.Kind.VALUE, "/size");
     private static final String ARGUMENTS = "{'size': 1, 'output': 'mine'}";
     private static final AtomicLong SEEDS = new AtomicLong();
 
@@ -77,7 +77,7 @@ class SharedPrefixTest {
 
     @Test
     void aRunThatLookedAtEverythingIsSharedOnlyWithIdenticalCalls() throws Exception {
-        leader().share(finished(InputLook.ALL_ARGUMENTS), sharing);
+        leader().share(finished(InputQuery.ALL_ARGUMENTS), sharing);
 
         assertThat(follows(attempt())).isTrue();
         assertThat(follows(attempt("{'size': 1, 'output': 'other'}"))).isFalse();
@@ -85,7 +85,7 @@ class SharedPrefixTest {
 
     @Test
     void aRunThatLookedAtTheTimeIsNotShared() throws Exception {
-        leader().share(finished(InputLook.ENTROPY), sharing);
+        leader().share(finished(InputQuery.ENTROPY), sharing);
 
         assertThat(follows(attempt())).isFalse();
     }
@@ -223,8 +223,8 @@ class SharedPrefixTest {
         }
 
         @Override
-        public Usage usage() {
-            return new Usage(Duration.ofSeconds(1), 1, 0, List.of());
+        public ResourceUsage usage() {
+            return new ResourceUsage(Duration.ofSeconds(1), 1, 0, List.of());
         }
 
         @Override
@@ -237,9 +237,9 @@ class SharedPrefixTest {
         attempt.history().answer(() -> answer);
     }
 
-    private static Step finished(InputLook... looks) {
+    private static Step finished(InputQuery... looks) {
         return new Step.Finished(
-                new Outcome.Succeeded("done", ""), new Usage(Duration.ofSeconds(1), 1, 0, List.of(looks)));
+                new Outcome.Succeeded("done", ""), new ResourceUsage(Duration.ofSeconds(1), 1, 0, List.of(looks)));
     }
 
     private Future<Boolean> waitAs(Attempt attempt) {
@@ -263,8 +263,8 @@ class SharedPrefixTest {
 
     /** An attempt that runs for itself comes to an effect, and one that takes a prefix over has finished. */
     private boolean follows(Attempt attempt) throws InterruptedException {
-        var opens = new Step.Yielded(new Effect.Open("test/source"), new Reserving(Supervisor.UNBOUNDED, 0));
-        var runner = new PrefixSharing.Runner(Reserving.NEVER_RESTORED, Supervisor.UNBOUNDED, _ -> opens);
+        var opens = new Step.Yielded(new Effect.Open("test/source"), new Reserving(RunSupervisor.UNBOUNDED, 0));
+        var runner = new PrefixSharing.Runner(Reserving.NEVER_RESTORED, RunSupervisor.UNBOUNDED, _ -> opens);
         return sharing.start(attempt, !attempt.history().isReplaying(), runner) instanceof Step.Finished;
     }
 
@@ -288,6 +288,6 @@ class SharedPrefixTest {
                 .setSeed(SEEDS.incrementAndGet())
                 .setArguments(arguments.replace('\'', '"'))
                 .setCode(grants.applyTo(Code.getDefaultInstance()));
-        return Attempt.begin(granted.build(), new Journey.Stop("s0", new Habits()));
+        return Attempt.begin(granted.build(), new AttemptTrace.Stop("s0", new FunctionProfiles()));
     }
 }

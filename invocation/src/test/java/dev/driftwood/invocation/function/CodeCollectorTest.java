@@ -5,21 +5,21 @@ import static dev.driftwood.invocation.function.FunctionCatalog.MODULES;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.fail;
 
-import dev.driftwood.cluster.Deadline;
+import dev.driftwood.base.Deadline;
 import dev.driftwood.invocation.MemoryCatalog;
 import dev.driftwood.invocation.function.CodeStore.StoredObject;
+import dev.driftwood.invocation.home.HomeClient;
 import dev.driftwood.invocation.home.HomeUnreachable;
-import dev.driftwood.invocation.home.Homes;
 import dev.driftwood.invocation.home.MemoryHome;
-import dev.driftwood.invocation.home.Send;
+import dev.driftwood.invocation.home.PendingSubmission;
 import dev.driftwood.invocation.wire.Code;
 import dev.driftwood.invocation.wire.FirstStep;
 import dev.driftwood.invocation.wire.FunctionRecord;
 import dev.driftwood.invocation.wire.ModuleRecord;
 import dev.driftwood.invocation.wire.Request;
 import dev.driftwood.store.catalog.Catalog;
-import dev.driftwood.store.catalog.Section.Entry;
-import dev.driftwood.store.catalog.Transaction;
+import dev.driftwood.store.catalog.CatalogSection.Entry;
+import dev.driftwood.store.catalog.CatalogTransaction;
 import dev.driftwood.store.object.ObjectName;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -128,11 +128,13 @@ class CodeCollectorTest implements CodeCollector.CodeObjects {
     void aCallWhoseAcceptanceIsHeldUpIsRefusedOrKeepsItsCode() throws HomeUnreachable {
         deploy("f", "module");
         var home = new MemoryHome();
-        Homes calls = home.homes();
+        HomeClient calls = home.homes();
         homes = home::modulesInUse;
-        var _ = new Send(calls, Request.newBuilder().setId("earlier").build(), () -> Duration.ZERO).acceptFirst();
+        var _ = new PendingSubmission(
+                        calls, Request.newBuilder().setId("earlier").build(), () -> Duration.ZERO)
+                .acceptFirst();
         var request = Request.newBuilder().setId("id").setCode(Code.newBuilder().setHash("module"));
-        var send = new Send(calls, request.build(), () -> Duration.ofNanos(nanos));
+        var send = new PendingSubmission(calls, request.build(), () -> Duration.ofNanos(nanos));
         home.beforeTheNextCommand(() -> {
             try {
                 delete("f");
@@ -153,7 +155,8 @@ class CodeCollectorTest implements CodeCollector.CodeObjects {
     @Test
     void aCallOfAnotherFunctionThatMeetsTheFenceIsStillAccepted() throws HomeUnreachable {
         var home = new MemoryHome();
-        var send = new Send(home.homes(), Request.newBuilder().setId("id").build(), () -> Duration.ZERO);
+        var send = new PendingSubmission(
+                home.homes(), Request.newBuilder().setId("id").build(), () -> Duration.ZERO);
 
         home.modulesInUse(1);
 
@@ -166,7 +169,7 @@ class CodeCollectorTest implements CodeCollector.CodeObjects {
         var home = new MemoryHome();
         homes = home::modulesInUse;
         var request = Request.newBuilder().setId("id").setCode(Code.newBuilder().setHash("module"));
-        var _ = new Send(home.homes(), request.build(), () -> Duration.ZERO).acceptFirst();
+        var _ = new PendingSubmission(home.homes(), request.build(), () -> Duration.ZERO).acceptFirst();
         delete("f");
         collectAfter(Duration.ZERO);
         collectAfter(Duration.ofDays(1));
@@ -204,7 +207,7 @@ class CodeCollectorTest implements CodeCollector.CodeObjects {
         });
     }
 
-    private static boolean point(Transaction transaction, String name, Code.Builder code) {
+    private static boolean point(CatalogTransaction transaction, String name, Code.Builder code) {
         FunctionCatalog.point(
                 transaction, name, FunctionRecord.newBuilder().setCode(code).build());
         return true;
@@ -219,7 +222,7 @@ class CodeCollectorTest implements CodeCollector.CodeObjects {
         return catalog.lastKnown().list(MODULES).stream().map(Entry::name).toList();
     }
 
-    private <R> R change(Function<Transaction, R> body) {
+    private <R> R change(Function<CatalogTransaction, R> body) {
         return catalog.change(Deadline.after(Duration.ofSeconds(30)), body);
     }
 }

@@ -3,10 +3,10 @@ package dev.driftwood.invocation.function;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.driftwood.cluster.Deadline;
-import dev.driftwood.continuation.mapped.MappedBytes;
+import dev.driftwood.base.Deadline;
 import dev.driftwood.store.object.StoreException;
 import dev.driftwood.store.read.ObjectReader;
+import dev.driftwood.wasm.mapped.MappedBytes;
 import java.io.OutputStream;
 import java.nio.ByteBuffer;
 import java.time.Duration;

@@ -2,9 +2,9 @@ package dev.driftwood.invocation.function;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.driftwood.cluster.Deadline;
-import dev.driftwood.cluster.consensus.Era;
+import dev.driftwood.base.Deadline;
 import dev.driftwood.invocation.MemoryCatalog;
+import dev.driftwood.replication.RecoveryEpoch;
 import dev.driftwood.store.catalog.Catalog;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.time.Duration;
@@ -21,7 +21,7 @@ class FunctionCatalogTest {
         var versions = new ArrayList<Long>();
 
         for (int era : new int[] {0, 47_000_000, 47_000_001, 500_000_000}) {
-            groups.reviveInto(new Era(era));
+            groups.reviveInto(new RecoveryEpoch(era));
             for (int i = 0; i < 2; i++) {
                 versions.add(catalog.change(Deadline.after(Duration.ofSeconds(30)), FunctionCatalog::nextVersion));
             }

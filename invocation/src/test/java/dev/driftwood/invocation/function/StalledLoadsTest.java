@@ -2,8 +2,8 @@ package dev.driftwood.invocation.function;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.driftwood.continuation.engine.aot.NativeEngine;
-import dev.driftwood.continuation.mapped.MappedBytes;
+import dev.driftwood.wasm.engine.aot.NativeEngine;
+import dev.driftwood.wasm.mapped.MappedBytes;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -34,7 +34,7 @@ class StalledLoadsTest {
         assertThat(loader.inputReader().lines().toList()).contains("it ended");
     }
 
-    /** Loads as {@link Modules} does. The code is empty, since the disk is met before it is looked at. */
+    /** Loads as {@link LoadedModules} does. The code is empty, since the disk is met before it is looked at. */
     static final class Loader {
         private Loader() {}
 

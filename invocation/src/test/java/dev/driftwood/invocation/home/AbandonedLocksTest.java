@@ -10,8 +10,8 @@ import dev.driftwood.continuation.Inputs;
 import dev.driftwood.continuation.Limits;
 import dev.driftwood.continuation.LoadedFunction;
 import dev.driftwood.continuation.Outcome;
+import dev.driftwood.continuation.RunSupervisor;
 import dev.driftwood.continuation.Step;
-import dev.driftwood.continuation.Supervisor;
 import dev.driftwood.continuation.local.LocalObjects;
 import dev.driftwood.continuation.local.LocalRunner;
 import dev.driftwood.continuation.run.FunctionRuntime;
@@ -149,7 +149,7 @@ class AbandonedLocksTest {
         var locks = new AbandonedLocks();
         var written = new ArrayList<String>();
         var _ = LocalRunner.onGuestThread(() -> {
-            Step step = sqlite.start(inputs("b/a.db", sql), Limits.DEFAULT, Supervisor.UNBOUNDED);
+            Step step = sqlite.start(inputs("b/a.db", sql), Limits.DEFAULT, RunSupervisor.UNBOUNDED);
             while (step instanceof Step.Yielded(var effect, var rest)) {
                 if (written.size() == writes) {
                     rest.close();

@@ -3,23 +3,23 @@ package dev.driftwood.invocation.home;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
-import dev.driftwood.cluster.Budget;
-import dev.driftwood.cluster.Deadline;
-import dev.driftwood.cluster.consensus.GroupCalls;
-import dev.driftwood.cluster.consensus.MachineId;
-import dev.driftwood.cluster.consensus.NotApplied;
-import dev.driftwood.cluster.consensus.state.Machines;
-import dev.driftwood.cluster.consensus.state.State;
-import dev.driftwood.cluster.consensus.state.StateMemory;
-import dev.driftwood.cluster.consensus.wire.Command;
-import dev.driftwood.cluster.consensus.wire.Reply;
-import dev.driftwood.cluster.map.Recipient;
-import dev.driftwood.cluster.map.ShardId;
+import dev.driftwood.base.Budget;
+import dev.driftwood.base.Deadline;
 import dev.driftwood.invocation.wire.Ending;
 import dev.driftwood.invocation.wire.FirstStep;
 import dev.driftwood.invocation.wire.Request;
 import dev.driftwood.invocation.wire.Stamp;
 import dev.driftwood.invocation.wire.Verdict;
+import dev.driftwood.replication.GroupCalls;
+import dev.driftwood.replication.MachineId;
+import dev.driftwood.replication.NotApplied;
+import dev.driftwood.replication.map.GroupRecipient;
+import dev.driftwood.replication.map.ShardId;
+import dev.driftwood.replication.state.MachineRegistry;
+import dev.driftwood.replication.state.ReplicaDatabase;
+import dev.driftwood.replication.state.RocksMemoryBudget;
+import dev.driftwood.replication.wire.Command;
+import dev.driftwood.replication.wire.Reply;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -42,17 +42,17 @@ class LargeRecordsTest implements GroupCalls {
             .build();
 
     private final HomeMachine machine = new HomeMachine();
-    private final Machines machines = new Machines();
-    private final StateMemory memory = new StateMemory(32 << 20);
+    private final MachineRegistry machines = new MachineRegistry();
+    private final RocksMemoryBudget memory = new RocksMemoryBudget(32 << 20);
     private final Budget budget = new Budget("functions", 32 << 20);
-    private final Homes homes = new Homes(this, Retention.DEFAULT, _ -> HOME, budget);
+    private final HomeClient homes = new HomeClient(this, RecordRetention.DEFAULT, _ -> HOME, budget);
     private final List<Command> log = new ArrayList<>();
-    private final State state;
+    private final ReplicaDatabase state;
     private long mostUnchargedBytes;
 
     LargeRecordsTest(@TempDir Path folder) {
         machines.register(machine);
-        state = new State(HOME, folder, memory);
+        state = new ReplicaDatabase(HOME, folder, memory);
     }
 
     @AfterEach
@@ -72,7 +72,7 @@ class LargeRecordsTest implements GroupCalls {
         assertThat(state.apply(1, log.size(), List.of(log.getLast()), machines)
                         .getFirst()
                         .getSerializedSize())
-                .isLessThan(Ledger.SMALL_ENTRY_BYTES);
+                .isLessThan(InvocationLedger.SMALL_ENTRY_BYTES);
     }
 
     @Test
@@ -81,7 +81,7 @@ class LargeRecordsTest implements GroupCalls {
 
         assertThat(homes.find("id").orElseThrow().getEnding().getResult()).hasSize(RESULT_BYTES);
 
-        assertThat(mostUnchargedBytes).isLessThan(Ledger.SMALL_ENTRY_BYTES);
+        assertThat(mostUnchargedBytes).isLessThan(InvocationLedger.SMALL_ENTRY_BYTES);
         assertThat(budget.usedBytes()).isZero();
     }
 
@@ -103,7 +103,7 @@ class LargeRecordsTest implements GroupCalls {
         }
 
         int commands = 1;
-        while (homes.expire(HOME, Retention.DEFAULT.periodsKept())) {
+        while (homes.expire(HOME, RecordRetention.DEFAULT.periodsKept())) {
             commands++;
         }
 
@@ -122,7 +122,7 @@ class LargeRecordsTest implements GroupCalls {
         assertThat(row(account).orElseThrow().asReadOnlyByteBuffer().getLong())
                 .isBetween(2L * RESULT_BYTES, 2L * RESULT_BYTES + 1024);
 
-        assertThat(homes.expire(HOME, Retention.DEFAULT.periodsKept())).isFalse();
+        assertThat(homes.expire(HOME, RecordRetention.DEFAULT.periodsKept())).isFalse();
 
         assertThat(row(account)).isEmpty();
     }
@@ -153,7 +153,7 @@ class LargeRecordsTest implements GroupCalls {
     }
 
     @Override
-    public ByteString propose(Recipient to, MachineId id, ByteString body, Deadline deadline) {
+    public ByteString propose(GroupRecipient to, MachineId id, ByteString body, Deadline deadline) {
         log.add(Command.newBuilder().setMachine(id.value()).setBody(body).build());
         return state.apply(1, log.size() - 1, List.of(log.getLast()), machines)
                 .getFirst()
@@ -161,7 +161,7 @@ class LargeRecordsTest implements GroupCalls {
     }
 
     @Override
-    public ByteString query(Recipient to, MachineId id, ByteString query, Deadline deadline) throws NotApplied {
+    public ByteString query(GroupRecipient to, MachineId id, ByteString query, Deadline deadline) throws NotApplied {
         ByteString reply = state.read(id.value(), (view, context) -> machine.query(query, view, context));
         mostUnchargedBytes = Math.max(mostUnchargedBytes, reply.size() - budget.usedBytes());
         return reply;

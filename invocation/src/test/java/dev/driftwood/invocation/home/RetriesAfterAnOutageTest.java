@@ -2,10 +2,6 @@ package dev.driftwood.invocation.home;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.driftwood.cluster.consensus.NotApplied;
-import dev.driftwood.cluster.liveness.ShardCircuitBreaker;
-import dev.driftwood.cluster.map.KeyHash;
-import dev.driftwood.cluster.map.ShardId;
 import dev.driftwood.invocation.LookUps;
 import dev.driftwood.invocation.wire.Blocked;
 import dev.driftwood.invocation.wire.Entry;
@@ -13,6 +9,10 @@ import dev.driftwood.invocation.wire.FirstStep;
 import dev.driftwood.invocation.wire.Intent;
 import dev.driftwood.invocation.wire.Request;
 import dev.driftwood.invocation.wire.Stamp;
+import dev.driftwood.replication.NotApplied;
+import dev.driftwood.replication.liveness.ShardCircuitBreaker;
+import dev.driftwood.replication.map.KeyHash;
+import dev.driftwood.replication.map.ShardId;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayDeque;
@@ -25,10 +25,10 @@ import org.junit.jupiter.api.Test;
 class RetriesAfterAnOutageTest extends ReviewedHome {
     private final Queue<Runnable> probes = new ArrayDeque<>();
     private final ShardCircuitBreaker breaker = new ShardCircuitBreaker(new Shards(), probes::add, () -> now);
-    private Recovery recovery = recoveryOn(LookUps.breakerOfOneHealthyShard(), Instant.EPOCH);
+    private InvocationRecovery recovery = recoveryOn(LookUps.breakerOfOneHealthyShard(), Instant.EPOCH);
     private boolean isOtherShardDown;
 
-    private Recovery recoveryOn(ShardCircuitBreaker breaker, Instant bootedAt) {
+    private InvocationRecovery recoveryOn(ShardCircuitBreaker breaker, Instant bootedAt) {
         return recoveryOn(breaker, LookUps.thatFirst(_ -> {}), bootedAt, Instant.EPOCH);
     }
 
@@ -38,7 +38,7 @@ class RetriesAfterAnOutageTest extends ReviewedHome {
             block("id" + i, Duration.ZERO, false);
         }
 
-        reviewFor(Recovery.QUIET.plusSeconds(1));
+        reviewFor(InvocationRecovery.QUIET.plusSeconds(1));
 
         assertThat(started).containsExactly("id0", "id1", "id2");
     }
@@ -49,7 +49,7 @@ class RetriesAfterAnOutageTest extends ReviewedHome {
             block("id" + i, Duration.ofSeconds(18), true);
         }
 
-        reviewFor(Recovery.QUIET.plus(REVIEW_INTERVAL));
+        reviewFor(InvocationRecovery.QUIET.plus(REVIEW_INTERVAL));
 
         assertThat(started).hasSize(10);
     }
@@ -81,7 +81,7 @@ class RetriesAfterAnOutageTest extends ReviewedHome {
     void anAttemptThatStoppedAtASilentShardIsNotCountedAsLost() throws Exception {
         block("id", Duration.ZERO, false);
 
-        reviewFor(Recovery.QUIET.plus(REVIEW_INTERVAL));
+        reviewFor(InvocationRecovery.QUIET.plus(REVIEW_INTERVAL));
 
         assertThat(homes.find("id").orElseThrow().getExcused()).isOne();
     }
@@ -146,7 +146,7 @@ class RetriesAfterAnOutageTest extends ReviewedHome {
 
     @Test
     void successorsStartAFewAtATime() throws Exception {
-        var entries = new Entries.Editor(table);
+        var entries = new LedgerTable.Editor(table);
         for (int i = 0; i < 100; i++) {
             var successor = Entry.newBuilder().setAttempts(1);
             successor
@@ -156,12 +156,12 @@ class RetriesAfterAnOutageTest extends ReviewedHome {
                     .getInheritanceBuilder()
                     .setPredecessors(1);
             Entry added = entries.add(successor);
-            entries.suspend(added, Deliveries.waitAfter(added));
+            entries.suspend(added, TriggerDeliveries.waitAfter(added));
         }
 
         reviewFor(Duration.ofSeconds(2));
 
-        assertThat(started).hasSize(Recovery.MAX_RUNNING_SUCCESSORS);
+        assertThat(started).hasSize(InvocationRecovery.MAX_RUNNING_SUCCESSORS);
     }
 
     private InvocationNumber accept(String id) throws HomeUnreachable {

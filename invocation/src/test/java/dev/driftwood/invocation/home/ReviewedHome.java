@@ -1,20 +1,20 @@
 package dev.driftwood.invocation.home;
 
 import com.google.protobuf.ByteString;
-import dev.driftwood.cluster.Deadline;
-import dev.driftwood.cluster.consensus.Context;
-import dev.driftwood.cluster.consensus.GroupCalls;
-import dev.driftwood.cluster.consensus.MachineId;
-import dev.driftwood.cluster.consensus.MemoryTable;
-import dev.driftwood.cluster.consensus.Replica;
-import dev.driftwood.cluster.consensus.Roster;
-import dev.driftwood.cluster.consensus.TableView;
-import dev.driftwood.cluster.liveness.ShardCircuitBreaker;
-import dev.driftwood.cluster.map.GroupId;
-import dev.driftwood.cluster.map.HashRange;
-import dev.driftwood.cluster.map.Recipient;
-import dev.driftwood.cluster.map.ShardId;
+import dev.driftwood.base.Deadline;
 import dev.driftwood.invocation.wire.Verdict;
+import dev.driftwood.replication.ApplyContext;
+import dev.driftwood.replication.CommittedMembers;
+import dev.driftwood.replication.GroupCalls;
+import dev.driftwood.replication.MachineId;
+import dev.driftwood.replication.MemoryTable;
+import dev.driftwood.replication.Replica;
+import dev.driftwood.replication.TableView;
+import dev.driftwood.replication.liveness.ShardCircuitBreaker;
+import dev.driftwood.replication.map.GroupId;
+import dev.driftwood.replication.map.GroupRecipient;
+import dev.driftwood.replication.map.HashRange;
+import dev.driftwood.replication.map.ShardId;
 import dev.driftwood.store.ObjectCalls;
 import java.time.Duration;
 import java.time.Instant;
@@ -23,29 +23,29 @@ import java.util.List;
 import java.util.function.BiFunction;
 
 /** One replica that leads a home, on a node of two cores whose clock the test moves. Attempts are started and never run. */
-abstract class ReviewedHome implements GroupCalls, Replica, Recovery.Runner {
+abstract class ReviewedHome implements GroupCalls, Replica, InvocationRecovery.Runner {
     static final ShardId HOME = new ShardId(1);
     static final Duration REVIEW_INTERVAL = Duration.ofMillis(100);
 
     final MemoryTable table = new MemoryTable();
-    final Homes homes = new Homes(this);
+    final HomeClient homes = new HomeClient(this);
     final List<String> started = new ArrayList<>();
     HashRange range = HashRange.ALL;
     long now;
     boolean hasRoom = true;
     private long index;
 
-    Recovery recoveryOn(ShardCircuitBreaker breaker, ObjectCalls store, Instant bootedAt, Instant startedAt) {
+    InvocationRecovery recoveryOn(ShardCircuitBreaker breaker, ObjectCalls store, Instant bootedAt, Instant startedAt) {
         return recoveryOf(HOME, breaker, store, bootedAt, startedAt);
     }
 
-    Recovery recoveryOf(
+    InvocationRecovery recoveryOf(
             ShardId home, ShardCircuitBreaker breaker, ObjectCalls store, Instant bootedAt, Instant startedAt) {
-        return new Recovery(
+        return new InvocationRecovery(
                 home,
-                new Recovery.Surroundings(
+                new InvocationRecovery.Surroundings(
                         homes,
-                        new Closing(homes, store),
+                        new AbortProtocol(homes, store),
                         breaker,
                         this,
                         new RetryPace(2, () -> now),
@@ -82,13 +82,13 @@ abstract class ReviewedHome implements GroupCalls, Replica, Recovery.Runner {
     }
 
     @Override
-    public ByteString propose(Recipient to, MachineId machine, ByteString command, Deadline deadline) {
+    public ByteString propose(GroupRecipient to, MachineId machine, ByteString command, Deadline deadline) {
         index++;
         return new HomeMachine().apply(command, table, context());
     }
 
     @Override
-    public ByteString query(Recipient to, MachineId machine, ByteString query, Deadline deadline) {
+    public ByteString query(GroupRecipient to, MachineId machine, ByteString query, Deadline deadline) {
         return new HomeMachine().query(query, table, context());
     }
 
@@ -108,12 +108,12 @@ abstract class ReviewedHome implements GroupCalls, Replica, Recovery.Runner {
     }
 
     @Override
-    public Context context() {
-        return new Context(HOME, index, Roster.UNKNOWN, range);
+    public ApplyContext context() {
+        return new ApplyContext(HOME, index, CommittedMembers.UNKNOWN, range);
     }
 
     @Override
-    public <T> T read(MachineId machine, BiFunction<TableView, Context, T> reader) {
+    public <T> T read(MachineId machine, BiFunction<TableView, ApplyContext, T> reader) {
         return reader.apply(table, context());
     }
 }

@@ -3,14 +3,7 @@ package dev.driftwood.invocation.home;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
-import dev.driftwood.cluster.Deadline;
-import dev.driftwood.cluster.consensus.MachineId;
-import dev.driftwood.cluster.consensus.NotApplied;
-import dev.driftwood.cluster.liveness.ShardCircuitBreaker;
-import dev.driftwood.cluster.map.HashRange;
-import dev.driftwood.cluster.map.KeyHash;
-import dev.driftwood.cluster.map.Recipient;
-import dev.driftwood.cluster.map.ShardId;
+import dev.driftwood.base.Deadline;
 import dev.driftwood.invocation.wire.Blocked;
 import dev.driftwood.invocation.wire.Command;
 import dev.driftwood.invocation.wire.Entry;
@@ -18,6 +11,13 @@ import dev.driftwood.invocation.wire.FirstStep;
 import dev.driftwood.invocation.wire.Intent;
 import dev.driftwood.invocation.wire.Request;
 import dev.driftwood.invocation.wire.Stamp;
+import dev.driftwood.replication.MachineId;
+import dev.driftwood.replication.NotApplied;
+import dev.driftwood.replication.liveness.ShardCircuitBreaker;
+import dev.driftwood.replication.map.GroupRecipient;
+import dev.driftwood.replication.map.HashRange;
+import dev.driftwood.replication.map.KeyHash;
+import dev.driftwood.replication.map.ShardId;
 import dev.driftwood.store.ObjectCalls;
 import dev.driftwood.store.object.StoreException;
 import dev.driftwood.store.object.WriteResult;
@@ -52,7 +52,7 @@ class SlowShardsTest extends ReviewedHome implements ShardCircuitBreaker.Shards 
                 }
                 return new WriteResult.Written(1, 0, "");
             });
-    private Recovery recovery = recoveryOn(breaker, store, Instant.EPOCH, STARTED_AT);
+    private InvocationRecovery recovery = recoveryOn(breaker, store, Instant.EPOCH, STARTED_AT);
 
     @Test
     void theSilenceOfAShardWithSlowDisksEarnsNoNewTime() throws Exception {
@@ -300,7 +300,7 @@ class SlowShardsTest extends ReviewedHome implements ShardCircuitBreaker.Shards 
     void itDoesGoOnOnceTheyAreQuick() throws Exception {
         leaveATriggersWorkHalfDoneOnSlowDisks();
         stepOfAnEnding = Duration.ZERO;
-        reviewUntil(Watch.PROMISED_TIME.multipliedBy(2));
+        reviewUntil(AttemptLiveness.PROMISED_TIME.multipliedBy(2));
 
         assertThat(started).isNotEmpty();
     }
@@ -309,10 +309,10 @@ class SlowShardsTest extends ReviewedHome implements ShardCircuitBreaker.Shards 
         InvocationNumber number = accept(TRIGGERED_ID);
         Entry.Builder triggered = homes.find(TRIGGERED_ID).orElseThrow().toBuilder();
         triggered.getRequestBuilder().getOriginBuilder().setSubscription(1);
-        new Entries.Editor(table).update(triggered);
+        new LedgerTable.Editor(table).update(triggered);
         homes.block(number, Blocked.newBuilder().setName("test/written").build());
         stepOfAnEnding = Duration.ofSeconds(3);
-        reviewUntil(Watch.PROMISED_TIME);
+        reviewUntil(AttemptLiveness.PROMISED_TIME);
     }
 
     private void blockWhileCommitsAreSlowFor(Duration time) throws HomeUnreachable, NotApplied {
@@ -341,11 +341,11 @@ class SlowShardsTest extends ReviewedHome implements ShardCircuitBreaker.Shards 
 
     private void assertThatItNowEndsInTimeWithCommitsOf(Duration each) throws HomeUnreachable, NotApplied {
         stepOfAnEnding = each;
-        while (!entry().hasEnding() && now < Watch.PROMISED_TIME.toNanos()) {
+        while (!entry().hasEnding() && now < AttemptLiveness.PROMISED_TIME.toNanos()) {
             reviewUntil(Duration.ofNanos(now + 1));
         }
 
-        assertThat(Duration.ofNanos(now)).as("the time to its outcome").isLessThan(Watch.PROMISED_TIME);
+        assertThat(Duration.ofNanos(now)).as("the time to its outcome").isLessThan(AttemptLiveness.PROMISED_TIME);
     }
 
     /** It runs until the promised time is over, which began when the holders could hear each other. */
@@ -353,7 +353,7 @@ class SlowShardsTest extends ReviewedHome implements ShardCircuitBreaker.Shards 
         sentAt = STARTED_AT.minusSeconds(5);
         acceptAndBlock();
         electAfter(time);
-        reviewUntil(Watch.PROMISED_TIME);
+        reviewUntil(AttemptLiveness.PROMISED_TIME);
     }
 
     private void restartWithOneSuspendedAndElectAfter(Duration time) throws HomeUnreachable, NotApplied {
@@ -364,7 +364,7 @@ class SlowShardsTest extends ReviewedHome implements ShardCircuitBreaker.Shards 
                 .setAttempts(1)
                 .setIntents(1)
                 .setKeyHash(KeyHash.of("test/written").value())
-                .setAgeMillis(Watch.AGE_AFTER_OUTAGE.toMillis());
+                .setAgeMillis(AttemptLiveness.AGE_AFTER_OUTAGE.toMillis());
         assertThat(homes.suspend(number, suspend.build())).isTrue();
         electAfter(time);
     }
@@ -373,7 +373,7 @@ class SlowShardsTest extends ReviewedHome implements ShardCircuitBreaker.Shards 
     private void splitOff() throws NotApplied {
         long hash = InvocationIds.homeOf("id").value();
         range = new HashRange(hash, hash);
-        Recovery child = recoveryOf(CHILD, breaker, store, Instant.EPOCH, STARTED_AT);
+        InvocationRecovery child = recoveryOf(CHILD, breaker, store, Instant.EPOCH, STARTED_AT);
         child.inheritFrom(List.of(recovery), this);
         recovery = child;
     }
@@ -454,8 +454,8 @@ class SlowShardsTest extends ReviewedHome implements ShardCircuitBreaker.Shards 
     }
 
     @Override
-    public ByteString propose(Recipient to, MachineId machine, ByteString command, Deadline deadline) {
-        Command parsed = Entries.parse(Command.parser(), command);
+    public ByteString propose(GroupRecipient to, MachineId machine, ByteString command, Deadline deadline) {
+        Command parsed = LedgerTable.parse(Command.parser(), command);
         now += parsed.hasClose() || parsed.hasFail() ? stepOfAnEnding.toNanos() : 0;
         return super.propose(to, machine, command, deadline);
     }

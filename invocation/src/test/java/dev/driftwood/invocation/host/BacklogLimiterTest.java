@@ -2,7 +2,7 @@ package dev.driftwood.invocation.host;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.driftwood.cluster.load.Flow;
+import dev.driftwood.base.load.Flow;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.Stream;

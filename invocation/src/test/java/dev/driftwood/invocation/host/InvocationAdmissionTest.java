@@ -2,9 +2,9 @@ package dev.driftwood.invocation.host;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.driftwood.cluster.load.AdmissionController;
-import dev.driftwood.invocation.placement.Forecast;
+import dev.driftwood.base.load.AdmissionController;
 import dev.driftwood.invocation.placement.HotObjects;
+import dev.driftwood.invocation.placement.LegForecast;
 import dev.driftwood.invocation.wire.AppliedWrite;
 import dev.driftwood.invocation.wire.Code;
 import dev.driftwood.invocation.wire.Ending;
@@ -216,8 +216,8 @@ class InvocationAdmissionTest {
         heat.noteReported("photos/viral", 400);
         admission
                 .observerOf(request("photos/viral"))
-                .joinedQueue(Duration.ofSeconds(1), new Forecast(0, CPU.toNanos()));
-        admission.observerOf(request("photos/any")).joinedQueue(Duration.ZERO, new Forecast(0, CPU.toNanos()));
+                .joinedQueue(Duration.ofSeconds(1), new LegForecast(0, CPU.toNanos()));
+        admission.observerOf(request("photos/any")).joinedQueue(Duration.ZERO, new LegForecast(0, CPU.toNanos()));
 
         assertThat(admittedOfTwenty(() -> {}, () -> admits("photos/viral"))).isLessThan(5);
         assertThat(admittedOfTwenty(() -> {}, () -> admits("photos/any"))).isEqualTo(20);
@@ -243,7 +243,7 @@ class InvocationAdmissionTest {
         learn(1);
         Runnable othersQueue = () -> admission
                 .observerOf(request("photos/any"))
-                .joinedQueue(Duration.ofMillis(200), new Forecast(0, CPU.toNanos()));
+                .joinedQueue(Duration.ofMillis(200), new LegForecast(0, CPU.toNanos()));
 
         assertThat(admittedOfTwenty(othersQueue, () -> admission.admitRetry(CPU)))
                 .isEqualTo(20);
@@ -255,8 +255,9 @@ class InvocationAdmissionTest {
     void aQueueAtTheGatewayHoldsAFlowBackThoughItsFunctionsGoOnToIdleNodes() {
         learn(1);
         ownShortQueue = Duration.ofMillis(300);
-        Runnable idleHolder = () ->
-                admission.observerOf(request("photos/any")).joinedQueue(Duration.ZERO, new Forecast(0, CPU.toNanos()));
+        Runnable idleHolder = () -> admission
+                .observerOf(request("photos/any"))
+                .joinedQueue(Duration.ZERO, new LegForecast(0, CPU.toNanos()));
 
         assertThat(admittedOfTwenty(idleHolder, () -> admits("photos/any"))).isLessThan(6);
     }

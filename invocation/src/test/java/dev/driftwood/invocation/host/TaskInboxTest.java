@@ -3,9 +3,9 @@ package dev.driftwood.invocation.host;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
-import dev.driftwood.cluster.Budget;
-import dev.driftwood.invocation.memory.Lodger;
-import dev.driftwood.invocation.memory.Lodgings;
+import dev.driftwood.base.Budget;
+import dev.driftwood.invocation.memory.GuestMemoryLease;
+import dev.driftwood.invocation.memory.GuestMemoryPool;
 import dev.driftwood.invocation.memory.SpillFolder;
 import dev.driftwood.invocation.wire.TaskEnding;
 import dev.driftwood.invocation.wire.TaskReport;
@@ -25,19 +25,19 @@ class TaskInboxTest {
             .build();
 
     private final Budget budget = new Budget("functions", 36 * MIB);
-    private final Lodgings lodgings;
-    private final Lodger parent;
+    private final GuestMemoryPool guestMemoryPool;
+    private final GuestMemoryLease parent;
     private final TaskInbox inbox;
 
     TaskInboxTest(@TempDir Path folder) throws IOException {
-        lodgings = new Lodgings(budget, new SpillFolder(folder, MIB), () -> () -> {});
-        parent = lodgings.newLodger(1, () -> 0);
+        guestMemoryPool = new GuestMemoryPool(budget, new SpillFolder(folder, MIB), () -> () -> {});
+        parent = guestMemoryPool.newLodger(1, () -> 0);
         inbox = new TaskInbox(parent);
     }
 
     @AfterEach
     void close() {
-        lodgings.close();
+        guestMemoryPool.close();
     }
 
     @Test

@@ -2,24 +2,24 @@ package dev.driftwood.invocation.host;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.driftwood.cluster.Budget;
-import dev.driftwood.cluster.transport.Transport;
+import dev.driftwood.base.Budget;
 import dev.driftwood.continuation.Outcome;
+import dev.driftwood.continuation.ResourceUsage;
 import dev.driftwood.continuation.Step;
-import dev.driftwood.continuation.Usage;
 import dev.driftwood.invocation.LoneTransport;
 import dev.driftwood.invocation.attempt.Attempt;
-import dev.driftwood.invocation.attempt.Gateways;
-import dev.driftwood.invocation.memory.Lodger;
-import dev.driftwood.invocation.memory.Lodgings;
+import dev.driftwood.invocation.attempt.WaitingGateways;
+import dev.driftwood.invocation.memory.GuestMemoryLease;
+import dev.driftwood.invocation.memory.GuestMemoryPool;
 import dev.driftwood.invocation.memory.SpillFolder;
-import dev.driftwood.invocation.placement.Forecast;
-import dev.driftwood.invocation.placement.Habits;
-import dev.driftwood.invocation.placement.Journey;
+import dev.driftwood.invocation.placement.AttemptTrace;
+import dev.driftwood.invocation.placement.FunctionProfiles;
+import dev.driftwood.invocation.placement.LegForecast;
 import dev.driftwood.invocation.wire.Code;
 import dev.driftwood.invocation.wire.Intent;
 import dev.driftwood.invocation.wire.Request;
 import dev.driftwood.invocation.wire.Verdict;
+import dev.driftwood.net.transport.Transport;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
 import java.nio.file.Path;
@@ -100,20 +100,22 @@ class WorkerPoolTest {
                 .toList());
         var _ = runAnotherFunction();
         var heldBack = new CompletableFuture<Request>();
-        Gateways gateway = (request, first) -> {
+        WaitingGateways gateway = (request, first) -> {
             if (first.hasHeldBack()) {
                 heldBack.complete(request);
             }
             return Optional.empty();
         };
-        Attempt early = Attempt.beginEarly(Request.getDefaultInstance(), new Journey.Stop("node", new Habits()));
+        Attempt early =
+                Attempt.beginEarly(Request.getDefaultInstance(), new AttemptTrace.Stop("node", new FunctionProfiles()));
 
         try (Transport transport = LoneTransport.open();
-                var lodgings = new Lodgings(new Budget("functions", 1 << 20), new SpillFolder(folder, 0), pool);
-                Lodger lodger = lodgings.newLodger(0, early::heapBytes)) {
-            var reports = new Reports(transport, null, gateway, null, pool);
-            reports.add(new Visit(early, lodger));
-            reports.send();
+                var guestMemoryPool =
+                        new GuestMemoryPool(new Budget("functions", 1 << 20), new SpillFolder(folder, 0), pool);
+                GuestMemoryLease lease = guestMemoryPool.newLodger(0, early::heapBytes)) {
+            var attemptHeartbeats = new AttemptHeartbeats(transport, null, gateway, null, pool);
+            attemptHeartbeats.add(new LocalAttempt(early, lease));
+            attemptHeartbeats.send();
 
             assertThat(heldBack).succeedsWithin(Duration.ofSeconds(30)).isEqualTo(early.request());
         }
@@ -153,12 +155,12 @@ class WorkerPoolTest {
         while (!end.isDone() && (threads.getCurrentThreadCpuTime() < leastNanos || !mayFinish.tryAcquire())) {
             Thread.onSpinWait();
         }
-        return new Step.Finished(new Outcome.Succeeded("", ""), new Usage(Duration.ZERO, 0, 0, List.of()));
+        return new Step.Finished(new Outcome.Succeeded("", ""), new ResourceUsage(Duration.ZERO, 0, 0, List.of()));
     }
 
     private Step runAnotherFunction() {
         var request = Request.newBuilder().setCode(Code.newBuilder().setHash("another"));
-        Attempt attempt = Attempt.beginEarly(request.build(), new Journey.Stop("node", new Habits()));
+        Attempt attempt = Attempt.beginEarly(request.build(), new AttemptTrace.Stop("node", new FunctionProfiles()));
         return pool.run(attempt, () -> Step.Abandoned.CANCELLED);
     }
 
@@ -227,10 +229,11 @@ class WorkerPoolTest {
 
     @Test
     void whileAFunctionsTurnsWaitForMemoryItsNewRunsDoNotBeginAndFillTheNode(@TempDir Path folder) throws Exception {
-        try (var lodgings = new Lodgings(new Budget("functions", 1 << 20), new SpillFolder(folder, 0), pool)) {
+        try (var guestMemoryPool =
+                new GuestMemoryPool(new Budget("functions", 1 << 20), new SpillFolder(folder, 0), pool)) {
             Supplier<Thread> caller = () -> Thread.startVirtualThread(() -> {
                 Attempt attempt = attempt(Duration.ofSeconds(5));
-                attempt.lodgeWith(lodgings.newLodger(0, () -> 0));
+                attempt.lodgeWith(guestMemoryPool.newLodger(0, () -> 0));
                 pool.run(attempt, () -> {
                     try (var _ = pool.begin()) {
                         started.release();
@@ -279,9 +282,10 @@ class WorkerPoolTest {
     }
 
     private static Attempt attempt(Verdict granted, Duration expected) {
-        var habits = new Habits();
-        Attempt attempt = Attempt.begin(granted, new Journey.Stop("node", habits));
-        habits.learn(attempt.journey().code(), attempt.journey().leg(), new Forecast(0, expected.toNanos()));
+        var functionProfiles = new FunctionProfiles();
+        Attempt attempt = Attempt.begin(granted, new AttemptTrace.Stop("node", functionProfiles));
+        functionProfiles.learn(
+                attempt.journey().code(), attempt.journey().leg(), new LegForecast(0, expected.toNanos()));
         return attempt;
     }
 }

@@ -2,13 +2,13 @@ package dev.driftwood.invocation.memory;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.driftwood.cluster.Budget;
+import dev.driftwood.base.Budget;
 import dev.driftwood.continuation.Answer;
 import dev.driftwood.continuation.BothEngines;
 import dev.driftwood.continuation.Continuation;
 import dev.driftwood.continuation.Effect;
 import dev.driftwood.continuation.Guests;
-import dev.driftwood.continuation.InputLook;
+import dev.driftwood.continuation.InputQuery;
 import dev.driftwood.continuation.Inputs;
 import dev.driftwood.continuation.InvalidContinuationException;
 import dev.driftwood.continuation.Limits;
@@ -41,7 +41,7 @@ class CombinationsTest {
     private static final int SEEDS = 60;
     private static final BothEngines FUNCTION = Guests.c(SelfCheck.GUEST).deployed(Limits.DEFAULT);
     private static final SelfCheck CHECK = new SelfCheck(List.of("b/0", "b/1", "b/2", "b/3"), 4, 256);
-    private static final InputLook LATE = new InputLook(InputLook.Kind.VALUE, "/late");
+    private static final InputQuery LATE = new InputQuery(InputQuery.Kind.VALUE, "/late");
 
     private enum Event {
         SPILL,
@@ -56,16 +56,17 @@ class CombinationsTest {
 
     private final Budget budget = new Budget("functions", 1 << 30);
     private final Set<Event> seen = EnumSet.noneOf(Event.class);
-    private Lodgings lodgings;
+    private GuestMemoryPool guestMemoryPool;
 
     @BeforeEach
     void open(@TempDir Path folder) throws IOException {
-        lodgings = new Lodgings(budget, new SpillFolder(folder, 1 << 30, Duration.ofMinutes(5)), () -> () -> {});
+        guestMemoryPool =
+                new GuestMemoryPool(budget, new SpillFolder(folder, 1 << 30, Duration.ofMinutes(5)), () -> () -> {});
     }
 
     @AfterEach
     void close() {
-        lodgings.close();
+        guestMemoryPool.close();
     }
 
     @Test
@@ -103,7 +104,7 @@ class CombinationsTest {
 
         /** It begins as a leader whose late argument differs, and takes that run over just before it looks. */
         Step.Finished run(Inputs ofLeader) {
-            return handle(lodged(lodger -> FUNCTION.start(ofLeader, Limits.DEFAULT, lodger)));
+            return handle(lodged(lease -> FUNCTION.start(ofLeader, Limits.DEFAULT, lease)));
         }
 
         private Step.Finished handle(Step first) {
@@ -138,7 +139,7 @@ class CombinationsTest {
         }
 
         private boolean maybeSpill(Step.Yielded paused) {
-            boolean isSpilled = random.nextInt(8) == 0 && ((Parked) paused.rest()).spill();
+            boolean isSpilled = random.nextInt(8) == 0 && ((ParkedContinuation) paused.rest()).spill();
             if (isSpilled) {
                 seen.add(paused.effect() instanceof Effect.Refetch ? Event.SPILL_AT_A_REFETCH : Event.SPILL);
             }
@@ -175,11 +176,11 @@ class CombinationsTest {
 
         private Step.Yielded copy(Step.Yielded original, boolean isShared) {
             var encoded = MemorySegment.ofArray(original.rest().encode());
-            return (Step.Yielded) lodged(lodger -> {
+            return (Step.Yielded) lodged(lease -> {
                 try {
                     return isShared
-                            ? FUNCTION.restoreForAnother(encoded, inputs, lodger)
-                            : FUNCTION.restore(encoded, lodger);
+                            ? FUNCTION.restoreForAnother(encoded, inputs, lease)
+                            : FUNCTION.restore(encoded, lease);
                 } catch (InvalidContinuationException e) {
                     throw new AssertionError(e);
                 }
@@ -187,9 +188,9 @@ class CombinationsTest {
         }
     }
 
-    private Step lodged(Function<Lodger, Step> opening) {
-        Lodger lodger = lodgings.newLodger(0, () -> 0);
-        return lodger.park(opening.apply(lodger), FUNCTION);
+    private Step lodged(Function<GuestMemoryLease, Step> opening) {
+        GuestMemoryLease lease = guestMemoryPool.newLodger(0, () -> 0);
+        return lease.park(opening.apply(lease), FUNCTION);
     }
 
     private static List<Effect> ofItsHistory(List<Effect> effects) {

@@ -2,7 +2,7 @@ package dev.driftwood.invocation.memory;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.driftwood.cluster.Budget;
+import dev.driftwood.base.Budget;
 import org.junit.jupiter.api.Test;
 
 class CompilerMemoryTest {

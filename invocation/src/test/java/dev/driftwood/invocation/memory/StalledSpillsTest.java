@@ -4,13 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 
 import com.google.protobuf.ByteString;
-import dev.driftwood.cluster.Budget;
+import dev.driftwood.base.Budget;
 import dev.driftwood.continuation.Answer;
 import dev.driftwood.continuation.Continuation;
+import dev.driftwood.continuation.ContinuationBytes;
 import dev.driftwood.continuation.Effect;
-import dev.driftwood.continuation.Encoding;
+import dev.driftwood.continuation.ResourceUsage;
 import dev.driftwood.continuation.Step;
-import dev.driftwood.continuation.Usage;
 import dev.driftwood.invocation.Reserving;
 import java.io.IOException;
 import java.io.RandomAccessFile;
@@ -41,32 +41,32 @@ class StalledSpillsTest {
     @TempDir
     Path folder;
 
-    private Lodgings lodgings;
-    private Lodger lodger;
+    private GuestMemoryPool guestMemoryPool;
+    private GuestMemoryLease lease;
 
     @BeforeEach
     void open() throws IOException {
         var spills = new SpillFolder(folder, MIB, Duration.ofSeconds(2));
-        lodgings = new Lodgings(new Budget("functions", 100 * MIB), spills, () -> () -> {});
-        lodger = lodgings.newLodger(0, () -> 0);
+        guestMemoryPool = new GuestMemoryPool(new Budget("functions", 100 * MIB), spills, () -> () -> {});
+        lease = guestMemoryPool.newLodger(0, () -> 0);
     }
 
     @AfterEach
     void close() {
         diskRecovers.complete(null);
-        lodgings.close();
+        guestMemoryPool.close();
     }
 
     @Test
     void aWriteThatStallsHoldsUpNeitherItsOwnerNorAnotherContinuation() throws Exception {
-        Parked stalled = park(new Stalling(1));
+        ParkedContinuation stalled = park(new Stalling(1));
         do {
             // On a busy disk the file may be late, which leaves the continuation in memory.
             assertThat(stalled.spill()).isFalse();
         } while (!writeBegan.isDone());
 
         assertThat(stalled.resume(ANSWER)).isEqualTo(Step.Abandoned.OUT_OF_BUDGET);
-        Parked next = park(new Reserving(lodger, MIB));
+        ParkedContinuation next = park(new Reserving(lease, MIB));
         assertThat(next.spill()).isFalse();
         assertThat(next.encodedBytes()).isOne();
         assertThat(closed).as("while it is being read").isNotDone();
@@ -79,7 +79,7 @@ class StalledSpillsTest {
     /** A pipe stands in for the file that does not open. */
     @Test
     void aSpillThatTheDiskDoesNotGiveBackIsComputedAgain() throws Exception {
-        Parked parked = spillUntilItWorks();
+        ParkedContinuation parked = spillUntilItWorks();
         Path pipe = stallEveryFile();
 
         assertThat(parked.resume(ANSWER)).isEqualTo(Step.Abandoned.OUT_OF_BUDGET);
@@ -91,7 +91,7 @@ class StalledSpillsTest {
         var spills = new SpillFolder(folder, MIB, Duration.ofSeconds(10));
         var large = new Stalling(MIB);
         diskRecovers.complete(null);
-        Encoding encoding = spills.write(large).read();
+        ContinuationBytes encoding = spills.write(large).read();
         long lent = encoding.pieceAt(0).byteSize();
         Path pipe = stallEveryFile();
 
@@ -114,9 +114,9 @@ class StalledSpillsTest {
         return pipe;
     }
 
-    private Parked spillUntilItWorks() {
+    private ParkedContinuation spillUntilItWorks() {
         while (true) {
-            Parked parked = park(new Reserving(lodger, MIB));
+            ParkedContinuation parked = park(new Reserving(lease, MIB));
             if (parked.spill()) {
                 return parked;
             }
@@ -124,9 +124,9 @@ class StalledSpillsTest {
         }
     }
 
-    private Parked park(Continuation rest) {
+    private ParkedContinuation park(Continuation rest) {
         Step step = new Step.Yielded(new Effect.Append("test/output", ByteString.EMPTY), rest);
-        return (Parked) ((Step.Yielded) lodger.park(step, Reserving.NEVER_RESTORED)).rest();
+        return (ParkedContinuation) ((Step.Yielded) lease.park(step, Reserving.NEVER_RESTORED)).rest();
     }
 
     /** Its encoding waits as it would for a page of the mapped file. */
@@ -164,8 +164,8 @@ class StalledSpillsTest {
         }
 
         @Override
-        public Usage usage() {
-            return new Usage(Duration.ZERO, 0, 0, List.of());
+        public ResourceUsage usage() {
+            return new ResourceUsage(Duration.ZERO, 0, 0, List.of());
         }
 
         @Override

@@ -2,16 +2,16 @@ package dev.driftwood.invocation.placement;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.driftwood.cluster.identity.NodeId;
-import dev.driftwood.cluster.map.KeyHash;
+import dev.driftwood.net.identity.NodeId;
+import dev.driftwood.replication.map.KeyHash;
 import java.time.Duration;
 import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
 
 class HotObjectServersTest {
-    private static final Forecast THUMBNAIL =
-            new Forecast(6 << 20, Duration.ofMillis(48).toNanos());
+    private static final LegForecast THUMBNAIL =
+            new LegForecast(6 << 20, Duration.ofMillis(48).toNanos());
     private static final KeyHash CAT = KeyHash.of("photos/cat");
 
     private final List<NodeId> nodes =
@@ -27,7 +27,7 @@ class HotObjectServersTest {
     @Test
     void workThatComputesForLongGetsNoDeputiesWhoseCopiesWouldHardlyBeRead() {
         assertThat(HotObjectServers.countFor(
-                        30, new Forecast(6 << 20, Duration.ofSeconds(2).toNanos()), 2))
+                        30, new LegForecast(6 << 20, Duration.ofSeconds(2).toNanos()), 2))
                 .isEqualTo(6);
     }
 

@@ -2,8 +2,8 @@ package dev.driftwood.invocation.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.driftwood.cluster.map.ShardId;
 import dev.driftwood.invocation.wire.Entry;
+import dev.driftwood.replication.map.ShardId;
 import dev.driftwood.testing.ExpectedToFail;
 import java.time.Duration;
 import java.util.Arrays;

@@ -2,9 +2,9 @@ package dev.driftwood.invocation.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.driftwood.cluster.balance.FirstMap;
-import dev.driftwood.cluster.map.ShardId;
+import dev.driftwood.cluster.balance.InitialLayout;
 import dev.driftwood.invocation.wire.Entry;
+import dev.driftwood.replication.map.ShardId;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
@@ -63,7 +63,7 @@ final class FailingMachines extends Simulation implements MachineFaults.Observer
     }
 
     private FailingMachines(long seed, Sabotage sabotage, Shape shape) {
-        super(seed, Workload.FAILING_MACHINES, sabotage, shape.nodes(), shape.nodes() * FirstMap.SHARDS_PER_NODE);
+        super(seed, Workload.FAILING_MACHINES, sabotage, shape.nodes(), shape.nodes() * InitialLayout.SHARDS_PER_NODE);
         cluster = new SimulatedCluster(time, random, sabotage, shape.nodes(), shape.racks());
         network.serveOnlyWhile(cluster::isServing);
     }

@@ -1,8 +1,8 @@
 package dev.driftwood.invocation.simulation;
 
-import dev.driftwood.cluster.map.GroupId;
 import dev.driftwood.invocation.simulation.SimulatedMachine.Disk;
 import dev.driftwood.invocation.simulation.SimulatedMachine.State;
+import dev.driftwood.replication.map.GroupId;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;

@@ -1,11 +1,11 @@
 package dev.driftwood.invocation.simulation;
 
-import dev.driftwood.cluster.consensus.NotApplied;
-import dev.driftwood.cluster.consensus.OutcomeUnknown;
-import dev.driftwood.cluster.map.HashRange;
-import dev.driftwood.cluster.map.KeyHash;
-import dev.driftwood.cluster.map.Recipient;
-import dev.driftwood.cluster.map.ShardId;
+import dev.driftwood.replication.NotApplied;
+import dev.driftwood.replication.OutcomeUnknown;
+import dev.driftwood.replication.map.GroupRecipient;
+import dev.driftwood.replication.map.HashRange;
+import dev.driftwood.replication.map.KeyHash;
+import dev.driftwood.replication.map.ShardId;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -54,7 +54,7 @@ final class Network {
         return Objects.requireNonNull(ranges.get(shard));
     }
 
-    ShardId shardOf(Recipient to) {
+    ShardId shardOf(GroupRecipient to) {
         if (to instanceof KeyHash hash && dealt.containsKey(hash)) {
             return dealt.get(hash);
         }
@@ -91,7 +91,7 @@ final class Network {
         hasMajority = condition;
     }
 
-    <T> T change(Recipient shard, Supplier<T> apply) throws NotApplied, OutcomeUnknown {
+    <T> T change(GroupRecipient shard, Supplier<T> apply) throws NotApplied, OutcomeUnknown {
         reach(shard, PATIENCE);
         if (loses()) {
             if (random.nextBoolean()) {
@@ -107,14 +107,14 @@ final class Network {
         return result;
     }
 
-    <T> T ask(Recipient shard, Supplier<T> read) throws NotApplied {
+    <T> T ask(GroupRecipient shard, Supplier<T> read) throws NotApplied {
         reach(shard, PATIENCE);
         T result = read.get();
         time.sleep(latency());
         return result;
     }
 
-    boolean answers(Recipient shard, Duration patience) {
+    boolean answers(GroupRecipient shard, Duration patience) {
         try {
             reach(shard, patience);
             return true;
@@ -128,7 +128,7 @@ final class Network {
         return calls;
     }
 
-    private void reach(Recipient shard, Duration patience) throws NotApplied {
+    private void reach(GroupRecipient shard, Duration patience) throws NotApplied {
         calls++;
         time.sleep(latency());
         long giveUpAt = time.now() + patience.toNanos();

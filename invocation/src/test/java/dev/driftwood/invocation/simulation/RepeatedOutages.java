@@ -2,9 +2,9 @@ package dev.driftwood.invocation.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.driftwood.cluster.map.KeyHash;
-import dev.driftwood.cluster.map.ShardId;
 import dev.driftwood.invocation.wire.Entry;
+import dev.driftwood.replication.map.KeyHash;
+import dev.driftwood.replication.map.ShardId;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;

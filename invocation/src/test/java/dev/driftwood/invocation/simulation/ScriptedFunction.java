@@ -5,10 +5,10 @@ import dev.driftwood.continuation.Answer;
 import dev.driftwood.continuation.Condition;
 import dev.driftwood.continuation.Continuation;
 import dev.driftwood.continuation.Effect;
-import dev.driftwood.continuation.InputLook;
+import dev.driftwood.continuation.InputQuery;
 import dev.driftwood.continuation.Outcome;
+import dev.driftwood.continuation.ResourceUsage;
 import dev.driftwood.continuation.Step;
-import dev.driftwood.continuation.Usage;
 import java.lang.foreign.MemorySegment;
 import java.time.Duration;
 import java.util.List;
@@ -131,14 +131,14 @@ record ScriptedFunction(String id, List<String> keys, long state, int effectsLef
     }
 
     @Override
-    public Usage usage() {
+    public ResourceUsage usage() {
         return usageAfter(id, diary);
     }
 
     /** Admission believes this, so it must agree with what the function's turns take. */
-    private static Usage usageAfter(String id, String diary) {
+    private static ResourceUsage usageAfter(String id, String diary) {
         Duration eachLine = id.contains("-predictable") ? QUICK_CPU_FOR_EACH_LINE : CPU_FOR_EACH_LINE;
-        return new Usage(eachLine.multipliedBy(diary.lines().count()), 0, 0, List.of(InputLook.ENTROPY));
+        return new ResourceUsage(eachLine.multipliedBy(diary.lines().count()), 0, 0, List.of(InputQuery.ENTROPY));
     }
 
     @Override

@@ -1,17 +1,17 @@
 package dev.driftwood.invocation.simulation;
 
-import dev.driftwood.cluster.balance.FirstMap;
-import dev.driftwood.cluster.balance.Planner;
-import dev.driftwood.cluster.consensus.wire.Recollection;
-import dev.driftwood.cluster.identity.NodeId;
-import dev.driftwood.cluster.map.ClusterMap;
-import dev.driftwood.cluster.map.Group;
-import dev.driftwood.cluster.map.GroupId;
-import dev.driftwood.cluster.map.Member;
-import dev.driftwood.cluster.map.Role;
-import dev.driftwood.cluster.map.ShardId;
-import dev.driftwood.cluster.transport.Address;
+import dev.driftwood.cluster.balance.InitialLayout;
+import dev.driftwood.cluster.balance.RebalancePlanner;
 import dev.driftwood.invocation.simulation.SimulatedMachine.State;
+import dev.driftwood.net.identity.NodeId;
+import dev.driftwood.net.transport.Address;
+import dev.driftwood.replication.map.ClusterMap;
+import dev.driftwood.replication.map.GroupId;
+import dev.driftwood.replication.map.GroupPlacement;
+import dev.driftwood.replication.map.Member;
+import dev.driftwood.replication.map.Role;
+import dev.driftwood.replication.map.ShardId;
+import dev.driftwood.replication.wire.Recollection;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -65,7 +65,7 @@ final class SimulatedCluster {
         this.racks = racks;
         List<Member> founders =
                 IntStream.range(0, nodes).mapToObj(this::newMember).toList();
-        map = FirstMap.of(1, founders, nodes * FirstMap.SHARDS_PER_NODE);
+        map = InitialLayout.of(1, founders, nodes * InitialLayout.SHARDS_PER_NODE);
         holders = holdersIn(map);
         founders.forEach(this::switchOn);
     }
@@ -98,7 +98,7 @@ final class SimulatedCluster {
 
     void drain(SimulatedMachine machine) {
         if (isServing(GroupId.MAP)
-                && map.members().stream().filter(Member::takesReplicas).count() > Planner.REPLICAS + 1) {
+                && map.members().stream().filter(Member::takesReplicas).count() > RebalancePlanner.REPLICAS + 1) {
             map.member(machine.id()).ifPresent(own -> publish(List.of(own.withDraining(true)), List.of(), List.of()));
         }
     }
@@ -245,7 +245,7 @@ final class SimulatedCluster {
                 publish(Stream.concat(replaced, Stream.of(machine.member)).toList(), List.of(), List.of());
             }
         }
-        List<Group> moved = map.groups().stream()
+        List<GroupPlacement> moved = map.groups().stream()
                 .filter(group -> !group.isSettled() && random.nextInt(4) == 0 && isServing(group.id()))
                 .flatMap(this::nextStep)
                 .toList();
@@ -257,7 +257,7 @@ final class SimulatedCluster {
             publish(List.of(), moved, forgotten);
         } else if (plannedEpoch < map.epoch()) {
             plannedEpoch = map.epoch();
-            List<Group> planned = Planner.plan(map, Set.of());
+            List<GroupPlacement> planned = RebalancePlanner.plan(map, Set.of());
             if (!planned.isEmpty()) {
                 publish(List.of(), planned, List.of());
             }
@@ -265,7 +265,7 @@ final class SimulatedCluster {
     }
 
     /** A newcomer first becomes a fourth voter, and then the one that it replaces leaves. Neither step needs the dead. */
-    private Stream<Group> nextStep(Group group) {
+    private Stream<GroupPlacement> nextStep(GroupPlacement group) {
         var voters = new HashSet<>(group.voters());
         List<NodeId> next = voters.addAll(group.wanted()) ? List.copyOf(voters) : group.wanted();
         Predicate<SimulatedMachine> votes = machine -> isReachable(machine) && machine.mayVote();
@@ -276,7 +276,7 @@ final class SimulatedCluster {
                 : Stream.empty();
     }
 
-    private void publish(List<Member> members, List<Group> groups, List<NodeId> forgotten) {
+    private void publish(List<Member> members, List<GroupPlacement> groups, List<NodeId> forgotten) {
         map = map.next(members, groups, forgotten);
         holders = holdersIn(map);
         machines.stream()
@@ -312,7 +312,7 @@ final class SimulatedCluster {
             for (int j = 0; j < i; j++) {
                 for (int k = 0; k < j; k++) {
                     var id = new ShardId(groups.size() + 1);
-                    groups.add(Group.founded(id, List.of(nodes.get(i), nodes.get(j), nodes.get(k))));
+                    groups.add(GroupPlacement.founded(id, List.of(nodes.get(i), nodes.get(j), nodes.get(k))));
                 }
             }
         }

@@ -2,30 +2,30 @@ package dev.driftwood.invocation.simulation;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
-import dev.driftwood.cluster.Deadline;
-import dev.driftwood.cluster.consensus.Context;
-import dev.driftwood.cluster.consensus.GroupCalls;
-import dev.driftwood.cluster.consensus.Machine;
-import dev.driftwood.cluster.consensus.MachineId;
-import dev.driftwood.cluster.consensus.MemoryTable;
-import dev.driftwood.cluster.consensus.NotApplied;
-import dev.driftwood.cluster.consensus.OutcomeUnknown;
-import dev.driftwood.cluster.consensus.Replica;
-import dev.driftwood.cluster.consensus.Roster;
-import dev.driftwood.cluster.consensus.TableView;
-import dev.driftwood.cluster.map.GroupId;
-import dev.driftwood.cluster.map.HashRange;
-import dev.driftwood.cluster.map.KeyHash;
-import dev.driftwood.cluster.map.Recipient;
-import dev.driftwood.cluster.map.ShardId;
+import dev.driftwood.base.Deadline;
 import dev.driftwood.invocation.home.HomeMachine;
-import dev.driftwood.invocation.home.Retention;
+import dev.driftwood.invocation.home.RecordRetention;
 import dev.driftwood.invocation.wire.Command;
 import dev.driftwood.invocation.wire.Counters;
 import dev.driftwood.invocation.wire.Entry;
 import dev.driftwood.invocation.wire.FinalWrite;
 import dev.driftwood.invocation.wire.FirstStep;
 import dev.driftwood.invocation.wire.Verdict;
+import dev.driftwood.replication.ApplyContext;
+import dev.driftwood.replication.CommittedMembers;
+import dev.driftwood.replication.GroupCalls;
+import dev.driftwood.replication.MachineId;
+import dev.driftwood.replication.MemoryTable;
+import dev.driftwood.replication.NotApplied;
+import dev.driftwood.replication.OutcomeUnknown;
+import dev.driftwood.replication.Replica;
+import dev.driftwood.replication.ReplicatedMachine;
+import dev.driftwood.replication.TableView;
+import dev.driftwood.replication.map.GroupId;
+import dev.driftwood.replication.map.GroupRecipient;
+import dev.driftwood.replication.map.HashRange;
+import dev.driftwood.replication.map.KeyHash;
+import dev.driftwood.replication.map.ShardId;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -34,7 +34,7 @@ import java.util.function.Consumer;
 
 /** The real {@link HomeMachine}, with one table standing for each shard's log. */
 final class SimulatedHomes implements GroupCalls {
-    private final Machine machine;
+    private final ReplicatedMachine machine;
     private final SimulatedStore store;
     private final Map<GroupId, MemoryTable> tables = new HashMap<>();
     private final Map<GroupId, Long> applied = new HashMap<>();
@@ -53,11 +53,11 @@ final class SimulatedHomes implements GroupCalls {
     }
 
     @Override
-    public ByteString propose(Recipient to, MachineId id, ByteString command, Deadline deadline)
+    public ByteString propose(GroupRecipient to, MachineId id, ByteString command, Deadline deadline)
             throws NotApplied, OutcomeUnknown {
         Command.Accept accept = parse(command).getAccept();
         expiries += parse(command).hasExpire() ? 1 : 0;
-        Recipient home = sabotage == Sabotage.CHOOSE_A_PLAIN_KEYS_HOME_BY_ITS_OUTPUT
+        GroupRecipient home = sabotage == Sabotage.CHOOSE_A_PLAIN_KEYS_HOME_BY_ITS_OUTPUT
                         && accept.hasRequest()
                         && !accept.getRequest().getId().contains("@")
                 ? KeyHash.of(accept.getRequest().getArguments().split(" ", 2)[0])
@@ -72,7 +72,7 @@ final class SimulatedHomes implements GroupCalls {
 
     /** Has every home forget the invocations that have ended, as if a day had passed. */
     void expireAll() {
-        long kept = Retention.DEFAULT.periodsKept();
+        long kept = RecordRetention.DEFAULT.periodsKept();
         var expire = Command.newBuilder()
                 .setExpire(Command.Expire.newBuilder().setPeriod(kept).setPeriodsKept(kept));
         network.shards().forEach(shard -> apply(shard, expire.build().toByteString()));
@@ -149,7 +149,7 @@ final class SimulatedHomes implements GroupCalls {
     }
 
     @Override
-    public ByteString query(Recipient to, MachineId id, ByteString query, Deadline deadline) throws NotApplied {
+    public ByteString query(GroupRecipient to, MachineId id, ByteString query, Deadline deadline) throws NotApplied {
 
         return network.ask(to, () -> machine.query(query, table(network.shardOf(to)), context(network.shardOf(to))));
     }
@@ -164,14 +164,15 @@ final class SimulatedHomes implements GroupCalls {
         return new Snapshot(shard, leads, context(shard), table(shard));
     }
 
-    private record Snapshot(GroupId group, boolean isLeader, Context context, MemoryTable table) implements Replica {
+    private record Snapshot(GroupId group, boolean isLeader, ApplyContext context, MemoryTable table)
+            implements Replica {
         @Override
         public long term() {
             return 0;
         }
 
         @Override
-        public <T> T read(MachineId machine, BiFunction<TableView, Context, T> reader) {
+        public <T> T read(MachineId machine, BiFunction<TableView, ApplyContext, T> reader) {
             return reader.apply(table, context());
         }
     }
@@ -180,8 +181,11 @@ final class SimulatedHomes implements GroupCalls {
         return tables.computeIfAbsent(group, _ -> new MemoryTable());
     }
 
-    private Context context(GroupId group) {
-        return new Context(
-                group, applied.getOrDefault(group, 0L), Roster.UNKNOWN, ranges.getOrDefault(group, HashRange.ALL));
+    private ApplyContext context(GroupId group) {
+        return new ApplyContext(
+                group,
+                applied.getOrDefault(group, 0L),
+                CommittedMembers.UNKNOWN,
+                ranges.getOrDefault(group, HashRange.ALL));
     }
 }

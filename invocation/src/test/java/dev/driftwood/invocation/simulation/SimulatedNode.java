@@ -2,14 +2,8 @@ package dev.driftwood.invocation.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.driftwood.cluster.Budget;
-import dev.driftwood.cluster.consensus.NotApplied;
-import dev.driftwood.cluster.consensus.Replica;
-import dev.driftwood.cluster.identity.NodeId;
-import dev.driftwood.cluster.liveness.ShardCircuitBreaker;
-import dev.driftwood.cluster.load.AdmissionController;
-import dev.driftwood.cluster.map.KeyHash;
-import dev.driftwood.cluster.map.ShardId;
+import dev.driftwood.base.Budget;
+import dev.driftwood.base.load.AdmissionController;
 import dev.driftwood.continuation.Continuation;
 import dev.driftwood.continuation.Effect;
 import dev.driftwood.continuation.Step;
@@ -22,30 +16,36 @@ import dev.driftwood.invocation.attempt.EffectHandler;
 import dev.driftwood.invocation.attempt.Forks;
 import dev.driftwood.invocation.attempt.Steps;
 import dev.driftwood.invocation.attempt.StoreEffects;
+import dev.driftwood.invocation.home.AbortProtocol;
 import dev.driftwood.invocation.home.BlockedSends;
-import dev.driftwood.invocation.home.Closing;
+import dev.driftwood.invocation.home.HomeClient;
 import dev.driftwood.invocation.home.HomeUnreachable;
-import dev.driftwood.invocation.home.Homes;
 import dev.driftwood.invocation.home.InvocationIds;
 import dev.driftwood.invocation.home.InvocationNumber;
-import dev.driftwood.invocation.home.Recovery;
-import dev.driftwood.invocation.home.Retention;
+import dev.driftwood.invocation.home.InvocationRecovery;
+import dev.driftwood.invocation.home.PendingSubmission;
+import dev.driftwood.invocation.home.RecordRetention;
 import dev.driftwood.invocation.home.RetryPace;
-import dev.driftwood.invocation.home.Send;
 import dev.driftwood.invocation.host.BacklogLimiter;
 import dev.driftwood.invocation.host.ExcusedAttempts;
 import dev.driftwood.invocation.host.InvocationAdmission;
-import dev.driftwood.invocation.placement.Forecast;
-import dev.driftwood.invocation.placement.Habits;
+import dev.driftwood.invocation.placement.AttemptTrace;
+import dev.driftwood.invocation.placement.FunctionProfiles;
 import dev.driftwood.invocation.placement.HotObjects;
-import dev.driftwood.invocation.placement.Journey;
-import dev.driftwood.invocation.placement.Place;
+import dev.driftwood.invocation.placement.LegForecast;
+import dev.driftwood.invocation.placement.PlacementDecision;
 import dev.driftwood.invocation.wire.Acceptance;
 import dev.driftwood.invocation.wire.Blocked;
 import dev.driftwood.invocation.wire.FirstStep;
 import dev.driftwood.invocation.wire.Request;
 import dev.driftwood.invocation.wire.TaskReport;
 import dev.driftwood.invocation.wire.Verdict;
+import dev.driftwood.net.identity.NodeId;
+import dev.driftwood.replication.NotApplied;
+import dev.driftwood.replication.Replica;
+import dev.driftwood.replication.liveness.ShardCircuitBreaker;
+import dev.driftwood.replication.map.KeyHash;
+import dev.driftwood.replication.map.ShardId;
 import dev.driftwood.store.heat.ObjectHeat;
 import io.micrometer.core.instrument.composite.CompositeMeterRegistry;
 import java.time.Duration;
@@ -60,24 +60,24 @@ import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
 /** One life of a node: the real admission, effect handler and recovery, on simulated time, with placement left to chance. */
-final class SimulatedNode implements Recovery.Runner {
+final class SimulatedNode implements InvocationRecovery.Runner {
     private static final Duration NAP = Duration.ofMillis(100);
     private static final int MAX_NAPS = 70;
 
     final Timeline.Life life = new Timeline.Life();
 
-    private final Journey.Stop here = new Journey.Stop("node", new Habits());
+    private final AttemptTrace.Stop here = new AttemptTrace.Stop("node", new FunctionProfiles());
     private final Simulation world;
     private final SimulatedCores cores;
     private final InvocationAdmission admission;
     private final ShardCircuitBreaker breaker;
     private final BlockedSends blockedSends;
-    private final Homes homes;
+    private final HomeClient homes;
     private final SimulatedTasks forkedTasks;
     private final EffectHandler handler;
-    private final Recovery.Surroundings surroundings;
-    private final Map<ShardId, Recovery> recoveries = new HashMap<>();
-    private final Map<Long, Send> sends = new HashMap<>();
+    private final InvocationRecovery.Surroundings surroundings;
+    private final Map<ShardId, InvocationRecovery> recoveries = new HashMap<>();
+    private final Map<Long, PendingSubmission> sends = new HashMap<>();
     private final List<Attempt> attempts = new ArrayList<>();
     private final ExcusedAttempts excused = new ExcusedAttempts();
 
@@ -100,8 +100,8 @@ final class SimulatedNode implements Recovery.Runner {
                 meters);
         breaker = new ShardCircuitBreaker(new Shards(), tasks, world.time::now);
         blockedSends = new BlockedSends(breaker);
-        homes = new Homes(world.homes, Retention.DEFAULT, world.network::shardOf);
-        var closing = new Closing(homes, world.store);
+        homes = new HomeClient(world.homes, RecordRetention.DEFAULT, world.network::shardOf);
+        var abortProtocol = new AbortProtocol(homes, world.store);
         var store = new StoreEffects(world.store, breaker, new Budget("reads", 1 << 20));
         forkedTasks = new SimulatedTasks(world, this::run);
         handler = new EffectHandler(
@@ -109,15 +109,15 @@ final class SimulatedNode implements Recovery.Runner {
                 this::ship,
                 this::compute,
                 store,
-                new CommitProtocol(store, new Steps(homes, this::claim, closing)),
+                new CommitProtocol(store, new Steps(homes, this::claim, abortProtocol)),
                 new DryRun(
                         (_, _) -> new SharedValue(), store, this::compute, () -> cores.waitForOne(), world.time::now),
                 new Forks(forkedTasks),
                 (_, _, _) -> {},
                 new CapturedOutputs((_, _) -> false));
-        surroundings = new Recovery.Surroundings(
+        surroundings = new InvocationRecovery.Surroundings(
                 homes,
-                closing,
+                abortProtocol,
                 breaker,
                 this,
                 new RetryPace(SimulatedCores.COUNT, world.time::now),
@@ -143,14 +143,14 @@ final class SimulatedNode implements Recovery.Runner {
     void spend(Duration cpu) {
         admission
                 .observerOf(Request.getDefaultInstance())
-                .joinedQueue(cores.waitForOne(), new Forecast(0, cpu.toNanos()));
+                .joinedQueue(cores.waitForOne(), new LegForecast(0, cpu.toNanos()));
         cores.spend(cpu);
     }
 
     /** @param ifRefused runs if the client is told that this send will never run */
     void send(Request request, Runnable ifRefused) {
         world.time.spawn(life, () -> {
-            var send = new Send(homes, request, () -> Duration.ZERO);
+            var send = new PendingSubmission(homes, request, () -> Duration.ZERO);
             sends.put(request.getSeed(), send);
             if (isRefused(send)) {
                 world.record.refused(request);
@@ -160,7 +160,7 @@ final class SimulatedNode implements Recovery.Runner {
     }
 
     /** If it starts before it is accepted, its gateway's patience is left to chance. */
-    private boolean isRefused(Send send) {
+    private boolean isRefused(PendingSubmission send) {
         Request request = send.request();
         KeyHash home = InvocationIds.homeOf(request.getId());
         Optional<Blocked> knownObstacle = blockedSends.obstacleOf(request);
@@ -177,7 +177,7 @@ final class SimulatedNode implements Recovery.Runner {
                 world.time.sleep(world.network.upTo(Duration.ofSeconds(2)));
                 var _ = send.acceptFirst();
                 awaitHome(send);
-                if (!send.isAwaitingHome() && Send.isRunnable(send.verdict())) {
+                if (!send.isAwaitingHome() && PendingSubmission.isRunnable(send.verdict())) {
                     begin(Attempt.beginEarly(request, here));
                 }
             }
@@ -200,10 +200,10 @@ final class SimulatedNode implements Recovery.Runner {
     private Optional<Acceptance> claim(Request request, FirstStep first) {
         world.time.sleep(world.network.latency());
         if (world.sabotage == Sabotage.LET_THE_HOLDER_PROPOSE_ACCEPTANCE && first.hasFinalWrite()) {
-            return Optional.of(new Send(homes, request, () -> Duration.ZERO).claim(first));
+            return Optional.of(new PendingSubmission(homes, request, () -> Duration.ZERO).claim(first));
         }
         for (SimulatedNode gateway : world.nodes) {
-            Send send = gateway.sends.get(request.getSeed());
+            PendingSubmission send = gateway.sends.get(request.getSeed());
             if (send != null && gateway.isAwake() && !world.network.loses()) {
                 awaitHome(send);
                 return send.isAwaitingHome()
@@ -215,7 +215,7 @@ final class SimulatedNode implements Recovery.Runner {
     }
 
     /** A simulated thread may wait only by sleeping. */
-    private void awaitHome(Send send) {
+    private void awaitHome(PendingSubmission send) {
         for (int naps = 0; naps < MAX_NAPS && send.isAwaitingHome(); naps++) {
             world.time.sleep(NAP);
         }
@@ -309,9 +309,11 @@ final class SimulatedNode implements Recovery.Runner {
         });
     }
 
-    private Place choose(Effect effect, Continuation rest, Journey journey) {
+    private PlacementDecision choose(Effect effect, Continuation rest, AttemptTrace attemptTrace) {
         var node = new NodeId("node", world.random.nextInt(world.nodes.length));
-        return world.random.nextBoolean() && journey.mayGoTo(node) ? new Place.At(node) : Place.HERE;
+        return world.random.nextBoolean() && attemptTrace.mayGoTo(node)
+                ? new PlacementDecision.At(node)
+                : PlacementDecision.HERE;
     }
 
     private boolean ship(NodeId to, Attempt attempt, Continuation rest) {
@@ -330,8 +332,8 @@ final class SimulatedNode implements Recovery.Runner {
         return guest.get();
     }
 
-    private Recovery recovery(ShardId home) {
-        return recoveries.computeIfAbsent(home, _ -> new Recovery(home, surroundings));
+    private InvocationRecovery recovery(ShardId home) {
+        return recoveries.computeIfAbsent(home, _ -> new InvocationRecovery(home, surroundings));
     }
 
     /** A scripted function is immutable, so it is its own copy. */

@@ -1,13 +1,13 @@
 package dev.driftwood.invocation.simulation;
 
 import com.google.protobuf.ByteString;
-import dev.driftwood.cluster.Deadline;
-import dev.driftwood.cluster.consensus.MemoryTable;
-import dev.driftwood.cluster.consensus.NotApplied;
-import dev.driftwood.cluster.consensus.OutcomeUnknown;
-import dev.driftwood.cluster.load.DiskLoad;
-import dev.driftwood.cluster.map.KeyHash;
-import dev.driftwood.cluster.map.ShardId;
+import dev.driftwood.base.Deadline;
+import dev.driftwood.base.load.DiskLoad;
+import dev.driftwood.replication.MemoryTable;
+import dev.driftwood.replication.NotApplied;
+import dev.driftwood.replication.OutcomeUnknown;
+import dev.driftwood.replication.map.KeyHash;
+import dev.driftwood.replication.map.ShardId;
 import dev.driftwood.store.ObjectCalls;
 import dev.driftwood.store.heat.ObjectHeat;
 import dev.driftwood.store.object.Bucket;
@@ -21,7 +21,7 @@ import dev.driftwood.store.object.PreparedWrite;
 import dev.driftwood.store.object.StoreException;
 import dev.driftwood.store.object.WriteId;
 import dev.driftwood.store.object.WriteResult;
-import dev.driftwood.store.shard.WriteOnce;
+import dev.driftwood.store.shard.WriteDeduplicator;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.time.Instant;
@@ -35,7 +35,7 @@ import java.util.Set;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 
-/** Keys that hold nothing but their version, behind the real {@link WriteOnce}. It notes every write that applies. */
+/** Keys that hold nothing but their version, behind the real {@link WriteDeduplicator}. It notes every write that applies. */
 final class SimulatedStore implements ObjectCalls {
     record Applied(String key, long version, String text, long at) {}
 
@@ -136,14 +136,16 @@ final class SimulatedStore implements ObjectCalls {
     @Override
     public WriteResult write(Mutation mutation, WriteId id, long mark, Deadline deadline) {
         ObjectName name = mutation.name();
-        return change(name, () -> WriteOnce.apply(memory(name), id, mark, () -> apply(mutation)));
+        return change(name, () -> WriteDeduplicator.apply(memory(name), id, mark, () -> apply(mutation)));
     }
 
     @Override
     public WriteResult settle(ObjectName name, WriteId id, long mark, Deadline deadline) {
         boolean bars = sabotage != Sabotage.SETTLE_WITHOUT_BARRING;
         return change(
-                name, () -> WriteOnce.settle(bars ? memory(name) : memory(name).copy(), id, mark));
+                name,
+                () -> WriteDeduplicator.settle(
+                        bars ? memory(name) : memory(name).copy(), id, mark));
     }
 
     private WriteResult apply(Mutation mutation) {

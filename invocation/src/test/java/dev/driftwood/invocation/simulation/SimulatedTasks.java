@@ -4,7 +4,7 @@ import dev.driftwood.continuation.Continuation;
 import dev.driftwood.continuation.Step;
 import dev.driftwood.invocation.attempt.Attempt;
 import dev.driftwood.invocation.attempt.TaskRunner;
-import dev.driftwood.invocation.home.Recovery;
+import dev.driftwood.invocation.home.InvocationRecovery;
 import dev.driftwood.invocation.wire.TaskOrder;
 import dev.driftwood.invocation.wire.TaskReport;
 import java.time.Duration;
@@ -83,7 +83,7 @@ record SimulatedTasks(Simulation world, BiConsumer<Attempt, Step> run) implement
 
         @Override
         public Duration patience() {
-            return Recovery.QUIET;
+            return InvocationRecovery.QUIET;
         }
 
         @Override

@@ -1,11 +1,11 @@
 package dev.driftwood.invocation.simulation;
 
-import dev.driftwood.cluster.map.ShardId;
 import dev.driftwood.invocation.wire.Allowance;
 import dev.driftwood.invocation.wire.Code;
 import dev.driftwood.invocation.wire.Entry;
 import dev.driftwood.invocation.wire.Request;
 import dev.driftwood.invocation.wire.TaskReport;
+import dev.driftwood.replication.map.ShardId;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Arrays;

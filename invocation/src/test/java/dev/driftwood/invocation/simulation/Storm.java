@@ -2,11 +2,11 @@ package dev.driftwood.invocation.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.driftwood.cluster.consensus.Replica;
-import dev.driftwood.cluster.map.ShardId;
 import dev.driftwood.invocation.home.InvocationIds;
 import dev.driftwood.invocation.wire.Entry;
 import dev.driftwood.invocation.wire.Request;
+import dev.driftwood.replication.Replica;
+import dev.driftwood.replication.map.ShardId;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;

@@ -1,6 +1,6 @@
 package dev.driftwood.invocation.simulation;
 
-import dev.driftwood.cluster.identity.NodeId;
+import dev.driftwood.net.identity.NodeId;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;

@@ -82,8 +82,9 @@ class InvocationStatisticsTest {
         }
 
         FunctionStatistics total = sum.total().getFunctionsOrThrow("f");
-        assertThat(CallTally.percentileMillis(total.getLastHour(), 0.5)).isBetween(300L, 357L);
-        assertThat(CallTally.percentileMillis(total.getLastHour(), 0.99)).isBetween(594L, 600L);
+        assertThat(CallOutcomeCounts.percentileMillis(total.getLastHour(), 0.5)).isBetween(300L, 357L);
+        assertThat(CallOutcomeCounts.percentileMillis(total.getLastHour(), 0.99))
+                .isBetween(594L, 600L);
         assertThat(total.getMinutesMap().values())
                 .as("clocks that run ahead")
                 .extracting(CallCounts::getSucceeded)

@@ -5,7 +5,6 @@ import static dev.driftwood.invocation.trigger.SimulatedShards.OBJECTS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
-import dev.driftwood.cluster.map.KeyHash;
 import dev.driftwood.invocation.home.InvocationIds;
 import dev.driftwood.invocation.home.InvocationNumber;
 import dev.driftwood.invocation.wire.Blocked;
@@ -17,9 +16,10 @@ import dev.driftwood.invocation.wire.Intent;
 import dev.driftwood.invocation.wire.Origin;
 import dev.driftwood.invocation.wire.Request;
 import dev.driftwood.invocation.wire.Verdict;
+import dev.driftwood.replication.map.KeyHash;
 import dev.driftwood.store.object.Mutation;
 import dev.driftwood.store.object.ObjectName;
-import dev.driftwood.store.shard.Commands;
+import dev.driftwood.store.shard.WriteCommands;
 import dev.driftwood.store.wire.Applied;
 import java.time.Instant;
 import java.util.HashMap;
@@ -185,9 +185,9 @@ final class SimulatedInvocations {
     }
 
     private void write(Entry entry, String key, int step, long mark) {
-        var write = Commands.write(
+        var write = WriteCommands.write(
                         new Mutation.Append(ObjectName.parse(key), ByteString.copyFromUtf8("x")), Instant.EPOCH)
-                .setNumbered(Commands.numbered(InvocationNumber.of(entry).write(step), mark));
+                .setNumbered(WriteCommands.numbered(InvocationNumber.of(entry).write(step), mark));
         long version = versionOf(
                 key,
                 dev.driftwood.store.wire.Command.newBuilder().setWrite(write).build());
@@ -206,7 +206,7 @@ final class SimulatedInvocations {
                         ? 0
                         : versionOf(
                                 entry.getOpenKey(),
-                                Commands.settle(number.write(entry.getIntents() - 1), closed.getMark()));
+                                WriteCommands.settle(number.write(entry.getIntents() - 1), closed.getMark()));
                 var fail =
                         Command.Fail.newBuilder().setSequence(number.sequence()).setPreviousWriteVersion(version);
                 if (commit(number.home(), Command.newBuilder().setFail(fail)).getGranted()) {

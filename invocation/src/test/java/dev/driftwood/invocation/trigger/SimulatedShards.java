@@ -4,21 +4,21 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.MessageLite;
 import com.google.protobuf.Parser;
-import dev.driftwood.cluster.consensus.Context;
-import dev.driftwood.cluster.consensus.Machine;
-import dev.driftwood.cluster.consensus.MachineId;
-import dev.driftwood.cluster.consensus.MemoryTable;
-import dev.driftwood.cluster.consensus.Replica;
-import dev.driftwood.cluster.consensus.Roster;
-import dev.driftwood.cluster.consensus.Table;
-import dev.driftwood.cluster.consensus.TableView;
-import dev.driftwood.cluster.identity.NodeId;
-import dev.driftwood.cluster.map.GroupId;
-import dev.driftwood.cluster.map.HashRange;
-import dev.driftwood.cluster.map.KeyHash;
-import dev.driftwood.cluster.map.Recipient;
-import dev.driftwood.cluster.map.ShardId;
 import dev.driftwood.invocation.home.HomeMachine;
+import dev.driftwood.net.identity.NodeId;
+import dev.driftwood.replication.ApplyContext;
+import dev.driftwood.replication.CommittedMembers;
+import dev.driftwood.replication.MachineId;
+import dev.driftwood.replication.MemoryTable;
+import dev.driftwood.replication.Replica;
+import dev.driftwood.replication.ReplicatedMachine;
+import dev.driftwood.replication.Table;
+import dev.driftwood.replication.TableView;
+import dev.driftwood.replication.map.GroupId;
+import dev.driftwood.replication.map.GroupRecipient;
+import dev.driftwood.replication.map.HashRange;
+import dev.driftwood.replication.map.KeyHash;
+import dev.driftwood.replication.map.ShardId;
 import dev.driftwood.store.heat.ObjectHeat;
 import dev.driftwood.store.outbox.OutboxMachine;
 import dev.driftwood.store.shard.ObjectMachine;
@@ -30,10 +30,10 @@ import java.util.function.BiFunction;
 
 /** The real machines of the store, the outbox and the home, with tables in memory standing for each shard's log. */
 final class SimulatedShards {
-    static final Machine OBJECTS = new ObjectMachine(new ObjectHeat(() -> 0));
-    static final Machine OUTBOX = new OutboxMachine();
-    static final Machine HOMES = new HomeMachine();
-    private static final Roster ROSTER = new Roster(0, Set.of(new NodeId("s0", 1)), Set.of());
+    static final ReplicatedMachine OBJECTS = new ObjectMachine(new ObjectHeat(() -> 0));
+    static final ReplicatedMachine OUTBOX = new OutboxMachine();
+    static final ReplicatedMachine HOMES = new HomeMachine();
+    private static final CommittedMembers ROSTER = new CommittedMembers(0, Set.of(new NodeId("s0", 1)), Set.of());
 
     static final class Shard implements Replica {
         private final ShardId id;
@@ -52,13 +52,13 @@ final class SimulatedShards {
             return new Shard(id, tables.copy(), range);
         }
 
-        <T> T apply(Machine machine, MessageLite command, Parser<T> result) {
+        <T> T apply(ReplicatedMachine machine, MessageLite command, Parser<T> result) {
             index++;
             return parse(
                     result, machine.apply(command.toByteString(), new MachineTable(tables, machine.id()), context()));
         }
 
-        <T> T query(Machine machine, ByteString query, Parser<T> result) {
+        <T> T query(ReplicatedMachine machine, ByteString query, Parser<T> result) {
             return parse(result, machine.query(query, tables.of(machine.id()), context()));
         }
 
@@ -78,12 +78,12 @@ final class SimulatedShards {
         }
 
         @Override
-        public Context context() {
-            return new Context(id, index, ROSTER, range);
+        public ApplyContext context() {
+            return new ApplyContext(id, index, ROSTER, range);
         }
 
         @Override
-        public <T> T read(MachineId machine, BiFunction<TableView, Context, T> reader) {
+        public <T> T read(MachineId machine, BiFunction<TableView, ApplyContext, T> reader) {
             return reader.apply(tables.of(machine), context());
         }
     }
@@ -133,7 +133,7 @@ final class SimulatedShards {
         return List.copyOf(shards);
     }
 
-    Shard of(Recipient to) {
+    Shard of(GroupRecipient to) {
         return shards.stream()
                 .filter(shard -> to instanceof KeyHash key ? shard.range.contains(key) : shard.id.equals(to))
                 .findAny()

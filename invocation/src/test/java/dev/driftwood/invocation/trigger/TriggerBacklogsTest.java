@@ -5,21 +5,21 @@ import static dev.driftwood.invocation.trigger.SimulatedShards.OUTBOX;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
-import dev.driftwood.cluster.Deadline;
-import dev.driftwood.cluster.balance.FirstMap;
-import dev.driftwood.cluster.consensus.GroupCalls;
-import dev.driftwood.cluster.consensus.MachineId;
-import dev.driftwood.cluster.identity.NodeId;
-import dev.driftwood.cluster.map.MapCache;
-import dev.driftwood.cluster.map.Member;
-import dev.driftwood.cluster.map.Recipient;
-import dev.driftwood.cluster.map.Role;
-import dev.driftwood.cluster.transport.Address;
+import dev.driftwood.base.Deadline;
+import dev.driftwood.cluster.balance.InitialLayout;
 import dev.driftwood.invocation.trigger.SimulatedShards.Shard;
+import dev.driftwood.net.identity.NodeId;
+import dev.driftwood.net.transport.Address;
+import dev.driftwood.replication.GroupCalls;
+import dev.driftwood.replication.MachineId;
+import dev.driftwood.replication.map.GroupRecipient;
+import dev.driftwood.replication.map.MapCache;
+import dev.driftwood.replication.map.Member;
+import dev.driftwood.replication.map.Role;
 import dev.driftwood.store.object.Mutation;
 import dev.driftwood.store.object.ObjectName;
 import dev.driftwood.store.outbox.Outboxes;
-import dev.driftwood.store.shard.Commands;
+import dev.driftwood.store.shard.WriteCommands;
 import dev.driftwood.store.wire.Applied;
 import dev.driftwood.store.wire.Command;
 import dev.driftwood.store.wire.OutboxCommand;
@@ -47,7 +47,7 @@ class TriggerBacklogsTest {
             throws IOException {
         var maps = new MapCache(folder);
         var only = new Member(new NodeId("s0", 1), Role.STORAGE, "rack", new Address("machine", 1));
-        maps.offer(FirstMap.of(1, List.of(only), 1));
+        maps.offer(InitialLayout.of(1, List.of(only), 1));
         for (int serial = 1; serial <= FAILURES; serial++) {
             failAnEvent(serial);
         }
@@ -61,7 +61,7 @@ class TriggerBacklogsTest {
 
     private void failAnEvent(int serial) {
         var append = new Mutation.Append(new ObjectName("box", "k" + serial), ByteString.copyFromUtf8("x"));
-        Write.Builder write = Commands.write(append, Instant.EPOCH);
+        Write.Builder write = WriteCommands.write(append, Instant.EPOCH);
         write.getTicketBuilder().setNonce(serial);
         write.getNotifyBuilder().addSubscriptions(TRIGGER.id());
         Shard shard = shards.all().getFirst();
@@ -75,7 +75,7 @@ class TriggerBacklogsTest {
     /** Each of the first two commands finds that its shard has just split. */
     private final class SplitsBeforeCommands implements GroupCalls {
         @Override
-        public ByteString propose(Recipient to, MachineId machine, ByteString command, Deadline deadline) {
+        public ByteString propose(GroupRecipient to, MachineId machine, ByteString command, Deadline deadline) {
             if (shards.all().size() < 3) {
                 shards.split(shards.of(to));
             }
@@ -85,7 +85,7 @@ class TriggerBacklogsTest {
         }
 
         @Override
-        public ByteString query(Recipient to, MachineId machine, ByteString query, Deadline deadline) {
+        public ByteString query(GroupRecipient to, MachineId machine, ByteString query, Deadline deadline) {
             return shards.of(to).query(OUTBOX, query, OutboxReport.parser()).toByteString();
         }
     }

@@ -7,13 +7,13 @@ import static org.assertj.core.api.Assertions.assertThatCode;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.BytesValue;
-import dev.driftwood.cluster.Deadline;
+import dev.driftwood.base.Deadline;
 import dev.driftwood.invocation.MemoryCatalog;
 import dev.driftwood.invocation.trigger.TriggerCatalog.Draft;
 import dev.driftwood.invocation.trigger.TriggerCatalog.PutResult;
 import dev.driftwood.store.catalog.Catalog;
-import dev.driftwood.store.catalog.Section;
-import dev.driftwood.store.catalog.Transaction;
+import dev.driftwood.store.catalog.CatalogSection;
+import dev.driftwood.store.catalog.CatalogTransaction;
 import dev.driftwood.store.object.StoreException;
 import dev.driftwood.store.outbox.Subscriptions;
 import dev.driftwood.store.wire.Event;
@@ -27,7 +27,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class TriggerCatalogTest {
-    private static final Section<BytesValue> OWNERS = new Section<>("owners", BytesValue.parser());
+    private static final CatalogSection<BytesValue> OWNERS = new CatalogSection<>("owners", BytesValue.parser());
     private static final int SEGMENTS = 64;
     private static final int SEGMENT_BYTES = 128 << 10;
 
@@ -190,13 +190,13 @@ class TriggerCatalogTest {
         change(transaction -> transaction.put(OWNERS, name, BytesValue.of(ByteString.copyFrom(new byte[bytes]))));
     }
 
-    private Stream<String> namesInSegment(Section<?> section, int segment) {
+    private Stream<String> namesInSegment(CatalogSection<?> section, int segment) {
         return Stream.iterate(0, n -> n + 1)
                 .map(n -> "name" + n)
                 .filter(name -> catalog.lastKnown().revisionFor(section, name).getSegment() == segment);
     }
 
-    private <R> R change(Function<Transaction, R> body) {
+    private <R> R change(Function<CatalogTransaction, R> body) {
         return catalog.change(Deadline.after(Duration.ofMinutes(1)), body);
     }
 }

@@ -6,7 +6,6 @@ import static dev.driftwood.invocation.trigger.SimulatedShards.OUTBOX;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
-import dev.driftwood.cluster.map.KeyHash;
 import dev.driftwood.invocation.home.InvocationIds;
 import dev.driftwood.invocation.trigger.EventSender.Result;
 import dev.driftwood.invocation.wire.AppliedWrite;
@@ -17,10 +16,11 @@ import dev.driftwood.invocation.wire.Fault;
 import dev.driftwood.invocation.wire.Intent;
 import dev.driftwood.invocation.wire.Request;
 import dev.driftwood.invocation.wire.Verdict;
+import dev.driftwood.replication.map.KeyHash;
 import dev.driftwood.store.object.Mutation;
 import dev.driftwood.store.object.ObjectName;
 import dev.driftwood.store.outbox.Outbox;
-import dev.driftwood.store.shard.Commands;
+import dev.driftwood.store.shard.WriteCommands;
 import dev.driftwood.store.wire.Applied;
 import dev.driftwood.store.wire.Backlog;
 import dev.driftwood.store.wire.DeliveryFailure;
@@ -385,7 +385,7 @@ class TriggerDispatcherTest {
         for (long end = now + length.toNanos();
                 now < end;
                 now += Duration.ofMillis(10).toNanos()) {
-            dispatcher.dispatch(LedOutbox.among(List.of(shard), List.of()));
+            dispatcher.dispatch(OutboxSummary.among(List.of(shard), List.of()));
             while (!tasks.isEmpty()) {
                 tasks.remove().run();
             }
@@ -397,8 +397,8 @@ class TriggerDispatcherTest {
     }
 
     private void write(String object, List<Long> subscriptions, List<Long> causes) {
-        var write =
-                Commands.write(new Mutation.Append(ObjectName.parse(object), ByteString.EMPTY, causes), Instant.EPOCH);
+        var write = WriteCommands.write(
+                new Mutation.Append(ObjectName.parse(object), ByteString.EMPTY, causes), Instant.EPOCH);
         write.getTicketBuilder().setNonce(++nonces);
         write.getNotifyBuilder().addAllSubscriptions(subscriptions);
         shard.apply(

@@ -6,23 +6,23 @@ import static dev.driftwood.invocation.trigger.SimulatedShards.OUTBOX;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
-import dev.driftwood.cluster.Deadline;
-import dev.driftwood.cluster.consensus.GroupCalls;
-import dev.driftwood.cluster.consensus.MachineId;
-import dev.driftwood.cluster.consensus.OutcomeUnknown;
-import dev.driftwood.cluster.consensus.Replica;
-import dev.driftwood.cluster.map.KeyHash;
-import dev.driftwood.cluster.map.Recipient;
+import dev.driftwood.base.Deadline;
 import dev.driftwood.invocation.home.InvocationIds;
 import dev.driftwood.invocation.trigger.SimulatedShards.Shard;
 import dev.driftwood.invocation.wire.Command;
 import dev.driftwood.invocation.wire.Request;
 import dev.driftwood.invocation.wire.Verdict;
+import dev.driftwood.replication.GroupCalls;
+import dev.driftwood.replication.MachineId;
+import dev.driftwood.replication.OutcomeUnknown;
+import dev.driftwood.replication.Replica;
+import dev.driftwood.replication.map.GroupRecipient;
+import dev.driftwood.replication.map.KeyHash;
 import dev.driftwood.store.object.Mutation;
 import dev.driftwood.store.object.ObjectName;
 import dev.driftwood.store.outbox.Outbox;
 import dev.driftwood.store.outbox.Outboxes;
-import dev.driftwood.store.shard.Commands;
+import dev.driftwood.store.shard.WriteCommands;
 import dev.driftwood.store.wire.Applied;
 import dev.driftwood.store.wire.Event;
 import dev.driftwood.store.wire.Located;
@@ -117,7 +117,8 @@ final class TriggerSimulation {
 
     private void write() {
         var name = new ObjectName("box", "k" + random.nextInt(8));
-        Write.Builder write = Commands.write(new Mutation.Append(name, ByteString.copyFromUtf8("x")), Instant.EPOCH);
+        Write.Builder write =
+                WriteCommands.write(new Mutation.Append(name, ByteString.copyFromUtf8("x")), Instant.EPOCH);
         write.getTicketBuilder().setNonce(random.nextLong());
         boolean hasLease = random.nextInt(5) > 0;
         long renewedAt = now - random.nextInt(hasLease ? LEASE : 5 * LEASE);
@@ -148,13 +149,14 @@ final class TriggerSimulation {
     /** @param frozen the replicas of a deposed leader, or none for the true leader of every shard */
     private void lead(List<Replica> frozen, long until) {
         var dispatcher = new TriggerDispatcher(new Sender(), 1, this::soon, () -> now * 1_000_000);
-        var upkeep = new OutboxUpkeep(
+        var upkeep = new OutboxMaintenance(
                 new Outboxes(new LateCommands()),
                 id -> publishedBy(now).stream().anyMatch(trigger -> trigger.id() == id),
                 () -> publishedBy(now),
                 this::soon);
         every(200, until, () -> {
-            List<LedOutbox> led = LedOutbox.among(frozen.isEmpty() ? List.copyOf(shards.all()) : frozen, List.of());
+            List<OutboxSummary> led =
+                    OutboxSummary.among(frozen.isEmpty() ? List.copyOf(shards.all()) : frozen, List.of());
             led.forEach(upkeep::review);
             dispatcher.dispatch(led);
         });
@@ -205,7 +207,7 @@ final class TriggerSimulation {
     /** The upkeep's commands, which arrive late while the storm lasts. */
     private final class LateCommands implements GroupCalls {
         @Override
-        public ByteString propose(Recipient to, MachineId machine, ByteString bytes, Deadline deadline)
+        public ByteString propose(GroupRecipient to, MachineId machine, ByteString bytes, Deadline deadline)
                 throws OutcomeUnknown {
             OutboxCommand.Builder command = SimulatedShards.parse(OutboxCommand.parser(), bytes).toBuilder();
             if (breakage == Breakage.PURGE_LATER_EVENTS_TOO && command.hasPurge()) {
@@ -219,7 +221,7 @@ final class TriggerSimulation {
         }
 
         @Override
-        public ByteString query(Recipient to, MachineId machine, ByteString query, Deadline deadline) {
+        public ByteString query(GroupRecipient to, MachineId machine, ByteString query, Deadline deadline) {
             throw new AssertionError("the upkeep reads its own replica");
         }
     }
@@ -280,7 +282,7 @@ final class TriggerSimulation {
                 .toList();
     }
 
-    private OutboxResult apply(Recipient to, OutboxCommand.Builder command) {
+    private OutboxResult apply(GroupRecipient to, OutboxCommand.Builder command) {
         return shards.of(to).apply(OUTBOX, command.build(), OutboxResult.parser());
     }
 

@@ -1,9 +1,9 @@
 package dev.driftwood.lab.bench;
 
 import com.google.protobuf.ByteString;
-import dev.driftwood.continuation.binary.BinaryModule;
-import dev.driftwood.continuation.binary.Encoder;
-import dev.driftwood.continuation.binary.Opcodes;
+import dev.driftwood.wasm.binary.BinaryModule;
+import dev.driftwood.wasm.binary.Opcodes;
+import dev.driftwood.wasm.binary.WasmEncoder;
 import java.util.List;
 import run.endive.wasm.types.SectionId;
 
@@ -16,7 +16,7 @@ public final class ModuleVariants {
 
     /** The module with one more global, which holds the number. */
     public static byte[] withOtherCode(byte[] wasm, int number) {
-        var global = new Encoder()
+        var global = new WasmEncoder()
                 .bytes(TYPE_I32, IMMUTABLE, Opcodes.I32_CONST)
                 .s32(number)
                 .bytes(Opcodes.END);

@@ -1,14 +1,14 @@
 package dev.driftwood.lab.chaos;
 
-import dev.driftwood.cluster.Deadline;
+import dev.driftwood.base.Deadline;
 import dev.driftwood.lab.LabException;
 import dev.driftwood.lab.Parallel;
 import dev.driftwood.lab.chaos.check.Report;
 import dev.driftwood.lab.chaos.fault.FaultKind;
-import dev.driftwood.lab.chaos.fault.Monitor;
+import dev.driftwood.lab.chaos.fault.FaultableCluster;
 import dev.driftwood.lab.chaos.fault.Nemesis;
 import dev.driftwood.lab.chaos.fault.Outages;
-import dev.driftwood.lab.chaos.fault.Stage;
+import dev.driftwood.lab.chaos.fault.ReplicaMonitor;
 import dev.driftwood.lab.chaos.history.Event;
 import dev.driftwood.lab.chaos.history.Fault;
 import dev.driftwood.lab.chaos.history.History;
@@ -19,7 +19,7 @@ import dev.driftwood.lab.cluster.ClusterSpec;
 import dev.driftwood.lab.cluster.LocalCluster;
 import dev.driftwood.lab.host.ByteSize;
 import dev.driftwood.lab.host.Folders;
-import dev.driftwood.lab.host.Rights;
+import dev.driftwood.lab.host.HostPrivileges;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
@@ -34,7 +34,7 @@ public record Campaign(Recording recording, ClusterSpec spec, Set<FaultKind> kin
     /** Three racks, and slow processes hurried so that they happen within a campaign. */
     public static ClusterSpec cluster(int storage, int compute) {
         return unhurried(storage, compute)
-                .withSetting("cluster.lost_after", Stage.LOST_AFTER.toSeconds() + "s")
+                .withSetting("cluster.lost_after", FaultableCluster.LOST_AFTER.toSeconds() + "s")
                 .withSetting("store.keep_replaced", "90s")
                 .withSetting("store.upload_life", "90s")
                 .withSetting("store.scrub_pause", "20s");
@@ -42,35 +42,37 @@ public record Campaign(Recording recording, ClusterSpec spec, Set<FaultKind> kin
 
     /** Three racks, and the default settings. */
     public static ClusterSpec unhurried(int storage, int compute) {
-        return ClusterSpec.of(storage, compute).withRacks(3).withMemory(Rights.overNetwork() ? MEMORY_CAP : null);
+        return ClusterSpec.of(storage, compute)
+                .withRacks(3)
+                .withMemory(HostPrivileges.overNetwork() ? MEMORY_CAP : null);
     }
 
     public Report run() {
         return run(
-                Stage.mayHaveDisks(),
+                FaultableCluster.mayHaveDisks(),
                 (stage, workload) -> new Nemesis(stage, workload, recording.progress())
                         .run(kinds, recording.seed(), recording.length()));
     }
 
     /** With long outages in place of the short faults. */
     public Report run(Outages.Plan plan) {
-        if (plan.needsOwnDisks() && !Stage.mayHaveDisks()) {
+        if (plan.needsOwnDisks() && !FaultableCluster.mayHaveDisks()) {
             throw new LabException("slowing, stalling or cutting the power of a disk needs root and loop devices");
         }
         if (plan.failures().contains(Outages.Failure.CUT)) {
-            Rights.requireOverNetwork("cutting the network");
+            HostPrivileges.requireOverNetwork("cutting the network");
         }
-        return run(Stage.mayHaveDisks(), (stage, workload) -> new Outages(plan, stage, workload).play());
+        return run(FaultableCluster.mayHaveDisks(), (stage, workload) -> new Outages(plan, stage, workload).play());
     }
 
     /** With {@code plot} in place of the faults. */
-    public Report run(boolean ownDisks, BiConsumer<Stage, Workload> plot) {
+    public Report run(boolean ownDisks, BiConsumer<FaultableCluster, Workload> plot) {
         try (LineFile<Event> history = recording.newHistory();
                 var faults = new LineFile<Fault>(recording.dir().resolve(History.FAULTS_FILE));
                 var cluster = LocalCluster.create(recording.dir().resolve("cluster"), spec)) {
             cluster.precompileShippedFunctions();
             var clients = new Clients(history::add);
-            try (var stage = new Stage(cluster, ownDisks, clients, history, faults, recording.progress())) {
+            try (var stage = new FaultableCluster(cluster, ownDisks, clients, history, faults, recording.progress())) {
                 recording.progress().accept("starting " + cluster.nodes().size() + " nodes");
                 stage.open();
                 Workload workload = recording.prepare(clients);
@@ -83,7 +85,7 @@ public record Campaign(Recording recording, ClusterSpec spec, Set<FaultKind> kin
         return Report.on(recording.dir());
     }
 
-    private void play(Stage stage, Workload workload, BiConsumer<Stage, Workload> plot) {
+    private void play(FaultableCluster stage, Workload workload, BiConsumer<FaultableCluster, Workload> plot) {
         var over = new AtomicBoolean();
         Runnable faults = () -> {
             try {
@@ -96,7 +98,7 @@ public record Campaign(Recording recording, ClusterSpec spec, Set<FaultKind> kin
         };
         Runnable load = () -> workload.run(recording.traffic(), recording.perSecond(), over::get);
         Runnable supervisor = () -> {
-            var monitor = new Monitor(stage);
+            var monitor = new ReplicaMonitor(stage);
             while (!over.get()) {
                 monitor.sample();
                 stage.supervise();

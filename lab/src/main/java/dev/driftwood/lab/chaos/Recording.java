@@ -1,7 +1,7 @@
 package dev.driftwood.lab.chaos;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import dev.driftwood.cluster.Deadline;
+import dev.driftwood.base.Deadline;
 import dev.driftwood.lab.LabException;
 import dev.driftwood.lab.chaos.history.Event;
 import dev.driftwood.lab.chaos.history.History;

@@ -1,6 +1,6 @@
 package dev.driftwood.lab.client;
 
-import dev.driftwood.cluster.Deadline;
+import dev.driftwood.base.Deadline;
 import java.time.Duration;
 import java.util.function.Supplier;
 

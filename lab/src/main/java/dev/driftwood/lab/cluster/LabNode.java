@@ -1,17 +1,17 @@
 package dev.driftwood.lab.cluster;
 
-import dev.driftwood.cluster.Deadline;
-import dev.driftwood.cluster.identity.BootFile;
+import dev.driftwood.base.Deadline;
 import dev.driftwood.lab.LabException;
 import dev.driftwood.lab.client.DriftwoodClient;
 import dev.driftwood.lab.host.ByteSize;
 import dev.driftwood.lab.host.ControlGroup;
 import dev.driftwood.lab.host.Cores;
+import dev.driftwood.lab.host.ExternalCommand;
 import dev.driftwood.lab.host.Folders;
 import dev.driftwood.lab.host.HostProcess;
 import dev.driftwood.lab.host.PageCache;
-import dev.driftwood.lab.host.Tool;
 import dev.driftwood.lab.network.Racks;
+import dev.driftwood.net.identity.BootFile;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
@@ -83,7 +83,7 @@ public final class LabNode {
     }
 
     /** {@code program} as if it ran on this node's machine: on its cores, and behind its uplink. */
-    public Tool beside(Tool program) {
+    public ExternalCommand beside(ExternalCommand program) {
         return folder.read().onMachineOf(member, program);
     }
 
@@ -118,7 +118,7 @@ public final class LabNode {
         String jcmd = Path.of(System.getProperty("java.home"), "bin", "jcmd").toString();
         try {
             return process()
-                    .map(jvm -> Tool.of(jcmd, Long.toString(jvm.pid()), "GC.class_histogram")
+                    .map(jvm -> ExternalCommand.of(jcmd, Long.toString(jvm.pid()), "GC.class_histogram")
                             .run())
                     .map(histogram -> histogram.strip().replaceFirst("(?s).*\\s", ""))
                     .map(Long::valueOf);

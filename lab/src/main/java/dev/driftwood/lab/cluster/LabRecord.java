@@ -3,7 +3,7 @@ package dev.driftwood.lab.cluster;
 import dev.driftwood.lab.LabException;
 import dev.driftwood.lab.host.ControlGroup;
 import dev.driftwood.lab.host.Cores;
-import dev.driftwood.lab.host.Tool;
+import dev.driftwood.lab.host.ExternalCommand;
 import dev.driftwood.lab.network.AddressBlock;
 import dev.driftwood.lab.network.Racks;
 import java.security.SecureRandom;
@@ -24,7 +24,7 @@ record LabRecord(
         ClusterSpec spec,
         Cores cores,
         List<Member> members,
-        List<Cut> cuts,
+        List<NetworkCut> cuts,
         List<ControlGroup> controlGroups) {
     static final int FORMAT = 1;
 
@@ -64,7 +64,7 @@ record LabRecord(
         return new LabRecord(format, founding, spec, cores, plus(members, member), cuts, controlGroups);
     }
 
-    LabRecord withCut(Cut cut) {
+    LabRecord withCut(NetworkCut cut) {
         return new LabRecord(format, founding, spec, cores, members, plus(cuts, cut), controlGroups);
     }
 
@@ -95,8 +95,8 @@ record LabRecord(
         return each == null ? cores : cores.share(member.number(), each);
     }
 
-    Tool onMachineOf(Member member, Tool program) {
-        Tool pinned =
+    ExternalCommand onMachineOf(Member member, ExternalCommand program) {
+        ExternalCommand pinned =
                 spec.cores() == null ? program : program.inside(coresOf(member).pinning());
         return spec.uplink() == null ? pinned : pinned.inside(new Racks(block()).entering(member.number()));
     }

@@ -4,13 +4,13 @@ import dev.driftwood.lab.Checkout;
 import dev.driftwood.lab.LabException;
 import dev.driftwood.lab.Parallel;
 import dev.driftwood.lab.client.ClusterFile;
+import dev.driftwood.lab.client.ClusterPopulator;
 import dev.driftwood.lab.client.DriftwoodClient;
-import dev.driftwood.lab.client.Stocking;
 import dev.driftwood.lab.host.ControlGroup;
 import dev.driftwood.lab.host.Cores;
 import dev.driftwood.lab.host.Folders;
+import dev.driftwood.lab.host.HostPrivileges;
 import dev.driftwood.lab.host.HostProcess;
-import dev.driftwood.lab.host.Rights;
 import dev.driftwood.lab.network.Firewall;
 import dev.driftwood.lab.network.Firewall.Flow;
 import dev.driftwood.lab.network.LinkRate;
@@ -40,7 +40,7 @@ import org.jspecify.annotations.Nullable;
 public final class LocalCluster implements AutoCloseable {
     private final LabFolder folder;
     private final Map<Member, LabNode> nodes = new ConcurrentHashMap<>();
-    private @Nullable Janitor janitor;
+    private @Nullable OrphanedLabReaper janitor;
 
     private LocalCluster(Path dir) {
         this.folder = new LabFolder(dir.toAbsolutePath().normalize());
@@ -49,7 +49,7 @@ public final class LocalCluster implements AutoCloseable {
     /** Lays out a cluster that ends when it is closed or this JVM dies. No node runs until {@link #start}. */
     public static LocalCluster create(Path dir, ClusterSpec spec) {
         var cluster = new LocalCluster(Folders.create(dir));
-        cluster.janitor = Janitor.watch(cluster.dir());
+        cluster.janitor = OrphanedLabReaper.watch(cluster.dir());
         try {
             return cluster.layOut(spec);
         } catch (RuntimeException e) {
@@ -137,7 +137,7 @@ public final class LocalCluster implements AutoCloseable {
             throw new LabException("some functions are not built; ./driftwood up builds them");
         }
         Precompilation.run(spec(), modules.values());
-        new Stocking(awake()).deploy(modules);
+        new ClusterPopulator(awake()).deploy(modules);
         return this;
     }
 
@@ -187,8 +187,8 @@ public final class LocalCluster implements AutoCloseable {
     }
 
     /** Adds a cut to those in force. Needs root. */
-    public void cut(Cut cut) {
-        Rights.requireOverNetwork("cutting the network");
+    public void cut(NetworkCut cut) {
+        HostPrivileges.requireOverNetwork("cutting the network");
         folder.change(() -> {
             if (cut.flows(folder.read().members()).isEmpty()) {
                 throw new LabException("that cut would separate no two nodes");
@@ -254,7 +254,7 @@ public final class LocalCluster implements AutoCloseable {
 
     private LocalCluster layOut(ClusterSpec spec) {
         if (spec.uplink() != null) {
-            Rights.requireOverNetwork("--uplink");
+            HostPrivileges.requireOverNetwork("--uplink");
         }
         folder.change(() -> {
             LabRecord earlier = folder.holdsLab() ? folder.read() : LabRecord.found(spec);

@@ -5,9 +5,9 @@ import static java.util.stream.Collectors.joining;
 import dev.driftwood.lab.Checkout;
 import dev.driftwood.lab.LabException;
 import dev.driftwood.lab.host.ControlGroup;
+import dev.driftwood.lab.host.ExternalCommand;
 import dev.driftwood.lab.host.Folders;
 import dev.driftwood.lab.host.HostProcess;
-import dev.driftwood.lab.host.Tool;
 import dev.driftwood.node.config.BadConfiguration;
 import dev.driftwood.node.config.NodeConfig;
 import java.io.IOException;
@@ -65,7 +65,7 @@ record NodeLaunch(LabFolder folder, LabRecord lab, Member member) {
         }
     }
 
-    private Tool command(List<String> jvmOptions) {
+    private ExternalCommand command(List<String> jvmOptions) {
         ClusterSpec spec = lab.spec();
         var options = new ArrayList<String>();
         options.add("-XX:ErrorFile=" + folder.home(member).resolve("hs_err_pid%p.log"));
@@ -76,12 +76,12 @@ record NodeLaunch(LabFolder folder, LabRecord lab, Member member) {
         }
         options.addAll(spec.jvmOptions());
         options.addAll(jvmOptions);
-        Tool node = Checkout.java(
+        ExternalCommand node = Checkout.java(
                 options, NODE_MAIN, "--config", folder.configFile(member).toString());
         // A session of its own lets the node outlive the command, its terminal and a Ctrl-C.
         return lab.onMachineOf(member, node)
-                .inside(Tool.of("sh", "-c", GATE, "sh"))
-                .inside(Tool.of("setsid"));
+                .inside(ExternalCommand.of("sh", "-c", GATE, "sh"))
+                .inside(ExternalCommand.of("setsid"));
     }
 
     /** A JVM sizes itself before it can read the node's settings. */

@@ -1,14 +1,14 @@
 package dev.driftwood.lab.cluster;
 
-import dev.driftwood.cluster.Deadline;
-import dev.driftwood.continuation.InvalidModuleException;
-import dev.driftwood.continuation.engine.aot.NativeEngine;
+import dev.driftwood.base.Deadline;
 import dev.driftwood.continuation.prepare.PreparedCache;
 import dev.driftwood.continuation.wire.PreparedModule;
 import dev.driftwood.lab.Checkout;
 import dev.driftwood.lab.LabException;
 import dev.driftwood.lab.Parallel;
 import dev.driftwood.lab.host.Folders;
+import dev.driftwood.wasm.InvalidModuleException;
+import dev.driftwood.wasm.engine.aot.NativeEngine;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;

@@ -4,10 +4,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.driftwood.lab.LabException;
 import dev.driftwood.lab.Parallel;
+import dev.driftwood.lab.client.ClusterPopulator;
 import dev.driftwood.lab.client.DriftwoodClient;
 import dev.driftwood.lab.client.InvocationReply;
 import dev.driftwood.lab.client.Retrying;
-import dev.driftwood.lab.client.Stocking;
 import dev.driftwood.lab.cluster.ClusterSpec;
 import dev.driftwood.lab.cluster.LabNode;
 import dev.driftwood.lab.cluster.LocalCluster;
@@ -99,7 +99,7 @@ public final class Demo {
                 cluster::start);
         narrator.step("Deploy the functions", cluster::deployShippedFunctions);
         narrator.step("Store " + Journey.size(samples.bytes()) + " of media, each object on three nodes", () -> {
-            var stocking = new Stocking(cluster.describe().clients());
+            var stocking = new ClusterPopulator(cluster.describe().clients());
             stocking.createBucket(Corpus.BUCKET);
             stocking.createBucket(RESULTS);
             stocking.store(samples.objects().stream().collect(Collectors.toMap(MediaObject::name, MediaObject::file)));

@@ -1,6 +1,6 @@
 package dev.driftwood.lab.host;
 
-import dev.driftwood.cluster.Deadline;
+import dev.driftwood.base.Deadline;
 import dev.driftwood.lab.LabException;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -148,7 +148,8 @@ public record ControlGroup(String folder) {
 
     /** The kernel throttles whole disks, not partitions. */
     private static String diskUnder(Path file) {
-        String device = Tool.of("findmnt", "--noheadings", "--first-only", "--output=MAJ:MIN", "--target=" + file)
+        String device = ExternalCommand.of(
+                        "findmnt", "--noheadings", "--first-only", "--output=MAJ:MIN", "--target=" + file)
                 .run()
                 .strip();
         Path block = Path.of("/sys/dev/block", device);

@@ -30,7 +30,7 @@ public record Cores(List<Integer> ids) {
 
     /** The cores that this process may run on. */
     public static Cores allowed() {
-        return parse(Rights.status("Cpus_allowed_list"));
+        return parse(HostPrivileges.status("Cpus_allowed_list"));
     }
 
     public int count() {
@@ -64,14 +64,14 @@ public record Cores(List<Integer> ids) {
     }
 
     /** Starts what follows it on these cores alone. */
-    public Tool pinning() {
-        return Tool.of("taskset", "--cpu-list", toString());
+    public ExternalCommand pinning() {
+        return ExternalCommand.of("taskset", "--cpu-list", toString());
     }
 
     /** Moves every thread of this JVM, and so every later child, to these cores. */
     public void pinThisProcess() {
         String self = Long.toString(ProcessHandle.current().pid());
-        Tool pin = Tool.of("taskset", "--all-tasks", "--cpu-list", "--pid", toString(), self);
+        ExternalCommand pin = ExternalCommand.of("taskset", "--all-tasks", "--cpu-list", "--pid", toString(), self);
         // taskset gives up when a thread ends under it.
         for (int attempt = 1; attempt < PIN_ATTEMPTS; attempt++) {
             if (pin.succeeds()) {

@@ -1,6 +1,6 @@
 package dev.driftwood.lab.host;
 
-import dev.driftwood.cluster.Deadline;
+import dev.driftwood.base.Deadline;
 import dev.driftwood.lab.LabException;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -16,10 +16,10 @@ public final class Daemon implements AutoCloseable {
     private final Process process;
     private final Path log;
 
-    public Daemon(Tool server, Path log) {
+    public Daemon(ExternalCommand server, Path log) {
         this.log = log;
         try {
-            process = new ProcessBuilder(server.inside(Tool.of("setpriv", "--pdeathsig", "TERM"))
+            process = new ProcessBuilder(server.inside(ExternalCommand.of("setpriv", "--pdeathsig", "TERM"))
                             .command())
                     .redirectErrorStream(true)
                     .redirectOutput(log.toFile())

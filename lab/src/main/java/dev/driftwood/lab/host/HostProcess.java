@@ -1,6 +1,6 @@
 package dev.driftwood.lab.host;
 
-import dev.driftwood.cluster.Deadline;
+import dev.driftwood.base.Deadline;
 import dev.driftwood.lab.LabException;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -121,7 +121,9 @@ public record HostProcess(long pid, long startTick, String boot) {
     }
 
     private void signal(String name) {
-        if (alive() && !Tool.of("sh", "-c", "kill -" + name + " " + pid).succeeds() && alive()) {
+        if (alive()
+                && !ExternalCommand.of("sh", "-c", "kill -" + name + " " + pid).succeeds()
+                && alive()) {
             throw new LabException("cannot signal process " + pid + "; run this as the user who started it");
         }
     }

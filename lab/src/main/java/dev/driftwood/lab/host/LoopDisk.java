@@ -19,16 +19,17 @@ public final class LoopDisk implements AutoCloseable {
     private final Process unmounter;
 
     public static boolean areAvailable() {
-        return Rights.overNetwork() && Tool.of("losetup", "--find").succeeds();
+        return HostPrivileges.overNetwork()
+                && ExternalCommand.of("losetup", "--find").succeeds();
     }
 
     public LoopDisk(Path folder) {
         this.folder = Folders.create(folder);
         this.image = folder.resolveSibling("disk.img").toString();
-        Tool.of("mkfs.ext4", "-q", "-m0", "-Elazy_itable_init,lazy_journal_init", image, SIZE)
+        ExternalCommand.of("mkfs.ext4", "-q", "-m0", "-Elazy_itable_init,lazy_journal_init", image, SIZE)
                 .run();
         try {
-            Tool shell = Tool.of("setsid", "sh", "-c", UNMOUNT, "sh", folder.toString(), image);
+            ExternalCommand shell = ExternalCommand.of("setsid", "sh", "-c", UNMOUNT, "sh", folder.toString(), image);
             this.unmounter = new ProcessBuilder(shell.command())
                     .redirectErrorStream(true)
                     .redirectOutput(Redirect.DISCARD)
@@ -41,7 +42,7 @@ public final class LoopDisk implements AutoCloseable {
 
     /** The kernel stops the file system without flushing, so whatever was not synced is gone. */
     public void cutPower() {
-        Tool.of("xfs_io", "-x", "-c", "shutdown", folder.toString()).run();
+        ExternalCommand.of("xfs_io", "-x", "-c", "shutdown", folder.toString()).run();
     }
 
     /** Keeps {@link #restorePower} waiting, which would fail while a file is open. */
@@ -51,24 +52,24 @@ public final class LoopDisk implements AutoCloseable {
 
     /** Its node must be down. */
     public synchronized void restorePower() {
-        Tool.of("umount", folder.toString()).run();
+        ExternalCommand.of("umount", folder.toString()).run();
         mount();
     }
 
     /** Every write and sync hangs until {@link #thaw}. */
     public void freeze() {
-        Tool.of("fsfreeze", "--freeze", folder.toString()).run();
+        ExternalCommand.of("fsfreeze", "--freeze", folder.toString()).run();
     }
 
     public void thaw() {
-        Tool.of("fsfreeze", "--unfreeze", folder.toString()).run();
+        ExternalCommand.of("fsfreeze", "--unfreeze", folder.toString()).run();
     }
 
     public void fillUpTo(ByteSize free) {
         try {
             long bytes = Files.getFileStore(folder).getUsableSpace() - free.bytes();
             // It fails if the node takes some space meanwhile, but keeps what it got, which fills the disk as well.
-            Tool.of("fallocate", "--length", Long.toString(bytes), filler().toString())
+            ExternalCommand.of("fallocate", "--length", Long.toString(bytes), filler().toString())
                     .succeeds();
         } catch (IOException e) {
             throw new LabException("cannot measure " + folder + ": " + e, e);
@@ -92,7 +93,8 @@ public final class LoopDisk implements AutoCloseable {
     }
 
     private void mount() {
-        Tool.of("mount", "-o", "loop,noinit_itable", image, folder.toString()).run();
+        ExternalCommand.of("mount", "-o", "loop,noinit_itable", image, folder.toString())
+                .run();
     }
 
     private Path filler() {

@@ -9,7 +9,7 @@ public final class Nginx {
     private Nginx() {}
 
     /** Writes its configuration into {@code dir}, and returns the command that runs it there. */
-    public static Tool serving(Path dir, String address, int workers) {
+    public static ExternalCommand serving(Path dir, String address, int workers) {
         return running(dir, workers, """
                 tcp_nopush on;
                 open_file_cache max=1000;
@@ -21,7 +21,8 @@ public final class Nginx {
      * One machine's part of a cache in two tiers. Clients ask the edge of any machine, which asks the shield that the URL hashes
      * to, and only that asks its origin. So the whole cluster makes each picture once.
      */
-    public static Tool caching(Path dir, String edge, String shield, List<String> shields, String origin, int workers) {
+    public static ExternalCommand caching(
+            Path dir, String edge, String shield, List<String> shields, String origin, int workers) {
         String peers = shields.stream()
                 .map(address -> "server " + address + " max_fails=0;")
                 .collect(Collectors.joining(" "));
@@ -41,7 +42,7 @@ public final class Nginx {
                 """.formatted(peers, origin, edge, shield));
     }
 
-    private static Tool running(Path dir, int workers, String servers) {
+    private static ExternalCommand running(Path dir, int workers, String servers) {
         Path configuration = Folders.create(dir).resolve("nginx.conf");
         Folders.replace(configuration, """
                 daemon off;
@@ -58,6 +59,6 @@ public final class Nginx {
                     uwsgi_temp_path temp; scgi_temp_path temp;
                 %s}
                 """.formatted(System.getProperty("user.name"), workers, servers.indent(4)));
-        return Tool.of("nginx", "-p", dir + "/", "-c", configuration.toString(), "-e", "stderr");
+        return ExternalCommand.of("nginx", "-p", dir + "/", "-c", configuration.toString(), "-e", "stderr");
     }
 }

@@ -1,8 +1,8 @@
 package dev.driftwood.lab.media;
 
 import dev.driftwood.lab.LabException;
+import dev.driftwood.lab.host.ExternalCommand;
 import dev.driftwood.lab.host.Folders;
-import dev.driftwood.lab.host.Tool;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
@@ -45,7 +45,7 @@ final class DecodedSound {
             try {
                 String input = Files.write(folder.resolve("encoded"), encoded).toString();
                 Path raw = folder.resolve("raw");
-                String complaints = Tool.of(
+                String complaints = ExternalCommand.of(
                                 "ffmpeg",
                                 "-v",
                                 "error",

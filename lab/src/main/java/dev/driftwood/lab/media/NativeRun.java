@@ -3,8 +3,8 @@ package dev.driftwood.lab.media;
 import dev.driftwood.lab.Checkout;
 import dev.driftwood.lab.Json;
 import dev.driftwood.lab.LabException;
+import dev.driftwood.lab.host.ExternalCommand;
 import dev.driftwood.lab.host.Folders;
-import dev.driftwood.lab.host.Tool;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.UUID;
@@ -26,7 +26,7 @@ public final class NativeRun {
     public static NativeRun of(Job job, Path objects) {
         Request request = job.to("native-" + UUID.randomUUID() + "/output", 0);
         Path program = Checkout.root().resolve("build/native").resolve(job.function());
-        String printed = Tool.of(
+        String printed = ExternalCommand.of(
                         "env", "DRIFTWOOD_OBJECTS=" + objects, program.toString(), Json.compact(request.arguments()))
                 .run();
         Path file = objects.resolve(request.output());

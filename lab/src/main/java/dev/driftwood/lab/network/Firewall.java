@@ -2,8 +2,8 @@ package dev.driftwood.lab.network;
 
 import static java.util.stream.Collectors.joining;
 
-import dev.driftwood.lab.host.Rights;
-import dev.driftwood.lab.host.Tool;
+import dev.driftwood.lab.host.ExternalCommand;
+import dev.driftwood.lab.host.HostPrivileges;
 import java.util.Set;
 
 /**
@@ -19,7 +19,7 @@ public record Firewall(AddressBlock block) {
 
     /** Drops exactly these flows from now on. The change is atomic. With none, the table is removed. */
     public void drop(Set<Flow> flows) {
-        Rights.requireOverNetwork("cutting or healing the network");
+        HostPrivileges.requireOverNetwork("cutting or healing the network");
         var racks = new Racks(block);
         boolean inFabric = racks.exist();
         String table = "table " + (inFabric ? "bridge " : "ip ") + block.id();
@@ -38,7 +38,7 @@ public record Firewall(AddressBlock block) {
                     }
                     """.formatted(table, inFabric ? "forward" : "input", pairs);
         }
-        Tool nft = Tool.of("nft", "--file", "-");
+        ExternalCommand nft = ExternalCommand.of("nft", "--file", "-");
         (inFabric ? nft.inside(racks.enteringFabric()) : nft).run(script);
     }
 }

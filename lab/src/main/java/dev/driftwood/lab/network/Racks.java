@@ -2,8 +2,8 @@ package dev.driftwood.lab.network;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.driftwood.lab.Json;
-import dev.driftwood.lab.host.Rights;
-import dev.driftwood.lab.host.Tool;
+import dev.driftwood.lab.host.ExternalCommand;
+import dev.driftwood.lab.host.HostPrivileges;
 import java.io.File;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -40,7 +40,7 @@ public record Racks(AddressBlock block) {
 
     /** Builds the fabric, with no node in it yet, in place of whatever an earlier run left. */
     public void build(List<String> racks, LinkRate uplink) {
-        Rights.requireOverNetwork("--uplink");
+        HostPrivileges.requireOverNetwork("--uplink");
         remove();
         String id = block.id();
         ip("netns add " + id, "link add name " + id + " type veth peer name host netns " + id);
@@ -61,7 +61,7 @@ public record Racks(AddressBlock block) {
                 "link add name " + UP + rack + " type veth peer name " + DOWN + rack,
                 attach(UP + rack, rack),
                 attach(DOWN + rack, "spine"));
-        shapeEnds(List.of(rack), link -> Shaper.install(link, uplink));
+        shapeEnds(List.of(rack), link -> TrafficShaper.install(link, uplink));
     }
 
     /** Gives the node a namespace of its own in {@code rack}. It outlives the node's process. */
@@ -85,20 +85,20 @@ public record Racks(AddressBlock block) {
     }
 
     /** Starts what follows it in the node's namespace. */
-    public Tool entering(int node) {
+    public ExternalCommand entering(int node) {
         return entering(namespaceOf(node));
     }
 
     public void shape(List<String> racks, LinkRate rate) {
-        Rights.requireOverNetwork("changing the uplinks");
-        shapeEnds(racks, link -> Shaper.change(link, rate));
+        HostPrivileges.requireOverNetwork("changing the uplinks");
+        shapeEnds(racks, link -> TrafficShaper.change(link, rate));
     }
 
     private void shapeEnds(List<String> racks, UnaryOperator<String> commands) {
         String script = racks.stream()
                 .map(rack -> commands.apply(UP + rack) + commands.apply(DOWN + rack))
                 .collect(Collectors.joining());
-        Tool.of("tc", "-batch", "-").inside(enteringFabric()).run(script);
+        ExternalCommand.of("tc", "-batch", "-").inside(enteringFabric()).run(script);
     }
 
     public SortedMap<String, UplinkBytes> uplinkBytes() {
@@ -125,7 +125,7 @@ public record Racks(AddressBlock block) {
     }
 
     private JsonNode links() {
-        return Json.parse(Tool.of("ip", "-json", "-statistics", "link")
+        return Json.parse(ExternalCommand.of("ip", "-json", "-statistics", "link")
                 .inside(enteringFabric())
                 .run());
     }
@@ -135,10 +135,10 @@ public record Racks(AddressBlock block) {
         if (!exist()) {
             return;
         }
-        Rights.requireOverNetwork("removing this cluster's namespaces");
+        HostPrivileges.requireOverNetwork("removing this cluster's namespaces");
         String id = block.id();
         // The kernel frees a namespace's links some time later, and until then their route would hide the loopback.
-        if (Tool.of("ip", "link", "show", "dev", id).succeeds()) {
+        if (ExternalCommand.of("ip", "link", "show", "dev", id).succeeds()) {
             ip("link delete dev " + id);
         }
         File[] nodes = NAMESPACES.toFile().listFiles((_, name) -> name.startsWith(id + "-"));
@@ -148,7 +148,7 @@ public record Racks(AddressBlock block) {
         ip("netns delete " + id);
     }
 
-    Tool enteringFabric() {
+    ExternalCommand enteringFabric() {
         return entering(block.id());
     }
 
@@ -156,12 +156,12 @@ public record Racks(AddressBlock block) {
         return block.id() + "-" + node;
     }
 
-    private static Tool entering(String namespace) {
-        return Tool.of("nsenter", "--net=" + NAMESPACES.resolve(namespace));
+    private static ExternalCommand entering(String namespace) {
+        return ExternalCommand.of("nsenter", "--net=" + NAMESPACES.resolve(namespace));
     }
 
-    private static Tool allowLoopbackAddresses(String link) {
-        return Tool.of("sh", "-c", "echo 1 > /proc/sys/net/ipv4/conf/" + link + "/route_localnet");
+    private static ExternalCommand allowLoopbackAddresses(String link) {
+        return ExternalCommand.of("sh", "-c", "echo 1 > /proc/sys/net/ipv4/conf/" + link + "/route_localnet");
     }
 
     private static String bridge(String name) {
@@ -173,10 +173,10 @@ public record Racks(AddressBlock block) {
     }
 
     private static void ip(String... commands) {
-        Tool.of("ip", "-batch", "-").run(String.join("\n", commands) + "\n");
+        ExternalCommand.of("ip", "-batch", "-").run(String.join("\n", commands) + "\n");
     }
 
     private static void ipIn(String namespace, String... commands) {
-        Tool.of("ip", "-batch", "-").inside(entering(namespace)).run(String.join("\n", commands) + "\n");
+        ExternalCommand.of("ip", "-batch", "-").inside(entering(namespace)).run(String.join("\n", commands) + "\n");
     }
 }

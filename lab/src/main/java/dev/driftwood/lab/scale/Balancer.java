@@ -1,6 +1,6 @@
 package dev.driftwood.lab.scale;
 
-import dev.driftwood.cluster.Deadline;
+import dev.driftwood.base.Deadline;
 import dev.driftwood.lab.chaos.history.Reply;
 import dev.driftwood.lab.chaos.workload.Clients.Target;
 import java.time.Duration;

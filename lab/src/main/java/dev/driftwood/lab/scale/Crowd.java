@@ -1,6 +1,6 @@
 package dev.driftwood.lab.scale;
 
-import dev.driftwood.cluster.Deadline;
+import dev.driftwood.base.Deadline;
 import dev.driftwood.lab.Parallel;
 import dev.driftwood.lab.chaos.check.Report;
 import dev.driftwood.lab.chaos.history.Fault;

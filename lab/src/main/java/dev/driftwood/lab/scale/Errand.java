@@ -3,7 +3,7 @@ package dev.driftwood.lab.scale;
 import dev.driftwood.lab.Json;
 import dev.driftwood.lab.chaos.history.Digest;
 import dev.driftwood.lab.chaos.history.Script;
-import dev.driftwood.lab.chaos.workload.Order;
+import dev.driftwood.lab.chaos.workload.PlannedInvocation;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -14,10 +14,10 @@ import org.jspecify.annotations.Nullable;
  *
  * @param nativeCpu what the same codec, built natively, spends on it
  */
-public record Errand(Order order, String output, Digest content, Duration nativeCpu) {
+public record Errand(PlannedInvocation order, String output, Digest content, Duration nativeCpu) {
     /** @param result what it must print, if that is known */
-    static Order order(String id, String function, Map<String, Object> arguments, @Nullable String result) {
+    static PlannedInvocation order(String id, String function, Map<String, Object> arguments, @Nullable String result) {
         var write = new Script.Step(Script.Action.WRITE, List.of(String.valueOf(arguments.get("output"))), null);
-        return new Order(id, function, Json.compact(arguments), new Script(id, List.of(write), 0), result);
+        return new PlannedInvocation(id, function, Json.compact(arguments), new Script(id, List.of(write), 0), result);
     }
 }

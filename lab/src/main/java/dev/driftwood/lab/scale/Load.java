@@ -1,6 +1,6 @@
 package dev.driftwood.lab.scale;
 
-import dev.driftwood.cluster.Deadline;
+import dev.driftwood.base.Deadline;
 import dev.driftwood.lab.Json;
 import dev.driftwood.lab.chaos.history.Digest;
 import dev.driftwood.lab.chaos.history.Event;
@@ -8,8 +8,8 @@ import dev.driftwood.lab.chaos.history.History;
 import dev.driftwood.lab.chaos.history.LineFile;
 import dev.driftwood.lab.chaos.history.Reply;
 import dev.driftwood.lab.chaos.history.Reply.Standing;
-import dev.driftwood.lab.chaos.workload.Audit;
 import dev.driftwood.lab.chaos.workload.Clients;
+import dev.driftwood.lab.chaos.workload.FinalAudit;
 import dev.driftwood.lab.client.ClusterFile;
 import dev.driftwood.lab.client.DriftwoodClient;
 import dev.driftwood.lab.host.Folders;
@@ -171,7 +171,7 @@ public final class Load {
         }
         Map<String, Digest> contents = new HashMap<>();
         toAudit.forEach(errand -> contents.put(errand.output(), errand.content()));
-        var audit = new Audit(
+        var audit = new FinalAudit(
                 recorded,
                 (key, bytes) -> Optional.of(Digest.of(bytes))
                         .filter(found -> !found.equals(contents.get(key)))

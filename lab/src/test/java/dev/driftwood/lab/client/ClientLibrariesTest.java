@@ -18,7 +18,7 @@ import dev.driftwood.lab.client.UnreliableProxy.Mishap;
 import dev.driftwood.lab.cluster.ClusterFixture;
 import dev.driftwood.lab.cluster.ClusterSpec;
 import dev.driftwood.lab.cluster.LocalCluster;
-import dev.driftwood.lab.host.Tool;
+import dev.driftwood.lab.host.ExternalCommand;
 import java.awt.image.BufferedImage;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -141,11 +141,12 @@ class ClientLibrariesTest {
                 const client = new DriftwoodClient({ nodes: ["http://localhost"], token: "" });
                 console.log((await client.invoke("f", { b: [JSON.rawJSON("9007199254740993")], a: 0.5 })).body);
                 """.formatted(Checkout.root().resolve("client/node/index.js").toUri());
-        boolean needsFlag =
-                Tool.of("node").run("console.log(typeof JSON.rawJSON)").contains("undefined");
+        boolean needsFlag = ExternalCommand.of("node")
+                .run("console.log(typeof JSON.rawJSON)")
+                .contains("undefined");
         String flag = needsFlag ? "--harmony-json-parse-with-source" : "--no-warnings";
 
-        assertThat(Tool.of("node", flag, "--input-type=module").run(script))
+        assertThat(ExternalCommand.of("node", flag, "--input-type=module").run(script))
                 .contains("{\"a\":0.5,\"b\":[9007199254740993]}");
     }
 
@@ -250,7 +251,7 @@ class ClientLibrariesTest {
     private static List<String> node(Map<String, ?> job) {
         String script =
                 Checkout.root().resolve("lab/src/test/clients/node_client.mjs").toString();
-        return Tool.of("node", "--no-warnings", script)
+        return ExternalCommand.of("node", "--no-warnings", script)
                 .run(Json.compact(job))
                 .lines()
                 .toList();

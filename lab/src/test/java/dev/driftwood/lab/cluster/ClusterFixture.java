@@ -3,7 +3,7 @@ package dev.driftwood.lab.cluster;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.driftwood.lab.host.Folders;
-import dev.driftwood.lab.host.Rights;
+import dev.driftwood.lab.host.HostPrivileges;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -36,7 +36,7 @@ public final class ClusterFixture implements BeforeEachCallback, AfterEachCallba
 
     /** Skips the test unless this process may cut and shape the network, which takes root. */
     public static void assumeNetworkRights() {
-        assumeTrue(Rights.overNetwork(), "cuts and racks need root");
+        assumeTrue(HostPrivileges.overNetwork(), "cuts and racks need root");
     }
 
     /** A cluster whose nodes are all ready. No function is deployed yet. */

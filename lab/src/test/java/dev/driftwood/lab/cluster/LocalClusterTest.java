@@ -7,8 +7,8 @@ import static org.awaitility.Awaitility.await;
 import dev.driftwood.lab.Checkout;
 import dev.driftwood.lab.client.DriftwoodClient;
 import dev.driftwood.lab.client.Retrying;
+import dev.driftwood.lab.host.ExternalCommand;
 import dev.driftwood.lab.host.HostProcess;
-import dev.driftwood.lab.host.Tool;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -33,17 +33,17 @@ class LocalClusterTest {
         Retrying.untilOk(PATIENCE, () -> alone.createBucket("lab"));
         String peerHost = cluster.node("s0").peerAddress().split(":")[0];
 
-        cluster.cut(Cut.isolate("s0"));
+        cluster.cut(NetworkCut.isolate("s0"));
         Retrying.untilOk(PATIENCE, () -> other.put("lab/key", "saved by two"));
 
         assertThat(alone.get("lab/key").status()).isEqualTo(503);
-        assertThat(Tool.of("nft", "list", "ruleset").run()).contains(peerHost + " ");
+        assertThat(ExternalCommand.of("nft", "list", "ruleset").run()).contains(peerHost + " ");
 
         cluster.heal();
 
         assertThat(Retrying.untilOk(PATIENCE, () -> alone.get("lab/key")).text())
                 .isEqualTo("saved by two");
-        assertThat(Tool.of("nft", "list", "ruleset").run()).doesNotContain(peerHost + " ");
+        assertThat(ExternalCommand.of("nft", "list", "ruleset").run()).doesNotContain(peerHost + " ");
     }
 
     @Test

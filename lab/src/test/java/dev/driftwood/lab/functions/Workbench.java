@@ -4,9 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.driftwood.continuation.Effect;
-import dev.driftwood.continuation.InputLook;
+import dev.driftwood.continuation.InputQuery;
 import dev.driftwood.continuation.Inputs;
-import dev.driftwood.continuation.InvalidModuleException;
 import dev.driftwood.continuation.Limits;
 import dev.driftwood.continuation.LoadedFunction;
 import dev.driftwood.continuation.Outcome;
@@ -15,8 +14,9 @@ import dev.driftwood.continuation.local.LocalRunner;
 import dev.driftwood.continuation.run.FunctionRuntime;
 import dev.driftwood.lab.Checkout;
 import dev.driftwood.lab.Json;
+import dev.driftwood.lab.host.ExternalCommand;
 import dev.driftwood.lab.host.Folders;
-import dev.driftwood.lab.host.Tool;
+import dev.driftwood.wasm.InvalidModuleException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -94,7 +94,7 @@ final class Workbench {
         var limits = new Limits(memoryBytes, usual.cpu(), usual.outputBytes(), usual.writtenBytes(), usual.effects());
         var result = LocalRunner.moving(LOADED.computeIfAbsent(moduleOf(function), Workbench::load), objects)
                 .run(new Inputs(json(arguments), 0, Instant.EPOCH), limits);
-        assertThat(result.usage().looks()).doesNotContain(InputLook.ENTROPY);
+        assertThat(result.usage().looks()).doesNotContain(InputQuery.ENTROPY);
         for (Effect effect : result.effects()) {
             switch (effect) {
                 case Effect.Write write -> save(objects, write.key());
@@ -109,7 +109,8 @@ final class Workbench {
     Ran runLikeNative(String function, String arguments, String output) {
         String named = arguments + ", 'output': 'b/" + output + "'";
         String program = Checkout.root().resolve("build/native/" + function).toString();
-        Tool.of("env", "DRIFTWOOD_OBJECTS=" + root, program, json(named)).run();
+        ExternalCommand.of("env", "DRIFTWOOD_OBJECTS=" + root, program, json(named))
+                .run();
         byte[] expected = read(output);
         write(output, new byte[0]);
         Ran ran = run(function, named + ", 'live_state_kib': 16");
@@ -121,7 +122,7 @@ final class Workbench {
     }
 
     String shell(String command) {
-        return Tool.of("env", "-C", bucket.toString(), "bash", "-eo", "pipefail", "-c", command)
+        return ExternalCommand.of("env", "-C", bucket.toString(), "bash", "-eo", "pipefail", "-c", command)
                 .run()
                 .strip();
     }

@@ -12,8 +12,8 @@ import dev.driftwood.lab.cluster.ClusterFixture;
 import dev.driftwood.lab.cluster.ClusterSpec;
 import dev.driftwood.lab.cluster.LabNode;
 import dev.driftwood.lab.cluster.LocalCluster;
+import dev.driftwood.lab.host.ExternalCommand;
 import dev.driftwood.lab.host.Folders;
-import dev.driftwood.lab.host.Tool;
 import java.io.IOException;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.nio.file.Path;
@@ -55,9 +55,9 @@ class OperatorsViewTest {
     @Test
     void everyNodesMetricsAndTheAlertRulesPassPromtool() {
         for (LabNode node : cluster.nodes()) {
-            Tool.of(PROMTOOL, "check", "metrics").run(scrape(node));
+            ExternalCommand.of(PROMTOOL, "check", "metrics").run(scrape(node));
         }
-        Tool.of(PROMTOOL, "check", "rules", ALERTS.toString()).run();
+        ExternalCommand.of(PROMTOOL, "check", "rules", ALERTS.toString()).run();
     }
 
     @Test
@@ -82,7 +82,7 @@ class OperatorsViewTest {
 
     @Test
     void theConsoleAsksForTheTokenAndThenShowsTheNodesAndAJourney() {
-        String shown = Tool.of(
+        String shown = ExternalCommand.of(
                         "env",
                         "DRIFTWOOD_TOKEN=" + cluster.client().token(),
                         "/usr/bin/python3",
@@ -132,7 +132,7 @@ class OperatorsViewTest {
 
     private static String consoleText(DriftwoodClient viewer, String awaited) {
         String script = inCheckout("lab/src/test/clients/console_text.py").toString();
-        return Tool.of(
+        return ExternalCommand.of(
                         "env",
                         "DRIFTWOOD_TOKEN=" + viewer.token(),
                         "/usr/bin/python3",

@@ -6,7 +6,7 @@ import dev.driftwood.lab.client.Retrying;
 import dev.driftwood.lab.cluster.ClusterFixture;
 import dev.driftwood.lab.cluster.ClusterSpec;
 import dev.driftwood.lab.cluster.LocalCluster;
-import dev.driftwood.lab.host.Tool;
+import dev.driftwood.lab.host.ExternalCommand;
 import java.nio.file.Path;
 import java.time.Duration;
 import org.junit.jupiter.api.BeforeAll;
@@ -66,7 +66,7 @@ class RealClientsTest {
 
     private void run(String interpreter, String script) {
         ClusterFile keys = cluster.describe();
-        Tool.of(
+        ExternalCommand.of(
                         "env",
                         "--ignore-environment",
                         "--chdir=" + home,

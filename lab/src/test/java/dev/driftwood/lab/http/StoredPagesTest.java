@@ -12,8 +12,8 @@ import dev.driftwood.lab.client.Retrying;
 import dev.driftwood.lab.cluster.ClusterFixture;
 import dev.driftwood.lab.cluster.ClusterSpec;
 import dev.driftwood.lab.cluster.LocalCluster;
+import dev.driftwood.lab.host.ExternalCommand;
 import dev.driftwood.lab.host.Folders;
-import dev.driftwood.lab.host.Tool;
 import java.awt.image.BufferedImage;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
@@ -59,7 +59,7 @@ class StoredPagesTest {
         DriftwoodClient owner = cluster.client();
         Retrying.untilOk(Duration.ofMinutes(1), () -> owner.createBucket("pub"));
         Path copy = cluster.dir().resolve("copy.wasm");
-        Tool.of(
+        ExternalCommand.of(
                         Checkout.root().resolve("functions/sdk/cc").toString(),
                         Checkout.root()
                                 .resolve("lab/src/test/resources/guests/copy.c")
@@ -102,7 +102,8 @@ class StoredPagesTest {
         command.add(owner.url().toString());
         command.addAll(urls.values());
         command.addAll(controls.values());
-        var reports = new Tool(command).run().lines().map(Json::parse).iterator();
+        var reports =
+                new ExternalCommand(command).run().lines().map(Json::parse).iterator();
         console = reports.next();
         urls.keySet().forEach(name -> hostile.put(name, reports.next()));
         controls.keySet().forEach(name -> harmless.put(name, reports.next()));

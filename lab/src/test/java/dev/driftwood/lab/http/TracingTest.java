@@ -11,7 +11,7 @@ import dev.driftwood.lab.client.InvocationReply;
 import dev.driftwood.lab.client.Retrying;
 import dev.driftwood.lab.cluster.ClusterFixture;
 import dev.driftwood.lab.cluster.ClusterSpec;
-import dev.driftwood.lab.host.Tool;
+import dev.driftwood.lab.host.ExternalCommand;
 import io.opentelemetry.proto.collector.trace.v1.ExportTraceServiceRequest;
 import io.opentelemetry.proto.trace.v1.Span;
 import io.opentelemetry.proto.trace.v1.Status;
@@ -125,7 +125,7 @@ class TracingTest {
                 .path("url")
                 .asText();
 
-        Tool.of(
+        ExternalCommand.of(
                         "curl",
                         "--fail",
                         "--silent",

@@ -16,8 +16,8 @@ import dev.driftwood.lab.cluster.ClusterFixture;
 import dev.driftwood.lab.cluster.ClusterSpec;
 import dev.driftwood.lab.cluster.LabNode;
 import dev.driftwood.lab.cluster.LocalCluster;
+import dev.driftwood.lab.host.ExternalCommand;
 import dev.driftwood.lab.host.Folders;
-import dev.driftwood.lab.host.Tool;
 import java.io.IOException;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.time.Duration;
@@ -310,7 +310,14 @@ class TriggersTest {
                 assert reply.status == 204, reply.data
                 """;
         ClusterFile file = cluster.describe();
-        Tool.of("/usr/bin/python3", "-c", script, owner.url().toString(), file.accessKey(), file.secretKey(), key)
+        ExternalCommand.of(
+                        "/usr/bin/python3",
+                        "-c",
+                        script,
+                        owner.url().toString(),
+                        file.accessKey(),
+                        file.secretKey(),
+                        key)
                 .run();
     }
 

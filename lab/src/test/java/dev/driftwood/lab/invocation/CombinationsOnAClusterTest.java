@@ -5,7 +5,7 @@ import static java.nio.file.StandardWatchEventKinds.ENTRY_CREATE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
-import dev.driftwood.cluster.Deadline;
+import dev.driftwood.base.Deadline;
 import dev.driftwood.continuation.Guests;
 import dev.driftwood.continuation.SelfCheck;
 import dev.driftwood.lab.Parallel;

@@ -7,9 +7,9 @@ import com.fasterxml.jackson.databind.JsonNode;
 import dev.driftwood.continuation.prepare.PreparedCache;
 import dev.driftwood.lab.Checkout;
 import dev.driftwood.lab.Json;
+import dev.driftwood.lab.client.ClusterPopulator;
 import dev.driftwood.lab.client.InvocationReply;
 import dev.driftwood.lab.client.Response;
-import dev.driftwood.lab.client.Stocking;
 import dev.driftwood.lab.cluster.ClusterFixture;
 import dev.driftwood.lab.cluster.ClusterSpec;
 import dev.driftwood.lab.cluster.LabNode;
@@ -46,7 +46,7 @@ class NativeEngineTest {
         LocalCluster nodes =
                 LAB.start(ClusterSpec.of(3, 2).withSetting("engine", "jvm").withSetting("placement", "ship"));
         var cluster = new TestCluster(nodes);
-        new Stocking(List.of(nodes.client())).createBucket("test");
+        new ClusterPopulator(List.of(nodes.client())).createBucket("test");
         List<LabNode> compilers = List.of(restartAsNative(nodes.node("c0")), restartAsNative(nodes.node("c1")));
         cluster.putSource("test/source", "too large to come with its look-up");
 
@@ -71,7 +71,7 @@ class NativeEngineTest {
     void aNodeLoadsANewFunctionBeforeItIsFirstCalled() {
         LocalCluster cluster = LAB.start(ClusterSpec.of(1, 1));
 
-        new Stocking(List.of(cluster.node("s0").client())).deploy(Map.of("sample", SAMPLE));
+        new ClusterPopulator(List.of(cluster.node("s0").client())).deploy(Map.of("sample", SAMPLE));
 
         await().atMost(PATIENCE).until(() -> cluster.node("c0").log().contains(NATIVE));
     }

@@ -13,8 +13,8 @@ import dev.driftwood.lab.cluster.ClusterFixture;
 import dev.driftwood.lab.cluster.ClusterSpec;
 import dev.driftwood.lab.cluster.LabNode;
 import dev.driftwood.lab.cluster.LocalCluster;
+import dev.driftwood.lab.host.ExternalCommand;
 import dev.driftwood.lab.host.Folders;
-import dev.driftwood.lab.host.Tool;
 import java.io.IOException;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.util.ArrayList;
@@ -44,7 +44,8 @@ class RecordsFillDisksTest {
             for (LabNode node : nodes.nodes().subList(0, smallDisks)) {
                 String folder = Folders.create(node.dataDir()).toString();
                 assumeTrue(
-                        Tool.of("mount", "-t", "tmpfs", "-o", "size=" + SMALL_DISK_MIB + "m", "small", folder)
+                        ExternalCommand.of(
+                                        "mount", "-t", "tmpfs", "-o", "size=" + SMALL_DISK_MIB + "m", "small", folder)
                                 .succeeds(),
                         "mounting needs root");
                 mounts.add(folder);
@@ -52,7 +53,8 @@ class RecordsFillDisksTest {
             fillAndRecover(TestCluster.on(nodes.start()));
         } finally {
             nodes.killAll();
-            mounts.forEach(folder -> Tool.of("umount", "--lazy", folder).run());
+            mounts.forEach(
+                    folder -> ExternalCommand.of("umount", "--lazy", folder).run());
         }
     }
 

@@ -12,8 +12,8 @@ import dev.driftwood.lab.cluster.ClusterFixture;
 import dev.driftwood.lab.cluster.ClusterSpec;
 import dev.driftwood.lab.cluster.LabNode;
 import dev.driftwood.lab.cluster.LocalCluster;
+import dev.driftwood.lab.host.ExternalCommand;
 import dev.driftwood.lab.host.Folders;
-import dev.driftwood.lab.host.Tool;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.nio.file.Path;
 import java.util.List;
@@ -132,7 +132,7 @@ class ScriptsOnAClusterTest {
         Path folder = cluster.nodes().dir();
         Folders.replace(folder.resolve("script.js"), script);
         String compiler = Checkout.root().resolve("functions/sdk/js").toString();
-        Tool.of("env", "-C", folder.toString(), compiler, "script.js", "-o", "script.wasm")
+        ExternalCommand.of("env", "-C", folder.toString(), compiler, "script.js", "-o", "script.wasm")
                 .run();
         return folder.resolve("script.wasm");
     }

@@ -11,8 +11,8 @@ import dev.driftwood.lab.client.NoReplyException;
 import dev.driftwood.lab.client.Retrying;
 import dev.driftwood.lab.cluster.LabNode;
 import dev.driftwood.lab.cluster.LocalCluster;
+import dev.driftwood.lab.host.ExternalCommand;
 import dev.driftwood.lab.host.Folders;
-import dev.driftwood.lab.host.Tool;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
@@ -44,7 +44,11 @@ record TestCluster(LocalCluster nodes) {
 
     byte[] compileGuest(Path source) {
         Path wasm = nodes.dir().resolve(source.getFileName() + ".wasm");
-        Tool.of(Checkout.root().resolve("functions/sdk/cc").toString(), source.toString(), "-o", wasm.toString())
+        ExternalCommand.of(
+                        Checkout.root().resolve("functions/sdk/cc").toString(),
+                        source.toString(),
+                        "-o",
+                        wasm.toString())
                 .run();
         return Folders.readBytes(wasm);
     }

@@ -34,13 +34,13 @@ final class Tripwire implements AutoCloseable {
 
     /** Each is the entry of the method that comes next. */
     enum Step {
-        AFTER_ACCEPTANCE("host.Host", "start"),
+        AFTER_ACCEPTANCE("host.AttemptExecutor", "start"),
         BEFORE_THE_FIRST_STEP("attempt.Steps", "intend"),
-        BEFORE_THE_INTENT("home.Homes", "intend"),
+        BEFORE_THE_INTENT("home.HomeClient", "intend"),
         BETWEEN_INTENT_AND_WRITE("attempt.StoreEffects", "write"),
         BETWEEN_WRITE_AND_RESUME("attempt.StoreEffects", "answerTo"),
-        BEFORE_THE_OUTCOME("home.Homes", "finish"),
-        BETWEEN_OUTCOME_AND_REPLY("host.Endings", "announce");
+        BEFORE_THE_OUTCOME("home.HomeClient", "finish"),
+        BETWEEN_OUTCOME_AND_REPLY("host.CompletionNotifier", "announce");
 
         private final String type;
         private final String method;

@@ -7,9 +7,9 @@ import dev.driftwood.lab.client.DriftwoodClient;
 import dev.driftwood.lab.client.Retrying;
 import dev.driftwood.lab.cluster.ClusterFixture;
 import dev.driftwood.lab.cluster.ClusterSpec;
-import dev.driftwood.lab.cluster.Cut;
 import dev.driftwood.lab.cluster.LabNode;
 import dev.driftwood.lab.cluster.LocalCluster;
+import dev.driftwood.lab.cluster.NetworkCut;
 import java.util.UUID;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -32,7 +32,7 @@ class HealthTest {
         ClusterFixture.assumeNetworkRights();
         LabNode victim = cluster.node("c0");
         DriftwoodClient client = victim.awaitReady().client();
-        cluster.cut(Cut.isolate("c0").oneWay(Cut.Direction.OUTBOUND));
+        cluster.cut(NetworkCut.isolate("c0").oneWay(NetworkCut.Direction.OUTBOUND));
         try {
             await().atMost(Operator.PATIENCE).untilAsserted(() -> {
                 var _ = client.get("box/" + UUID.randomUUID());

@@ -5,19 +5,19 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import com.google.protobuf.Empty;
-import dev.driftwood.cluster.Deadline;
-import dev.driftwood.cluster.identity.NodeId;
-import dev.driftwood.cluster.transport.Address;
-import dev.driftwood.cluster.transport.CallFailed;
-import dev.driftwood.cluster.transport.Lane;
-import dev.driftwood.cluster.transport.Rpc;
-import dev.driftwood.cluster.transport.Secret;
-import dev.driftwood.cluster.transport.Transport;
+import dev.driftwood.base.Deadline;
 import dev.driftwood.lab.cluster.ClusterFixture;
 import dev.driftwood.lab.cluster.ClusterSpec;
 import dev.driftwood.lab.cluster.LabNode;
 import dev.driftwood.lab.cluster.LocalCluster;
 import dev.driftwood.lab.cluster.Role;
+import dev.driftwood.net.identity.NodeId;
+import dev.driftwood.net.transport.Address;
+import dev.driftwood.net.transport.CallFailed;
+import dev.driftwood.net.transport.ClusterSecret;
+import dev.driftwood.net.transport.Rpc;
+import dev.driftwood.net.transport.TrafficClass;
+import dev.driftwood.net.transport.Transport;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -61,9 +61,9 @@ class NodeProcessTest {
 
     private static void assertAStrangerIsTurnedAway(LabNode node) throws IOException {
         var anyPort = new Address("127.0.0.1", 0);
-        var settings = new Transport.Settings(anyPort, anyPort, new Secret("a guess at the secret"), 1 << 20);
-        var vote = Rpc.of("raft.message", Lane.CONSENSUS, Empty.parser(), Empty.parser());
-        var continuation = Rpc.of("attempt.ship", Lane.CONTINUATION, Empty.parser(), Empty.parser());
+        var settings = new Transport.Settings(anyPort, anyPort, new ClusterSecret("a guess at the secret"), 1 << 20);
+        var vote = Rpc.of("raft.message", TrafficClass.CONSENSUS, Empty.parser(), Empty.parser());
+        var continuation = Rpc.of("attempt.ship", TrafficClass.CONTINUATION, Empty.parser(), Empty.parser());
         try (var stranger =
                 new Transport(new NodeId("s1", 1), settings, _ -> Optional.empty(), new SimpleMeterRegistry())) {
             for (var rpc : List.of(vote, continuation)) {

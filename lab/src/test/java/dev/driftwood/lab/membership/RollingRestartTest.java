@@ -4,12 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import dev.driftwood.cluster.membership.ClusterStatus;
-import dev.driftwood.cluster.tls.Authority;
-import dev.driftwood.cluster.tls.NodeCertificate;
 import dev.driftwood.lab.cluster.ClusterFixture;
 import dev.driftwood.lab.cluster.ClusterSpec;
 import dev.driftwood.lab.cluster.LabNode;
 import dev.driftwood.lab.cluster.LocalCluster;
+import dev.driftwood.net.tls.CertificateAuthority;
+import dev.driftwood.net.tls.NodeCertificate;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -80,7 +80,7 @@ class RollingRestartTest {
     }
 
     private void certify(LabNode node) throws IOException {
-        NodeCertificate files = new Authority(certs)
+        NodeCertificate files = new CertificateAuthority(certs)
                 .issue(node.name(), List.of("localhost"), Instant.now().plus(Duration.ofDays(1)));
         node.setSetting("tls.ca", files.authority().toString())
                 .setSetting("tls.certificate", files.certificate().toString())

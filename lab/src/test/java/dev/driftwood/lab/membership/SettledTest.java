@@ -1,12 +1,12 @@
 package dev.driftwood.lab.membership;
 
-import dev.driftwood.cluster.map.GroupId;
-import dev.driftwood.cluster.map.MapCache;
 import dev.driftwood.lab.cluster.ClusterFixture;
 import dev.driftwood.lab.cluster.ClusterSpec;
-import dev.driftwood.lab.cluster.Cut;
 import dev.driftwood.lab.cluster.LabNode;
 import dev.driftwood.lab.cluster.LocalCluster;
+import dev.driftwood.lab.cluster.NetworkCut;
+import dev.driftwood.replication.map.GroupId;
+import dev.driftwood.replication.map.MapCache;
 import java.io.IOException;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -34,7 +34,7 @@ class SettledTest {
                 .toList();
         var operator = new Operator(cluster.node(steward));
 
-        cluster.cut(Cut.between(others.getFirst(), others.getLast()));
+        cluster.cut(NetworkCut.between(others.getFirst(), others.getLast()));
 
         operator.awaitStatus("some shards are not whole", status -> !status.settled() && status.degraded() > 0);
         cluster.heal();

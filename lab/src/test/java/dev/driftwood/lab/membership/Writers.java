@@ -3,7 +3,7 @@ package dev.driftwood.lab.membership;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
-import dev.driftwood.cluster.Deadline;
+import dev.driftwood.base.Deadline;
 import dev.driftwood.lab.Parallel;
 import dev.driftwood.lab.client.DriftwoodClient;
 import dev.driftwood.lab.client.NoReplyException;

@@ -6,9 +6,9 @@ import dev.driftwood.lab.client.DriftwoodClient;
 import dev.driftwood.lab.client.Retrying;
 import dev.driftwood.lab.cluster.ClusterFixture;
 import dev.driftwood.lab.cluster.ClusterSpec;
-import dev.driftwood.lab.cluster.Cut;
 import dev.driftwood.lab.cluster.LabNode;
 import dev.driftwood.lab.cluster.LocalCluster;
+import dev.driftwood.lab.cluster.NetworkCut;
 import java.io.IOException;
 import java.net.Socket;
 import java.nio.charset.StandardCharsets;
@@ -40,7 +40,7 @@ class DeposedLeaderTest {
                 .isEqualTo("old");
 
         leader.pause();
-        cluster.cut(Cut.isolate(leader.name()));
+        cluster.cut(NetworkCut.isolate(leader.name()));
         Retrying.untilOk(PATIENCE, () -> other.put(KEY, "new"));
         try (var socket = new Socket(leader.url().getHost(), leader.url().getPort())) {
             String request = "GET /%s HTTP/1.1\r\nHost: node\r\nAuthorization: Bearer %s\r\nConnection: close\r\n\r\n"

@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import dev.driftwood.cluster.Deadline;
+import dev.driftwood.base.Deadline;
 import dev.driftwood.lab.Parallel;
 import dev.driftwood.lab.client.DriftwoodClient;
 import dev.driftwood.lab.client.NoReplyException;
@@ -12,9 +12,9 @@ import dev.driftwood.lab.client.Response;
 import dev.driftwood.lab.client.Retrying;
 import dev.driftwood.lab.cluster.ClusterFixture;
 import dev.driftwood.lab.cluster.ClusterSpec;
-import dev.driftwood.lab.cluster.Cut;
 import dev.driftwood.lab.cluster.LabNode;
 import dev.driftwood.lab.cluster.LocalCluster;
+import dev.driftwood.lab.cluster.NetworkCut;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -95,7 +95,7 @@ class OldDiskTest {
         ClusterFixture.assumeNetworkRights();
         var story = new Story(ClusterSpec.of(3, 2));
         story.c.kill();
-        story.cluster.cut(Cut.isolate(story.b.name()).butKeep(story.a.name()));
+        story.cluster.cut(NetworkCut.isolate(story.b.name()).butKeep(story.a.name()));
         Path copy = story.copyOfBAtOneInstant();
         story.saveTheWrite();
         story.bReturnsWith(() -> {

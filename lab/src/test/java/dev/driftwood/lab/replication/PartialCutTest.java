@@ -6,8 +6,8 @@ import dev.driftwood.lab.client.DriftwoodClient;
 import dev.driftwood.lab.client.Retrying;
 import dev.driftwood.lab.cluster.ClusterFixture;
 import dev.driftwood.lab.cluster.ClusterSpec;
-import dev.driftwood.lab.cluster.Cut;
 import dev.driftwood.lab.cluster.LocalCluster;
+import dev.driftwood.lab.cluster.NetworkCut;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.Stream;
@@ -30,7 +30,7 @@ class PartialCutTest {
         List<String> followers =
                 Stream.of("s0", "s1", "s2").filter(node -> !node.equals(leader)).toList();
 
-        cluster.cut(Cut.isolate("c0").butKeep(followers.toArray(String[]::new)));
+        cluster.cut(NetworkCut.isolate("c0").butKeep(followers.toArray(String[]::new)));
         Retrying.untilOk(PATIENCE, () -> gateway.put("notes/one", "during"));
 
         assertThat(cluster.node(leader).client().get("notes/one").text()).isEqualTo("during");

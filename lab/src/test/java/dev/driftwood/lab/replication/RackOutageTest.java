@@ -3,13 +3,13 @@ package dev.driftwood.lab.replication;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
-import dev.driftwood.cluster.consensus.witness.WitnessProtocol;
 import dev.driftwood.lab.Parallel;
 import dev.driftwood.lab.client.Retrying;
 import dev.driftwood.lab.cluster.ClusterFixture;
 import dev.driftwood.lab.cluster.ClusterSpec;
 import dev.driftwood.lab.cluster.LabNode;
 import dev.driftwood.lab.cluster.LocalCluster;
+import dev.driftwood.replication.witness.WitnessProtocol;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;

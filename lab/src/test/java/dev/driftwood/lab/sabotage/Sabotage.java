@@ -26,7 +26,7 @@ import java.util.function.Predicate;
  * runs a campaign against each breakage.
  */
 public final class Sabotage {
-    private static final String CONSENSUS = "dev/driftwood/cluster/consensus/";
+    private static final String CONSENSUS = "dev/driftwood/replication/";
     private static final ClassDesc OPTIONAL = ClassDesc.of("java.util.Optional");
 
     static final List<String> BREAKAGES = List.of(
@@ -78,7 +78,7 @@ public final class Sabotage {
                                 .lreturn()));
             case "skip-the-sync" -> List.of(dropSyncs("dev/driftwood/store/file/FileSyncs"));
             case "forget-applied-writes" ->
-                List.of(replace("dev/driftwood/store/shard/WriteOnce", "recall", Sabotage::returnEmpty));
+                List.of(replace("dev/driftwood/store/shard/WriteDeduplicator", "recall", Sabotage::returnEmpty));
             // Writes are still numbered, but a retry is not held to what the first attempt had read.
             case "skip-the-intent" ->
                 List.of(
@@ -101,7 +101,7 @@ public final class Sabotage {
                 List.of(
                         replace(CONSENSUS + "witness/RollbackCheck", "lossShownBy", Sabotage::returnEmpty),
                         replace(CONSENSUS + "witness/RollbackCheck", "suffice", Sabotage::returnTrue),
-                        replace(CONSENSUS + "witness/NodeEnvironment", "readBootFile", Sabotage::returnEmpty),
+                        replace(CONSENSUS + "witness/RealWitnessEnvironment", "readBootFile", Sabotage::returnEmpty),
                         replace(
                                 CONSENSUS + "witness/WitnessService",
                                 "isOutdated",

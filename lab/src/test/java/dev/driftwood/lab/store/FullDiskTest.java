@@ -12,8 +12,8 @@ import dev.driftwood.lab.cluster.ClusterSpec;
 import dev.driftwood.lab.cluster.LabNode;
 import dev.driftwood.lab.cluster.LocalCluster;
 import dev.driftwood.lab.cluster.Role;
+import dev.driftwood.lab.host.ExternalCommand;
 import dev.driftwood.lab.host.Folders;
-import dev.driftwood.lab.host.Tool;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Files;
@@ -45,7 +45,7 @@ class FullDiskTest {
         for (LabNode node : cluster.nodes(Role.STORAGE)) {
             String folder = Folders.create(node.dataDir()).toString();
             assumeTrue(
-                    Tool.of("mount", "-t", "tmpfs", "-o", "size=" + DISK_MIB + "m", "small", folder)
+                    ExternalCommand.of("mount", "-t", "tmpfs", "-o", "size=" + DISK_MIB + "m", "small", folder)
                             .succeeds(),
                     "mounting needs root");
             MOUNTS.add(folder);
@@ -57,7 +57,7 @@ class FullDiskTest {
     @AfterAll
     static void unmount() {
         cluster.killAll();
-        MOUNTS.forEach(folder -> Tool.of("umount", "--lazy", folder).run());
+        MOUNTS.forEach(folder -> ExternalCommand.of("umount", "--lazy", folder).run());
     }
 
     @Test

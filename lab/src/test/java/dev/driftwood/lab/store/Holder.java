@@ -3,7 +3,7 @@ package dev.driftwood.lab.store;
 import dev.driftwood.lab.cluster.LabNode;
 import dev.driftwood.lab.cluster.LocalCluster;
 import dev.driftwood.lab.cluster.Role;
-import dev.driftwood.lab.host.Tool;
+import dev.driftwood.lab.host.ExternalCommand;
 import java.io.File;
 import java.io.IOException;
 import java.io.RandomAccessFile;
@@ -56,8 +56,8 @@ record Holder(LabNode node) {
     }
 
     void dropFromPageCache() {
-        files().forEach(file ->
-                Tool.of("dd", "if=" + file, "iflag=nocache", "count=0").run());
+        files().forEach(file -> ExternalCommand.of("dd", "if=" + file, "iflag=nocache", "count=0")
+                .run());
     }
 
     double metric(String name) {

@@ -5,7 +5,7 @@ import static dev.driftwood.lab.store.Box.eventually;
 import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.driftwood.cluster.FileTree;
+import dev.driftwood.base.FileTree;
 import dev.driftwood.lab.cluster.ClusterFixture;
 import dev.driftwood.lab.cluster.ClusterSpec;
 import dev.driftwood.lab.cluster.LabNode;

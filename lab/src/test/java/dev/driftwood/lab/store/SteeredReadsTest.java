@@ -9,7 +9,7 @@ import dev.driftwood.lab.cluster.ClusterFixture;
 import dev.driftwood.lab.cluster.ClusterSpec;
 import dev.driftwood.lab.cluster.LocalCluster;
 import dev.driftwood.lab.host.ByteSize;
-import dev.driftwood.lab.host.Rights;
+import dev.driftwood.lab.host.HostPrivileges;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -46,7 +46,7 @@ class SteeredReadsTest {
 
     @Test
     void aHolderWithASlowDiskNoticesAndReadsFromTheOthers() {
-        assumeTrue(Rights.overNetwork(), "slowing a disk needs root");
+        assumeTrue(HostPrivileges.overNetwork(), "slowing a disk needs root");
         Holder slow = new Holder(cluster.node("s0"));
         List<String> keys = IntStream.range(0, 16).mapToObj(i -> "cold" + i).toList();
         keys.forEach(key -> box.putOnEveryHolder(key, 8 * MIB));

@@ -5,7 +5,7 @@ import java.util.Arrays;
 import java.util.function.ToDoubleFunction;
 
 /**
- * Makes each {@link Share} as large as it can be while all of them, full at once, still fit: on the heap that this JVM
+ * Makes each {@link MemoryShare} as large as it can be while all of them, full at once, still fit: on the heap that this JVM
  * really has, and off it in what the heap leaves of the node's memory.
  *
  * <pre>
@@ -41,7 +41,7 @@ public record MemoryPlan(long totalBytes, long heapBytes) {
         return totalBytes / 100 * USUAL_HEAP_PERCENT;
     }
 
-    public long bytesFor(Share share) {
+    public long bytesFor(MemoryShare share) {
         return share.parts * partBytes(totalBytes, heapBytes);
     }
 
@@ -62,8 +62,8 @@ public record MemoryPlan(long totalBytes, long heapBytes) {
                 onHeap / parts(share -> share.mostOnHeap), (double) offHeap / parts(share -> share.mostOffHeap));
     }
 
-    private static double parts(ToDoubleFunction<Share> counted) {
-        return Arrays.stream(Share.values())
+    private static double parts(ToDoubleFunction<MemoryShare> counted) {
+        return Arrays.stream(MemoryShare.values())
                 .mapToDouble(share -> share.parts * counted.applyAsDouble(share))
                 .sum();
     }

@@ -2,24 +2,24 @@ package dev.driftwood.node.config;
 
 import static java.util.function.Function.identity;
 
-import dev.driftwood.cluster.identity.NodeId;
-import dev.driftwood.cluster.map.Role;
 import dev.driftwood.cluster.membership.Membership;
-import dev.driftwood.cluster.transport.Address;
-import dev.driftwood.cluster.transport.Secret;
-import dev.driftwood.cluster.transport.Transport;
-import dev.driftwood.continuation.engine.aot.NativeEngine;
 import dev.driftwood.gateway.Gateway;
 import dev.driftwood.gateway.auth.Credentials;
 import dev.driftwood.gateway.auth.UrlLifetime;
 import dev.driftwood.gateway.s3.HostAddressing;
 import dev.driftwood.invocation.InvocationService;
 import dev.driftwood.invocation.function.EngineChoice;
-import dev.driftwood.invocation.home.Retention;
-import dev.driftwood.invocation.placement.Policy;
+import dev.driftwood.invocation.home.RecordRetention;
+import dev.driftwood.invocation.placement.PlacementPolicy;
 import dev.driftwood.invocation.rendition.Renditions;
 import dev.driftwood.invocation.tracing.Tracing;
+import dev.driftwood.net.identity.NodeId;
+import dev.driftwood.net.transport.Address;
+import dev.driftwood.net.transport.ClusterSecret;
+import dev.driftwood.net.transport.Transport;
+import dev.driftwood.replication.map.Role;
 import dev.driftwood.store.StoreSettings;
+import dev.driftwood.wasm.engine.aot.NativeEngine;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -59,24 +59,24 @@ public record NodeConfig(
     private static NodeConfig read(Path path, LongUnaryOperator heapWithin) throws BadConfiguration {
         var file = new ConfigFile(path);
         String name = file.required(Setting.NAME, NodeId::checkName);
-        Address peerAddress = file.required(Setting.PEER_ADDRESS, Values::reachable);
+        Address peerAddress = file.required(Setting.PEER_ADDRESS, SettingParsers::reachable);
         Path dataDir = file.required(Setting.DATA_DIR, file::resolve);
         MemoryPlan memory = file.valueOr("3g", Setting.MEMORY, text -> memory(text, heapWithin));
 
         Address peerListen = file.optional(Setting.PEER_LISTEN, Address::parse).orElse(peerAddress);
-        var encryption = Encryption.read(file, name);
+        var encryption = TlsPorts.read(file, name);
         var transport = new Transport.Settings(
                 peerListen,
                 peerAddress,
-                file.required(Setting.SECRET, Secret::new),
-                memory.bytesFor(Share.TRANSPORT),
-                encryption.at(Encryption.Port.PEERS, peerListen));
+                file.required(Setting.SECRET, ClusterSecret::new),
+                memory.bytesFor(MemoryShare.TRANSPORT),
+                encryption.at(TlsPorts.Port.PEERS, peerListen));
         return new NodeConfig(
                 name,
                 dataDir,
                 memory,
-                file.valueOr("info", Setting.LOG_LEVEL, Values.oneOf(Level.class)),
-                file.valueOr("off", Setting.LOG_JSON, Values::onOrOff),
+                file.valueOr("info", Setting.LOG_LEVEL, SettingParsers.oneOf(Level.class)),
+                file.valueOr("off", Setting.LOG_JSON, SettingParsers::onOrOff),
                 transport,
                 membership(file, name),
                 store(file, dataDir, memory),
@@ -86,12 +86,12 @@ public record NodeConfig(
 
     private static Membership.Settings membership(ConfigFile file, String name) throws BadConfiguration {
         return new Membership.Settings(
-                file.valueOr("storage", Setting.ROLE, Values.oneOf(Role.class)),
+                file.valueOr("storage", Setting.ROLE, SettingParsers.oneOf(Role.class)),
                 file.valueOr(name, Setting.RACK, NodeId::checkName),
-                file.required(Setting.SEEDS, Values.listOf(Values::reachable)),
-                file.optional(Setting.FOUNDING_NODES, text -> text.equals("0") ? 0 : Values.count(text)),
-                file.optional(Setting.SHARDS, Values::count),
-                file.valueOr("10m", Setting.LOST_AFTER, Values::duration),
+                file.required(Setting.SEEDS, SettingParsers.listOf(SettingParsers::reachable)),
+                file.optional(Setting.FOUNDING_NODES, text -> text.equals("0") ? 0 : SettingParsers.count(text)),
+                file.optional(Setting.SHARDS, SettingParsers::count),
+                file.valueOr("10m", Setting.LOST_AFTER, SettingParsers::duration),
                 Optional.of(foundingMark(file, name)));
     }
 
@@ -105,71 +105,71 @@ public record NodeConfig(
     private static StoreSettings store(ConfigFile file, Path dataDir, MemoryPlan memory) throws BadConfiguration {
         return new StoreSettings(
                 dataDir.resolve("objects"),
-                memory.bytesFor(Share.STORE),
-                file.valueOr("1g", Setting.CACHE, text -> text.equals("0") ? 0L : Values.bytes(text)),
-                file.valueOr("10m", Setting.KEEP_REPLACED, Values::duration),
-                file.valueOr("1h", Setting.UPLOAD_LIFE, Values::duration),
-                file.valueOr("1g", Setting.DISK_RESERVE, Values::bytes),
-                file.valueOr("64m", Setting.REPAIR_RATE, Values::bytes),
-                file.valueOr("16m", Setting.SCRUB_RATE, Values::bytes),
-                file.valueOr("10m", Setting.SCRUB_PAUSE, Values::duration));
+                memory.bytesFor(MemoryShare.STORE),
+                file.valueOr("1g", Setting.CACHE, text -> text.equals("0") ? 0L : SettingParsers.bytes(text)),
+                file.valueOr("10m", Setting.KEEP_REPLACED, SettingParsers::duration),
+                file.valueOr("1h", Setting.UPLOAD_LIFE, SettingParsers::duration),
+                file.valueOr("1g", Setting.DISK_RESERVE, SettingParsers::bytes),
+                file.valueOr("64m", Setting.REPAIR_RATE, SettingParsers::bytes),
+                file.valueOr("16m", Setting.SCRUB_RATE, SettingParsers::bytes),
+                file.valueOr("10m", Setting.SCRUB_PAUSE, SettingParsers::duration));
     }
 
     private static InvocationService.Settings functions(ConfigFile file, Path dataDir, MemoryPlan memory)
             throws BadConfiguration {
         return new InvocationService.Settings(
-                file.valueOr("adaptive", Setting.PLACEMENT, Values.oneOf(Policy.class)),
+                file.valueOr("adaptive", Setting.PLACEMENT, SettingParsers.oneOf(PlacementPolicy.class)),
                 file.optional(Setting.ENGINE, NodeConfig::engine).orElse(EngineChoice.NATIVE),
-                file.valueOr("on", Setting.REUSE, Values::onOrOff),
-                memory.bytesFor(Share.FUNCTIONS),
+                file.valueOr("on", Setting.REUSE, SettingParsers::onOrOff),
+                memory.bytesFor(MemoryShare.FUNCTIONS),
                 memory.compilerBytes(),
                 Runtime.getRuntime().availableProcessors(),
                 dataDir.resolve("spill"),
-                file.optional(Setting.KEEP_RECORDS, text -> new Retention(Values.duration(text)))
-                        .orElse(Retention.DEFAULT),
+                file.optional(Setting.KEEP_RECORDS, text -> new RecordRetention(SettingParsers.duration(text)))
+                        .orElse(RecordRetention.DEFAULT),
                 new Renditions.Settings(
                         dataDir.resolve("renditions"),
-                        file.valueOr("1g", Setting.RENDITIONS_CACHE, Values::bytes),
-                        file.valueOr("30d", Setting.RENDITIONS_KEEP, Values::duration),
-                        file.valueOr("1g", Setting.DISK_RESERVE, Values::bytes),
-                        memory.bytesFor(Share.RENDITIONS)),
+                        file.valueOr("1g", Setting.RENDITIONS_CACHE, SettingParsers::bytes),
+                        file.valueOr("30d", Setting.RENDITIONS_KEEP, SettingParsers::duration),
+                        file.valueOr("1g", Setting.DISK_RESERVE, SettingParsers::bytes),
+                        memory.bytesFor(MemoryShare.RENDITIONS)),
                 tracing(file));
     }
 
     private static Optional<Tracing.Settings> tracing(ConfigFile file) throws BadConfiguration {
-        double sample = file.valueOr("1", Setting.TRACING_SAMPLE, Values::share);
-        return file.optional(Setting.TRACING_ENDPOINT, text -> new Tracing.Settings(Values.url(text), sample));
+        double sample = file.valueOr("1", Setting.TRACING_SAMPLE, SettingParsers::share);
+        return file.optional(Setting.TRACING_ENDPOINT, text -> new Tracing.Settings(SettingParsers.url(text), sample));
     }
 
     private static Gateway.Settings gateway(
-            ConfigFile file, Encryption encryption, Address peerAddress, MemoryPlan memory) throws BadConfiguration {
+            ConfigFile file, TlsPorts encryption, Address peerAddress, MemoryPlan memory) throws BadConfiguration {
         Address listen = file.optional(Setting.HTTP_LISTEN, Address::parse)
                 .orElse(new Address(peerAddress.host(), DEFAULT_HTTP_PORT));
         var credentials = new Credentials(
                 file.required(Setting.TOKEN, identity()),
                 file.required(Setting.ACCESS_KEY, identity()),
                 file.required(Setting.SECRET_KEY, identity()));
-        List<String> domains = file.optional(Setting.HTTP_DOMAINS, Values.listOf(Values::domain))
+        List<String> domains = file.optional(Setting.HTTP_DOMAINS, SettingParsers.listOf(SettingParsers::domain))
                 .orElse(List.of());
         var ownNames = new ArrayList<>(List.of(peerAddress.host(), listen.host()));
         encryption.tls().ifPresent(tls -> ownNames.addAll(tls.hostNames()));
         return new Gateway.Settings(
                 listen.resolve(),
-                encryption.at(Encryption.Port.CLIENTS, listen),
+                encryption.at(TlsPorts.Port.CLIENTS, listen),
                 new HostAddressing(domains, ownNames),
                 credentials,
-                new UrlLifetime(file.valueOr("7d", Setting.MAX_URL_LIFE, Values::duration)),
+                new UrlLifetime(file.valueOr("7d", Setting.MAX_URL_LIFE, SettingParsers::duration)),
                 file.valueOr(
                         "1m",
                         Setting.RENDITIONS_MAX_AGE,
-                        text -> text.equals("0") ? Duration.ZERO : Values.duration(text)),
-                memory.bytesFor(Share.BODIES),
-                memory.bytesFor(Share.CONNECTIONS));
+                        text -> text.equals("0") ? Duration.ZERO : SettingParsers.duration(text)),
+                memory.bytesFor(MemoryShare.BODIES),
+                memory.bytesFor(MemoryShare.CONNECTIONS));
     }
 
     /** By default a node without the tools makes do. One that was told to compile must be able to. */
     private static EngineChoice engine(String text) {
-        EngineChoice engine = Values.oneOf(EngineChoice.class).apply(text);
+        EngineChoice engine = SettingParsers.oneOf(EngineChoice.class).apply(text);
         if (engine == EngineChoice.NATIVE) {
             NativeEngine.whyItCannotCompile().ifPresent(why -> {
                 throw new IllegalArgumentException(why + ". Or leave this out, and the JVM engine will serve");
@@ -179,7 +179,7 @@ public record NodeConfig(
     }
 
     private static MemoryPlan memory(String text, LongUnaryOperator heapWithin) {
-        long bytes = Values.bytes(text);
+        long bytes = SettingParsers.bytes(text);
         if (bytes < LEAST_MEMORY_BYTES) {
             throw new IllegalArgumentException("a node needs at least " + (LEAST_MEMORY_BYTES >> 20) + "m");
         }

@@ -3,7 +3,7 @@ package dev.driftwood.node.config;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.driftwood.gateway.http.Exchange;
+import dev.driftwood.gateway.http.HttpExchange;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -21,7 +21,7 @@ class MemoryPlanTest {
 
         double onHeapMib = 0;
         double offHeapMib = (double) plan.compilerBytes() / MIB;
-        for (Share share : Share.values()) {
+        for (MemoryShare share : MemoryShare.values()) {
             onHeapMib += (double) plan.bytesFor(share) * share.mostOnHeap / MIB;
             offHeapMib += (double) plan.bytesFor(share) * share.mostOffHeap / MIB;
         }
@@ -43,7 +43,7 @@ class MemoryPlanTest {
         var plan = new MemoryPlan(totalMib * MIB, heapMib * MIB);
 
         assertThat(plan.compilerBytes()).isNotNegative();
-        assertThat(plan.bytesFor(Share.TRANSPORT) / 8)
+        assertThat(plan.bytesFor(MemoryShare.TRANSPORT) / 8)
                 .as("the lane for consensus")
                 .isGreaterThan(MIB + (64 << 10));
     }
@@ -52,7 +52,7 @@ class MemoryPlanTest {
     void aNodeOfOneGibAdmitsSixtyFourUploads() {
         var plan = new MemoryPlan(1024 * MIB, 327 * MIB);
 
-        assertThat(plan.bytesFor(Share.BODIES)).isGreaterThan(64L * Exchange.BODY_BUFFER_BYTES);
+        assertThat(plan.bytesFor(MemoryShare.BODIES)).isGreaterThan(64L * HttpExchange.BODY_BUFFER_BYTES);
     }
 
     @Test

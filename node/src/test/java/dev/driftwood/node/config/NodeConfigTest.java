@@ -3,9 +3,9 @@ package dev.driftwood.node.config;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.driftwood.cluster.map.Role;
-import dev.driftwood.cluster.tls.Authority;
-import dev.driftwood.cluster.transport.Address;
+import dev.driftwood.net.tls.CertificateAuthority;
+import dev.driftwood.net.transport.Address;
+import dev.driftwood.replication.map.Role;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -117,7 +117,8 @@ class NodeConfigTest {
 
     @Test
     void aCertificateServesBothPortsUnlessOneIsExcused() throws Exception {
-        new Authority(dir).issue("s0", List.of("10.0.0.1"), Instant.now().plusSeconds(3600));
+        new CertificateAuthority(dir)
+                .issue("s0", List.of("10.0.0.1"), Instant.now().plusSeconds(3600));
         String secure = LEAST + "tls.ca = ca.pem\ntls.certificate = nodes/s0.pem\ntls.key = nodes/s0.key\n";
 
         assertThat(read(secure + "tls.plaintext =").gateway().tls()).isPresent();
@@ -129,7 +130,8 @@ class NodeConfigTest {
 
     @Test
     void aCertificateOrARevocationListThatWouldNotBeUsedStopsStartUp() throws Exception {
-        new Authority(dir).issue("s0", List.of("10.0.0.1"), Instant.now().plusSeconds(3600));
+        new CertificateAuthority(dir)
+                .issue("s0", List.of("10.0.0.1"), Instant.now().plusSeconds(3600));
         String secure = LEAST + "tls.ca = ca.pem\ntls.certificate = nodes/s0.pem\ntls.key = nodes/s0.key\n";
 
         assertThatThrownBy(() -> read(secure)).hasMessageContaining("the certificate would not be used");
@@ -140,7 +142,7 @@ class NodeConfigTest {
     @Test
     void theNamesInANodesCertificateArePathStyleEvenUnderItsDomain() throws Exception {
         List<String> hosts = List.of("10.0.0.1", "s0.example.com", "*.example.com");
-        new Authority(dir).issue("s0", hosts, Instant.now().plusSeconds(3600));
+        new CertificateAuthority(dir).issue("s0", hosts, Instant.now().plusSeconds(3600));
         String secure = LEAST + "tls.ca = ca.pem\ntls.certificate = nodes/s0.pem\ntls.key = nodes/s0.key\n";
 
         var addressing = read(secure + "tls.plaintext =\nhttp.domains = example.com")

@@ -1,11 +1,11 @@
 package dev.driftwood.store.catalog;
 
 import com.google.protobuf.MessageLite;
-import dev.driftwood.cluster.Deadline;
-import dev.driftwood.cluster.consensus.GroupCalls;
-import dev.driftwood.cluster.consensus.NotApplied;
-import dev.driftwood.cluster.consensus.OutcomeUnknown;
-import dev.driftwood.store.catalog.Section.Entry;
+import dev.driftwood.base.Deadline;
+import dev.driftwood.replication.GroupCalls;
+import dev.driftwood.replication.NotApplied;
+import dev.driftwood.replication.OutcomeUnknown;
+import dev.driftwood.store.catalog.CatalogSection.Entry;
 import dev.driftwood.store.object.StoreException;
 import dev.driftwood.store.wire.CatalogState;
 import io.micrometer.core.instrument.Gauge;
@@ -52,7 +52,7 @@ public final class Catalog {
     private static final Duration PATIENCE_BEFORE_LAST_KNOWN = Duration.ofSeconds(1);
     private static final int LONGEST_PAUSE_AFTER_CONFLICT_MILLIS = 20;
 
-    private final Replication replication;
+    private final CatalogReplication replication;
     private final ReadLease lease;
     private final LeaseClock clock;
     private final InstantSource wallClock;
@@ -72,21 +72,21 @@ public final class Catalog {
     }
 
     Catalog(GroupCalls groups, LeaseClock clock, InstantSource wallClock) {
-        this.replication = new Replication(groups);
+        this.replication = new CatalogReplication(groups);
         this.lease = new ReadLease(replication, clock);
         this.clock = clock;
         this.wallClock = wallClock;
     }
 
     /** The entry as it was at most a lease ago. While the lease is held, an entry that exists costs no message. */
-    public <T extends MessageLite> Optional<Entry<T>> get(Section<T> section, String name, Deadline deadline) {
+    public <T extends MessageLite> Optional<Entry<T>> get(CatalogSection<T> section, String name, Deadline deadline) {
         Optional<Entry<T>> leased = lease.isHeld() ? lastKnown().get(section, name) : Optional.empty();
         return leased.or(() -> latest(deadline).get(section, name));
     }
 
     /** Like {@link #get}, but rather than fail, it returns an entry that this node has seen and cannot confirm. */
     public <T extends MessageLite> Optional<Entry<T>> getOrLastKnown(
-            Section<T> section, String name, Deadline deadline) {
+            CatalogSection<T> section, String name, Deadline deadline) {
         if (lastKnown().get(section, name).isEmpty()) {
             return latest(deadline).get(section, name);
         }
@@ -104,12 +104,12 @@ public final class Catalog {
     }
 
     /** The catalog as it was at most a lease ago, if this node holds one. It never blocks. */
-    public Optional<Snapshot> leased() {
+    public Optional<CatalogSnapshot> leased() {
         return lease.isHeld() ? Optional.of(lastKnown()) : Optional.empty();
     }
 
     /** A copy with every change that was published before this call. */
-    public Snapshot latest(Deadline deadline) {
+    public CatalogSnapshot latest(Deadline deadline) {
         if (!lease.renew(deadline)) {
             throw new StoreException.Unavailable(
                     "the catalog cannot be read: neither the map's group nor a third of the shards answered", null);
@@ -118,7 +118,7 @@ public final class Catalog {
     }
 
     /** This node's copy, which may be of any age. It never blocks. */
-    public Snapshot lastKnown() {
+    public CatalogSnapshot lastKnown() {
         return replication.copy();
     }
 
@@ -131,19 +131,19 @@ public final class Catalog {
      *
      * @throws StoreException.OutcomeUnknown if the change may have been committed, but is not known to be published
      */
-    public <R> R change(Deadline deadline, Function<Transaction, R> body) {
+    public <R> R change(Deadline deadline, Function<CatalogTransaction, R> body) {
         boolean mayHaveCommitted = false;
         // A try that won at the last moment could not be published, and would leave in doubt what can still be refused.
         Deadline lastTry = Deadline.after(deadline.remaining().multipliedBy(2).dividedBy(3));
         boolean hasTurn = false;
         try {
             do {
-                Transaction transaction = begin(deadline);
+                CatalogTransaction transaction = begin(deadline);
                 R result = body.apply(transaction);
-                List<Segment> changed = transaction.changedSegments();
+                List<CatalogPartition> changed = transaction.changedSegments();
                 try {
                     if (changed.isEmpty()
-                            || replication.install(Quorums.PRIMARY, transaction.commandFor(changed), deadline)) {
+                            || replication.install(CatalogQuorums.PRIMARY, transaction.commandFor(changed), deadline)) {
                         mayHaveCommitted |= !changed.isEmpty();
                         replication.adopt(changed);
                         publish(deadline);
@@ -168,7 +168,7 @@ public final class Catalog {
      * Returns once no node would find the entry, and says whether it existed. It waits either way, because this may be
      * the repeat of a call that removed the entry a moment ago and was cut off.
      */
-    public <T extends MessageLite> boolean remove(Section<T> section, String name, Deadline deadline) {
+    public <T extends MessageLite> boolean remove(CatalogSection<T> section, String name, Deadline deadline) {
         var existed = new AtomicBoolean();
         change(deadline, transaction -> existed.compareAndSet(false, transaction.remove(section, name)));
         awaitOldLeases();
@@ -195,27 +195,27 @@ public final class Catalog {
         }
     }
 
-    private Transaction begin(Deadline deadline) throws NotApplied {
-        CatalogState primary = replication.revisionsAt(Quorums.PRIMARY, deadline);
+    private CatalogTransaction begin(Deadline deadline) throws NotApplied {
+        CatalogState primary = replication.revisionsAt(CatalogQuorums.PRIMARY, deadline);
         replication.recoverIfRevived(primary, deadline);
         // This changes nothing, unless the primary was revived from a replica that lacked what this node has seen.
-        replication.push(Quorums.PRIMARY, primary, lastKnown(), deadline);
-        replication.pull(Quorums.PRIMARY, primary, deadline);
-        return new Transaction(lastKnown(), primary.getLeastNewRevision(), wallClock.instant());
+        replication.push(CatalogQuorums.PRIMARY, primary, lastKnown(), deadline);
+        replication.pull(CatalogQuorums.PRIMARY, primary, deadline);
+        return new CatalogTransaction(lastKnown(), primary.getLeastNewRevision(), wallClock.instant());
     }
 
     /** It sends each mirror all that it lacks, so every change also mends the mirrors that missed earlier ones. */
     private void publish(Deadline deadline) throws NotApplied {
-        Snapshot snapshot = lastKnown();
-        int reached = Replication.poll(Quorums.MIRRORS, mirror -> {
+        CatalogSnapshot snapshot = lastKnown();
+        int reached = CatalogReplication.poll(CatalogQuorums.MIRRORS, mirror -> {
                     replication.push(mirror, replication.revisionsAt(mirror, deadline), snapshot, deadline);
                     return true;
                 })
-                .await(answers -> answers.size() >= Quorums.MIRRORS_TO_WRITE, deadline)
+                .await(answers -> answers.size() >= CatalogQuorums.MIRRORS_TO_WRITE, deadline)
                 .size();
-        if (reached < Quorums.MIRRORS_TO_WRITE) {
+        if (reached < CatalogQuorums.MIRRORS_TO_WRITE) {
             throw new NotApplied("only %d of the catalog's %d mirrors answered, and a change needs %d"
-                    .formatted(reached, Quorums.MIRRORS.size(), Quorums.MIRRORS_TO_WRITE));
+                    .formatted(reached, CatalogQuorums.MIRRORS.size(), CatalogQuorums.MIRRORS_TO_WRITE));
         }
     }
 

@@ -4,12 +4,12 @@ import com.google.protobuf.BoolValue;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Parser;
-import dev.driftwood.cluster.consensus.Context;
-import dev.driftwood.cluster.consensus.Era;
-import dev.driftwood.cluster.consensus.Machine;
-import dev.driftwood.cluster.consensus.MachineId;
-import dev.driftwood.cluster.consensus.Table;
-import dev.driftwood.cluster.consensus.TableView;
+import dev.driftwood.replication.ApplyContext;
+import dev.driftwood.replication.MachineId;
+import dev.driftwood.replication.RecoveryEpoch;
+import dev.driftwood.replication.ReplicatedMachine;
+import dev.driftwood.replication.Table;
+import dev.driftwood.replication.TableView;
 import dev.driftwood.store.wire.CatalogInstall;
 import dev.driftwood.store.wire.CatalogQuery;
 import dev.driftwood.store.wire.CatalogSegment;
@@ -25,7 +25,7 @@ import java.util.Collections;
  * "segment/NUMBER" -> a CatalogSegment
  * </pre>
  */
-public final class CatalogMachine implements Machine {
+public final class CatalogMachine implements ReplicatedMachine {
     public static final MachineId ID = new MachineId(4);
 
     private static final ByteString REVISIONS = ByteString.copyFromUtf8("revisions");
@@ -36,7 +36,7 @@ public final class CatalogMachine implements Machine {
     }
 
     @Override
-    public ByteString apply(ByteString command, Table table, Context context) {
+    public ByteString apply(ByteString command, Table table, ApplyContext context) {
         CatalogInstall install = parse(CatalogInstall.parser(), command);
         CatalogState.Builder state = revisionsIn(table);
         boolean isExpected = install.getExpectedRevisionsMap().entrySet().stream()
@@ -56,19 +56,19 @@ public final class CatalogMachine implements Machine {
     }
 
     /** What such a transaction read may have been changed since, and its revisions taken, in entries that were lost. */
-    private static boolean isFromBeforeRevival(CatalogInstall install, Context context) {
-        long leastNewRevision = Era.of(context.index()).firstIndex();
+    private static boolean isFromBeforeRevival(CatalogInstall install, ApplyContext context) {
+        long leastNewRevision = RecoveryEpoch.of(context.index()).firstIndex();
         return install.getExpectedRevisionsCount() > 0
                 && install.getSegmentsList().stream().anyMatch(segment -> segment.getRevision() < leastNewRevision);
     }
 
     @Override
-    public ByteString query(ByteString query, TableView table, Context context) {
-        CatalogState.Builder state =
-                revisionsIn(table).setLeastNewRevision(Era.of(context.index()).firstIndex());
+    public ByteString query(ByteString query, TableView table, ApplyContext context) {
+        CatalogState.Builder state = revisionsIn(table)
+                .setLeastNewRevision(RecoveryEpoch.of(context.index()).firstIndex());
         int bytes = 0;
         for (int number : parse(CatalogQuery.parser(), query).getWantedList()) {
-            if (bytes < Segment.BATCH_BYTES && state.getRevisions(number) > 0) {
+            if (bytes < CatalogPartition.BATCH_BYTES && state.getRevisions(number) > 0) {
                 ByteString segment = table.get(keyOf(number)).orElseThrow();
                 state.addSegments(parse(CatalogSegment.parser(), segment));
                 bytes += segment.size();
@@ -79,10 +79,10 @@ public final class CatalogMachine implements Machine {
 
     /** Both halves of a split start with the whole table, and only a half that has a mirror's position needs it. */
     @Override
-    public void narrow(Table table, Context context) {
-        if (Quorums.MIRRORS.stream().noneMatch(context.range()::contains)) {
+    public void narrow(Table table, ApplyContext context) {
+        if (CatalogQuorums.MIRRORS.stream().noneMatch(context.range()::contains)) {
             table.delete(REVISIONS);
-            for (int number = 0; number < Segment.COUNT; number++) {
+            for (int number = 0; number < CatalogPartition.COUNT; number++) {
                 table.delete(keyOf(number));
             }
         }
@@ -92,8 +92,8 @@ public final class CatalogMachine implements Machine {
         return table.get(REVISIONS)
                 .map(saved -> parse(CatalogState.parser(), saved).toBuilder())
                 .orElseGet(() -> CatalogState.newBuilder()
-                        .addAllRevisions(Collections.nCopies(Segment.COUNT, 0L))
-                        .addAllTags(Collections.nCopies(Segment.COUNT, 0L)));
+                        .addAllRevisions(Collections.nCopies(CatalogPartition.COUNT, 0L))
+                        .addAllTags(Collections.nCopies(CatalogPartition.COUNT, 0L)));
     }
 
     private static ByteString keyOf(int number) {

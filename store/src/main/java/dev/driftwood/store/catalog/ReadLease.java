@@ -1,9 +1,9 @@
 package dev.driftwood.store.catalog;
 
-import dev.driftwood.cluster.Deadline;
-import dev.driftwood.cluster.RequestCoalescer;
-import dev.driftwood.cluster.consensus.NotApplied;
-import dev.driftwood.cluster.map.Recipient;
+import dev.driftwood.base.Deadline;
+import dev.driftwood.base.RequestCoalescer;
+import dev.driftwood.replication.NotApplied;
+import dev.driftwood.replication.map.GroupRecipient;
 import dev.driftwood.store.wire.CatalogState;
 import java.time.Duration;
 import java.util.Collection;
@@ -31,7 +31,7 @@ final class ReadLease {
     /** Every request for a name that does not exist asks for a renewal, and must not be able to flood the groups. */
     private static final Duration SHORTEST_INTERVAL = Duration.ofMillis(50);
 
-    private final Replication replication;
+    private final CatalogReplication replication;
     private final LeaseClock clock;
     private final RequestCoalescer<ReadLease, Optional<Boolean>> renewals =
             RequestCoalescer.ofQuery((_, _, _) -> renewOnce());
@@ -41,9 +41,9 @@ final class ReadLease {
     private volatile long expiresAtNanos;
     private volatile long lastBeganAtNanos;
     private volatile boolean isFailing;
-    private volatile Set<Recipient> likelyQuorum = Set.of(Quorums.PRIMARY);
+    private volatile Set<GroupRecipient> likelyQuorum = Set.of(CatalogQuorums.PRIMARY);
 
-    ReadLease(Replication replication, LeaseClock clock) {
+    ReadLease(CatalogReplication replication, LeaseClock clock) {
         this.replication = replication;
         this.clock = clock;
         expiresAtNanos = clock.nanos();
@@ -102,28 +102,28 @@ final class ReadLease {
     }
 
     private void catchUp(Deadline deadline) throws NotApplied {
-        Map<Recipient, CatalogState> answers = ask(likelyQuorum, deadline.atMost(HEDGE_AFTER));
-        if (!Quorums.isReadQuorum(answers.keySet())) {
-            answers = ask(Quorums.ALL, deadline);
+        Map<GroupRecipient, CatalogState> answers = ask(likelyQuorum, deadline.atMost(HEDGE_AFTER));
+        if (!CatalogQuorums.isReadQuorum(answers.keySet())) {
+            answers = ask(CatalogQuorums.ALL, deadline);
         }
-        if (!Quorums.isReadQuorum(answers.keySet())) {
+        if (!CatalogQuorums.isReadQuorum(answers.keySet())) {
             throw new NotApplied("only " + answers.size() + " mirrors answered, and the map's group did not");
         }
-        CatalogState primary = answers.get(Quorums.PRIMARY);
+        CatalogState primary = answers.get(CatalogQuorums.PRIMARY);
         if (primary != null) {
             replication.recoverIfRevived(primary, deadline);
         }
-        for (Map.Entry<Recipient, CatalogState> answer : answers.entrySet()) {
+        for (Map.Entry<GroupRecipient, CatalogState> answer : answers.entrySet()) {
             replication.pull(answer.getKey(), answer.getValue(), deadline);
         }
         // The primary is always asked again, because one answer from it saves asking any mirror.
-        var next = new HashSet<>(answers.containsKey(Quorums.PRIMARY) ? Set.of() : answers.keySet());
-        next.add(Quorums.PRIMARY);
+        var next = new HashSet<>(answers.containsKey(CatalogQuorums.PRIMARY) ? Set.of() : answers.keySet());
+        next.add(CatalogQuorums.PRIMARY);
         likelyQuorum = Set.copyOf(next);
     }
 
-    private Map<Recipient, CatalogState> ask(Collection<Recipient> groups, Deadline deadline) {
-        return Replication.poll(groups, group -> replication.revisionsAt(group, deadline))
-                .await(answers -> Quorums.isReadQuorum(answers.keySet()), deadline);
+    private Map<GroupRecipient, CatalogState> ask(Collection<GroupRecipient> groups, Deadline deadline) {
+        return CatalogReplication.poll(groups, group -> replication.revisionsAt(group, deadline))
+                .await(answers -> CatalogQuorums.isReadQuorum(answers.keySet()), deadline);
     }
 }

@@ -2,13 +2,13 @@ package dev.driftwood.store.copy;
 
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
-import dev.driftwood.cluster.Budget;
-import dev.driftwood.cluster.Chore;
-import dev.driftwood.cluster.Deadline;
-import dev.driftwood.cluster.identity.NodeId;
-import dev.driftwood.store.meter.Count;
+import dev.driftwood.base.Budget;
+import dev.driftwood.base.Deadline;
+import dev.driftwood.base.PeriodicTask;
+import dev.driftwood.net.identity.NodeId;
+import dev.driftwood.store.meter.StoreCounter;
+import dev.driftwood.store.peer.ChunkFetcher;
 import dev.driftwood.store.peer.FileService;
-import dev.driftwood.store.peer.Puller;
 import dev.driftwood.store.wire.PullRange;
 import dev.driftwood.store.wire.StoredFile;
 import dev.driftwood.store.wire.Upstream;
@@ -28,7 +28,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Reads files that are not on this node's shelf. A chunk comes from the cached copy, or from a fetch that is already
+ * Reads files that are not on this node's blob store. A chunk comes from the cached copy, or from a fetch that is already
  * under way, or else from a new one; so however many readers want it at once, it crosses the network once.
  *
  * <p>A chunk that was fetched ahead waits in memory only until a reader has passed it, or for two seconds if none
@@ -46,13 +46,13 @@ public final class RemoteFiles implements FileService.CachedCopies, AutoCloseabl
 
     private static final int FILLERS = 4;
 
-    private final Puller puller;
-    private final Copies copies;
-    private final Tracker tracker;
+    private final ChunkFetcher puller;
+    private final FileCache copies;
+    private final DownloadTracker tracker;
     private final Budget readAhead;
     private final Counter fromCopy;
     private final Counter fromPeer;
-    private final Chore tidying = new Chore("store-copies", TIDY_INTERVAL, this::tidy);
+    private final PeriodicTask tidying = new PeriodicTask("store-copies", TIDY_INTERVAL, this::tidy);
     private final Map<Chunk, Fetch> fetches = new ConcurrentHashMap<>();
 
     private static final class Fetch {
@@ -68,13 +68,14 @@ public final class RemoteFiles implements FileService.CachedCopies, AutoCloseabl
         }
     }
 
-    public RemoteFiles(Puller puller, Copies copies, Tracker tracker, Budget readAhead, MeterRegistry meters) {
+    public RemoteFiles(
+            ChunkFetcher puller, FileCache copies, DownloadTracker tracker, Budget readAhead, MeterRegistry meters) {
         this.puller = puller;
         this.copies = copies;
         this.tracker = tracker;
         this.readAhead = readAhead;
-        this.fromCopy = Count.READ.in(meters, "from", "copy");
-        this.fromPeer = Count.READ.in(meters, "from", "peer");
+        this.fromCopy = StoreCounter.READ.in(meters, "from", "copy");
+        this.fromPeer = StoreCounter.READ.in(meters, "from", "peer");
         Gauge.builder("driftwood.store.cached.bytes", copies::reservedBytes)
                 .description("The size of the files that this node keeps cached copies of")
                 .register(meters);
@@ -105,11 +106,11 @@ public final class RemoteFiles implements FileService.CachedCopies, AutoCloseabl
     }
 
     private void fillIfHot(StoredFile file) {
-        copies.ofHot(file).filter(Copy::beginFilling).ifPresent(copy -> fill(copy, file));
+        copies.ofHot(file).filter(CachedFile::beginFilling).ifPresent(copy -> fill(copy, file));
     }
 
     /** Every missing chunk counts as under way from now on, so readers wait for its turn. */
-    private void fill(Copy copy, StoredFile file) {
+    private void fill(CachedFile copy, StoredFile file) {
         Optional<Budget.Lease> lease = readAhead.tryTake((long) FILLERS * FileService.CHUNK_BYTES);
         if (lease.isEmpty()) {
             copy.endFilling();
@@ -165,12 +166,12 @@ public final class RemoteFiles implements FileService.CachedCopies, AutoCloseabl
     /**
      * Fills {@code into} from within one chunk. Returns false, having added nothing, if no node gave the bytes.
      *
-     * @param giveUp as in {@link Puller#pull}. A shared fetch goes on, and can be joined again
+     * @param giveUp as in {@link ChunkFetcher#pull}. A shared fetch goes on, and can be joined again
      */
     public boolean read(StoredFile file, long offset, ByteBuffer into, Deadline giveUp, Deadline deadline) {
         int length = into.remaining();
         Chunk chunk = Chunk.at(file, offset);
-        Optional<Copy> copy = copies.noteRead(file, offset, length);
+        Optional<CachedFile> copy = copies.noteRead(file, offset, length);
         if (copy.isPresent() && copy.get().read(chunk, offset, into)) {
             fromCopy.increment(length);
             return true;
@@ -259,7 +260,7 @@ public final class RemoteFiles implements FileService.CachedCopies, AutoCloseabl
 
     private Optional<ByteBuffer> obtain(Chunk chunk) {
         Deadline deadline = Deadline.after(FETCH_PATIENCE);
-        Optional<Copy> kept = copies.of(chunk.file());
+        Optional<CachedFile> kept = copies.of(chunk.file());
         return kept.flatMap(copy -> justCopied(copy, chunk).or(() -> fromUpstream(copy, chunk, deadline)))
                 .or(() -> {
                     Optional<NodeId> advised = kept.map(
@@ -271,7 +272,7 @@ public final class RemoteFiles implements FileService.CachedCopies, AutoCloseabl
     }
 
     /** An earlier fetch may have ended between a reader's look at the copy and its look at the fetches. */
-    private static Optional<ByteBuffer> justCopied(Copy copy, Chunk chunk) {
+    private static Optional<ByteBuffer> justCopied(CachedFile copy, Chunk chunk) {
         return Optional.of(chunk)
                 .filter(copy::has)
                 .map(_ -> ByteBuffer.allocate(chunk.length()))
@@ -279,12 +280,12 @@ public final class RemoteFiles implements FileService.CachedCopies, AutoCloseabl
                 .map(ByteBuffer::flip);
     }
 
-    private Optional<ByteBuffer> fromUpstream(Copy copy, Chunk chunk, Deadline deadline) {
+    private Optional<ByteBuffer> fromUpstream(CachedFile copy, Chunk chunk, Deadline deadline) {
         Upstream upstream = upstreamOf(copy, chunk);
         if (upstream.getNode().isEmpty()) {
             return Optional.empty();
         }
-        PullRange.Builder range = Puller.range(chunk.file(), chunk.start(), chunk.length());
+        PullRange.Builder range = ChunkFetcher.range(chunk.file(), chunk.start(), chunk.length());
         Optional<ByteBuffer> content = puller.pullCopy(
                 NodeId.parse(upstream.getNode()),
                 range.setDepth(upstream.getDepth()).build(),
@@ -295,7 +296,7 @@ public final class RemoteFiles implements FileService.CachedCopies, AutoCloseabl
         return content;
     }
 
-    private Upstream upstreamOf(Copy copy, Chunk chunk) {
+    private Upstream upstreamOf(CachedFile copy, Chunk chunk) {
         return copy.upstream(() -> tracker.join(chunk.file().getTicket()));
     }
 

@@ -2,7 +2,7 @@ package dev.driftwood.store.file;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
-import dev.driftwood.cluster.Deadline;
+import dev.driftwood.base.Deadline;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;

@@ -1,6 +1,6 @@
 package dev.driftwood.store.file;
 
-import dev.driftwood.cluster.load.DiskLoad;
+import dev.driftwood.base.load.DiskLoad;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.PriorityQueue;
@@ -46,7 +46,7 @@ public final class DiskScheduler {
     private int readsAtTheDisk;
 
     /** The recent reads' bytes, and the time that the disk was busy for them. */
-    private double recentBytes = CheckedFile.STEP_BYTES;
+    private double recentBytes = ChecksumVerifyingFile.STEP_BYTES;
 
     private double recentNanos;
 

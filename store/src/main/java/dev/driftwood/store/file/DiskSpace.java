@@ -1,7 +1,7 @@
 package dev.driftwood.store.file;
 
-import dev.driftwood.cluster.consensus.state.DiskReserve;
-import dev.driftwood.cluster.consensus.state.FreeSpace;
+import dev.driftwood.replication.state.DiskReserve;
+import dev.driftwood.replication.state.FreeSpace;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
@@ -43,7 +43,8 @@ public final class DiskSpace {
             for (long at = position; bytes.hasRemaining(); ) {
                 // Each thread keeps a native buffer as large as the largest array that it has written.
                 int count = channel.write(
-                        bytes.slice(bytes.position(), Math.min(bytes.remaining(), CheckedFile.STEP_BYTES)), at);
+                        bytes.slice(bytes.position(), Math.min(bytes.remaining(), ChecksumVerifyingFile.STEP_BYTES)),
+                        at);
                 bytes.position(bytes.position() + count);
                 at += count;
             }

@@ -1,7 +1,7 @@
 package dev.driftwood.store.file;
 
-import dev.driftwood.cluster.Alarms;
-import dev.driftwood.cluster.Deadline;
+import dev.driftwood.base.Deadline;
+import dev.driftwood.base.TimeoutScheduler;
 import java.io.IOException;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -21,7 +21,7 @@ public final class DiskTooSlowException extends IOException {
                 if (until.hasPassed()) {
                     throw new DiskTooSlowException();
                 }
-                var _ = Alarms.await(work, until);
+                var _ = TimeoutScheduler.await(work, until);
             }
         } catch (InterruptedException _) {
             Thread.currentThread().interrupt();

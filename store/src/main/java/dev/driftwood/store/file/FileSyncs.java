@@ -3,8 +3,8 @@ package dev.driftwood.store.file;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
-import dev.driftwood.cluster.Deadline;
-import dev.driftwood.cluster.Fatal;
+import dev.driftwood.base.Deadline;
+import dev.driftwood.base.FatalError;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.foreign.Arena;
@@ -15,7 +15,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Optional;
 
-/** Makes a shelf's files durable, through one {@link SyncWindow}. Thread-safe. */
+/** Makes a blob store's files durable, through one {@link SyncWindow}. Thread-safe. */
 final class FileSyncs {
     /** A growing file is synced this often, so that dirty pages stay few and the last sync is short. */
     private static final long SYNC_EVERY_BYTES = 8 << 20;
@@ -83,7 +83,7 @@ final class FileSyncs {
                         .force();
             }
         } catch (UncheckedIOException failure) {
-            throw Fatal.stop("could not sync " + path, failure);
+            throw FatalError.stop("could not sync " + path, failure);
         }
     }
 
@@ -95,7 +95,7 @@ final class FileSyncs {
             } catch (ClosedChannelException interrupted) {
                 throw interrupted;
             } catch (IOException failure) {
-                throw Fatal.stop("could not sync " + path, failure);
+                throw FatalError.stop("could not sync " + path, failure);
             }
         }
     }

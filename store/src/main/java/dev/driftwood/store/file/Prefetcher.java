@@ -1,8 +1,8 @@
 package dev.driftwood.store.file;
 
-import static dev.driftwood.store.file.CheckedFile.STEP_BYTES;
+import static dev.driftwood.store.file.ChecksumVerifyingFile.STEP_BYTES;
 
-import dev.driftwood.cluster.Deadline;
+import dev.driftwood.base.Deadline;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
@@ -103,7 +103,7 @@ final class Prefetcher {
 
     /** A reader loads checksums a whole group at a time. */
     private static Range sumsOf(long size, long offset, long end) {
-        int group = CheckedFile.SUMS_PER_LOAD;
+        int group = ChecksumVerifyingFile.SUMS_PER_LOAD;
         long first = offset / FileFormat.BLOCK_BYTES / group * group;
         long last = Math.min(FileFormat.blocks(size), Math.ceilDiv(FileFormat.blocks(end), group) * group);
         return new Range(size + first * Integer.BYTES, (int) (last - first) * Integer.BYTES);
@@ -126,14 +126,14 @@ final class Prefetcher {
     }
 
     private static void read(Path path, Range range) {
-        ByteBuffer scratch = CheckedFile.borrowScratch();
+        ByteBuffer scratch = ChecksumVerifyingFile.borrowScratch();
         try (FileChannel channel = FileChannel.open(path)) {
             PageCache.stopReadingAhead(channel);
             var _ = channel.read(scratch.slice(0, range.length()), range.offset());
         } catch (IOException _) {
             // Whoever needs these bytes will meet the same failure, and report it.
         } finally {
-            CheckedFile.returnScratch(scratch);
+            ChecksumVerifyingFile.returnScratch(scratch);
         }
     }
 }

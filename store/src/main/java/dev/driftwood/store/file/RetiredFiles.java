@@ -2,8 +2,8 @@ package dev.driftwood.store.file;
 
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 
-import dev.driftwood.cluster.FileTree;
-import dev.driftwood.cluster.SealedFile;
+import dev.driftwood.base.ChecksummedFile;
+import dev.driftwood.base.FileTree;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -30,16 +30,16 @@ public final class RetiredFiles {
             Path draft = retired.resolve("objects.draft");
             FileTree.delete(draft);
             Files.createDirectory(draft);
-            try (var folders = Files.newDirectoryStream(shelf, Shelf.FOLDER_PREFIX + "*")) {
+            try (var folders = Files.newDirectoryStream(shelf, BlobStore.FOLDER_PREFIX + "*")) {
                 for (Path folder : folders) {
                     Path links = Files.createDirectory(draft.resolve(folder.getFileName()));
                     FileTree.link(folder, links);
-                    SealedFile.syncFolder(links);
+                    ChecksummedFile.syncFolder(links);
                 }
             }
-            SealedFile.syncFolder(draft);
+            ChecksummedFile.syncFolder(draft);
             Files.move(draft, kept, ATOMIC_MOVE);
-            SealedFile.syncFolder(retired);
+            ChecksummedFile.syncFolder(retired);
         } catch (IOException failure) {
             log.warn(
                     "{} will not have its object files. If you need them, copy {} now: {}",

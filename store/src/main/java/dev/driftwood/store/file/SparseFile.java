@@ -4,7 +4,7 @@ import static dev.driftwood.store.file.FileFormat.BLOCK_BYTES;
 import static java.nio.file.StandardOpenOption.CREATE_NEW;
 import static java.nio.file.StandardOpenOption.WRITE;
 
-import dev.driftwood.cluster.Deadline;
+import dev.driftwood.base.Deadline;
 import dev.driftwood.store.wire.StoredFile;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -81,10 +81,10 @@ public final class SparseFile {
         return length;
     }
 
-    /** As {@link CheckedFile#read}. */
+    /** As {@link ChecksumVerifyingFile#read}. */
     public void read(long offset, ByteBuffer into) throws IOException {
         lookUps.awaitFound(path);
-        try (CheckedFile checked = new CheckedFile(path, file, prefetcher, System::nanoTime)) {
+        try (ChecksumVerifyingFile checked = new ChecksumVerifyingFile(path, file, prefetcher, System::nanoTime)) {
             Deadline deadline = Deadline.after(PATIENCE_WITH_THE_DISK);
             checked.read(offset, into, 0, () -> deadline);
         }

@@ -1,6 +1,6 @@
 package dev.driftwood.store.file;
 
-import dev.driftwood.cluster.Deadline;
+import dev.driftwood.base.Deadline;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayDeque;

@@ -2,7 +2,7 @@ package dev.driftwood.store.heat;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
-import dev.driftwood.cluster.map.KeyHash;
+import dev.driftwood.replication.map.KeyHash;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;

@@ -1,6 +1,6 @@
 package dev.driftwood.store.object;
 
-import dev.driftwood.cluster.map.KeyHash;
+import dev.driftwood.replication.map.KeyHash;
 
 /**
  * Names a multipart upload to the shard of its object, which lets it end only once.

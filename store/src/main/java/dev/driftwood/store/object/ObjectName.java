@@ -2,7 +2,7 @@ package dev.driftwood.store.object;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.driftwood.cluster.map.KeyHash;
+import dev.driftwood.replication.map.KeyHash;
 import java.util.regex.Pattern;
 
 /** An object's name, written {@code BUCKET/KEY}. A name that breaks S3's rules is an {@link InvalidNameException}. */

@@ -1,10 +1,10 @@
 package dev.driftwood.store.outbox;
 
 import com.google.protobuf.ByteString;
-import dev.driftwood.cluster.consensus.Table;
-import dev.driftwood.cluster.consensus.TableView;
-import dev.driftwood.cluster.map.HashRange;
-import dev.driftwood.cluster.map.KeyHash;
+import dev.driftwood.replication.Table;
+import dev.driftwood.replication.TableView;
+import dev.driftwood.replication.map.HashRange;
+import dev.driftwood.replication.map.KeyHash;
 import dev.driftwood.store.wire.DeliveryFailure;
 import dev.driftwood.store.wire.Event;
 import dev.driftwood.store.wire.EventQueue;

@@ -1,13 +1,13 @@
 package dev.driftwood.store.outbox;
 
 import com.google.protobuf.ByteString;
-import dev.driftwood.cluster.consensus.Context;
-import dev.driftwood.cluster.consensus.Machine;
-import dev.driftwood.cluster.consensus.MachineId;
-import dev.driftwood.cluster.consensus.Table;
-import dev.driftwood.cluster.consensus.TableView;
-import dev.driftwood.cluster.map.HashRange;
-import dev.driftwood.cluster.map.KeyHash;
+import dev.driftwood.replication.ApplyContext;
+import dev.driftwood.replication.MachineId;
+import dev.driftwood.replication.ReplicatedMachine;
+import dev.driftwood.replication.Table;
+import dev.driftwood.replication.TableView;
+import dev.driftwood.replication.map.HashRange;
+import dev.driftwood.replication.map.KeyHash;
 import dev.driftwood.store.wire.Event;
 import dev.driftwood.store.wire.OutboxCommand;
 import dev.driftwood.store.wire.OutboxQuery;
@@ -18,7 +18,7 @@ import java.util.ArrayDeque;
 import java.util.List;
 
 /** Runs the commands that concern a shard's {@link Outbox} alone. Writes and deliveries change it from their own commands. */
-public final class OutboxMachine implements Machine {
+public final class OutboxMachine implements ReplicatedMachine {
     public static final MachineId ID = new MachineId(5);
 
     /** For the failures in one answer. It holds several hundred of the usual size. */
@@ -30,7 +30,7 @@ public final class OutboxMachine implements Machine {
     }
 
     @Override
-    public ByteString apply(ByteString encoded, Table table, Context context) {
+    public ByteString apply(ByteString encoded, Table table, ApplyContext context) {
         OutboxCommand command = OutboxView.parse(OutboxCommand.parser(), encoded);
         var outbox = new Outbox(table);
         OutboxResult result = switch (command.getKindCase()) {
@@ -49,7 +49,7 @@ public final class OutboxMachine implements Machine {
     }
 
     @Override
-    public ByteString query(ByteString encoded, TableView table, Context context) {
+    public ByteString query(ByteString encoded, TableView table, ApplyContext context) {
         OutboxQuery query = OutboxView.parse(OutboxQuery.parser(), encoded);
         var outbox = new OutboxView(table);
         return OutboxReport.newBuilder()
@@ -80,7 +80,7 @@ public final class OutboxMachine implements Machine {
     }
 
     @Override
-    public void narrow(Table table, Context context) {
+    public void narrow(Table table, ApplyContext context) {
         new Outbox(table).noteSplit();
     }
 }

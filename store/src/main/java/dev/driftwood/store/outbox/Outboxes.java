@@ -1,13 +1,13 @@
 package dev.driftwood.store.outbox;
 
-import dev.driftwood.cluster.Deadline;
-import dev.driftwood.cluster.consensus.GroupCalls;
-import dev.driftwood.cluster.consensus.NotApplied;
-import dev.driftwood.cluster.consensus.OutcomeUnknown;
-import dev.driftwood.cluster.map.ClusterMap;
-import dev.driftwood.cluster.map.HashRange;
-import dev.driftwood.cluster.map.KeyHash;
-import dev.driftwood.cluster.map.Recipient;
+import dev.driftwood.base.Deadline;
+import dev.driftwood.replication.GroupCalls;
+import dev.driftwood.replication.NotApplied;
+import dev.driftwood.replication.OutcomeUnknown;
+import dev.driftwood.replication.map.ClusterMap;
+import dev.driftwood.replication.map.GroupRecipient;
+import dev.driftwood.replication.map.HashRange;
+import dev.driftwood.replication.map.KeyHash;
 import dev.driftwood.store.wire.OutboxCommand;
 import dev.driftwood.store.wire.OutboxQuery;
 import dev.driftwood.store.wire.OutboxReport;
@@ -38,7 +38,7 @@ public record Outboxes(GroupCalls groups) {
     }
 
     /** Proposes the command until it has nothing more to do, and returns how many events it changed. */
-    public int apply(Recipient shard, OutboxCommand.Builder command) throws NotApplied, OutcomeUnknown {
+    public int apply(GroupRecipient shard, OutboxCommand.Builder command) throws NotApplied, OutcomeUnknown {
         int events = 0;
         OutboxResult result;
         do {

@@ -1,9 +1,9 @@
 package dev.driftwood.store.outbox;
 
-import dev.driftwood.cluster.consensus.Era;
-import dev.driftwood.store.catalog.Section;
-import dev.driftwood.store.catalog.Section.Entry;
-import dev.driftwood.store.catalog.Snapshot;
+import dev.driftwood.replication.RecoveryEpoch;
+import dev.driftwood.store.catalog.CatalogSection;
+import dev.driftwood.store.catalog.CatalogSection.Entry;
+import dev.driftwood.store.catalog.CatalogSnapshot;
 import dev.driftwood.store.wire.Subscription;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -14,21 +14,22 @@ import java.util.function.BinaryOperator;
 
 /** Finds subscriptions in a copy of the catalog, and decodes them only when that copy has changed. Thread-safe. */
 public final class Subscriptions {
-    public static final Section<Subscription> SECTION = new Section<>("subscriptions", Subscription.parser());
+    public static final CatalogSection<Subscription> SECTION =
+            new CatalogSection<>("subscriptions", Subscription.parser());
 
     /** Every write is compared with all of them. */
     public static final int MAX_COUNT = 256;
 
     /** The revisions of two segments can be compared only by their eras. */
     private static final Comparator<Entry<Subscription>> BY_AGE = Comparator.<Entry<Subscription>>comparingInt(
-                    entry -> Era.of(entry.revision()).number())
+                    entry -> RecoveryEpoch.of(entry.revision()).number())
             .thenComparing(Entry::modified);
 
-    private record Decoded(Snapshot from, List<Entry<Subscription>> entries) {}
+    private record Decoded(CatalogSnapshot from, List<Entry<Subscription>> entries) {}
 
     private volatile Optional<Decoded> last = Optional.empty();
 
-    public List<Entry<Subscription>> all(Snapshot catalog) {
+    public List<Entry<Subscription>> all(CatalogSnapshot catalog) {
         Decoded decoded = last.filter(known -> known.from().equals(catalog)).orElse(null);
         if (decoded == null) {
             decoded = new Decoded(catalog, latestOfEachName(catalog.list(SECTION)));
@@ -45,7 +46,7 @@ public final class Subscriptions {
     }
 
     /** The ids of those whose prefix the object's {@code BUCKET/KEY} has. */
-    public List<Long> matching(Snapshot catalog, String object) {
+    public List<Long> matching(CatalogSnapshot catalog, String object) {
         return all(catalog).stream()
                 .map(Entry::value)
                 .filter(subscription -> object.startsWith(subscription.getPrefix()))

@@ -1,6 +1,6 @@
 package dev.driftwood.store.peer;
 
-import dev.driftwood.cluster.Deadline;
+import dev.driftwood.base.Deadline;
 import dev.driftwood.store.wire.BucketSighting;
 
 /** Tells apart the buckets that have had one name. */

@@ -1,22 +1,22 @@
 package dev.driftwood.store.peer;
 
-import dev.driftwood.cluster.Budget;
-import dev.driftwood.cluster.Deadline;
-import dev.driftwood.cluster.transport.CallFailed;
-import dev.driftwood.cluster.transport.Caller;
-import dev.driftwood.cluster.transport.Lane;
-import dev.driftwood.cluster.transport.Parcel;
-import dev.driftwood.cluster.transport.Rpc;
-import dev.driftwood.cluster.transport.Transport;
-import dev.driftwood.store.file.CheckedFile;
-import dev.driftwood.store.file.Custody;
+import dev.driftwood.base.Budget;
+import dev.driftwood.base.Deadline;
+import dev.driftwood.net.transport.CallFailed;
+import dev.driftwood.net.transport.Rpc;
+import dev.driftwood.net.transport.RpcCaller;
+import dev.driftwood.net.transport.RpcPayload;
+import dev.driftwood.net.transport.TrafficClass;
+import dev.driftwood.net.transport.Transport;
+import dev.driftwood.store.file.BlobStore;
+import dev.driftwood.store.file.ChecksumVerifyingFile;
 import dev.driftwood.store.file.DamagedFileException;
+import dev.driftwood.store.file.DeletionFence;
 import dev.driftwood.store.file.DiskFullException;
 import dev.driftwood.store.file.DiskTooSlowException;
 import dev.driftwood.store.file.FileFormat;
-import dev.driftwood.store.file.Losses;
-import dev.driftwood.store.file.Shelf;
-import dev.driftwood.store.meter.Count;
+import dev.driftwood.store.file.LostFileListener;
+import dev.driftwood.store.meter.StoreCounter;
 import dev.driftwood.store.shard.ObjectMachine;
 import dev.driftwood.store.wire.DiskProgress;
 import dev.driftwood.store.wire.FileReply;
@@ -43,22 +43,22 @@ public final class FileService {
     public static final int CHUNK_BYTES = 256 << 10;
 
     public static final Rpc<PushChunk, FileReply> PUSH =
-            Rpc.of("file.push", Lane.BULK, PushChunk.parser(), FileReply.parser());
+            Rpc.of("file.push", TrafficClass.BULK, PushChunk.parser(), FileReply.parser());
     public static final Rpc<SealFile, FileReply> SEAL =
-            Rpc.of("file.seal", Lane.BULK, SealFile.parser(), FileReply.parser());
+            Rpc.of("file.seal", TrafficClass.BULK, SealFile.parser(), FileReply.parser());
     public static final Rpc<Ticket, DiskProgress> PROGRESS =
-            Rpc.of("file.progress", Lane.CONTROL, Ticket.parser(), DiskProgress.parser());
+            Rpc.of("file.progress", TrafficClass.CONTROL, Ticket.parser(), DiskProgress.parser());
     static final Rpc<StoredFile, FileReply> SEEK =
-            Rpc.of("file.seek", Lane.BULK, StoredFile.parser(), FileReply.parser());
+            Rpc.of("file.seek", TrafficClass.BULK, StoredFile.parser(), FileReply.parser());
     static final Rpc<PullRange, FileReply> PULL =
-            Rpc.of("file.pull", Lane.BULK, PullRange.parser(), FileReply.parser());
+            Rpc.of("file.pull", TrafficClass.BULK, PullRange.parser(), FileReply.parser());
 
     private static final Logger log = LoggerFactory.getLogger(FileService.class);
     private static final long MAX_POSITION = FileFormat.lengthOnDisk(ObjectMachine.MAX_OBJECT_BYTES);
 
-    private final Shelf shelf;
-    private final Custody custody;
-    private final Losses losses;
+    private final BlobStore blobStore;
+    private final DeletionFence deletionFence;
+    private final LostFileListener losses;
     private final CachedCopies copies;
     private final Budget replies;
     private final Counter served;
@@ -69,34 +69,39 @@ public final class FileService {
     }
 
     public FileService(
-            Shelf shelf, Custody custody, Losses losses, CachedCopies copies, Budget replies, MeterRegistry meters) {
-        this.shelf = shelf;
-        this.custody = custody;
+            BlobStore blobStore,
+            DeletionFence deletionFence,
+            LostFileListener losses,
+            CachedCopies copies,
+            Budget replies,
+            MeterRegistry meters) {
+        this.blobStore = blobStore;
+        this.deletionFence = deletionFence;
         this.losses = losses;
         this.copies = copies;
         this.replies = replies;
-        this.served = Count.SERVED.in(meters);
+        this.served = StoreCounter.SERVED.in(meters);
     }
 
     public void serveOn(Transport transport) {
-        transport.serveParcels(PUSH, (chunk, _) -> Parcel.of(reply(push(chunk))));
+        transport.serveParcels(PUSH, (chunk, _) -> RpcPayload.of(reply(push(chunk))));
         transport.serve(SEAL, (request, _) -> reply(seal(request)));
         transport.serve(
                 PROGRESS,
                 (ticket, _) -> DiskProgress.newBuilder()
-                        .setSteps(shelf.progressTowards(ticket))
+                        .setSteps(blobStore.progressTowards(ticket))
                         .build());
-        transport.serve(SEEK, (file, _) -> reply(shelf.isAbsent(file) ? Status.ABSENT : Status.DONE));
+        transport.serve(SEEK, (file, _) -> reply(blobStore.isAbsent(file) ? Status.ABSENT : Status.DONE));
         transport.serveParcels(PULL, (request, caller) -> pull(request.message(), caller));
     }
 
-    private Status push(Parcel<PushChunk> chunk) throws CallFailed.Refused {
+    private Status push(RpcPayload<PushChunk> chunk) throws CallFailed.Refused {
         long position = chunk.message().getPosition();
         if (position < 0 || position > MAX_POSITION) {
             throw new CallFailed.Refused("no file reaches position " + position);
         }
         try {
-            shelf.receive(chunk.message().getTicket(), position, chunk.attachment());
+            blobStore.receive(chunk.message().getTicket(), position, chunk.attachment());
             return Status.DONE;
         } catch (DiskFullException _) {
             return Status.DISK_FULL;
@@ -106,9 +111,9 @@ public final class FileService {
     }
 
     private Status seal(SealFile request) {
-        custody.claim(request.getFile().getTicket());
+        deletionFence.claim(request.getFile().getTicket());
         try {
-            shelf.seal(request.getFile());
+            blobStore.seal(request.getFile());
             return Status.DONE;
         } catch (IOException failure) {
             log.info("An upload must be sent again: {}", failure.toString());
@@ -116,7 +121,7 @@ public final class FileService {
         }
     }
 
-    private Parcel<FileReply> pull(PullRange range, Caller caller) throws CallFailed.Refused {
+    private RpcPayload<FileReply> pull(PullRange range, RpcCaller caller) throws CallFailed.Refused {
         int length = range.getLength();
         if (length <= 0
                 || length > CHUNK_BYTES
@@ -136,10 +141,10 @@ public final class FileService {
             ByteBuffer bytes = memory.nioBuffer(0, length);
             status = read(range, bytes, caller.deadline());
             if (status != Status.DONE) {
-                return Parcel.of(reply(status));
+                return RpcPayload.of(reply(status));
             }
             served.increment(length);
-            return new Parcel<>(
+            return new RpcPayload<>(
                     reply(status).toBuilder().setCrc32C(crcOf(bytes.flip())).build(), bytes, free);
         } finally {
             if (status != Status.DONE) {
@@ -153,8 +158,9 @@ public final class FileService {
             return copies.serve(range, into, deadline) ? Status.DONE : Status.NO_SOUND_COPY;
         }
 
-        try (CheckedFile file =
-                range.getIsBackground() ? shelf.openInBackground(range.getFile()) : shelf.open(range.getFile())) {
+        try (ChecksumVerifyingFile file = range.getIsBackground()
+                ? blobStore.openInBackground(range.getFile())
+                : blobStore.open(range.getFile())) {
             file.read(range.getOffset(), into);
             return Status.DONE;
         } catch (DiskTooSlowException _) {

@@ -1,13 +1,13 @@
 package dev.driftwood.store.peer;
 
-import dev.driftwood.cluster.Deadline;
-import dev.driftwood.cluster.map.KeyHash;
-import dev.driftwood.cluster.map.MapCache;
-import dev.driftwood.cluster.transport.CallFailed;
-import dev.driftwood.cluster.transport.Lane;
-import dev.driftwood.cluster.transport.Poll;
-import dev.driftwood.cluster.transport.Rpc;
-import dev.driftwood.cluster.transport.Transport;
+import dev.driftwood.base.Deadline;
+import dev.driftwood.net.transport.CallFailed;
+import dev.driftwood.net.transport.ParallelQuery;
+import dev.driftwood.net.transport.Rpc;
+import dev.driftwood.net.transport.TrafficClass;
+import dev.driftwood.net.transport.Transport;
+import dev.driftwood.replication.map.KeyHash;
+import dev.driftwood.replication.map.MapCache;
 import dev.driftwood.store.wire.Locate;
 import dev.driftwood.store.wire.Located;
 import java.time.Duration;
@@ -19,13 +19,13 @@ import java.util.Optional;
  */
 public final class ReplicaLookUps {
     private static final Rpc<Locate, Located> LOCATE =
-            Rpc.of("store.locate", Lane.CONTROL, Locate.parser(), Located.parser());
+            Rpc.of("store.locate", TrafficClass.CONTROL, Locate.parser(), Located.parser());
     private static final Duration PATIENCE = Duration.ofSeconds(2);
 
     private final Transport transport;
     private final MapCache maps;
 
-    public ReplicaLookUps(Transport transport, MapCache maps, Shards shards) {
+    public ReplicaLookUps(Transport transport, MapCache maps, ShardClient shards) {
         this.transport = transport;
         this.maps = maps;
         transport.serve(
@@ -43,7 +43,7 @@ public final class ReplicaLookUps {
         }
         Deadline soon = deadline.atMost(PATIENCE);
         var map = maps.current();
-        return Poll.of(map.holders(map.shardFor(key)), holder -> transport.call(holder, LOCATE, locate, soon))
+        return ParallelQuery.of(map.holders(map.shardFor(key)), holder -> transport.call(holder, LOCATE, locate, soon))
                 .await(answers -> !answers.isEmpty(), soon)
                 .values()
                 .stream()

@@ -1,8 +1,8 @@
 package dev.driftwood.store.read;
 
-import dev.driftwood.cluster.Budget;
-import dev.driftwood.cluster.Deadline;
-import dev.driftwood.cluster.map.HashRange;
+import dev.driftwood.base.Budget;
+import dev.driftwood.base.Deadline;
+import dev.driftwood.replication.map.HashRange;
 import dev.driftwood.store.object.Listing;
 import dev.driftwood.store.object.StoreException;
 import dev.driftwood.store.wire.Scanned;
@@ -20,21 +20,21 @@ public final class BudgetedLister {
     /** A reply, its entries once they are parsed, and the page that is made of them. */
     private static final int MEMORY_PER_BYTE = 3;
 
-    private final Lister.Source source;
+    private final ListingPageBuilder.Source source;
     private final Budget memory;
 
     private static final class Outgrown extends RuntimeException {
         private static final long serialVersionUID = 1;
     }
 
-    public BudgetedLister(Lister.Source source, long memoryBytes) {
+    public BudgetedLister(ListingPageBuilder.Source source, long memoryBytes) {
         this.source = source;
         this.memory = new Budget("listings", Math.max(USUAL_BYTES, memoryBytes));
     }
 
     public Listing list(List<HashRange> shards, Listing.Request request, Deadline deadline) {
         var received = new AtomicLong();
-        Lister.Source metered = (hash, scan, until) -> {
+        ListingPageBuilder.Source metered = (hash, scan, until) -> {
             Scanned scanned = source.scan(hash, scan, until);
             if (received.addAndGet(scanned.getSerializedSize()) * MEMORY_PER_BYTE > USUAL_BYTES) {
                 throw new Outgrown();
@@ -42,10 +42,10 @@ public final class BudgetedLister {
             return scanned;
         };
         try (var _ = reserve(USUAL_BYTES, deadline)) {
-            return Lister.list(metered, shards, request, deadline);
+            return ListingPageBuilder.list(metered, shards, request, deadline);
         } catch (Outgrown _) {
             try (var _ = reserve(Math.min(MOST_BYTES, memory.capacityBytes()), deadline)) {
-                return Lister.list(source, shards, request, deadline);
+                return ListingPageBuilder.list(source, shards, request, deadline);
             }
         }
     }

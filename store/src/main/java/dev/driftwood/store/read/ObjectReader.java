@@ -1,6 +1,6 @@
 package dev.driftwood.store.read;
 
-import dev.driftwood.cluster.Deadline;
+import dev.driftwood.base.Deadline;
 import dev.driftwood.store.object.StoreException;
 import java.nio.ByteBuffer;
 

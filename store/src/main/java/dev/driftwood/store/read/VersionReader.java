@@ -2,9 +2,9 @@ package dev.driftwood.store.read;
 
 import static dev.driftwood.store.file.FileFormat.BLOCK_BYTES;
 
-import dev.driftwood.cluster.Deadline;
-import dev.driftwood.cluster.map.KeyHash;
-import dev.driftwood.store.file.CheckedFile;
+import dev.driftwood.base.Deadline;
+import dev.driftwood.replication.map.KeyHash;
+import dev.driftwood.store.file.ChecksumVerifyingFile;
 import dev.driftwood.store.file.DiskTooSlowException;
 import dev.driftwood.store.object.StoreException;
 import dev.driftwood.store.peer.FileService;
@@ -39,17 +39,17 @@ final class VersionReader implements ObjectReader {
 
     private static final int MAX_AHEAD_BYTES = 4 << 20;
 
-    private final Readers node;
-    private final Versions.Pin pin;
+    private final ReaderResources node;
+    private final VersionLookUp.Pin pin;
     private final KeyHash key;
     private final LongSupplier since;
-    private @Nullable Layout layout;
+    private @Nullable ExtentLayout layout;
     private @Nullable Opened opened;
     private long lastEnd = -1;
 
-    private record Opened(StoredFile file, CheckedFile bytes) {}
+    private record Opened(StoredFile file, ChecksumVerifyingFile bytes) {}
 
-    VersionReader(Readers node, Versions.Pin pin, LongSupplier since) {
+    VersionReader(ReaderResources node, VersionLookUp.Pin pin, LongSupplier since) {
         this.since = since;
         this.node = node;
         this.pin = pin;
@@ -62,7 +62,7 @@ final class VersionReader implements ObjectReader {
         long expectedEnd = offset + (offset == lastEnd ? 2L : 1L) * into.remaining();
         long at = offset;
         while (into.hasRemaining()) {
-            Layout here = layoutAt(at, patience, deadline);
+            ExtentLayout here = layoutAt(at, patience, deadline);
             if (at >= here.size()) {
                 break;
             }
@@ -169,7 +169,7 @@ final class VersionReader implements ObjectReader {
                 }
                 opened = new Opened(file, node.shelf().open(file, since));
             }
-            CheckedFile bytes = opened.bytes();
+            ChecksumVerifyingFile bytes = opened.bytes();
             if (mayYield && node.disks().isOutpacedHere(key) && !bytes.isInPageCache(offset, length)) {
                 return false;
             }
@@ -191,7 +191,7 @@ final class VersionReader implements ObjectReader {
         }
     }
 
-    private Layout layoutAt(long offset, Deadline patience, Deadline deadline) {
+    private ExtentLayout layoutAt(long offset, Deadline patience, Deadline deadline) {
         if (offset < 0) {
             throw new IllegalArgumentException("negative offset: " + offset);
         }

@@ -4,8 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 
 import com.google.protobuf.ByteString;
-import dev.driftwood.cluster.consensus.Era;
-import dev.driftwood.cluster.consensus.Table;
+import dev.driftwood.replication.RecoveryEpoch;
+import dev.driftwood.replication.Table;
 import dev.driftwood.store.object.Metadata;
 import dev.driftwood.store.object.WriteResult;
 import dev.driftwood.store.object.WriteResult.Reason;
@@ -43,7 +43,7 @@ final class KeyChange {
     private static final String S3CMD_ATTRIBUTES = "x-amz-meta-s3cmd-attrs";
 
     private final Table table;
-    private final Era era;
+    private final RecoveryEpoch era;
     private final ShardState.Builder state;
     private final Write write;
     private final ByteString name;
@@ -57,16 +57,17 @@ final class KeyChange {
     /** The head, or else what is left of the last: a number and times. */
     private final Version previous;
 
-    KeyChange(Table table, ShardState.Builder state, Write write, Era era) {
+    KeyChange(Table table, ShardState.Builder state, Write write, RecoveryEpoch era) {
         this.table = table;
         this.era = era;
         this.state = state;
         this.write = write;
         this.name = write.getNameBytes();
-        this.head = Rows.get(table, Keys.head(name), Version.parser());
+        this.head = RowDecoder.get(table, RowKeys.head(name), Version.parser());
         this.current =
                 head.filter(version -> !write.hasAdmittedBy() || !Orphans.include(version, era, bucketOf(write)));
-        this.tombstone = head.isPresent() ? Optional.empty() : Rows.get(table, Keys.tombstone(name), Version.parser());
+        this.tombstone =
+                head.isPresent() ? Optional.empty() : RowDecoder.get(table, RowKeys.tombstone(name), Version.parser());
         this.previous = head.or(() -> tombstone).orElseGet(this::forgotten);
     }
 
@@ -158,9 +159,9 @@ final class KeyChange {
     private WriteResult delete() {
         long number = takeNumber();
         endChain();
-        table.delete(Keys.head(name));
+        table.delete(RowKeys.head(name));
         table.put(
-                Keys.tombstone(name),
+                RowKeys.tombstone(name),
                 VersionTimes.timesOf(previous).setNumber(number).build().toByteString());
         expire(Expiry.newBuilder().setTombstone(number));
         return new WriteResult.Written(number, 0, "");
@@ -169,22 +170,22 @@ final class KeyChange {
     /** The writes that a revival lost had numbers too, so each era has its own. */
     private long takeNumber() {
         if (tombstone.isPresent()) {
-            table.delete(Keys.tombstone(name));
+            table.delete(RowKeys.tombstone(name));
         }
         return Math.max(previous.getNumber() + 1, firstNumberIn(era));
     }
 
-    static long firstNumberIn(Era era) {
-        return Era.versionAt(era.firstIndex()) + 1;
+    static long firstNumberIn(RecoveryEpoch era) {
+        return RecoveryEpoch.versionAt(era.firstIndex()) + 1;
     }
 
     private boolean join(Version last, Content content) {
         if (last.getSize() == 0 || !content.hasInline()) {
             return false;
         }
-        var row = table.floor(Keys.extent(name, last.getChain(), last.getSize() - 1))
+        var row = table.floor(RowKeys.extent(name, last.getChain(), last.getSize() - 1))
                 .orElseThrow();
-        Extent tail = Rows.parse(row.value(), Extent.parser());
+        Extent tail = RowDecoder.parse(row.value(), Extent.parser());
         ByteString joined = tail.getInline().concat(content.getInline());
         if (!tail.hasInline() || joined.size() > MAX_JOINED_EXTENT_BYTES) {
             return false;
@@ -200,15 +201,15 @@ final class KeyChange {
         Extent.Builder extent = Extent.newBuilder().setOffset(offset);
         if (content.hasFile()) {
             long serial = takeSerial();
-            table.put(Keys.arrival(serial), content.getFile().toByteString());
-            table.put(Keys.file(content.getFile().getTicket()), Keys.number(serial));
+            table.put(RowKeys.arrival(serial), content.getFile().toByteString());
+            table.put(RowKeys.file(content.getFile().getTicket()), RowKeys.number(serial));
             extent.setFile(content.getFile());
         } else if (content.hasShared()) {
-            extent.setShared(SharedBytes.retain(table, content.getShared()));
+            extent.setShared(DeduplicatedContent.retain(table, content.getShared()));
         } else {
             extent.setInline(content.getInline());
         }
-        table.put(Keys.extent(name, chain, offset), extent.build().toByteString());
+        table.put(RowKeys.extent(name, chain, offset), extent.build().toByteString());
     }
 
     private WriteResult publish(Version.Builder next) {
@@ -216,7 +217,7 @@ final class KeyChange {
                 .setAdmittedAt(write.getAdmittedBy().getRevision());
         Version version =
                 VersionTimes.date(next, previous, write.getModifiedMillis()).build();
-        table.put(Keys.head(name), version.toByteString());
+        table.put(RowKeys.head(name), version.toByteString());
         if (write.getNotify().getSubscriptionsCount() > 0) {
             Event event = Event.newBuilder()
                     .setObjectBytes(name)
@@ -241,12 +242,12 @@ final class KeyChange {
     }
 
     private void keepForAWhile(Version replaced) {
-        table.put(Keys.replaced(name, replaced.getNumber()), replaced.toByteString());
+        table.put(RowKeys.replaced(name, replaced.getNumber()), replaced.toByteString());
         expire(Expiry.newBuilder().setVersion(replaced.getNumber()));
     }
 
     private void expire(Expiry.Builder what) {
-        Ageing.enqueue(table, state, name, what);
+        ExpiredRowCollector.enqueue(table, state, name, what);
     }
 
     private long takeSerial() {

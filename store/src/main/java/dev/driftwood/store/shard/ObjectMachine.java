@@ -1,13 +1,13 @@
 package dev.driftwood.store.shard;
 
 import com.google.protobuf.ByteString;
-import dev.driftwood.cluster.consensus.Context;
-import dev.driftwood.cluster.consensus.Era;
-import dev.driftwood.cluster.consensus.Machine;
-import dev.driftwood.cluster.consensus.MachineId;
-import dev.driftwood.cluster.consensus.Roster;
-import dev.driftwood.cluster.consensus.Table;
-import dev.driftwood.cluster.consensus.TableView;
+import dev.driftwood.replication.ApplyContext;
+import dev.driftwood.replication.CommittedMembers;
+import dev.driftwood.replication.MachineId;
+import dev.driftwood.replication.RecoveryEpoch;
+import dev.driftwood.replication.ReplicatedMachine;
+import dev.driftwood.replication.Table;
+import dev.driftwood.replication.TableView;
 import dev.driftwood.store.heat.ObjectHeat;
 import dev.driftwood.store.object.WriteId;
 import dev.driftwood.store.object.WriteResult;
@@ -33,7 +33,7 @@ import java.util.OptionalLong;
 /**
  * Orders the writes to a shard's keys.
  *
- * <p><b>Why a repeat is safe.</b> Every write has an id: a number from its writer (see {@link WriteOnce}) or a ticket.
+ * <p><b>Why a repeat is safe.</b> Every write has an id: a number from its writer (see {@link WriteDeduplicator}) or a ticket.
  * A ticket's result is remembered in the command that applies it, and forgotten only after the log has retired the
  * ticket, from which point it is refused.
  *
@@ -48,7 +48,7 @@ import java.util.OptionalLong;
  * <p>Age is measured on the shard's own clock, which only ticks in the log move, so every replica agrees on it and no
  * wall clock can retire anything early.
  */
-public final class ObjectMachine implements Machine {
+public final class ObjectMachine implements ReplicatedMachine {
     public static final MachineId ID = new MachineId(2);
 
     /** Content up to this size travels in the log and lives in the table. Anything larger is a file. */
@@ -69,9 +69,9 @@ public final class ObjectMachine implements Machine {
     }
 
     @Override
-    public ByteString apply(ByteString encoded, Table table, Context context) {
-        Command command = Rows.parse(encoded, Command.parser());
-        ShardState before = Rows.state(table);
+    public ByteString apply(ByteString encoded, Table table, ApplyContext context) {
+        Command command = RowDecoder.parse(encoded, Command.parser());
+        ShardState before = RowDecoder.state(table);
         ShardState.Builder state = before.toBuilder();
         Applied.Builder applied = apply(command, table, state, context);
         save(table, before, state.build());
@@ -84,14 +84,14 @@ public final class ObjectMachine implements Machine {
      *
      * @return the version that it made. Otherwise nothing has changed, as when its upload's roster has been retired
      */
-    public static OptionalLong applyPrepared(ByteString prepared, Table callers, Context context) {
-        Write write = Rows.parse(prepared, Write.parser());
+    public static OptionalLong applyPrepared(ByteString prepared, Table callers, ApplyContext context) {
+        Write write = RowDecoder.parse(prepared, Write.parser());
         Table table = callers.of(ID);
-        ShardState before = Rows.state(table);
+        ShardState before = RowDecoder.state(table);
         ShardState.Builder state = before.toBuilder();
         if (mayLackItsFence(write, state, context)
                 || refusal(write, table, state, context.roster()).isPresent()
-                || !(new KeyChange(table, state, write, Era.of(context.index())).apply()
+                || !(new KeyChange(table, state, write, RecoveryEpoch.of(context.index())).apply()
                         instanceof WriteResult.Written written)) {
             return OptionalLong.empty();
         }
@@ -101,20 +101,22 @@ public final class ObjectMachine implements Machine {
 
     private static void save(Table table, ShardState before, ShardState after) {
         if (!after.equals(before)) {
-            table.put(Keys.STATE, after.toByteString());
+            table.put(RowKeys.STATE, after.toByteString());
         }
     }
 
-    private static Applied.Builder apply(Command command, Table table, ShardState.Builder state, Context context) {
+    private static Applied.Builder apply(Command command, Table table, ShardState.Builder state, ApplyContext context) {
         Applied.Builder applied = switch (command.getKindCase()) {
             case WRITE -> write(command.getWrite(), table, state, context);
             case SETTLE -> settle(command.getSettle().getNumbered(), table);
             case TICK ->
-                Applied.newBuilder().setMore(new Ageing(table, state, context.range()).tick(command.getTick()));
+                Applied.newBuilder()
+                        .setMore(new ExpiredRowCollector(table, state, context.range()).tick(command.getTick()));
             case CRAMPED -> note(command.getCramped(), state);
             case FENCE -> fence(command.getFence(), table, context);
             case RESTORE_FENCES -> restoreFences(command.getRestoreFences(), table, state, context);
-            case ABORT_MULTIPART -> ended(MultipartEnds.abort(table, state.getClock(), command.getAbortMultipart()));
+            case ABORT_MULTIPART ->
+                ended(MultipartEndGuard.abort(table, state.getClock(), command.getAbortMultipart()));
             case SEVERAL -> {
                 Applied.Builder all = Applied.newBuilder();
                 for (Command each : command.getSeveral().getCommandsList()) {
@@ -133,7 +135,7 @@ public final class ObjectMachine implements Machine {
     /** A numbered write is that of an accepted invocation, which is owed an end. */
     @Override
     public boolean mayUseDiskReserve(ByteString encoded) {
-        return !addsClientsData(Rows.parse(encoded, Command.parser()));
+        return !addsClientsData(RowDecoder.parse(encoded, Command.parser()));
     }
 
     private static boolean addsClientsData(Command command) {
@@ -144,9 +146,9 @@ public final class ObjectMachine implements Machine {
     }
 
     @Override
-    public ByteString query(ByteString encoded, TableView table, Context context) {
-        Query query = Rows.parse(encoded, Query.parser());
-        ShardView view = new ShardView(table, context.range(), Era.of(context.index()));
+    public ByteString query(ByteString encoded, TableView table, ApplyContext context) {
+        Query query = RowDecoder.parse(encoded, Query.parser());
+        ShardView view = new ShardView(table, context.range(), RecoveryEpoch.of(context.index()));
         return switch (query.getKindCase()) {
             case LOCATE -> locate(query.getLocate(), view).toByteString();
             case SCAN -> view.scan(query.getScan()).toByteString();
@@ -156,7 +158,7 @@ public final class ObjectMachine implements Machine {
                         .orElseGet(StoredFile::getDefaultInstance)
                         .toByteString();
             case END_OF_MULTIPART ->
-                MultipartEnds.find(table, view.state().getClock(), query.getEndOfMultipart())
+                MultipartEndGuard.find(table, view.state().getClock(), query.getEndOfMultipart())
                         .map(ObjectMachine::ended)
                         .orElseGet(Applied::newBuilder)
                         .build()
@@ -166,10 +168,13 @@ public final class ObjectMachine implements Machine {
     }
 
     @Override
-    public void narrow(Table table, Context context) {
+    public void narrow(Table table, ApplyContext context) {
         table.put(
-                Keys.STATE,
-                Rows.state(table).toBuilder().setStraysFrom(Keys.HEADS).build().toByteString());
+                RowKeys.STATE,
+                RowDecoder.state(table).toBuilder()
+                        .setStraysFrom(RowKeys.HEADS)
+                        .build()
+                        .toByteString());
     }
 
     private Located locate(Locate locate, ShardView view) {
@@ -180,29 +185,30 @@ public final class ObjectMachine implements Machine {
                 .build();
     }
 
-    private static Applied.Builder write(Write write, Table table, ShardState.Builder state, Context context) {
+    private static Applied.Builder write(Write write, Table table, ShardState.Builder state, ApplyContext context) {
         Optional<WriteResult> earlier = recall(write, table)
                 .or(() -> write.hasCompletes()
-                        ? MultipartEnds.find(table, state.getClock(), write.getCompletes())
+                        ? MultipartEndGuard.find(table, state.getClock(), write.getCompletes())
                         : Optional.empty());
         if (earlier.isPresent()) {
             return ended(earlier.get());
         }
         if (mayLackItsFence(write, state, context)) {
-            return Applied.newBuilder().setUnfencedEra(Era.of(context.index()).number());
+            return Applied.newBuilder()
+                    .setUnfencedEra(RecoveryEpoch.of(context.index()).number());
         }
         Optional<Refusal> refusal = refusal(write, table, state, context.roster());
         if (refusal.isPresent()) {
             return Applied.newBuilder().setRefusal(refusal.get());
         }
-        WriteResult result = new KeyChange(table, state, write, Era.of(context.index())).apply();
+        WriteResult result = new KeyChange(table, state, write, RecoveryEpoch.of(context.index())).apply();
         if (write.hasCompletes() && result instanceof WriteResult.Written) {
-            MultipartEnds.remember(table, write.getCompletes(), result);
+            MultipartEndGuard.remember(table, write.getCompletes(), result);
         }
         if (write.hasNumbered()) {
-            WriteOnce.remember(table, idOf(write.getNumbered()), result);
+            WriteDeduplicator.remember(table, idOf(write.getNumbered()), result);
         } else {
-            table.put(ticketKey(write), Results.encode(result).toByteString());
+            table.put(ticketKey(write), WriteResultCodec.encode(result).toByteString());
         }
         return ended(result);
     }
@@ -210,11 +216,12 @@ public final class ObjectMachine implements Machine {
     private static Optional<WriteResult> recall(Write write, Table table) {
         Numbered numbered = write.getNumbered();
         return write.hasNumbered()
-                ? WriteOnce.recall(table, idOf(numbered), numbered.getMark())
-                : Rows.get(table, ticketKey(write), Result.parser()).map(Results::decode);
+                ? WriteDeduplicator.recall(table, idOf(numbered), numbered.getMark())
+                : RowDecoder.get(table, ticketKey(write), Result.parser()).map(WriteResultCodec::decode);
     }
 
-    private static Optional<Refusal> refusal(Write write, Table table, ShardState.Builder state, Roster roster) {
+    private static Optional<Refusal> refusal(
+            Write write, Table table, ShardState.Builder state, CommittedMembers roster) {
         Content content = write.hasAppend() ? write.getAppend() : write.getPut();
         long oldestLive = state.getTicketsRetiredBefore();
         if (write.hasTicket() && write.getTicket().getIssuedAt() < oldestLive) {
@@ -231,7 +238,7 @@ public final class ObjectMachine implements Machine {
         }
         boolean carriesBytes = !content.getInline().isEmpty()
                 || !content.getShared().getBytes().isEmpty();
-        if (content.hasShared() && !carriesBytes && !SharedBytes.areKept(table, content.getShared())) {
+        if (content.hasShared() && !carriesBytes && !DeduplicatedContent.areKept(table, content.getShared())) {
             return Optional.of(Refusal.BYTES_UNKNOWN);
         }
         if (carriesBytes && state.getCrampedCount() > 0) {
@@ -245,24 +252,24 @@ public final class ObjectMachine implements Machine {
     }
 
     private static boolean isFencedOff(SegmentRevision seen, Table table) {
-        return seen.getRevision() < Rows.number(table, Keys.fence(seen.getSegment()), 0);
+        return seen.getRevision() < RowDecoder.number(table, RowKeys.fence(seen.getSegment()), 0);
     }
 
     /** A fence only rises, so this may be repeated, or arrive late. */
-    private static Applied.Builder fence(SegmentRevision least, Table table, Context context) {
+    private static Applied.Builder fence(SegmentRevision least, Table table, ApplyContext context) {
         if (!isFencedOff(least, table)) {
-            table.put(Keys.fence(least.getSegment()), Keys.number(least.getRevision()));
+            table.put(RowKeys.fence(least.getSegment()), RowKeys.number(least.getRevision()));
         }
         return Applied.newBuilder().setLastHash(context.range().last());
     }
 
-    private static boolean mayLackItsFence(Write write, ShardState.Builder state, Context context) {
+    private static boolean mayLackItsFence(Write write, ShardState.Builder state, ApplyContext context) {
         return write.hasAdmittedBy()
-                && state.getFencedEra() < Era.of(context.index()).number();
+                && state.getFencedEra() < RecoveryEpoch.of(context.index()).number();
     }
 
     private static Applied.Builder restoreFences(
-            RestoreFences fences, Table table, ShardState.Builder state, Context context) {
+            RestoreFences fences, Table table, ShardState.Builder state, ApplyContext context) {
         for (SegmentRevision least : fences.getLeastList()) {
             var _ = fence(least, table, context);
         }
@@ -270,7 +277,7 @@ public final class ObjectMachine implements Machine {
         return Applied.newBuilder();
     }
 
-    private static boolean isMajorityCramped(ShardState.Builder state, Roster roster) {
+    private static boolean isMajorityCramped(ShardState.Builder state, CommittedMembers roster) {
         return state.getCrampedCount() >= roster.majority()
                 && roster.voters().stream()
                                 .filter(voter -> state.containsCramped(voter.name()))
@@ -279,7 +286,7 @@ public final class ObjectMachine implements Machine {
     }
 
     private static Applied.Builder settle(Numbered numbered, Table table) {
-        return ended(WriteOnce.settle(table, idOf(numbered), numbered.getMark()));
+        return ended(WriteDeduplicator.settle(table, idOf(numbered), numbered.getMark()));
     }
 
     private static Applied.Builder note(Cramped notice, ShardState.Builder state) {
@@ -291,8 +298,8 @@ public final class ObjectMachine implements Machine {
         return Applied.newBuilder();
     }
 
-    private static ShardStatus status(ShardView view, Context context) {
-        Roster roster = context.roster();
+    private static ShardStatus status(ShardView view, ApplyContext context) {
+        CommittedMembers roster = context.roster();
         ShardStatus.Builder status = ShardStatus.newBuilder()
                 .setClock(view.state().getClock())
                 .setRosterIndex(roster.index())
@@ -304,11 +311,11 @@ public final class ObjectMachine implements Machine {
     }
 
     private static Applied.Builder ended(WriteResult result) {
-        return Applied.newBuilder().setResult(Results.encode(result));
+        return Applied.newBuilder().setResult(WriteResultCodec.encode(result));
     }
 
     private static ByteString ticketKey(Write write) {
-        return Keys.ticket(write.getTicket().getIssuedAt(), write.getTicket().getNonce());
+        return RowKeys.ticket(write.getTicket().getIssuedAt(), write.getTicket().getNonce());
     }
 
     private static WriteId idOf(Numbered numbered) {

@@ -1,6 +1,6 @@
 package dev.driftwood.store.shard;
 
-import dev.driftwood.cluster.consensus.Era;
+import dev.driftwood.replication.RecoveryEpoch;
 import dev.driftwood.store.wire.BucketSighting;
 import dev.driftwood.store.wire.SegmentRevision;
 import dev.driftwood.store.wire.Version;
@@ -24,18 +24,18 @@ import java.util.stream.Stream;
 public final class Orphans {
     private Orphans() {}
 
-    static boolean mayInclude(Version version, Era shardsEra) {
+    static boolean mayInclude(Version version, RecoveryEpoch shardsEra) {
         return version.getBucketId() != 0 && version.getNumber() < KeyChange.firstNumberIn(shardsEra);
     }
 
-    static boolean include(Version version, Era shardsEra, BucketSighting bucket) {
+    static boolean include(Version version, RecoveryEpoch shardsEra, BucketSighting bucket) {
         return mayInclude(version, shardsEra) && isHidden(version, bucket);
     }
 
     public static boolean isHidden(Version version, BucketSighting bucket) {
         return isOfADeletedBucket(version, bucket)
                 || (version.getBucketId() != bucket.getId()
-                        && Era.of(version.getAdmittedAt()).number()
+                        && RecoveryEpoch.of(version.getAdmittedAt()).number()
                                 < bucket.getSeenIn().getNameFreedInEra());
     }
 
@@ -46,6 +46,6 @@ public final class Orphans {
     /** Within one era of the catalog's primary, each revision of a segment is built on all lower ones. */
     private static boolean isBuiltOn(SegmentRevision state, long revision) {
         return Stream.concat(state.getEraEndsList().stream(), Stream.of(state.getRevision()))
-                .anyMatch(last -> Era.of(last).equals(Era.of(revision)) && revision <= last);
+                .anyMatch(last -> RecoveryEpoch.of(last).equals(RecoveryEpoch.of(revision)) && revision <= last);
     }
 }

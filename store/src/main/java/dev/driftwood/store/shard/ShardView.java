@@ -1,10 +1,10 @@
 package dev.driftwood.store.shard;
 
 import com.google.protobuf.ByteString;
-import dev.driftwood.cluster.consensus.Era;
-import dev.driftwood.cluster.consensus.TableView;
-import dev.driftwood.cluster.map.HashRange;
-import dev.driftwood.cluster.map.KeyHash;
+import dev.driftwood.replication.RecoveryEpoch;
+import dev.driftwood.replication.TableView;
+import dev.driftwood.replication.map.HashRange;
+import dev.driftwood.replication.map.KeyHash;
 import dev.driftwood.store.object.Metadata;
 import dev.driftwood.store.wire.Extent;
 import dev.driftwood.store.wire.Locate;
@@ -33,7 +33,7 @@ public final class ShardView {
 
     private final TableView table;
     private final HashRange range;
-    private final Era era;
+    private final RecoveryEpoch era;
 
     /** @param serial rises in the order in which files were committed */
     public record Arrival(long serial, StoredFile file) {}
@@ -46,14 +46,14 @@ public final class ShardView {
     public record Suspects(Map<String, Version> versions, Optional<ByteString> lastSeen) {}
 
     /** @param range the shard's own hashes. For a while after a split, the table has the other half's rows too */
-    public ShardView(TableView table, HashRange range, Era era) {
+    public ShardView(TableView table, HashRange range, RecoveryEpoch era) {
         this.era = era;
         this.table = table;
         this.range = range;
     }
 
     public ShardState state() {
-        return Rows.state(table);
+        return RowDecoder.state(table);
     }
 
     public Located locate(Locate request) {
@@ -63,9 +63,9 @@ public final class ShardView {
             return Located.getDefaultInstance();
         }
         long number = request.getVersion();
-        Optional<Version> version = Rows.get(table, Keys.head(name), Version.parser());
+        Optional<Version> version = RowDecoder.get(table, RowKeys.head(name), Version.parser());
         if (number != 0 && version.map(Version::getNumber).orElse(0L) != number) {
-            version = Rows.get(table, Keys.replaced(name, number), Version.parser());
+            version = RowDecoder.get(table, RowKeys.replaced(name, number), Version.parser());
         }
         Located.Builder located = Located.newBuilder();
         version.ifPresent(found -> located.setVersion(found).addAllExtents(extents(name, found, request.getOffset())));
@@ -80,9 +80,9 @@ public final class ShardView {
     public Suspects suspectsAfter(ByteString after, int limit) {
         var suspects = new HashMap<String, Version>();
         int seen = 0;
-        for (var row : table.scan(Keys.head(after.concat(Keys.LOWEST)), TableView.endOf(Keys.HEADS))) {
-            ByteString name = row.key().substring(Keys.HEADS.size());
-            Version version = Rows.parse(row.value(), Version.parser());
+        for (var row : table.scan(RowKeys.head(after.concat(RowKeys.LOWEST)), TableView.endOf(RowKeys.HEADS))) {
+            ByteString name = row.key().substring(RowKeys.HEADS.size());
+            Version version = RowDecoder.parse(row.value(), Version.parser());
             if (mayBeOrphan(version) && range.contains(KeyHash.of(name.toByteArray()))) {
                 suspects.put(name.toStringUtf8(), version);
             }
@@ -104,11 +104,11 @@ public final class ShardView {
         List<Extent> extents = new ArrayList<>();
         int bytes = 0;
         for (long at = offset; at < version.getSize() && bytes < LOCATED_BYTES; at = endOf(extents.getLast())) {
-            ByteString key = Keys.extent(name, version.getChain(), at);
+            ByteString key = RowKeys.extent(name, version.getChain(), at);
             // A get is far cheaper than a seek, and only a first extent can start before the offset.
             ByteString row = table.get(key)
                     .orElseGet(() -> table.floor(key).orElseThrow().value());
-            extents.add(withItsBytes(Rows.parse(row, Extent.parser())));
+            extents.add(withItsBytes(RowDecoder.parse(row, Extent.parser())));
             bytes += extents.getLast().getSerializedSize();
         }
         return extents;
@@ -117,7 +117,7 @@ public final class ShardView {
     private Extent withItsBytes(Extent extent) {
         return extent.hasShared()
                 ? extent.toBuilder()
-                        .setInline(SharedBytes.read(table, extent.getShared()))
+                        .setInline(DeduplicatedContent.read(table, extent.getShared()))
                         .build()
                 : extent;
     }
@@ -125,11 +125,11 @@ public final class ShardView {
     public Scanned scan(Scan request) {
         ByteString prefix = request.getPrefixBytes();
         ByteString after = request.getAfterBytes();
-        ByteString end = Keys.head(prefix).concat(Keys.AFTER_TEXT);
+        ByteString end = RowKeys.head(prefix).concat(RowKeys.AFTER_TEXT);
         if (!request.getBefore().isEmpty()) {
-            end = Collections.min(List.of(end, Keys.head(request.getBefore())), ORDER);
+            end = Collections.min(List.of(end, RowKeys.head(request.getBefore())), ORDER);
         }
-        ByteString from = Keys.head(ORDER.compare(after, prefix) < 0 ? prefix : after.concat(Keys.LOWEST));
+        ByteString from = RowKeys.head(ORDER.compare(after, prefix) < 0 ? prefix : after.concat(RowKeys.LOWEST));
         var page = new Page(range.last());
         while (ORDER.compare(from, end) < 0) {
             from = scanToNextRollUp(request, from, end, page);
@@ -171,11 +171,11 @@ public final class ShardView {
     /** Returns where to go on: past every name under a common prefix, so that a folder costs one seek. */
     private ByteString scanToNextRollUp(Scan request, ByteString from, ByteString end, Page page) {
         for (var row : table.scan(from, end)) {
-            ByteString name = row.key().substring(Keys.HEADS.size());
+            ByteString name = row.key().substring(RowKeys.HEADS.size());
             if (!range.contains(KeyHash.of(name.toByteArray()))) {
                 continue;
             }
-            Version version = Rows.parse(row.value(), Version.parser());
+            Version version = RowDecoder.parse(row.value(), Version.parser());
             if (!request.hasBucket() && mayBeOrphan(version)) {
                 page.reply.clear().setNeedsBucket(true);
                 return end;
@@ -196,7 +196,7 @@ public final class ShardView {
                 page.add(entry.build());
             }
             if (common.isPresent()) {
-                return Keys.head(common.get()).concat(Keys.AFTER_TEXT);
+                return RowKeys.head(common.get()).concat(RowKeys.AFTER_TEXT);
             }
         }
         return end;
@@ -217,10 +217,10 @@ public final class ShardView {
     /** The files that versions name, from the first with a serial above {@code after}. */
     public List<Arrival> arrivals(long after, int limit) {
         List<Arrival> arrivals = new ArrayList<>();
-        for (var row : table.scan(Keys.arrival(after + 1), Keys.arrival(Long.MAX_VALUE))) {
-            StoredFile file = Rows.parse(row.value(), StoredFile.parser());
+        for (var row : table.scan(RowKeys.arrival(after + 1), RowKeys.arrival(Long.MAX_VALUE))) {
+            StoredFile file = RowDecoder.parse(row.value(), StoredFile.parser());
             if (isOwn(file.getTicket())) {
-                arrivals.add(new Arrival(Keys.lastNumber(row.key()), file));
+                arrivals.add(new Arrival(RowKeys.lastNumber(row.key()), file));
             }
             if (arrivals.size() == limit) {
                 break;
@@ -231,13 +231,14 @@ public final class ShardView {
 
     /** Whether a version that is still kept reads from this file. */
     public boolean names(Ticket file) {
-        return isOwn(file) && table.get(Keys.file(file)).isPresent();
+        return isOwn(file) && table.get(RowKeys.file(file)).isPresent();
     }
 
     public Optional<StoredFile> fileNamed(Ticket file) {
-        return table.get(Keys.file(file))
+        return table.get(RowKeys.file(file))
                 .filter(_ -> isOwn(file))
-                .flatMap(serial -> Rows.get(table, Keys.arrival(Keys.lastNumber(serial)), StoredFile.parser()));
+                .flatMap(serial ->
+                        RowDecoder.get(table, RowKeys.arrival(RowKeys.lastNumber(serial)), StoredFile.parser()));
     }
 
     /** The files that no version reads from, in this state or in any later one, of this shard or of a half of it. */

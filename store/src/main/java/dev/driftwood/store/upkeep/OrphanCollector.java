@@ -1,14 +1,14 @@
 package dev.driftwood.store.upkeep;
 
 import com.google.protobuf.ByteString;
-import dev.driftwood.cluster.Chore;
-import dev.driftwood.cluster.Deadline;
-import dev.driftwood.cluster.consensus.Era;
-import dev.driftwood.cluster.consensus.GroupFailure;
-import dev.driftwood.cluster.map.ShardId;
+import dev.driftwood.base.Deadline;
+import dev.driftwood.base.PeriodicTask;
+import dev.driftwood.replication.GroupFailure;
+import dev.driftwood.replication.RecoveryEpoch;
+import dev.driftwood.replication.map.ShardId;
 import dev.driftwood.store.object.StoreException;
 import dev.driftwood.store.peer.BucketIds;
-import dev.driftwood.store.peer.Shards;
+import dev.driftwood.store.peer.ShardClient;
 import dev.driftwood.store.shard.Orphans;
 import dev.driftwood.store.shard.ShardView;
 import dev.driftwood.store.wire.Applied;
@@ -33,23 +33,23 @@ import org.slf4j.LoggerFactory;
  *
  * <p><b>Why it is safe.</b> It takes only what {@link Orphans} proves to have been deleted before. The delete names the version, so it hits no later one.
  */
-final class OrphanCollector implements Chore.Round {
+final class OrphanCollector implements PeriodicTask.Round {
     private static final Logger log = LoggerFactory.getLogger(OrphanCollector.class);
     private static final Duration PATIENCE = Duration.ofSeconds(5);
     private static final int BATCH = 64;
 
-    private final Shards shards;
+    private final ShardClient shards;
     private final BucketIds buckets;
     private final Map<ShardId, Cursor> cursors = new HashMap<>();
 
     /** @param after the last name that is done, or nothing once all are */
-    private record Cursor(Era era, Optional<ByteString> after) {
-        static final Cursor NEVER_REVIVED = new Cursor(new Era(0), Optional.empty());
+    private record Cursor(RecoveryEpoch era, Optional<ByteString> after) {
+        static final Cursor NEVER_REVIVED = new Cursor(new RecoveryEpoch(0), Optional.empty());
     }
 
     private record Batch(ShardView.Suspects suspects, long clock) {}
 
-    OrphanCollector(Shards shards, BucketIds buckets) {
+    OrphanCollector(ShardClient shards, BucketIds buckets) {
         this.shards = shards;
         this.buckets = buckets;
     }
@@ -67,7 +67,7 @@ final class OrphanCollector implements Chore.Round {
     }
 
     private void collectIn(ShardId shard) throws GroupFailure {
-        Era era = Era.of(shards.appliedHere(shard));
+        RecoveryEpoch era = RecoveryEpoch.of(shards.appliedHere(shard));
         Cursor cursor = cursors.getOrDefault(shard, Cursor.NEVER_REVIVED);
         if (cursor.era().number() < era.number()) {
             cursor = new Cursor(era, Optional.of(ByteString.EMPTY));

@@ -1,6 +1,6 @@
 package dev.driftwood.store.upkeep;
 
-import dev.driftwood.cluster.Chore;
+import dev.driftwood.base.PeriodicTask;
 import dev.driftwood.store.StoreSettings;
 import java.time.Duration;
 import java.util.Collections;
@@ -14,7 +14,7 @@ import java.util.function.LongSupplier;
  *
  * <p>Whatever this node has not watched, before its start or during a pause, counts as an outage. Thread-safe.
  */
-final class RecentOutages implements Chore.Round {
+final class RecentOutages implements PeriodicTask.Round {
     /** Twice the time in which waiting work ends, since a new leader of the map takes a while to find out who is absent. */
     private static final Duration TIME_TO_CATCH_UP = Duration.ofMinutes(1);
 
@@ -44,7 +44,7 @@ final class RecentOutages implements Chore.Round {
     }
 
     static Duration intervalFor(StoreSettings settings) {
-        return Collections.min(List.of(Clockwork.periodFor(settings), LONGEST_INTERVAL));
+        return Collections.min(List.of(ShardClockTicker.periodFor(settings), LONGEST_INTERVAL));
     }
 
     @Override

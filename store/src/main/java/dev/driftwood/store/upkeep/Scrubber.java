@@ -1,10 +1,10 @@
 package dev.driftwood.store.upkeep;
 
-import dev.driftwood.cluster.Chore;
-import dev.driftwood.cluster.map.ShardId;
-import dev.driftwood.store.file.CheckedFile;
-import dev.driftwood.store.file.Losses;
-import dev.driftwood.store.meter.Count;
+import dev.driftwood.base.PeriodicTask;
+import dev.driftwood.replication.map.ShardId;
+import dev.driftwood.store.file.ChecksumVerifyingFile;
+import dev.driftwood.store.file.LostFileListener;
+import dev.driftwood.store.meter.StoreCounter;
 import dev.driftwood.store.shard.ShardView.Arrival;
 import dev.driftwood.store.wire.StoredFile;
 import io.micrometer.core.instrument.Counter;
@@ -23,20 +23,20 @@ import java.util.List;
  * <p>A pass over a full disk takes days and a node may restart hourly, so each shard has a bookmark: the serial
  * of the last file read as 8 big-endian bytes, or 0 between passes. Losing it only repeats work.
  */
-final class Scrubber implements Chore.Round {
+final class Scrubber implements PeriodicTask.Round {
     private static final int FILES_PER_TURN = 16;
     private static final int STEP_BYTES = 1 << 20;
 
-    private final Upkeep.Node node;
-    private final Losses losses;
-    private final Throttle throttle;
+    private final StoreMaintenance.Node node;
+    private final LostFileListener losses;
+    private final ByteRateLimiter throttle;
     private final Counter bytes;
 
-    Scrubber(Upkeep.Node node, Losses losses, MeterRegistry meters) {
+    Scrubber(StoreMaintenance.Node node, LostFileListener losses, MeterRegistry meters) {
         this.node = node;
         this.losses = losses;
-        this.throttle = new Throttle(node.settings().scrubBytesPerSecond());
-        this.bytes = Count.SCRUBBED.in(meters);
+        this.throttle = new ByteRateLimiter(node.settings().scrubBytesPerSecond());
+        this.bytes = StoreCounter.SCRUBBED.in(meters);
     }
 
     @Override
@@ -73,7 +73,7 @@ final class Scrubber implements Chore.Round {
     }
 
     private void scrub(StoredFile file) throws InterruptedException {
-        try (CheckedFile checked = node.shelf().openInBackground(file)) {
+        try (ChecksumVerifyingFile checked = node.shelf().openInBackground(file)) {
             checked.verifyFooter();
             for (long at = 0; at < file.getSize(); at += STEP_BYTES) {
                 long length = Math.min(STEP_BYTES, file.getSize() - at);

@@ -1,6 +1,6 @@
 package dev.driftwood.store.write;
 
-import dev.driftwood.cluster.Deadline;
+import dev.driftwood.base.Deadline;
 import dev.driftwood.store.wire.SegmentRevision;
 import java.util.List;
 import java.util.Optional;

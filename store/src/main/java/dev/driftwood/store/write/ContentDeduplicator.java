@@ -3,8 +3,8 @@ package dev.driftwood.store.write;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.protobuf.ByteString;
-import dev.driftwood.cluster.Hashing;
-import dev.driftwood.cluster.map.ShardId;
+import dev.driftwood.base.HashAlgorithm;
+import dev.driftwood.replication.map.ShardId;
 import dev.driftwood.store.wire.Content;
 import dev.driftwood.store.wire.Shared;
 import java.security.MessageDigest;
@@ -49,7 +49,7 @@ final class ContentDeduplicator {
     }
 
     private static ByteString sha256(ByteString bytes) {
-        MessageDigest digest = Hashing.SHA_256.begin();
+        MessageDigest digest = HashAlgorithm.SHA_256.begin();
         bytes.asReadOnlyByteBufferList().forEach(digest::update);
         return ByteString.copyFrom(digest.digest());
     }

@@ -1,12 +1,12 @@
 package dev.driftwood.store.write;
 
-import dev.driftwood.cluster.Deadline;
-import dev.driftwood.cluster.RequestCoalescer;
-import dev.driftwood.cluster.consensus.GroupFailure;
-import dev.driftwood.cluster.consensus.Groups;
-import dev.driftwood.cluster.consensus.NotApplied;
-import dev.driftwood.cluster.consensus.OutcomeUnknown;
-import dev.driftwood.cluster.map.KeyHash;
+import dev.driftwood.base.Deadline;
+import dev.driftwood.base.RequestCoalescer;
+import dev.driftwood.replication.GroupFailure;
+import dev.driftwood.replication.Groups;
+import dev.driftwood.replication.NotApplied;
+import dev.driftwood.replication.OutcomeUnknown;
+import dev.driftwood.replication.map.KeyHash;
 import dev.driftwood.store.wire.Applied;
 import dev.driftwood.store.wire.Command;
 import java.util.ArrayList;

@@ -6,18 +6,18 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.BytesValue;
 import com.google.protobuf.Int64Value;
-import dev.driftwood.cluster.Deadline;
-import dev.driftwood.cluster.consensus.Context;
-import dev.driftwood.cluster.consensus.Era;
-import dev.driftwood.cluster.consensus.GroupCalls;
-import dev.driftwood.cluster.consensus.MachineId;
-import dev.driftwood.cluster.consensus.MemoryTable;
-import dev.driftwood.cluster.consensus.NotApplied;
-import dev.driftwood.cluster.consensus.OutcomeUnknown;
-import dev.driftwood.cluster.consensus.Roster;
-import dev.driftwood.cluster.map.GroupId;
-import dev.driftwood.cluster.map.HashRange;
-import dev.driftwood.cluster.map.Recipient;
+import dev.driftwood.base.Deadline;
+import dev.driftwood.replication.ApplyContext;
+import dev.driftwood.replication.CommittedMembers;
+import dev.driftwood.replication.GroupCalls;
+import dev.driftwood.replication.MachineId;
+import dev.driftwood.replication.MemoryTable;
+import dev.driftwood.replication.NotApplied;
+import dev.driftwood.replication.OutcomeUnknown;
+import dev.driftwood.replication.RecoveryEpoch;
+import dev.driftwood.replication.map.GroupId;
+import dev.driftwood.replication.map.GroupRecipient;
+import dev.driftwood.replication.map.HashRange;
 import dev.driftwood.store.object.StoreException;
 import dev.driftwood.testing.ExpectedToFail;
 import java.time.Duration;
@@ -41,11 +41,11 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class CatalogTest {
-    private static final Section<Int64Value> NUMBERS = new Section<>("numbers", Int64Value.parser());
-    private static final Section<BytesValue> BLOBS = new Section<>("blobs", BytesValue.parser());
-    private static final List<Recipient> MIRRORS = List.copyOf(Quorums.MIRRORS);
+    private static final CatalogSection<Int64Value> NUMBERS = new CatalogSection<>("numbers", Int64Value.parser());
+    private static final CatalogSection<BytesValue> BLOBS = new CatalogSection<>("blobs", BytesValue.parser());
+    private static final List<GroupRecipient> MIRRORS = List.copyOf(CatalogQuorums.MIRRORS);
 
-    private final Map<Recipient, MemoryTable> tables = new HashMap<>();
+    private final Map<GroupRecipient, MemoryTable> tables = new HashMap<>();
     private final AtomicLong nanos = new AtomicLong();
     private volatile long logIndex;
 
@@ -53,9 +53,9 @@ class CatalogTest {
     private final class Node implements GroupCalls, LeaseClock {
         final Catalog catalog = new Catalog(this, this, InstantSource.system());
         final AtomicBoolean losesNextReply = new AtomicBoolean();
-        volatile Set<Recipient> reachable = Set.copyOf(Quorums.ALL);
+        volatile Set<GroupRecipient> reachable = Set.copyOf(CatalogQuorums.ALL);
 
-        Node reaching(Collection<Recipient> groups) {
+        Node reaching(Collection<GroupRecipient> groups) {
             reachable = Set.copyOf(groups);
             return this;
         }
@@ -70,7 +70,7 @@ class CatalogTest {
         }
 
         @Override
-        public ByteString propose(Recipient to, MachineId machine, ByteString command, Deadline deadline)
+        public ByteString propose(GroupRecipient to, MachineId machine, ByteString command, Deadline deadline)
                 throws NotApplied, OutcomeUnknown {
             synchronized (tables) {
                 ByteString result = new CatalogMachine().apply(command, tableOf(to), context());
@@ -82,7 +82,7 @@ class CatalogTest {
         }
 
         @Override
-        public ByteString query(Recipient to, MachineId machine, ByteString query, Deadline deadline)
+        public ByteString query(GroupRecipient to, MachineId machine, ByteString query, Deadline deadline)
                 throws NotApplied {
             synchronized (tables) {
                 return new CatalogMachine().query(query, tableOf(to), context());
@@ -99,15 +99,15 @@ class CatalogTest {
             nanos.addAndGet(time.toNanos());
         }
 
-        private MemoryTable tableOf(Recipient group) throws NotApplied {
+        private MemoryTable tableOf(GroupRecipient group) throws NotApplied {
             if (!reachable.contains(group)) {
                 throw new NotApplied("it has no majority");
             }
             return tables.computeIfAbsent(group, _ -> new MemoryTable());
         }
 
-        private Context context() {
-            return new Context(GroupId.MAP, logIndex, Roster.UNKNOWN, HashRange.ALL);
+        private ApplyContext context() {
+            return new ApplyContext(GroupId.MAP, logIndex, CommittedMembers.UNKNOWN, HashRange.ALL);
         }
     }
 
@@ -122,13 +122,13 @@ class CatalogTest {
         assertThat(reader.get("old", briefly())).hasValue(1L);
 
         writer.put("new", 2);
-        assertThat(reader.reaching(Quorums.ALL).get("new", patiently())).hasValue(2L);
+        assertThat(reader.reaching(CatalogQuorums.ALL).get("new", patiently())).hasValue(2L);
     }
 
     @Test
     void aChangeThatLosesToOthersUntilItIsTooLateToPublishIsRefusedAndNotLeftInDoubt() {
         Node rival = new Node();
-        Node withSlowMirrors = new Node().reaching(List.of(Quorums.PRIMARY));
+        Node withSlowMirrors = new Node().reaching(List.of(CatalogQuorums.PRIMARY));
         Deadline deadline = Deadline.after(Duration.ofSeconds(2));
         var hasLost = new AtomicBoolean();
 
@@ -152,7 +152,7 @@ class CatalogTest {
         var tries = new AtomicInteger();
         var retrying = new AtomicInteger();
         var mostAtOnce = new AtomicInteger();
-        Function<Transaction, Long> body = transaction -> {
+        Function<CatalogTransaction, Long> body = transaction -> {
             int number = tries.incrementAndGet();
             patiently().await(() -> tries.get() >= changes);
             if (number > changes) {
@@ -206,7 +206,7 @@ class CatalogTest {
     void withoutThePrimaryANewNodeLearnsAChangeFromTheOneMirrorThatItsQuorumSharesWithTheWriters() {
         new Node().put("key", 1);
         awaitMirrors(1);
-        int missed = MIRRORS.size() - Quorums.MIRRORS_TO_WRITE;
+        int missed = MIRRORS.size() - CatalogQuorums.MIRRORS_TO_WRITE;
         new Node()
                 .reaching(withPrimary(MIRRORS.subList(missed, MIRRORS.size())))
                 .put("key", 2);
@@ -223,7 +223,7 @@ class CatalogTest {
                 .isInstanceOf(StoreException.Unavailable.class);
         assertThat(new Node().get("key", patiently())).isEmpty();
 
-        Node tooFew = new Node().reaching(withPrimary(MIRRORS.subList(0, Quorums.MIRRORS_TO_WRITE - 1)));
+        Node tooFew = new Node().reaching(withPrimary(MIRRORS.subList(0, CatalogQuorums.MIRRORS_TO_WRITE - 1)));
         assertThatThrownBy(() -> tooFew.put("key", 1)).isInstanceOf(StoreException.OutcomeUnknown.class);
     }
 
@@ -275,7 +275,7 @@ class CatalogTest {
                 })
                 .hasMessageContaining("the catalog is full");
 
-        assertThat(stored.get() * blob.getSerializedSize()).isGreaterThan(2 * Segment.BATCH_BYTES);
+        assertThat(stored.get() * blob.getSerializedSize()).isGreaterThan(2 * CatalogPartition.BATCH_BYTES);
         assertThat(new Node().reaching(MIRRORS).catalog.latest(patiently()).list(BLOBS))
                 .hasSize(stored.get());
         assertThat(writer.catalog.remove(BLOBS, "b0", patiently())).isTrue();
@@ -286,9 +286,9 @@ class CatalogTest {
         Node survivor = new Node();
         long before = survivor.put("key", 1);
         synchronized (tables) {
-            tables.remove(Quorums.PRIMARY);
+            tables.remove(CatalogQuorums.PRIMARY);
         }
-        logIndex = new Era(1).firstIndex();
+        logIndex = new RecoveryEpoch(1).firstIndex();
 
         survivor.put("other", 2);
         Node newcomer = new Node().reaching(withPrimary(List.of()));
@@ -325,7 +325,7 @@ class CatalogTest {
     void anEntryThatEveryGroupHasLostIsRemovedFromANodeThatRemembersIt() {
         Node remembers = new Node().reaching(withPrimary(List.of()));
         assertThatThrownBy(() -> remembers.put("revoked", 1)).isInstanceOf(StoreException.OutcomeUnknown.class);
-        remembers.reaching(Quorums.ALL);
+        remembers.reaching(CatalogQuorums.ALL);
         revivePrimaryFrom(new MemoryTable());
 
         new Node().catalog.remove(NUMBERS, "revoked", patiently());
@@ -380,7 +380,7 @@ class CatalogTest {
     }
 
     private Runnable backUp() {
-        var backup = new HashMap<Recipient, MemoryTable>();
+        var backup = new HashMap<GroupRecipient, MemoryTable>();
         synchronized (tables) {
             tables.forEach((group, table) -> backup.put(group, table.copy()));
         }
@@ -394,15 +394,16 @@ class CatalogTest {
 
     private MemoryTable primarysTable() {
         synchronized (tables) {
-            return tables.getOrDefault(Quorums.PRIMARY, new MemoryTable()).copy();
+            return tables.getOrDefault(CatalogQuorums.PRIMARY, new MemoryTable())
+                    .copy();
         }
     }
 
     private void revivePrimaryFrom(MemoryTable survivor) {
         synchronized (tables) {
-            tables.put(Quorums.PRIMARY, survivor);
+            tables.put(CatalogQuorums.PRIMARY, survivor);
         }
-        logIndex = new Era(1).firstIndex();
+        logIndex = new RecoveryEpoch(1).firstIndex();
     }
 
     @Test
@@ -439,7 +440,7 @@ class CatalogTest {
         assertThat(answers).isPositive();
     }
 
-    private static long increment(Transaction transaction) {
+    private static long increment(CatalogTransaction transaction) {
         long count = transaction
                 .get(NUMBERS, "count")
                 .map(entry -> entry.value().getValue())
@@ -449,24 +450,24 @@ class CatalogTest {
 
     /** A change returns once enough mirrors have it, so this waits for the rest. */
     private void awaitMirrors(long revision) {
-        var replication = new Replication(new Node());
+        var replication = new CatalogReplication(new Node());
         patiently()
-                .await(() -> Replication.poll(MIRRORS, mirror -> replication.revisionsAt(mirror, patiently()))
+                .await(() -> CatalogReplication.poll(MIRRORS, mirror -> replication.revisionsAt(mirror, patiently()))
                         .await(_ -> false, patiently())
                         .values()
                         .stream()
                         .allMatch(state -> state.getRevisionsList().contains(revision)));
     }
 
-    private static List<Recipient> someMirrors(Random random, int atLeast, int atMost) {
+    private static List<GroupRecipient> someMirrors(Random random, int atLeast, int atMost) {
         var shuffled = new ArrayList<>(MIRRORS);
         Collections.shuffle(shuffled, random);
         return shuffled.subList(0, random.nextInt(atLeast, atMost + 1));
     }
 
-    private static List<Recipient> withPrimary(List<Recipient> mirrors) {
+    private static List<GroupRecipient> withPrimary(List<GroupRecipient> mirrors) {
         var groups = new ArrayList<>(mirrors);
-        groups.add(Quorums.PRIMARY);
+        groups.add(CatalogQuorums.PRIMARY);
         return groups;
     }
 

@@ -2,7 +2,7 @@ package dev.driftwood.store.file;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.driftwood.cluster.load.DiskLoad;
+import dev.driftwood.base.load.DiskLoad;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -11,7 +11,7 @@ import java.util.Queue;
 import org.junit.jupiter.api.Test;
 
 class DiskSchedulerTest {
-    private static final int STEP = CheckedFile.STEP_BYTES;
+    private static final int STEP = ChecksumVerifyingFile.STEP_BYTES;
     private static final Duration AT_10_MIB = Duration.ofMillis(25);
     private static final Duration AT_1_GIB = Duration.ofNanos(250_000);
 

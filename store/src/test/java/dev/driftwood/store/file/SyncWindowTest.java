@@ -3,7 +3,7 @@ package dev.driftwood.store.file;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.driftwood.cluster.Deadline;
+import dev.driftwood.base.Deadline;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;

@@ -2,7 +2,7 @@ package dev.driftwood.store.heat;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.driftwood.cluster.map.KeyHash;
+import dev.driftwood.replication.map.KeyHash;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
 

@@ -2,7 +2,7 @@ package dev.driftwood.store.outbox;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.driftwood.cluster.consensus.MemoryTable;
+import dev.driftwood.replication.MemoryTable;
 import dev.driftwood.store.wire.Event;
 import dev.driftwood.store.wire.Notify;
 import dev.driftwood.store.wire.OutboxCommand;

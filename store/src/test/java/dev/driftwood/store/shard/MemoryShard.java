@@ -1,14 +1,14 @@
 package dev.driftwood.store.shard;
 
 import com.google.protobuf.ByteString;
-import dev.driftwood.cluster.consensus.Context;
-import dev.driftwood.cluster.consensus.Era;
-import dev.driftwood.cluster.consensus.MemoryTable;
-import dev.driftwood.cluster.consensus.Roster;
-import dev.driftwood.cluster.identity.NodeId;
-import dev.driftwood.cluster.map.HashRange;
-import dev.driftwood.cluster.map.KeyHash;
-import dev.driftwood.cluster.map.ShardId;
+import dev.driftwood.net.identity.NodeId;
+import dev.driftwood.replication.ApplyContext;
+import dev.driftwood.replication.CommittedMembers;
+import dev.driftwood.replication.MemoryTable;
+import dev.driftwood.replication.RecoveryEpoch;
+import dev.driftwood.replication.map.HashRange;
+import dev.driftwood.replication.map.KeyHash;
+import dev.driftwood.replication.map.ShardId;
 import dev.driftwood.store.heat.ObjectHeat;
 import dev.driftwood.store.object.Condition;
 import dev.driftwood.store.object.Metadata;
@@ -78,7 +78,7 @@ public final class MemoryShard {
     }
 
     public ShardView view() {
-        return new ShardView(table, range, new Era(0));
+        return new ShardView(table, range, new RecoveryEpoch(0));
     }
 
     public WriteResult put(String key, String text) {
@@ -127,7 +127,7 @@ public final class MemoryShard {
     }
 
     WriteResult result(Write.Builder write) {
-        return Results.decode(send(write).getResult());
+        return WriteResultCodec.decode(send(write).getResult());
     }
 
     Applied send(Write.Builder write) {
@@ -136,7 +136,7 @@ public final class MemoryShard {
 
     Applied apply(Command command) {
 
-        return Rows.parse(machine.apply(command.toByteString(), table, context()), Applied.parser());
+        return RowDecoder.parse(machine.apply(command.toByteString(), table, context()), Applied.parser());
     }
 
     /** Returns how many ticks it took to collect all that was due. */
@@ -190,8 +190,8 @@ public final class MemoryShard {
         return read(key, 0, 0);
     }
 
-    private Context context() {
-        return new Context(new ShardId(1), index, new Roster(rosterIndex, VOTERS, Set.of()), range);
+    private ApplyContext context() {
+        return new ApplyContext(new ShardId(1), index, new CommittedMembers(rosterIndex, VOTERS, Set.of()), range);
     }
 
     private ByteString bytesOf(Extent extent) {
@@ -202,7 +202,7 @@ public final class MemoryShard {
     }
 
     private static Write.Builder command(Mutation mutation) {
-        return Commands.write(mutation, Instant.EPOCH);
+        return WriteCommands.write(mutation, Instant.EPOCH);
     }
 
     private static ObjectName name(String key) {

@@ -109,7 +109,7 @@ class ObjectMachineModelTest {
         if (applied.hasRefusal()) {
             return;
         }
-        WriteResult result = Results.decode(applied.getResult());
+        WriteResult result = WriteResultCodec.decode(applied.getResult());
         WriteResult earlier = world.results.putIfAbsent(sent.write().getTicket(), result);
         if (earlier == null) {
             applyToModel(world, sent, result);

@@ -6,7 +6,7 @@ import static dev.driftwood.store.shard.MemoryShard.appending;
 import static dev.driftwood.store.shard.MemoryShard.putting;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.driftwood.cluster.consensus.Era;
+import dev.driftwood.replication.RecoveryEpoch;
 import dev.driftwood.store.object.Condition;
 import dev.driftwood.store.object.WriteId;
 import dev.driftwood.store.object.WriteResult;
@@ -44,7 +44,7 @@ class ObjectMachineTest {
     @Test
     void aRevivedShardUsesNoVersionThatItsLostWritesMayHaveHad() {
         shard.put("key", "kept");
-        shard.index = new Era(0).next().firstIndex();
+        shard.index = new RecoveryEpoch(0).next().firstIndex();
 
         assertThat(((Written) shard.put("key", "next")).version()).isEqualTo(1_000_000_000_001L);
         assertThat(((Written) shard.put("key", "last")).version()).isEqualTo(1_000_000_000_002L);
@@ -152,7 +152,7 @@ class ObjectMachineTest {
 
     @Test
     void aRejectionIsRememberedLikeAnyOtherResult() {
-        Write.Builder write = appending("key", "text").setNumbered(Commands.numbered(new WriteId(1, 1, 0), 0));
+        Write.Builder write = appending("key", "text").setNumbered(WriteCommands.numbered(new WriteId(1, 1, 0), 0));
         WriteResult rejected = shard.result(write.clone().setNoSuchBucket(true));
 
         assertThat(rejected).isEqualTo(new WriteResult.Rejected(WriteResult.Reason.NO_SUCH_BUCKET));
@@ -178,7 +178,7 @@ class ObjectMachineTest {
             expected.append(line);
         }
 
-        assertThat(shard.age(TICKET_LIFE + 1)).isGreaterThanOrEqualTo(20_000 / Ageing.MAX_ROWS_PER_TICK);
+        assertThat(shard.age(TICKET_LIFE + 1)).isGreaterThanOrEqualTo(20_000 / ExpiredRowCollector.MAX_ROWS_PER_TICK);
         assertThat(shard.read("log")).contains(expected.toString());
         assertThat(shard.table.size()).isLessThan(expected.length() / 2048);
     }

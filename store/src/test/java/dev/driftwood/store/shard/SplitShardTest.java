@@ -16,7 +16,7 @@ import org.junit.jupiter.api.Test;
 
 class SplitShardTest {
     /** More than one tick can look at. */
-    private static final List<String> KEYS = IntStream.range(0, 3 * Ageing.MAX_ROWS_PER_TICK)
+    private static final List<String> KEYS = IntStream.range(0, 3 * ExpiredRowCollector.MAX_ROWS_PER_TICK)
             .mapToObj(i -> "key" + i)
             .toList();
 
@@ -89,7 +89,7 @@ class SplitShardTest {
         List<Write.Builder> writes = IntStream.range(0, 40)
                 .mapToObj(i -> i % 2 == 0
                         ? appending(KEYS.get(i), "line").setTicket(lower.ticket())
-                        : appending(KEYS.get(i), "line").setNumbered(Commands.numbered(new WriteId(7, i, 0), 0)))
+                        : appending(KEYS.get(i), "line").setNumbered(WriteCommands.numbered(new WriteId(7, i, 0), 0)))
                 .toList();
         List<WriteResult> results = writes.stream().map(lower::result).toList();
 

@@ -2,8 +2,8 @@ package dev.driftwood.lab.bench.capture;
 
 import dev.driftwood.lab.Checkout;
 import dev.driftwood.lab.LabException;
+import dev.driftwood.lab.host.ExternalCommand;
 import dev.driftwood.lab.host.Folders;
-import dev.driftwood.lab.host.Tool;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
@@ -29,7 +29,7 @@ record BenchmarkSources(Path folder) {
         Path module = folder.resolve(name + ".wasm");
         Folders.replace(source, text);
         Path compiler = Checkout.root().resolve("functions/sdk").resolve(name.endsWith(".js") ? "js" : "cc");
-        new Tool(List.of(compiler.toString(), source.toString(), "-o", module.toString())).run();
+        new ExternalCommand(List.of(compiler.toString(), source.toString(), "-o", module.toString())).run();
         return module;
     }
 }

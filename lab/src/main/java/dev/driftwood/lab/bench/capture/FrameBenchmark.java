@@ -2,18 +2,18 @@ package dev.driftwood.lab.bench.capture;
 
 import dev.driftwood.continuation.LoadedFunction;
 import dev.driftwood.continuation.Outcome;
-import dev.driftwood.continuation.engine.Engine;
 import dev.driftwood.continuation.local.LocalObjects;
 import dev.driftwood.continuation.local.LocalRunner;
 import dev.driftwood.lab.Checkout;
 import dev.driftwood.lab.Json;
 import dev.driftwood.lab.LabException;
-import dev.driftwood.lab.bench.peer.Likeness;
+import dev.driftwood.lab.bench.peer.Psnr;
+import dev.driftwood.lab.host.ExternalCommand;
 import dev.driftwood.lab.host.Folders;
-import dev.driftwood.lab.host.Tool;
 import dev.driftwood.lab.media.Job;
 import dev.driftwood.lab.media.NativeRun;
 import dev.driftwood.lab.media.Request;
+import dev.driftwood.wasm.engine.Engine;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -84,8 +84,8 @@ public final class FrameBenchmark {
         var command = new ArrayList<>(List.of(FFMPEG.split(" ")));
         command.addAll(List.of("-ss", Math.max(0, frameMs - 2) + "ms", "-i", clip.toString()));
         command.addAll(List.of("-an", "-frames:v", "1", "-vf", scale, "-threads", "1", "-q:v", "3", output.toString()));
-        String report = new Tool(command).run();
-        if (Likeness.between(ours, Folders.readBytes(output)) < Likeness.SAME_PICTURE_DB) {
+        String report = new ExternalCommand(command).run();
+        if (Psnr.between(ours, Folders.readBytes(output)) < Psnr.SAME_PICTURE_DB) {
             throw new LabException("wrong answer: the preview of " + clip + " does not look like ffmpeg's");
         }
         Matcher times = FFMPEG_TIMES.matcher(report);

@@ -7,8 +7,8 @@ import dev.driftwood.continuation.InvalidContinuationException;
 import dev.driftwood.continuation.Limits;
 import dev.driftwood.continuation.LoadedFunction;
 import dev.driftwood.continuation.Outcome;
+import dev.driftwood.continuation.RunSupervisor;
 import dev.driftwood.continuation.Step;
-import dev.driftwood.continuation.Supervisor;
 import dev.driftwood.lab.LabException;
 import java.lang.foreign.MemorySegment;
 import java.time.Instant;
@@ -24,7 +24,7 @@ final class Probe {
     Probe(LoadedFunction function, int liveKib) {
         this.function = function;
         var inputs = new Inputs("{\"live_state_kib\": " + liveKib + "}", 0, Instant.EPOCH);
-        this.rest = paused(function.start(inputs, LIMITS, Supervisor.UNBOUNDED));
+        this.rest = paused(function.start(inputs, LIMITS, RunSupervisor.UNBOUNDED));
     }
 
     int encodedBytes() {
@@ -40,7 +40,7 @@ final class Probe {
     void moveThrough(MemorySegment buffer) {
         try (Continuation here = rest) {
             here.encodeTo(buffer);
-            rest = paused(function.restore(buffer.asSlice(0, here.encodedBytes()), Supervisor.UNBOUNDED));
+            rest = paused(function.restore(buffer.asSlice(0, here.encodedBytes()), RunSupervisor.UNBOUNDED));
         } catch (InvalidContinuationException e) {
             throw new LabException("a continuation was rejected: " + e.getMessage(), e);
         }

@@ -2,12 +2,10 @@ package dev.driftwood.lab.bench.capture;
 
 import static dev.driftwood.continuation.local.LocalRunner.onGuestThread;
 
-import dev.driftwood.continuation.InvalidModuleException;
 import dev.driftwood.continuation.Limits;
 import dev.driftwood.continuation.LoadedFunction;
 import dev.driftwood.continuation.Outcome;
-import dev.driftwood.continuation.Supervisor;
-import dev.driftwood.continuation.engine.Engine;
+import dev.driftwood.continuation.RunSupervisor;
 import dev.driftwood.continuation.local.LocalObjects;
 import dev.driftwood.continuation.local.LocalRunner;
 import dev.driftwood.continuation.run.LoadedCode;
@@ -16,6 +14,8 @@ import dev.driftwood.lab.Json;
 import dev.driftwood.lab.LabException;
 import dev.driftwood.lab.host.Folders;
 import dev.driftwood.lab.media.synthesis.Photos;
+import dev.driftwood.wasm.InvalidModuleException;
+import dev.driftwood.wasm.engine.Engine;
 import java.awt.image.BufferedImage;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
@@ -140,7 +140,7 @@ public final class ScriptBenchmark {
         LoadedCode code = Checkout.loadCode(module, engine);
         return onGuestThread(() -> {
             try {
-                return code.withImage(code.captureStartUp(code.ownImage(), Limits.DEFAULT, Supervisor.UNBOUNDED)
+                return code.withImage(code.captureStartUp(code.ownImage(), Limits.DEFAULT, RunSupervisor.UNBOUNDED)
                         .image());
             } catch (InvalidModuleException e) {
                 throw new LabException("cannot start " + module + ": " + e.getMessage(), e);

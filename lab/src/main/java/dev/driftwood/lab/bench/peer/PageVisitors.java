@@ -1,6 +1,6 @@
 package dev.driftwood.lab.bench.peer;
 
-import dev.driftwood.cluster.Deadline;
+import dev.driftwood.base.Deadline;
 import dev.driftwood.lab.LabException;
 import dev.driftwood.lab.Parallel;
 import dev.driftwood.lab.bench.store.BulkConnection;

@@ -8,9 +8,9 @@ import dev.driftwood.lab.cluster.LabNode;
 import dev.driftwood.lab.cluster.LocalCluster;
 import dev.driftwood.lab.cluster.Role;
 import dev.driftwood.lab.host.Daemon;
+import dev.driftwood.lab.host.ExternalCommand;
 import dev.driftwood.lab.host.Folders;
 import dev.driftwood.lab.host.Nginx;
-import dev.driftwood.lab.host.Tool;
 import dev.driftwood.lab.media.MediaObject;
 import java.io.IOException;
 import java.io.InputStream;
@@ -60,7 +60,8 @@ public final class SharpService implements AutoCloseable {
                 throw new LabException("cannot unpack " + name + ": " + e.getMessage(), e);
             }
         }
-        Tool.of("npm", "install", "--prefix", home().toString(), "--prefer-offline", "--no-audit", "--no-fund")
+        ExternalCommand.of(
+                        "npm", "install", "--prefix", home().toString(), "--prefer-offline", "--no-audit", "--no-fund")
                 .run();
     }
 
@@ -116,7 +117,7 @@ public final class SharpService implements AutoCloseable {
 
     private void startNginx(LabNode node) {
         Path dir = folder.resolve(node.name());
-        Tool nginx = Nginx.serving(dir, nginxOf(node).getAuthority(), 1);
+        ExternalCommand nginx = Nginx.serving(dir, nginxOf(node).getAuthority(), 1);
         daemons.add(new Daemon(node.beside(nginx), dir.resolve("nginx.log"))
                 .await(() -> Files.exists(dir.resolve("nginx.pid"))));
     }
@@ -124,7 +125,7 @@ public final class SharpService implements AutoCloseable {
     private void startCache(LabNode node) {
         Path dir = filesOf(node).resolve("cache");
         String host = node.url().getHost();
-        Tool nginx = Nginx.caching(
+        ExternalCommand nginx = Nginx.caching(
                 dir,
                 host + ":" + EDGE_PORT,
                 shieldOf(node),
@@ -149,8 +150,9 @@ public final class SharpService implements AutoCloseable {
         Path settings = Folders.create(folder.resolve(node.name())).resolve("sharp.json");
         Json.write(settings, new Settings(host, SHARP_PORT, cacheBytes, originals, stores));
 
-        Tool sharp = Tool.of("node", home().resolve("server.mjs").toString(), settings.toString())
-                .inside(Tool.of(
+        ExternalCommand sharp = ExternalCommand.of(
+                        "node", home().resolve("server.mjs").toString(), settings.toString())
+                .inside(ExternalCommand.of(
                         "env",
                         "UV_THREADPOOL_SIZE=" + (node.cores().count() + 1),
                         // glibc would otherwise map each original's buffer afresh, and fault it in page by page.

@@ -4,7 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.driftwood.lab.Json;
 import dev.driftwood.lab.LabException;
-import dev.driftwood.lab.host.Tool;
+import dev.driftwood.lab.host.ExternalCommand;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -15,7 +15,8 @@ public final class SharpTimer implements AutoCloseable {
 
     public SharpTimer() {
         SharpService.install();
-        Tool timer = Tool.of("node", SharpService.home().resolve("timer.mjs").toString());
+        ExternalCommand timer = ExternalCommand.of(
+                "node", SharpService.home().resolve("timer.mjs").toString());
         try {
             node = new ProcessBuilder(timer.command())
                     .redirectError(ProcessBuilder.Redirect.INHERIT)

@@ -1,17 +1,17 @@
 package dev.driftwood.lab.bench.pictures;
 
 import dev.driftwood.continuation.Outcome;
-import dev.driftwood.continuation.engine.Engine;
 import dev.driftwood.continuation.local.LocalObjects;
 import dev.driftwood.continuation.local.LocalRunner;
 import dev.driftwood.lab.Checkout;
 import dev.driftwood.lab.Json;
 import dev.driftwood.lab.LabException;
 import dev.driftwood.lab.bench.capture.Ratio;
-import dev.driftwood.lab.bench.peer.Likeness;
+import dev.driftwood.lab.bench.peer.Psnr;
 import dev.driftwood.lab.bench.peer.SharpTimer;
+import dev.driftwood.lab.host.ExternalCommand;
 import dev.driftwood.lab.host.Folders;
-import dev.driftwood.lab.host.Tool;
+import dev.driftwood.wasm.engine.Engine;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
@@ -62,7 +62,7 @@ public final class PicturesBenchmark implements AutoCloseable {
         Ratio cpu = compare(jpeg, side, () -> sharp.thumbnail(jpeg, theirs, side), theirs);
         Path original = folder.resolve("original.jpg");
         Folders.write(original, Folders.readBytes(jpeg));
-        double ahead = Likeness.toOriginal(made(), original) - Likeness.toOriginal(Folders.readBytes(theirs), original);
+        double ahead = Psnr.toOriginal(made(), original) - Psnr.toOriginal(Folders.readBytes(theirs), original);
         return new Comparison(nameOf(jpeg), side, cpu, ahead);
     }
 
@@ -101,8 +101,8 @@ public final class PicturesBenchmark implements AutoCloseable {
     private Ratio compare(Path photo, int side, DoubleSupplier rival, Path theirs) {
         objects.put(SOURCE, Folders.readBytes(photo));
         Ratio cpu = inTurn(rival, () -> ours(side));
-        double alike = Likeness.between(made(), Folders.readBytes(theirs));
-        if (alike < Likeness.SAME_PICTURE_DB) {
+        double alike = Psnr.between(made(), Folders.readBytes(theirs));
+        if (alike < Psnr.SAME_PICTURE_DB) {
             throw new LabException("wrong answer: the two thumbnails of %s at %d pixels agree by only %.1f dB"
                     .formatted(photo, side, alike));
         }
@@ -128,8 +128,8 @@ public final class PicturesBenchmark implements AutoCloseable {
 
     private static double vipsMillis(String... arguments) {
         String timed = "TIMEFORMAT='%U %S'; time VIPS_CONCURRENCY=1 \"$@\"";
-        List<String> lines = Tool.of("vips", arguments)
-                .inside(Tool.of("env", "LC_ALL=C", "bash", "-c", timed, "timed"))
+        List<String> lines = ExternalCommand.of("vips", arguments)
+                .inside(ExternalCommand.of("env", "LC_ALL=C", "bash", "-c", timed, "timed"))
                 .run()
                 .lines()
                 .toList();

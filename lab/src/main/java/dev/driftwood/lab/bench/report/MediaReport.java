@@ -3,8 +3,8 @@ package dev.driftwood.lab.bench.report;
 import static java.util.stream.Collectors.joining;
 
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
-import dev.driftwood.lab.bench.Conditions;
-import dev.driftwood.lab.bench.Run;
+import dev.driftwood.lab.bench.BenchmarkConditions;
+import dev.driftwood.lab.bench.LoadRun;
 import java.util.List;
 
 /**
@@ -20,8 +20,8 @@ public record MediaReport(
         String pageCache,
         List<Finding> findings,
         @JsonUnwrapped Totals totals,
-        List<Conditions> conditions,
-        List<Run> runs)
+        List<BenchmarkConditions> conditions,
+        List<LoadRun> runs)
         implements Report {
     @Override
     public String figures() {

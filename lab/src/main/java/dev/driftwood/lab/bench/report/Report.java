@@ -1,6 +1,6 @@
 package dev.driftwood.lab.bench.report;
 
-import dev.driftwood.lab.bench.Conditions;
+import dev.driftwood.lab.bench.BenchmarkConditions;
 import java.util.List;
 
 /** What a benchmark found. It is written as JSON. */
@@ -8,7 +8,7 @@ public sealed interface Report permits MediaReport, ScenarioReport {
     Totals totals();
 
     /** One for each cluster that was used. */
-    List<Conditions> conditions();
+    List<BenchmarkConditions> conditions();
 
     /** The figures, for a terminal. */
     String figures();
@@ -29,10 +29,10 @@ public sealed interface Report permits MediaReport, ScenarioReport {
                         totals.refused(),
                         totals.failed(),
                         totals.unsettled()));
-        if (!conditions().stream().allMatch(Conditions::steadyAfterWarmUp)) {
+        if (!conditions().stream().allMatch(BenchmarkConditions::steadyAfterWarmUp)) {
             text.append("The nodes were still speeding up when the warm-up ended. Raise --warm-up.\n");
         }
-        if (!conditions().stream().allMatch(Conditions::loadHadOwnCores)) {
+        if (!conditions().stream().allMatch(BenchmarkConditions::loadHadOwnCores)) {
             text.append("The load generator shared cores with the nodes.\n");
         }
         return text.toString();

@@ -1,9 +1,9 @@
 package dev.driftwood.lab.bench.report;
 
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
-import dev.driftwood.lab.bench.Conditions;
-import dev.driftwood.lab.bench.Rig;
-import dev.driftwood.lab.bench.Run;
+import dev.driftwood.lab.bench.BenchmarkCluster;
+import dev.driftwood.lab.bench.BenchmarkConditions;
+import dev.driftwood.lab.bench.LoadRun;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -12,15 +12,15 @@ public record ScenarioReport(
         List<Finding> findings,
         @JsonUnwrapped Totals totals,
         List<Plot> plots,
-        List<Conditions> conditions,
-        List<Run> runs)
+        List<BenchmarkConditions> conditions,
+        List<LoadRun> runs)
         implements Report {
     /** Collects a report while the benchmark runs. */
     public static final class Builder {
         private final List<Finding> findings = new ArrayList<>();
         private final List<Plot> plots = new ArrayList<>();
-        private final List<Conditions> conditions = new ArrayList<>();
-        private final List<Run> runs = new ArrayList<>();
+        private final List<BenchmarkConditions> conditions = new ArrayList<>();
+        private final List<LoadRun> runs = new ArrayList<>();
 
         public void add(Finding finding) {
             findings.add(finding);
@@ -31,7 +31,7 @@ public record ScenarioReport(
         }
 
         /** For a rig that is done, while its cluster still runs. */
-        public Builder add(Rig rig) {
+        public Builder add(BenchmarkCluster rig) {
             conditions.add(rig.conditions());
             runs.addAll(rig.trials().runs());
             return this;

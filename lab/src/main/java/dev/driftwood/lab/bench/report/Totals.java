@@ -1,6 +1,6 @@
 package dev.driftwood.lab.bench.report;
 
-import dev.driftwood.lab.bench.Run;
+import dev.driftwood.lab.bench.LoadRun;
 import java.util.List;
 import java.util.function.ToLongFunction;
 
@@ -9,7 +9,7 @@ public record Totals(
         long outputsChecked, long wrong, long refused, long failed, long unsettled, List<String> wrongExamples) {
     private static final int EXAMPLES = 10;
 
-    public static Totals of(List<Run> runs) {
+    public static Totals of(List<LoadRun> runs) {
         return new Totals(
                 sum(runs, run -> run.all().succeeded()),
                 sum(runs, run -> run.wrong().size()),
@@ -22,7 +22,7 @@ public record Totals(
                         .toList());
     }
 
-    private static long sum(List<Run> runs, ToLongFunction<Run> count) {
+    private static long sum(List<LoadRun> runs, ToLongFunction<LoadRun> count) {
         return runs.stream().mapToLong(count).sum();
     }
 }

@@ -4,14 +4,14 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import dev.driftwood.lab.Checkout;
 import dev.driftwood.lab.Json;
-import dev.driftwood.lab.bench.Plan;
-import dev.driftwood.lab.bench.Rig;
+import dev.driftwood.lab.bench.BenchmarkCluster;
+import dev.driftwood.lab.bench.BenchmarkPlan;
 import dev.driftwood.lab.bench.Traffic;
 import dev.driftwood.lab.bench.report.Finding;
 import dev.driftwood.lab.bench.report.ScenarioReport;
+import dev.driftwood.lab.client.ClusterPopulator;
 import dev.driftwood.lab.client.DriftwoodClient;
 import dev.driftwood.lab.client.InvocationReply;
-import dev.driftwood.lab.client.Stocking;
 import dev.driftwood.lab.cluster.ClusterSpec;
 import dev.driftwood.lab.cluster.LocalCluster;
 import dev.driftwood.lab.cluster.Role;
@@ -47,10 +47,10 @@ final class ArcaCase {
 
     private ArcaCase() {}
 
-    static void run(Plan plan, ClusterSpec usual, List<String> rules, ScenarioReport.Builder report) {
+    static void run(BenchmarkPlan plan, ClusterSpec usual, List<String> rules, ScenarioReport.Builder report) {
         ClusterSpec storageAlone =
                 usual.withNodes(usual.storage(), 0).withRacks(1).withUplink(LINK);
-        Rig.onLab(
+        BenchmarkCluster.onLab(
                 plan.another("arca", CorpusSpec.smallest(plan.corpus().seed()), 0),
                 storageAlone,
                 lab -> addComputeRack(lab, Math.max(1, usual.compute())),
@@ -62,13 +62,14 @@ final class ArcaCase {
         IntStream.range(0, nodes).forEach(_ -> lab.addNode(Role.COMPUTE, rack));
     }
 
-    private static ScenarioReport.Builder compare(Rig rig, List<String> rules, ScenarioReport.Builder report) {
-        new Stocking(rig.nodes())
+    private static ScenarioReport.Builder compare(
+            BenchmarkCluster rig, List<String> rules, ScenarioReport.Builder report) {
+        new ClusterPopulator(rig.nodes())
                 .deploy(Map.of(FUNCTION, Checkout.root().resolve("build/examples/" + FUNCTION + ".wasm")));
         List<Picture> pictures = storePictures(rig);
         var traffic = new Traffic(
                 Policies.awayFromTheData(rig),
-                random -> new Resize(pictures.get(random.nextInt(pictures.size())), Rig.newOutput()));
+                random -> new Resize(pictures.get(random.nextInt(pictures.size())), BenchmarkCluster.newOutput()));
         Policies.use(rig, rules.getFirst());
         rig.warmUp(traffic);
 
@@ -86,7 +87,7 @@ final class ArcaCase {
         return report.add(rig);
     }
 
-    private static List<Picture> storePictures(Rig rig) {
+    private static List<Picture> storePictures(BenchmarkCluster rig) {
         var random = new SplittableRandom(rig.plan().corpus().seed());
         var pictures = new ArrayList<Picture>();
         byte[] pixels = new byte[PIXEL_BYTES * WIDTH * HEIGHT];

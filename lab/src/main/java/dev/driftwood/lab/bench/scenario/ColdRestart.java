@@ -1,9 +1,9 @@
 package dev.driftwood.lab.bench.scenario;
 
 import dev.driftwood.lab.Parallel;
-import dev.driftwood.lab.bench.Rig;
-import dev.driftwood.lab.bench.Run;
-import dev.driftwood.lab.bench.Trials;
+import dev.driftwood.lab.bench.BenchmarkCluster;
+import dev.driftwood.lab.bench.BenchmarkTrials;
+import dev.driftwood.lab.bench.LoadRun;
 import dev.driftwood.lab.bench.report.Finding;
 import dev.driftwood.lab.bench.report.Plot;
 import dev.driftwood.lab.bench.report.ScenarioReport;
@@ -17,7 +17,7 @@ import java.util.stream.IntStream;
  * Every node is killed and started again, and meets 80% of the capacity as soon as all of them listen. The clients ignore
  * health checks, so a node that is not ready has to protect itself.
  */
-record ColdRestart(Rig rig, double capacity) {
+record ColdRestart(BenchmarkCluster rig, double capacity) {
     private static final double LOAD = 0.8;
     private static final int SECONDS = 60;
     private static final int WINDOW_SECONDS = 10;
@@ -28,9 +28,10 @@ record ColdRestart(Rig rig, double capacity) {
         long start = System.nanoTime();
         Parallel.forEach(nodes, node -> node.start().awaitListening());
         double untilListening = (double) (System.nanoTime() - start) / 1e9;
-        Trials.Unchecked load = rig.trials().openLoop(rig.traffic(), LOAD * capacity, Duration.ofSeconds(SECONDS));
+        BenchmarkTrials.Unchecked load =
+                rig.trials().openLoop(rig.traffic(), LOAD * capacity, Duration.ofSeconds(SECONDS));
         nodes.forEach(LabNode::awaitReady);
-        Run run = rig.trials().check("every node restarts", load);
+        LoadRun run = rig.trials().check("every node restarts", load);
 
         var timeline = new Timeline(run);
         double untilSteady = IntStream.rangeClosed(0, SECONDS - WINDOW_SECONDS)

@@ -1,9 +1,9 @@
 package dev.driftwood.lab.bench.scenario;
 
-import dev.driftwood.cluster.Deadline;
+import dev.driftwood.base.Deadline;
 import dev.driftwood.lab.Checkout;
+import dev.driftwood.lab.bench.BenchmarkCluster;
 import dev.driftwood.lab.bench.ModuleVariants;
-import dev.driftwood.lab.bench.Rig;
 import dev.driftwood.lab.bench.Traffic;
 import dev.driftwood.lab.bench.report.Finding;
 import dev.driftwood.lab.client.DriftwoodClient;
@@ -55,10 +55,10 @@ final class FirstCalls {
         }
     }
 
-    private final Rig rig;
+    private final BenchmarkCluster rig;
     private final List<LabNode> nodes;
 
-    FirstCalls(Rig rig) {
+    FirstCalls(BenchmarkCluster rig) {
         this.rig = rig;
         this.nodes = rig.lab().nodes();
     }

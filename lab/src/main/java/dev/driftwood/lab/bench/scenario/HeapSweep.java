@@ -3,8 +3,8 @@ package dev.driftwood.lab.bench.scenario;
 import static dev.driftwood.lab.bench.scenario.Policies.PULL;
 import static dev.driftwood.lab.bench.scenario.Policies.SHIP;
 
-import dev.driftwood.lab.bench.Rig;
-import dev.driftwood.lab.bench.Run;
+import dev.driftwood.lab.bench.BenchmarkCluster;
+import dev.driftwood.lab.bench.LoadRun;
 import dev.driftwood.lab.bench.Traffic;
 import dev.driftwood.lab.bench.report.Finding;
 import dev.driftwood.lab.bench.report.Plot;
@@ -25,7 +25,7 @@ import java.util.function.ToDoubleFunction;
 import java.util.stream.Stream;
 
 /** Thumbnails of median photos, one at a time, by functions that hold more and more. Somewhere shipping stops paying. */
-record HeapSweep(Rig rig, List<String> rules, ScenarioReport.Builder report) {
+record HeapSweep(BenchmarkCluster rig, List<String> rules, ScenarioReport.Builder report) {
     private static final List<ByteSize> HEAPS = Stream.of("16k", "256k", "2m", "8m", "32m", "200m")
             .map(ByteSize::parse)
             .toList();
@@ -37,7 +37,7 @@ record HeapSweep(Rig rig, List<String> rules, ScenarioReport.Builder report) {
         Stream.concat(rules.stream(), Stream.of(SHIP, PULL)).forEach(policy -> waits.put(policy, new ArrayList<>()));
         for (ByteSize heap : HEAPS) {
             waits.forEach((policy, medians) -> {
-                Run run = measure(policy, heap);
+                LoadRun run = measure(policy, heap);
                 medians.add(run.all().succeeded() == PHOTOS ? run.all().waitMs().p50() : Double.POSITIVE_INFINITY);
                 if (heap.equals(HEAPS.getLast()) && rules.contains(policy)) {
                     report.add(Finding.atMost(
@@ -64,7 +64,7 @@ record HeapSweep(Rig rig, List<String> rules, ScenarioReport.Builder report) {
                         .toList()));
     }
 
-    private Run measure(String policy, ByteSize heap) {
+    private LoadRun measure(String policy, ByteSize heap) {
         List<String> photos = rig.corpus().of(MediaObject.Kind.PHOTO).stream()
                 .limit(PHOTOS)
                 .map(MediaObject::name)
@@ -83,7 +83,7 @@ record HeapSweep(Rig rig, List<String> rules, ScenarioReport.Builder report) {
                 .check(policy + " with " + heap, rig.trials().custom(traffic, load -> load.oneByOne(PHOTOS)));
     }
 
-    private static int shipments(Run run, ByteSize heap) {
+    private static int shipments(LoadRun run, ByteSize heap) {
         return (int) run.sends().stream()
                 .map(Send::reply)
                 .filter(Objects::nonNull)

@@ -2,10 +2,10 @@ package dev.driftwood.lab.bench.scenario;
 
 import dev.driftwood.lab.LabException;
 import dev.driftwood.lab.Parallel;
-import dev.driftwood.lab.bench.Rig;
-import dev.driftwood.lab.bench.Run;
+import dev.driftwood.lab.bench.BenchmarkCluster;
+import dev.driftwood.lab.bench.BenchmarkTrials;
+import dev.driftwood.lab.bench.LoadRun;
 import dev.driftwood.lab.bench.Traffic;
-import dev.driftwood.lab.bench.Trials;
 import dev.driftwood.lab.bench.report.Finding;
 import dev.driftwood.lab.cluster.LabNode;
 import dev.driftwood.lab.load.Balancing;
@@ -19,7 +19,7 @@ import java.util.List;
  * The mix at 80% of capacity, while the node that leads the most popular photo's shard is killed and stays down. A
  * client that loses its connection sends the same key to the next node, and its wait runs from its first send.
  */
-record KilledHolder(Rig rig, double capacity) {
+record KilledHolder(BenchmarkCluster rig, double capacity) {
     private static final double LOAD = 0.8;
     private static final Duration BEFORE = Duration.ofSeconds(5);
     private static final Duration SHAKEN = Duration.ofSeconds(10);
@@ -37,13 +37,13 @@ record KilledHolder(Rig rig, double capacity) {
         Duration calm = BEFORE.plus(SHAKEN);
 
         long start = System.nanoTime();
-        Trials.Unchecked load =
+        BenchmarkTrials.Unchecked load =
                 Parallel.alongside(() -> rig.trials().openLoop(traffic, LOAD * capacity, calm.plus(AFTER)), () -> {
                     Timeline.waitUntil(start, BEFORE);
                     victim.kill();
                 });
         victim.start().awaitReady();
-        Run run = rig.trials().check(victim + " is killed", load);
+        LoadRun run = rig.trials().check(victim + " is killed", load);
 
         List<Send> shaken = run.sends().stream()
                 .filter(send -> send.ended().compareTo(BEFORE) > 0 && send.due().compareTo(calm) < 0)

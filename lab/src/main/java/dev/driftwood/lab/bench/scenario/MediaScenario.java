@@ -1,11 +1,11 @@
 package dev.driftwood.lab.bench.scenario;
 
 import dev.driftwood.lab.LabException;
-import dev.driftwood.lab.bench.Conditions;
-import dev.driftwood.lab.bench.Rig;
-import dev.driftwood.lab.bench.Run;
+import dev.driftwood.lab.bench.BenchmarkCluster;
+import dev.driftwood.lab.bench.BenchmarkConditions;
+import dev.driftwood.lab.bench.BenchmarkTrials;
+import dev.driftwood.lab.bench.LoadRun;
 import dev.driftwood.lab.bench.Traffic;
-import dev.driftwood.lab.bench.Trials;
 import dev.driftwood.lab.bench.report.Finding;
 import dev.driftwood.lab.bench.report.MediaReport;
 import dev.driftwood.lab.bench.report.Totals;
@@ -35,16 +35,16 @@ public final class MediaScenario {
         KILL
     }
 
-    private final Rig rig;
-    private final Trials trials;
+    private final BenchmarkCluster rig;
+    private final BenchmarkTrials trials;
     private final Traffic traffic;
     private final double nativeCpuMs;
     private final double nativeLimit;
     private final List<Finding> findings = new ArrayList<>();
-    private @Nullable Run saturated;
+    private @Nullable LoadRun saturated;
     private double goodput = Double.NaN;
 
-    private MediaScenario(Rig rig) {
+    private MediaScenario(BenchmarkCluster rig) {
         this.rig = rig;
         trials = rig.trials();
         traffic = rig.traffic();
@@ -53,7 +53,7 @@ public final class MediaScenario {
     }
 
     /** @param knownCapacity the goodput of the mix, which the kill needs and otherwise searches for */
-    public static MediaReport run(Rig rig, Set<Row> rows, OptionalDouble knownCapacity) {
+    public static MediaReport run(BenchmarkCluster rig, Set<Row> rows, OptionalDouble knownCapacity) {
         return new MediaScenario(rig).run(rows, knownCapacity);
     }
 
@@ -73,11 +73,11 @@ public final class MediaScenario {
                         case KILL -> new KilledHolder(rig, knownCapacity.orElseGet(this::goodput)).run();
                     });
         }
-        List<Run> runs = trials.runs();
+        List<LoadRun> runs = trials.runs();
         if (runs.stream().anyMatch(run -> run.all().reused() > 0)) {
             throw new LabException("this cluster shared work between calls; goodput is measured with reuse = off");
         }
-        List<Conditions> conditions = List.of(rig.conditions());
+        List<BenchmarkConditions> conditions = List.of(rig.conditions());
         return new MediaReport(
                 goodput,
                 nativeLimit,
@@ -102,7 +102,7 @@ public final class MediaScenario {
     }
 
     private Finding outsideGuests() {
-        Run run = saturated();
+        LoadRun run = saturated();
         double outsideMs = run.cpuMs() - run.all().guestCpuMs();
         String what = "%% of CPU outside guest code at saturation (%.1f of %.1f ms a call; cores %.0f%% busy)"
                 .formatted(
@@ -116,7 +116,7 @@ public final class MediaScenario {
     }
 
     private List<Finding> atLowLoad() {
-        Run run = trials.check(
+        LoadRun run = trials.check(
                 "low load",
                 trials.openLoop(
                         traffic, LOW_LOAD * nativeLimit, rig.plan().timing().measure()));
@@ -136,7 +136,7 @@ public final class MediaScenario {
     }
 
     /** The median of each call's own ratio. One that did not succeed counts as infinite. */
-    private Finding waitOverGuestCpu(Run run) {
+    private Finding waitOverGuestCpu(LoadRun run) {
         double[] ratios = run.sends().stream()
                 .mapToDouble(send -> send.succeeded()
                         ? (double) send.took().toNanos()
@@ -153,7 +153,7 @@ public final class MediaScenario {
         return Finding.atMost("quiet", what, ratios.length == 0 ? Double.NaN : ratios[ratios.length / 2], 1.2);
     }
 
-    private Run saturated() {
+    private LoadRun saturated() {
         if (saturated == null) {
             saturated = trials.saturate("saturate", traffic);
         }
@@ -163,13 +163,13 @@ public final class MediaScenario {
     private double goodput() {
         if (Double.isNaN(goodput)) {
             goodput = trials.goodput("", traffic, saturated().correctPerSecond())
-                    .map(Run::correctPerSecond)
+                    .map(LoadRun::correctPerSecond)
                     .orElse(0.0);
         }
         return goodput;
     }
 
-    private static String pageCacheIn(Run run) {
+    private static String pageCacheIn(LoadRun run) {
         if (run.usage() == null) {
             return "unknown";
         }

@@ -1,10 +1,10 @@
 package dev.driftwood.lab.bench.scenario;
 
 import dev.driftwood.lab.Parallel;
-import dev.driftwood.lab.bench.Rig;
-import dev.driftwood.lab.bench.Run;
+import dev.driftwood.lab.bench.BenchmarkCluster;
+import dev.driftwood.lab.bench.BenchmarkTrials;
+import dev.driftwood.lab.bench.LoadRun;
 import dev.driftwood.lab.bench.Traffic;
-import dev.driftwood.lab.bench.Trials;
 import dev.driftwood.lab.bench.report.Finding;
 import dev.driftwood.lab.bench.report.Plot;
 import dev.driftwood.lab.bench.report.ScenarioReport;
@@ -17,7 +17,7 @@ import java.util.Set;
 import java.util.stream.IntStream;
 
 /** The ordinary mix on bad days: far too much of it, slow disks, a lost node or a cold start. See docs/benchmarks.md. */
-public record OverloadScenario(Rig rig, Traffic traffic, double capacity, ScenarioReport.Builder report) {
+public record OverloadScenario(BenchmarkCluster rig, Traffic traffic, double capacity, ScenarioReport.Builder report) {
     private static final int TIMES_CAPACITY = 10;
     private static final double USUAL_LOAD = 0.6;
     private static final int WORST_WINDOW_SECONDS = 10;
@@ -34,7 +34,7 @@ public record OverloadScenario(Rig rig, Traffic traffic, double capacity, Scenar
     }
 
     /** @param knownCapacity the goodput of the mix, which is searched for if it is not known */
-    public static ScenarioReport run(Rig rig, Set<Row> rows, OptionalDouble knownCapacity) {
+    public static ScenarioReport run(BenchmarkCluster rig, Set<Row> rows, OptionalDouble knownCapacity) {
         rig.warmUp(rig.traffic());
         var scenario = new OverloadScenario(
                 rig, rig.traffic(), knownCapacity.orElseGet(rig::capacity), new ScenarioReport.Builder());
@@ -63,16 +63,16 @@ public record OverloadScenario(Rig rig, Traffic traffic, double capacity, Scenar
     }
 
     private void flood() {
-        Trials trials = rig.trials();
+        BenchmarkTrials trials = rig.trials();
         Duration length = rig.plan().timing().measure().multipliedBy(2);
         int seconds = (int) length.toSeconds();
         long start = System.nanoTime();
-        List<Trials.Unchecked> loads =
+        List<BenchmarkTrials.Unchecked> loads =
                 Parallel.both(() -> trials.openLoop(traffic, TIMES_CAPACITY * capacity, length), () -> {
                     Timeline.waitUntil(start, length);
                     return trials.openLoop(traffic, USUAL_LOAD * capacity, Duration.ofSeconds(AFTERMATH_SECONDS));
                 });
-        Run flood = trials.check("flood", loads.getFirst());
+        LoadRun flood = trials.check("flood", loads.getFirst());
         var during = new Timeline(flood);
         var after = new Timeline(trials.check("afterwards", loads.getLast()));
 

@@ -1,11 +1,11 @@
 package dev.driftwood.lab.bench.scenario;
 
 import dev.driftwood.lab.Parallel;
-import dev.driftwood.lab.bench.Plan;
-import dev.driftwood.lab.bench.Rig;
-import dev.driftwood.lab.bench.Run;
+import dev.driftwood.lab.bench.BenchmarkCluster;
+import dev.driftwood.lab.bench.BenchmarkPlan;
+import dev.driftwood.lab.bench.BenchmarkTrials;
+import dev.driftwood.lab.bench.LoadRun;
 import dev.driftwood.lab.bench.Traffic;
-import dev.driftwood.lab.bench.Trials;
 import dev.driftwood.lab.bench.report.Finding;
 import dev.driftwood.lab.bench.report.Plot;
 import dev.driftwood.lab.bench.report.ScenarioReport;
@@ -31,7 +31,7 @@ import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 
 /** Objects cannot be read, while functions that hold more than all the nodes' memory keep arriving. */
-public record ParkedScenario(Rig rig, int calls) {
+public record ParkedScenario(BenchmarkCluster rig, int calls) {
     private static final Duration STALL = Duration.ofSeconds(15);
     private static final int SECONDS_WATCHED = 30;
     private static final int RANGE_BYTES = 16 << 10;
@@ -44,10 +44,10 @@ public record ParkedScenario(Rig rig, int calls) {
     private static final Duration SCRAPE_WAIT = Duration.ofMillis(900);
 
     /** Objects get a disk of their own. Were the logs' disk to stall, nothing could be accepted, and so nothing parked. */
-    public static ScenarioReport run(Plan plan, ClusterSpec spec, int calls) {
+    public static ScenarioReport run(BenchmarkPlan plan, ClusterSpec spec, int calls) {
         var disks = new ArrayList<LoopDisk>();
         Consumer<LocalCluster> layOut = lab -> lab.nodes().forEach(node -> disks.add(new LoopDisk(node.objectsDir())));
-        return Rig.onLab(plan, spec, layOut, rig -> {
+        return BenchmarkCluster.onLab(plan, spec, layOut, rig -> {
             try {
                 return new ParkedScenario(rig, calls).run();
             } finally {
@@ -71,7 +71,7 @@ public record ParkedScenario(Rig rig, int calls) {
         nodes.forEach(LabNode::evictObjects);
         nodes.forEach(LabNode::stallReads);
         long start = System.nanoTime();
-        Trials.Unchecked load = Parallel.alongside(
+        BenchmarkTrials.Unchecked load = Parallel.alongside(
                 () -> rig.trials().custom(traffic, it -> it.openLoopWithoutWaiting(rate, STALL, Timeline.LOOK_AFTER)),
                 () -> {
                     for (int second = 0; second < SECONDS_WATCHED; second++) {
@@ -87,7 +87,7 @@ public record ParkedScenario(Rig rig, int calls) {
         return report(rig.trials().check("stalled reads", load), parked);
     }
 
-    private ScenarioReport report(Run run, List<Double> parked) {
+    private ScenarioReport report(LoadRun run, List<Double> parked) {
         var report = new ScenarioReport.Builder();
         String sent = "parked at once, of %d sent (%d succeeded, %d refused, %d failed)"
                 .formatted(

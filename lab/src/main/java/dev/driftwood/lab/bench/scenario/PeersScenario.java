@@ -5,12 +5,12 @@ import static java.util.stream.Collectors.averagingDouble;
 
 import dev.driftwood.lab.LabException;
 import dev.driftwood.lab.Parallel;
+import dev.driftwood.lab.bench.BenchmarkCluster;
+import dev.driftwood.lab.bench.BenchmarkTrials;
+import dev.driftwood.lab.bench.LoadRun;
 import dev.driftwood.lab.bench.MediaCall;
-import dev.driftwood.lab.bench.Rig;
-import dev.driftwood.lab.bench.Run;
 import dev.driftwood.lab.bench.Traffic;
-import dev.driftwood.lab.bench.Trials;
-import dev.driftwood.lab.bench.peer.Likeness;
+import dev.driftwood.lab.bench.peer.Psnr;
 import dev.driftwood.lab.bench.peer.SharpService;
 import dev.driftwood.lab.bench.report.Finding;
 import dev.driftwood.lab.bench.report.Plot;
@@ -59,7 +59,7 @@ public final class PeersScenario {
         RENDITIONS
     }
 
-    private record Race(String row, LinkRate uplink, double reach, List<Run> ours, List<Run> theirs) {
+    private record Race(String row, LinkRate uplink, double reach, List<LoadRun> ours, List<LoadRun> theirs) {
         Race(String row, LinkRate uplink, double reach) {
             this(row, uplink, reach, new ArrayList<>(), new ArrayList<>());
         }
@@ -67,24 +67,26 @@ public final class PeersScenario {
 
     private record Output(Job job, ByteBuffer bytes) {}
 
-    private final Rig rig;
-    private final Trials trials;
+    private final BenchmarkCluster rig;
+    private final BenchmarkTrials trials;
     private final Traffic driftwood;
     private final Traffic sharp;
     private final Map<Output, Double> likenesses = new ConcurrentHashMap<>();
     private final ScenarioReport.Builder report = new ScenarioReport.Builder();
 
-    private PeersScenario(Rig rig, SharpService service) {
+    private PeersScenario(BenchmarkCluster rig, SharpService service) {
         this.rig = rig;
         trials = rig.trials();
         driftwood = rig.traffic().balanced(Balancing.LEAST_BUSY);
         var mix = new Mix(rig.corpus(), rig.plan().mix());
         sharp = new Traffic(
-                service.clients(), Balancing.LEAST_BUSY, random -> sharpCall(mix.next(random, Rig.newOutput())));
+                service.clients(),
+                Balancing.LEAST_BUSY,
+                random -> sharpCall(mix.next(random, BenchmarkCluster.newOutput())));
     }
 
     /** @param rig whose mix is thumbnails alone */
-    public static ScenarioReport run(Rig rig, Set<Row> rows, int rounds) {
+    public static ScenarioReport run(BenchmarkCluster rig, Set<Row> rows, int rounds) {
         List<MediaObject> photos = rig.corpus().of(MediaObject.Kind.PHOTO);
         try (var service = SharpService.start(
                 rig.lab(),
@@ -126,7 +128,7 @@ public final class PeersScenario {
         races.forEach(race -> report(race, rounds));
     }
 
-    private void takeTurn(String who, Traffic traffic, List<Race> races, Function<Race, List<Run>> results) {
+    private void takeTurn(String who, Traffic traffic, List<Race> races, Function<Race, List<LoadRun>> results) {
         rig.lab().setUplink(UNLIMITED);
         trials.settle(who + " settles", traffic, SETTLING);
         for (Race race : races) {
@@ -145,8 +147,8 @@ public final class PeersScenario {
                 .mapToDouble(i -> race.ours().get(i).correctPerSecond()
                         / race.theirs().get(i).correctPerSecond())
                 .summaryStatistics();
-        Run ours = race.ours().getLast();
-        Run theirs = race.theirs().getLast();
+        LoadRun ours = race.ours().getLast();
+        LoadRun theirs = race.theirs().getLast();
         String what =
                 "over sharp, the worst round (best %.2f). A call: %.0f ms and %.0f KiB across racks; sharp %.0f ms, %.0f KiB"
                         .formatted(
@@ -165,8 +167,9 @@ public final class PeersScenario {
                 List.of(series("Driftwood", race.ours()), series("sharp", race.theirs()))));
     }
 
-    private static Plot.Series series(String name, List<Run> runs) {
-        return new Plot.Series(name, runs.stream().map(Run::correctPerSecond).toList());
+    private static Plot.Series series(String name, List<LoadRun> runs) {
+        return new Plot.Series(
+                name, runs.stream().map(LoadRun::correctPerSecond).toList());
     }
 
     private record Quality(double db, double bytes) {}
@@ -183,7 +186,7 @@ public final class PeersScenario {
     /** The mean over the thumbnails that the service really stores. */
     private Quality quality(String who, Traffic service, List<MediaObject> photos, Function<Request, Call> callOf) {
         List<Request> requests = photos.stream()
-                .map(photo -> Mix.thumbnail(photo).to(Rig.newOutput(), 0))
+                .map(photo -> Mix.thumbnail(photo).to(BenchmarkCluster.newOutput(), 0))
                 .toList();
         var next = requests.iterator();
         var traffic = new Traffic(service.nodes(), _ -> callOf.apply(next.next()));
@@ -192,7 +195,7 @@ public final class PeersScenario {
             byte[] made =
                     service.nodes().getFirst().get(request.output()).orThrow().body();
             return new Quality(
-                    Likeness.toOriginal(
+                    Psnr.toOriginal(
                             made, rig.corpus().folder().resolve(request.job().source())),
                     made.length);
         });
@@ -209,8 +212,8 @@ public final class PeersScenario {
     private Optional<String> looksWrong(Job job, byte[] output) {
         double db = likenesses.computeIfAbsent(
                 new Output(job, ByteBuffer.wrap(output)),
-                _ -> Likeness.between(output, rig.references().output(job)));
-        return db >= Likeness.SAME_PICTURE_DB
+                _ -> Psnr.between(output, rig.references().output(job)));
+        return db >= Psnr.SAME_PICTURE_DB
                 ? Optional.empty()
                 : Optional.of("it is only %.1f dB like the native build's".formatted(db));
     }

@@ -4,11 +4,11 @@ import static dev.driftwood.lab.bench.scenario.Policies.PULL;
 import static dev.driftwood.lab.bench.scenario.Policies.ROUTE;
 
 import dev.driftwood.lab.Parallel;
-import dev.driftwood.lab.bench.Plan;
-import dev.driftwood.lab.bench.Rig;
-import dev.driftwood.lab.bench.Run;
+import dev.driftwood.lab.bench.BenchmarkCluster;
+import dev.driftwood.lab.bench.BenchmarkPlan;
+import dev.driftwood.lab.bench.BenchmarkTrials;
+import dev.driftwood.lab.bench.LoadRun;
 import dev.driftwood.lab.bench.Traffic;
-import dev.driftwood.lab.bench.Trials;
 import dev.driftwood.lab.bench.report.Finding;
 import dev.driftwood.lab.bench.report.Plot;
 import dev.driftwood.lab.bench.report.ScenarioReport;
@@ -64,14 +64,14 @@ public final class PlacementScenario {
         }
     }
 
-    private final Rig rig;
-    private final Trials trials;
+    private final BenchmarkCluster rig;
+    private final BenchmarkTrials trials;
     private final Traffic traffic;
     private final Choice choice;
     private final ScenarioReport.Builder report;
-    private final Map<Point, List<Run>> saturated = new HashMap<>();
+    private final Map<Point, List<LoadRun>> saturated = new HashMap<>();
 
-    private PlacementScenario(Rig rig, Choice choice, ScenarioReport.Builder report) {
+    private PlacementScenario(BenchmarkCluster rig, Choice choice, ScenarioReport.Builder report) {
         this.rig = rig;
         this.trials = rig.trials();
         this.traffic = rig.traffic();
@@ -79,13 +79,13 @@ public final class PlacementScenario {
         this.report = report;
     }
 
-    public static ScenarioReport run(Plan plan, ClusterSpec spec, Choice choice) {
+    public static ScenarioReport run(BenchmarkPlan plan, ClusterSpec spec, Choice choice) {
         var report = new ScenarioReport.Builder();
         if (choice.rows().contains(Row.ARCA)) {
             ArcaCase.run(plan, spec, choice.rules(), report);
         }
         if (!Set.of(Row.ARCA).containsAll(choice.rows())) {
-            Rig.onLab(plan, spec, rig -> new PlacementScenario(rig, choice, report).runRows());
+            BenchmarkCluster.onLab(plan, spec, rig -> new PlacementScenario(rig, choice, report).runRows());
         }
         return report.build();
     }
@@ -135,7 +135,7 @@ public final class PlacementScenario {
                 "KiB across racks for each invocation, at saturation",
                 true,
                 choice.rates(),
-                point -> atSaturation(point, Run::bytesAcrossRacks) / 1024));
+                point -> atSaturation(point, LoadRun::bytesAcrossRacks) / 1024));
         for (String rule : choice.rules()) {
             List<Point> points =
                     choice.rates().stream().map(rate -> new Point(rule, rate)).toList();
@@ -165,16 +165,16 @@ public final class PlacementScenario {
             double limit = throughput(point);
             moveTo(point);
             return trials.goodput(point + ", ", traffic, limit)
-                    .map(Run::correctPerSecond)
+                    .map(LoadRun::correctPerSecond)
                     .orElse(0.0);
         }));
     }
 
     private void bytesAndWaitsAtModerateLoad() {
         double rate = MODERATE_LOAD * throughput(new Point(PULL, USUAL));
-        Run pull = atRate(new Point(PULL, USUAL), rate);
+        LoadRun pull = atRate(new Point(PULL, USUAL), rate);
         for (String rule : choice.rules()) {
-            Run run = atRate(new Point(rule, USUAL), rate);
+            LoadRun run = atRate(new Point(rule, USUAL), rate);
             String where = rule + " at 70% of pull's capacity: ";
             report.add(Finding.atMost(
                     "bytes",
@@ -212,7 +212,7 @@ public final class PlacementScenario {
         var lines = new ArrayList<Plot.Series>();
         for (String rule : choice.rules()) {
             List<Double> steady = stages.stream()
-                    .map(rate -> atSaturation(new Point(rule, rate), Run::nativeCores))
+                    .map(rate -> atSaturation(new Point(rule, rate), LoadRun::nativeCores))
                     .toList();
             var timeline = new Timeline(runThrough(rule, stages, stage));
             for (int i = 1; i < stages.size(); i++) {
@@ -243,11 +243,11 @@ public final class PlacementScenario {
                 lines));
     }
 
-    private Run runThrough(String rule, List<LinkRate> stages, int stageSeconds) {
+    private LoadRun runThrough(String rule, List<LinkRate> stages, int stageSeconds) {
         moveTo(new Point(rule, stages.getFirst()));
         Duration stage = Duration.ofSeconds(stageSeconds);
         long start = System.nanoTime();
-        Trials.Unchecked load = Parallel.alongside(
+        BenchmarkTrials.Unchecked load = Parallel.alongside(
                 () -> trials.closedLoop(traffic, trials.saturatingClients(), stage.multipliedBy(stages.size())), () -> {
                     for (int i = 1; i < stages.size(); i++) {
                         Timeline.waitUntil(start, stage.multipliedBy(i));
@@ -268,7 +268,7 @@ public final class PlacementScenario {
     }
 
     /** Over every reply, so that a rule cannot shorten its tail by failing slow calls. */
-    private static double p99OfAll(Run run) {
+    private static double p99OfAll(LoadRun run) {
         return Tally.Spread.of(run.sends().stream().map(Send::took)).p99();
     }
 
@@ -287,23 +287,23 @@ public final class PlacementScenario {
     }
 
     private double throughput(Point point) {
-        return atSaturation(point, Run::correctPerSecond);
+        return atSaturation(point, LoadRun::correctPerSecond);
     }
 
     /** The mean over the point's runs, of which one is made now if there is none. */
-    private double atSaturation(Point point, ToDoubleFunction<Run> figure) {
+    private double atSaturation(Point point, ToDoubleFunction<LoadRun> figure) {
         return (saturated.containsKey(point) ? saturated.get(point) : saturate(point))
                 .stream().mapToDouble(figure).average().orElseThrow();
     }
 
-    private List<Run> saturate(Point point) {
+    private List<LoadRun> saturate(Point point) {
         moveTo(point);
-        List<Run> runs = saturated.computeIfAbsent(point, _ -> new ArrayList<>());
+        List<LoadRun> runs = saturated.computeIfAbsent(point, _ -> new ArrayList<>());
         runs.add(trials.saturate(point.toString(), traffic));
         return runs;
     }
 
-    private Run atRate(Point point, double rate) {
+    private LoadRun atRate(Point point, double rate) {
         moveTo(point);
         return trials.check(
                 point.toString(),

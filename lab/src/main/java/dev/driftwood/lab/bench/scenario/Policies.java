@@ -1,7 +1,7 @@
 package dev.driftwood.lab.bench.scenario;
 
 import dev.driftwood.lab.Parallel;
-import dev.driftwood.lab.bench.Rig;
+import dev.driftwood.lab.bench.BenchmarkCluster;
 import dev.driftwood.lab.client.DriftwoodClient;
 import dev.driftwood.lab.cluster.LabNode;
 import dev.driftwood.lab.cluster.Role;
@@ -19,7 +19,7 @@ final class Policies {
 
     private Policies() {}
 
-    static void use(Rig rig, String policy) {
+    static void use(BenchmarkCluster rig, String policy) {
         Parallel.forEach(
                 rig.nodes(),
                 node -> node.send("PUT", "/v1/node/placement", BodyPublishers.ofString(policy))
@@ -27,7 +27,7 @@ final class Policies {
     }
 
     /** The nodes that hold nothing, so that every call to them needs a decision. All nodes if there are none. */
-    static List<DriftwoodClient> awayFromTheData(Rig rig) {
+    static List<DriftwoodClient> awayFromTheData(BenchmarkCluster rig) {
         List<LabNode> compute = rig.lab().nodes(Role.COMPUTE);
         return compute.isEmpty()
                 ? rig.nodes()

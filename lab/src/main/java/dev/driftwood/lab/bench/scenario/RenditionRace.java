@@ -4,8 +4,8 @@ import static java.util.Objects.requireNonNull;
 
 import dev.driftwood.lab.LabException;
 import dev.driftwood.lab.Parallel;
-import dev.driftwood.lab.bench.Rig;
-import dev.driftwood.lab.bench.Usage;
+import dev.driftwood.lab.bench.BenchmarkCluster;
+import dev.driftwood.lab.bench.KernelCounters;
 import dev.driftwood.lab.bench.peer.PageVisitors;
 import dev.driftwood.lab.bench.peer.SharpService;
 import dev.driftwood.lab.bench.report.Finding;
@@ -47,7 +47,7 @@ final class RenditionRace {
 
     private static final int STORED_REQUESTS_FOR_A_CORE = 8000;
 
-    private final Rig rig;
+    private final BenchmarkCluster rig;
     private final SharpService sharp;
     private final BiFunction<Job, byte[], Optional<String>> judgeOfSharp;
     private final RenditionSigner signer;
@@ -61,7 +61,7 @@ final class RenditionRace {
 
     private record Rate(double perSecond, double cpuMs) {}
 
-    RenditionRace(Rig rig, SharpService sharp, BiFunction<Job, byte[], Optional<String>> judgeOfSharp) {
+    RenditionRace(BenchmarkCluster rig, SharpService sharp, BiFunction<Job, byte[], Optional<String>> judgeOfSharp) {
         this.rig = rig;
         this.sharp = sharp;
         this.judgeOfSharp = judgeOfSharp;
@@ -121,7 +121,7 @@ final class RenditionRace {
     /** Evenly over all renditions, so that few are found in a node's memory. */
     private void compareWithObjects(List<Job> all, int rounds, ScenarioReport.Builder report) {
         Map<Job, String> objects = new HashMap<>();
-        all.forEach(job -> objects.put(job, Rig.newOutput()));
+        all.forEach(job -> objects.put(job, BenchmarkCluster.newOutput()));
         Parallel.map(
                 all,
                 cores,
@@ -155,9 +155,9 @@ final class RenditionRace {
         List<String> sequence =
                 visits.stream().map(job -> urls.computeIfAbsent(job, urlOf)).toList();
         var visitors = new PageVisitors(servers, rig.lab().describe().token());
-        long cpuBefore = Usage.of(rig.lab()).allCpuMs();
+        long cpuBefore = KernelCounters.of(rig.lab()).allCpuMs();
         double perSecond = visitors.fetch(sequence, cores * CLIENTS_FOR_A_CORE);
-        var rate = new Rate(perSecond, (double) (Usage.of(rig.lab()).allCpuMs() - cpuBefore) / visits.size());
+        var rate = new Rate(perSecond, (double) (KernelCounters.of(rig.lab()).allCpuMs() - cpuBefore) / visits.size());
         Parallel.map(
                         urls.entrySet(),
                         Runtime.getRuntime().availableProcessors(),

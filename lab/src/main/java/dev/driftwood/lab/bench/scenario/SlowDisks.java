@@ -1,12 +1,12 @@
 package dev.driftwood.lab.bench.scenario;
 
-import dev.driftwood.cluster.Deadline;
+import dev.driftwood.base.Deadline;
 import dev.driftwood.lab.Parallel;
+import dev.driftwood.lab.bench.BenchmarkCluster;
+import dev.driftwood.lab.bench.BenchmarkTrials;
+import dev.driftwood.lab.bench.LoadRun;
 import dev.driftwood.lab.bench.MediaCall;
-import dev.driftwood.lab.bench.Rig;
-import dev.driftwood.lab.bench.Run;
 import dev.driftwood.lab.bench.Traffic;
-import dev.driftwood.lab.bench.Trials;
 import dev.driftwood.lab.bench.report.Finding;
 import dev.driftwood.lab.cluster.LabNode;
 import dev.driftwood.lab.cluster.Role;
@@ -30,7 +30,7 @@ import java.util.stream.Stream;
  * Load that reads from capped disks. The lab's corpus would soon be in the page cache, whereas a real one is vast, so
  * every node's objects are evicted throughout.
  */
-record SlowDisks(Rig rig, double capacity) {
+record SlowDisks(BenchmarkCluster rig, double capacity) {
     private static final ByteSize ONE_DISK = ByteSize.parse("5m");
     private static final ByteSize EVERY_DISK = ByteSize.parse("10m");
     private static final Duration EVICTION_INTERVAL = Duration.ofMillis(500);
@@ -39,7 +39,8 @@ record SlowDisks(Rig rig, double capacity) {
     /** The other disks can serve everything, so the slow one should hardly show. */
     List<Finding> one() {
         LabNode victim = rig.lab().nodes().getFirst();
-        Run run = whileCapped("a slow disk", List.of(victim), ONE_DISK, () -> openLoop(rig.traffic(), 0.6 * capacity));
+        LoadRun run =
+                whileCapped("a slow disk", List.of(victim), ONE_DISK, () -> openLoop(rig.traffic(), 0.6 * capacity));
         String what = "%% on time at 60%% load, all cold, with %s's disk at 5 MiB/s".formatted(victim);
         return List.of(
                 Finding.atLeast("disk", what, new Timeline(run).percentOnTimeFrom(0), 99.5),
@@ -53,7 +54,7 @@ record SlowDisks(Rig rig, double capacity) {
     List<Finding> all() {
         List<LabNode> nodes = rig.lab().nodes(Role.STORAGE);
         double termsBefore = sumOfTerms();
-        Run run = whileCapped("slow disks", nodes, EVERY_DISK, () -> openLoop(thumbnails(), 2 * capacity));
+        LoadRun run = whileCapped("slow disks", nodes, EVERY_DISK, () -> openLoop(thumbnails(), 2 * capacity));
 
         double percent = nodes.size() * (double) EVERY_DISK.bytes() * run.seconds() / 100;
         double read = (double) Objects.requireNonNull(run.usage()).diskReadBytes();
@@ -71,7 +72,7 @@ record SlowDisks(Rig rig, double capacity) {
     /** The same load from clients that do not wait. Their calls are accepted before any disk can refuse them. */
     List<Finding> async() {
         double termsBefore = sumOfTerms();
-        Run run = whileCapped(
+        LoadRun run = whileCapped(
                 "slow disks, async",
                 rig.lab().nodes(Role.STORAGE),
                 EVERY_DISK,
@@ -87,7 +88,7 @@ record SlowDisks(Rig rig, double capacity) {
         var flood = new DownloadFlood(rig.nodes(), rig.corpus().photos());
         var random = new SplittableRandom(rig.plan().corpus().seed());
         double termsBefore = sumOfTerms();
-        Run run = whileCapped(
+        LoadRun run = whileCapped(
                 "slow disks, beside downloads",
                 rig.lab().nodes(Role.STORAGE),
                 EVERY_DISK,
@@ -105,7 +106,7 @@ record SlowDisks(Rig rig, double capacity) {
                 new MixSpec(1, 0, 0, 0, 0, usual.minLiveStateKib(), usual.maxLiveStateKib(), usual.profile()));
     }
 
-    private Trials.Unchecked openLoop(Traffic traffic, double rate) {
+    private BenchmarkTrials.Unchecked openLoop(Traffic traffic, double rate) {
         return rig.trials().openLoop(traffic, rate, length());
     }
 
@@ -113,11 +114,12 @@ record SlowDisks(Rig rig, double capacity) {
         return rig.plan().timing().measure();
     }
 
-    private Run whileCapped(String phase, List<LabNode> capped, ByteSize speed, Supplier<Trials.Unchecked> send) {
+    private LoadRun whileCapped(
+            String phase, List<LabNode> capped, ByteSize speed, Supplier<BenchmarkTrials.Unchecked> send) {
         rig.lab().nodes().forEach(LabNode::evictObjects);
         capped.forEach(node -> node.slowDisk(speed));
         Deadline end = Deadline.after(length());
-        Trials.Unchecked load = Parallel.alongside(send, () -> {
+        BenchmarkTrials.Unchecked load = Parallel.alongside(send, () -> {
             while (end.pause(EVICTION_INTERVAL)) {
                 rig.lab().nodes().forEach(LabNode::evictObjects);
             }
@@ -131,7 +133,7 @@ record SlowDisks(Rig rig, double capacity) {
     }
 
     /** A result does not count if it came so soon after another of the same photo that the two may have shared a read. */
-    private double bytesOf(Run run, Predicate<Send> kind) {
+    private double bytesOf(LoadRun run, Predicate<Send> kind) {
         Map<String, Long> sizes =
                 rig.corpus().objects().stream().collect(Collectors.toMap(MediaObject::name, MediaObject::bytes));
         Map<String, Duration> cachedUntil = new HashMap<>();

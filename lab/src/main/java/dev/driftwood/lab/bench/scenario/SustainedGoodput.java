@@ -1,10 +1,10 @@
 package dev.driftwood.lab.bench.scenario;
 
-import dev.driftwood.cluster.Deadline;
+import dev.driftwood.base.Deadline;
 import dev.driftwood.lab.Parallel;
-import dev.driftwood.lab.bench.Rig;
-import dev.driftwood.lab.bench.Run;
-import dev.driftwood.lab.bench.Trials;
+import dev.driftwood.lab.bench.BenchmarkCluster;
+import dev.driftwood.lab.bench.BenchmarkTrials;
+import dev.driftwood.lab.bench.LoadRun;
 import dev.driftwood.lab.bench.report.Finding;
 import dev.driftwood.lab.cluster.LabNode;
 import java.time.Duration;
@@ -16,7 +16,7 @@ import java.util.stream.IntStream;
  * A goodput that holds for five minutes while the objects are read from disk. The lab's corpus would soon be in the page
  * cache, whereas a real one is vast, so every node's objects are evicted throughout.
  */
-record SustainedGoodput(Rig rig, double nativeLimit) {
+record SustainedGoodput(BenchmarkCluster rig, double nativeLimit) {
     private static final Duration LENGTH = Duration.ofMinutes(5);
     private static final Duration EVICTION_INTERVAL = Duration.ofMillis(500);
 
@@ -27,7 +27,7 @@ record SustainedGoodput(Rig rig, double nativeLimit) {
     private static final double AIM_PERCENT = 72;
 
     Finding run() {
-        Trials trials = rig.trials();
+        BenchmarkTrials trials = rig.trials();
         Duration measure = rig.plan().timing().measure();
         double rate = cold(
                         "saturate",
@@ -38,7 +38,7 @@ record SustainedGoodput(Rig rig, double nativeLimit) {
             rate *= STEP_DOWN;
             // A short run spares five minutes at a rate that has no chance.
             if (coldAt(rate, measure).all().keptUp()) {
-                Run run = coldAt(rate, LENGTH);
+                LoadRun run = coldAt(rate, LENGTH);
                 if (run.all().keptUp()) {
                     return describe(run);
                 }
@@ -47,7 +47,7 @@ record SustainedGoodput(Rig rig, double nativeLimit) {
         return Finding.atLeast("sustained", "no rate held for five minutes", 0, AIM_PERCENT);
     }
 
-    private Finding describe(Run run) {
+    private Finding describe(LoadRun run) {
         var timeline = new Timeline(run);
         int minute = (int) Duration.ofMinutes(1).toSeconds();
         double worstMinute = IntStream.range(0, (int) LENGTH.toMinutes())
@@ -64,11 +64,11 @@ record SustainedGoodput(Rig rig, double nativeLimit) {
         return Finding.atLeast("sustained", what, 100 * run.correctPerSecond() / nativeLimit, AIM_PERCENT);
     }
 
-    private Run coldAt(double rate, Duration length) {
+    private LoadRun coldAt(double rate, Duration length) {
         return cold("hold", length, () -> rig.trials().openLoop(rig.traffic(), rate, length));
     }
 
-    private Run cold(String phase, Duration length, Supplier<Trials.Unchecked> load) {
+    private LoadRun cold(String phase, Duration length, Supplier<BenchmarkTrials.Unchecked> load) {
         rig.lab().nodes().forEach(LabNode::evictObjects);
         Deadline end = Deadline.after(length);
         return rig.trials().check("cold, " + phase, Parallel.alongside(load, () -> {

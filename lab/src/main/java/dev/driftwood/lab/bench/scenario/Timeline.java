@@ -1,7 +1,7 @@
 package dev.driftwood.lab.bench.scenario;
 
-import dev.driftwood.cluster.Deadline;
-import dev.driftwood.lab.bench.Run;
+import dev.driftwood.base.Deadline;
+import dev.driftwood.lab.bench.LoadRun;
 import dev.driftwood.lab.bench.report.Finding;
 import dev.driftwood.lab.bench.report.Plot;
 import dev.driftwood.lab.load.Send;
@@ -11,7 +11,7 @@ import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
 /** A run second by second, for benchmarks in which something happens part of the way through. */
-record Timeline(Run run) {
+record Timeline(LoadRun run) {
     private static final Duration LONGEST_WAIT = Duration.ofSeconds(30);
 
     /** A call that nobody waits for is looked up just before the 30 s within which it must end. */

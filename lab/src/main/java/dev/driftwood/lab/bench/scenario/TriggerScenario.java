@@ -1,18 +1,18 @@
 package dev.driftwood.lab.bench.scenario;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import dev.driftwood.cluster.Deadline;
+import dev.driftwood.base.Deadline;
 import dev.driftwood.lab.Json;
 import dev.driftwood.lab.LabException;
 import dev.driftwood.lab.Parallel;
-import dev.driftwood.lab.bench.Rig;
-import dev.driftwood.lab.bench.Run;
+import dev.driftwood.lab.bench.BenchmarkCluster;
+import dev.driftwood.lab.bench.LoadRun;
 import dev.driftwood.lab.bench.report.Finding;
 import dev.driftwood.lab.bench.report.ScenarioReport;
+import dev.driftwood.lab.client.ClusterPopulator;
 import dev.driftwood.lab.client.DriftwoodClient;
 import dev.driftwood.lab.client.Response;
 import dev.driftwood.lab.client.Retrying;
-import dev.driftwood.lab.client.Stocking;
 import dev.driftwood.lab.host.Folders;
 import dev.driftwood.lab.load.Tally;
 import dev.driftwood.lab.media.Job;
@@ -57,22 +57,22 @@ public final class TriggerScenario {
         }
     }
 
-    private final Rig rig;
+    private final BenchmarkCluster rig;
     private final List<MediaObject> photos;
     private final Duration length;
     private final AtomicInteger turn = new AtomicInteger();
     private final ScenarioReport.Builder report = new ScenarioReport.Builder();
 
-    private TriggerScenario(Rig rig) {
+    private TriggerScenario(BenchmarkCluster rig) {
         this.rig = rig;
         this.photos = rig.corpus().of(MediaObject.Kind.PHOTO);
         this.length = rig.plan().timing().measure();
     }
 
     /** @param rig whose mix is thumbnails alone */
-    public static ScenarioReport run(Rig rig, Set<Row> rows) {
+    public static ScenarioReport run(BenchmarkCluster rig, Set<Row> rows) {
         var scenario = new TriggerScenario(rig);
-        List.of(INBOX, OUTBOX).forEach(new Stocking(rig.nodes())::createBucket);
+        List.of(INBOX, OUTBOX).forEach(new ClusterPopulator(rig.nodes())::createBucket);
         rig.references().prepare(scenario.photos.stream().map(Mix::thumbnail).toList());
         rig.warmUp(rig.traffic());
         if (rows.contains(Row.UPLOADS)) {
@@ -162,7 +162,7 @@ public final class TriggerScenario {
     /** Each small write has a stored photo made into a thumbnail, so a burst of them is more work than fits beside the callers. */
     private void measureBacklog() {
         double full = rig.trials().saturate("saturate", rig.traffic()).correctPerSecond();
-        Run alone = callers("callers alone", full / 2);
+        LoadRun alone = callers("callers alone", full / 2);
         List<Integer> triggers = IntStream.range(0, BACKLOG_TRIGGERS).boxed().toList();
         Parallel.forEach(
                 triggers,
@@ -176,7 +176,7 @@ public final class TriggerScenario {
                 event -> Retrying.untilOk(PATIENCE, () -> nextNode().put(INBOX + "/" + keyOf(event), "")));
 
         long before = backlog();
-        Run beside = callers("callers beside a backlog", full / 2);
+        LoadRun beside = callers("callers beside a backlog", full / 2);
         long after = backlog();
         long start = System.nanoTime();
         Deadline draining = Deadline.after(DRAINING);
@@ -192,7 +192,7 @@ public final class TriggerScenario {
         report.add(Finding.atLeast("backlog", what, percentOnTime(beside), 99));
     }
 
-    private Run callers(String phase, double perSecond) {
+    private LoadRun callers(String phase, double perSecond) {
         return rig.trials().check(phase, rig.trials().openLoop(rig.traffic(), perSecond, length));
     }
 
@@ -249,7 +249,7 @@ public final class TriggerScenario {
         return OUTBOX + "/" + key + ".jpg";
     }
 
-    private static double percentOnTime(Run run) {
+    private static double percentOnTime(LoadRun run) {
         return 100.0 * run.all().onTime() / run.all().sent();
     }
 }

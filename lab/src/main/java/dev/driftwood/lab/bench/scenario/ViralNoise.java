@@ -1,6 +1,6 @@
 package dev.driftwood.lab.bench.scenario;
 
-import dev.driftwood.lab.bench.Rig;
+import dev.driftwood.lab.bench.BenchmarkCluster;
 import dev.driftwood.lab.bench.Traffic;
 import dev.driftwood.lab.host.Folders;
 import dev.driftwood.lab.media.Corpus;
@@ -15,10 +15,10 @@ final class ViralNoise {
     private static final int RANGE_BYTES = 1 << 20;
     private static final int LIVE_STATE_KIB = 16;
 
-    private final Rig rig;
+    private final BenchmarkCluster rig;
     private final Path file;
 
-    ViralNoise(Rig rig) {
+    ViralNoise(BenchmarkCluster rig) {
         this.rig = rig;
         this.file = rig.corpus().folder().resolve(NAME);
         byte[] noise = new byte[BYTES];

@@ -2,12 +2,12 @@ package dev.driftwood.lab.bench.scenario;
 
 import dev.driftwood.lab.Json;
 import dev.driftwood.lab.LabException;
-import dev.driftwood.lab.bench.Rig;
-import dev.driftwood.lab.bench.Run;
+import dev.driftwood.lab.bench.BenchmarkCluster;
+import dev.driftwood.lab.bench.LoadRun;
 import dev.driftwood.lab.bench.Traffic;
+import dev.driftwood.lab.client.ClusterPopulator;
 import dev.driftwood.lab.client.DriftwoodClient;
 import dev.driftwood.lab.client.InvocationReply;
-import dev.driftwood.lab.client.Stocking;
 import dev.driftwood.lab.load.Call;
 import dev.driftwood.lab.media.Corpus;
 import dev.driftwood.lab.media.Job;
@@ -36,11 +36,11 @@ final class ViralPhoto {
     /** @param printed by a thumbnail of it that was checked */
     record Edition(String name, String printed) {}
 
-    private final Rig rig;
+    private final BenchmarkCluster rig;
     private final Edition first;
     private final Edition second;
 
-    ViralPhoto(Rig rig) {
+    ViralPhoto(BenchmarkCluster rig) {
         this.rig = rig;
         this.first = edition(1);
         this.second = edition(2);
@@ -63,7 +63,8 @@ final class ViralPhoto {
 
     /** Makes this the photo's newest version, which no node has cached. */
     void publish(Edition edition) {
-        new Stocking(rig.nodes()).store(Map.of(NAME, rig.corpus().folder().resolve(edition.name())));
+        new ClusterPopulator(rig.nodes())
+                .store(Map.of(NAME, rig.corpus().folder().resolve(edition.name())));
     }
 
     /** Identical calls on a new version of the first photo. */
@@ -78,12 +79,13 @@ final class ViralPhoto {
         Job checked = thumbnailOf(first.name());
         return new Traffic(
                 rig.nodes(),
-                _ -> new OwnOutput(thumbnailOf(NAME).to(Rig.newOutput(), LIVE_STATE_KIB), checked, rig.references()));
+                _ -> new OwnOutput(
+                        thumbnailOf(NAME).to(BenchmarkCluster.newOutput(), LIVE_STATE_KIB), checked, rig.references()));
     }
 
     /** The same call over and over, which may see any of these editions. */
     Traffic identicalCalls(Edition... allowed) {
-        Request request = thumbnailOf(NAME).to(Rig.newOutput(), LIVE_STATE_KIB);
+        Request request = thumbnailOf(NAME).to(BenchmarkCluster.newOutput(), LIVE_STATE_KIB);
         var call = new Identical(
                 Json.compact(request.arguments()), request.output(), List.of(allowed), ConcurrentHashMap.newKeySet());
         return new Traffic(rig.nodes(), _ -> call);
@@ -94,7 +96,7 @@ final class ViralPhoto {
         Photos.write(rig.corpus().folder().resolve(name), rig.plan().corpus().seed() + number, BYTES);
         rig.store(List.of(name));
         var once = new Traffic(rig.nodes(), _ -> rig.call(thumbnailOf(name), LIVE_STATE_KIB));
-        Run run = rig.trials().check(name, rig.trials().custom(once, load -> load.oneByOne(1)));
+        LoadRun run = rig.trials().check(name, rig.trials().custom(once, load -> load.oneByOne(1)));
         if (run.all().succeeded() == 0) {
             throw new LabException("an idle cluster made no thumbnail of " + name + ": "
                     + run.all().errors());

@@ -6,12 +6,12 @@ import static java.util.stream.Collectors.joining;
 
 import dev.driftwood.lab.LabException;
 import dev.driftwood.lab.Parallel;
-import dev.driftwood.lab.bench.Plan;
-import dev.driftwood.lab.bench.Rig;
-import dev.driftwood.lab.bench.Run;
+import dev.driftwood.lab.bench.BenchmarkCluster;
+import dev.driftwood.lab.bench.BenchmarkPlan;
+import dev.driftwood.lab.bench.BenchmarkTrials;
+import dev.driftwood.lab.bench.BenchmarkTrials.Unchecked;
+import dev.driftwood.lab.bench.LoadRun;
 import dev.driftwood.lab.bench.Traffic;
-import dev.driftwood.lab.bench.Trials;
-import dev.driftwood.lab.bench.Trials.Unchecked;
 import dev.driftwood.lab.bench.report.Finding;
 import dev.driftwood.lab.bench.report.Plot;
 import dev.driftwood.lab.bench.report.ScenarioReport;
@@ -75,15 +75,15 @@ public final class ViralScenario {
      */
     public record Choice(Set<Row> rows, double rate, OptionalDouble capacity) {}
 
-    private final Rig rig;
-    private final Trials trials;
+    private final BenchmarkCluster rig;
+    private final BenchmarkTrials trials;
     private final Choice choice;
     private final int seconds;
     private final ScenarioReport.Builder report = new ScenarioReport.Builder();
     private final List<Plot.Series> lines = new ArrayList<>();
     private double ordinaryRate;
 
-    private ViralScenario(Rig rig, Choice choice) {
+    private ViralScenario(BenchmarkCluster rig, Choice choice) {
         this.rig = rig;
         this.trials = rig.trials();
         this.choice = choice;
@@ -91,13 +91,13 @@ public final class ViralScenario {
     }
 
     /** Reuse is on for the whole cluster. Rows that must do without have arguments that never repeat. */
-    public static ScenarioReport run(Plan plan, ClusterSpec spec, Choice choice) {
+    public static ScenarioReport run(BenchmarkPlan plan, ClusterSpec spec, Choice choice) {
         ClusterSpec lab = spec.withSetting("reuse", "on").withSetting("store.cache", cacheKib(plan) + "k");
-        return Rig.onLab(plan, lab, rig -> new ViralScenario(rig, choice).runRows());
+        return BenchmarkCluster.onLab(plan, lab, rig -> new ViralScenario(rig, choice).runRows());
     }
 
     /** The plan's share of an average corpus of full size, so that no seed decides whether the big object fits. */
-    private static long cacheKib(Plan plan) {
+    private static long cacheKib(BenchmarkPlan plan) {
         CorpusSpec corpus = plan.corpus();
         double meanBytes = (double) corpus.medianBytes() * Math.exp(corpus.sigma() * corpus.sigma() / 2);
         return Math.round(plan.cacheShare() * CorpusSpec.REFERENCE_OBJECTS * meanBytes / 1024);
@@ -150,7 +150,7 @@ public final class ViralScenario {
     }
 
     private void ranges(ViralNoise noise) {
-        Run run = unshared(flood("ranges", noise::fromCold, SECONDS_TO_SPREAD));
+        LoadRun run = unshared(flood("ranges", noise::fromCold, SECONDS_TO_SPREAD));
         long busiest =
                 callsByNode(run).values().stream().mapToLong(n -> n).max().orElse(0);
         report.add(Finding.atMost(
@@ -161,11 +161,11 @@ public final class ViralScenario {
     }
 
     /** A surge at the chosen rate. If that is too much, a second says how far off it is. Returns the first. */
-    private Run flood(String row, Supplier<Traffic> fromCold, int graceSeconds) {
+    private LoadRun flood(String row, Supplier<Traffic> fromCold, int graceSeconds) {
         Unchecked load = trials.closedLoop(
                 fromCold.get(), viralClients(), rig.plan().timing().probe());
         double saturated = trials.check(row + " saturated", load).correctPerSecond();
-        Run run = surge(row, fromCold, choice.rate());
+        LoadRun run = surge(row, fromCold, choice.rate());
         report.add(Finding.atMost(
                 row, "ms that the load was sent late, p99", run.all().lagMs().p99(), MOST_MILLIS_SENT_LATE));
         double managed = new Timeline(run).rate(Send::succeeded, SECONDS_TO_SPREAD, seconds);
@@ -177,7 +177,7 @@ public final class ViralScenario {
         return run;
     }
 
-    private boolean reportOnTime(String row, Run run, int graceSeconds) {
+    private boolean reportOnTime(String row, LoadRun run, int graceSeconds) {
         var finding = Finding.atLeast(
                 row,
                 "%% on time after %d s, of %.0f a second".formatted(graceSeconds, run.offeredPerSecond()),
@@ -215,7 +215,7 @@ public final class ViralScenario {
             rig.store(List.of(viral));
             return hot;
         };
-        Run run = unshared(surge("crops", fromCold, CROPS_OFFERED_OVER_SPREAD * spreadRate));
+        LoadRun run = unshared(surge("crops", fromCold, CROPS_OFFERED_OVER_SPREAD * spreadRate));
         double rate = new Timeline(run).rate(Send::succeeded, SECONDS_TO_SPREAD, seconds);
         report.add(Finding.atLeast(
                 "crops", "throughput after 10 s, over that of evenly spread photos", rate / spreadRate, 0.8));
@@ -255,17 +255,17 @@ public final class ViralScenario {
                 .filter(reply -> reply.result().equals(photo.first().printed()))
                 .map(reply -> reply.id() + " began after the overwrite was saved, and saw the old photo")
                 .toList();
-        Run run = trials.check("overwritten, and " + victim + " killed", load, stale);
+        LoadRun run = trials.check("overwritten, and " + victim + " killed", load, stale);
         double wrong = later.isEmpty() ? Double.NaN : run.wrong().size();
         report.add(Finding.atMost(
                 "overwrite", "stale or wrong results, with " + later.size() + " after the overwrite", wrong, 0));
     }
 
     /** Runs the surge alone and, if asked, again beside ordinary traffic. Returns the run in which it was alone. */
-    private Run surge(String row, Supplier<Traffic> fromCold, double rate) {
+    private LoadRun surge(String row, Supplier<Traffic> fromCold, double rate) {
         Duration length = Duration.ofSeconds(seconds);
 
-        Run alone = trials.check(row, trials.openLoop(fromCold.get(), rate, length));
+        LoadRun alone = trials.check(row, trials.openLoop(fromCold.get(), rate, length));
         showBySecond(alone);
         lines.add(new Timeline(alone).series(row, Send::onTime, seconds));
         if (choice.rows().contains(Row.BESIDE)) {
@@ -274,7 +274,7 @@ public final class ViralScenario {
             List<Unchecked> both = Parallel.both(
                     () -> trials.openLoop(viral, rate, length), () -> trials.openLoop(ordinary, ordinaryRate, length));
             showBySecond(trials.check(row + " beside ordinary traffic", both.getFirst()));
-            Run bystanders = trials.check("ordinary traffic", both.getLast());
+            LoadRun bystanders = trials.check("ordinary traffic", both.getLast());
             showBySecond(bystanders);
             double onTime = new Timeline(bystanders).percentOnTimeFrom(0);
             report.add(Finding.atLeast(
@@ -286,7 +286,7 @@ public final class ViralScenario {
         return alone;
     }
 
-    private void showBySecond(Run run) {
+    private void showBySecond(LoadRun run) {
         var timeline = new Timeline(run);
         String percentages = IntStream.range(0, seconds)
                 .mapToObj(second -> "%.0f".formatted(timeline.percentOnTime(second, second + 1)))
@@ -310,7 +310,7 @@ public final class ViralScenario {
         return new Job("thumbnail", photo, "jpg", Map.of("max_side", 320, "crop", cuts));
     }
 
-    private static Run unshared(Run run) {
+    private static LoadRun unshared(LoadRun run) {
         if (run.all().reused() > 0) {
             throw new LabException(run.phase() + " shared work between calls, so it measured nothing");
         }
@@ -318,7 +318,7 @@ public final class ViralScenario {
     }
 
     /** By the node on which each success did its reading. */
-    private static Map<String, Long> callsByNode(Run run) {
+    private static Map<String, Long> callsByNode(LoadRun run) {
         return run.sends().stream()
                 .filter(Send::succeeded)
                 .flatMap(send -> Objects.requireNonNull(send.reply()).trace().stream()

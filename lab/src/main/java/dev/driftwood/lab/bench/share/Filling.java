@@ -1,17 +1,6 @@
 package dev.driftwood.lab.bench.share;
 
 import com.google.protobuf.MessageLite;
-import dev.driftwood.cluster.consensus.Machine;
-import dev.driftwood.cluster.consensus.NotApplied;
-import dev.driftwood.cluster.consensus.state.Machines;
-import dev.driftwood.cluster.consensus.state.State;
-import dev.driftwood.cluster.consensus.state.StateMemory;
-import dev.driftwood.cluster.consensus.wire.Command;
-import dev.driftwood.cluster.identity.Identity;
-import dev.driftwood.cluster.map.ClusterMap;
-import dev.driftwood.cluster.map.MapCache;
-import dev.driftwood.cluster.map.Shard;
-import dev.driftwood.cluster.map.ShardId;
 import dev.driftwood.invocation.home.HomeMachine;
 import dev.driftwood.invocation.wire.Allowance;
 import dev.driftwood.invocation.wire.Code;
@@ -23,13 +12,24 @@ import dev.driftwood.invocation.wire.TracedHop;
 import dev.driftwood.lab.LabException;
 import dev.driftwood.lab.cluster.LabNode;
 import dev.driftwood.lab.host.Folders;
-import dev.driftwood.store.file.BlockSums;
-import dev.driftwood.store.file.Shelf;
+import dev.driftwood.net.identity.Identity;
+import dev.driftwood.replication.NotApplied;
+import dev.driftwood.replication.ReplicatedMachine;
+import dev.driftwood.replication.map.ClusterMap;
+import dev.driftwood.replication.map.MapCache;
+import dev.driftwood.replication.map.Shard;
+import dev.driftwood.replication.map.ShardId;
+import dev.driftwood.replication.state.MachineRegistry;
+import dev.driftwood.replication.state.ReplicaDatabase;
+import dev.driftwood.replication.state.RocksMemoryBudget;
+import dev.driftwood.replication.wire.Command;
+import dev.driftwood.store.file.BlobStore;
+import dev.driftwood.store.file.BlockChecksums;
 import dev.driftwood.store.heat.ObjectHeat;
 import dev.driftwood.store.object.ObjectName;
 import dev.driftwood.store.object.WriteId;
-import dev.driftwood.store.shard.Commands;
 import dev.driftwood.store.shard.ObjectMachine;
+import dev.driftwood.store.shard.WriteCommands;
 import dev.driftwood.store.wire.Content;
 import dev.driftwood.store.wire.StoredFile;
 import dev.driftwood.store.wire.Tick;
@@ -62,26 +62,26 @@ final class Filling implements AutoCloseable {
 
     private static final long MEMORY_BYTES = 1 << 30;
     private static final int COMMANDS_PER_ENTRY = 256;
-    private static final Machine HOME = new HomeMachine();
-    private static final Machine OBJECTS = new ObjectMachine(new ObjectHeat(() -> 0));
+    private static final ReplicatedMachine HOME = new HomeMachine();
+    private static final ReplicatedMachine OBJECTS = new ObjectMachine(new ObjectHeat(() -> 0));
 
     private final Holdings holdings;
     private final ClusterMap map;
-    private final Shelf shelf;
-    private final StateMemory memory = new StateMemory(MEMORY_BYTES);
-    private final Machines machines = new Machines();
+    private final BlobStore blobStore;
+    private final RocksMemoryBudget memory = new RocksMemoryBudget(MEMORY_BYTES);
+    private final MachineRegistry machines = new MachineRegistry();
     private final Map<ShardId, Feed> feeds = new HashMap<>();
 
     private final class Feed {
-        final State state;
+        final ReplicaDatabase state;
         final List<Command> commands = new ArrayList<>();
         long nextSequence;
 
-        Feed(State state) {
+        Feed(ReplicaDatabase state) {
             this.state = state;
         }
 
-        void add(Machine machine, MessageLite.Builder body) {
+        void add(ReplicatedMachine machine, MessageLite.Builder body) {
             commands.add(Command.newBuilder()
                     .setMachine(machine.id().value())
                     .setBody(body.build().toByteString())
@@ -101,13 +101,14 @@ final class Filling implements AutoCloseable {
     private Filling(LabNode node, Holdings holdings) throws IOException {
         this.holdings = holdings;
         map = new MapCache(node.dataDir()).current();
-        shelf = new Shelf(node.dataDir().resolve("objects"), 0);
+        blobStore = new BlobStore(node.dataDir().resolve("objects"), 0);
         List.of(HOME, OBJECTS).forEach(machines::register);
         Path groups = Identity.open(node.dataDir(), node.name()).stateDir().resolve("groups");
         for (Shard shard : map.shards()) {
             feeds.put(
                     shard.id(),
-                    new Feed(new State(shard.id(), groups.resolve(shard.id().value() + "/state"), memory)));
+                    new Feed(new ReplicaDatabase(
+                            shard.id(), groups.resolve(shard.id().value() + "/state"), memory)));
         }
     }
 
@@ -166,10 +167,10 @@ final class Filling implements AutoCloseable {
                 .setNonce(random.nextLong())
                 .build();
         byte[] content = holdings.content(number);
-        var sums = new BlockSums(ticket);
+        var sums = new BlockChecksums(ticket);
         sums.add(ByteBuffer.wrap(content));
         ByteBuffer trailer = sums.trailer();
-        Path path = shelf.pathOf(ticket);
+        Path path = blobStore.pathOf(ticket);
         Folders.create(path.resolveSibling(""));
         Folders.write(
                 path,
@@ -180,7 +181,7 @@ final class Filling implements AutoCloseable {
 
         var write = Write.newBuilder()
                 .setName(name.toString())
-                .setNumbered(Commands.numbered(new WriteId(-1 - number % HOMES, number, 0), number))
+                .setNumbered(WriteCommands.numbered(new WriteId(-1 - number % HOMES, number, 0), number))
                 .setContentType("image/jpeg")
                 .setModifiedMillis(System.currentTimeMillis())
                 .setPut(Content.newBuilder()

@@ -1,6 +1,6 @@
 package dev.driftwood.lab.bench.soak;
 
-import dev.driftwood.cluster.Deadline;
+import dev.driftwood.base.Deadline;
 import dev.driftwood.continuation.prepare.PreparedCache;
 import dev.driftwood.lab.LabException;
 import dev.driftwood.lab.Parallel;

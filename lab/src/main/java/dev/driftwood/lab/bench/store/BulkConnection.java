@@ -34,7 +34,7 @@ public final class BulkConnection implements AutoCloseable {
     }
 
     /** Returns once the object is saved. Any other answer throws. */
-    void put(Content content) throws IOException {
+    void put(SeededContent content) throws IOException {
         sendHead("PUT", "/" + content.name(), content.size());
         try {
             content.writeTo(socket);
@@ -47,7 +47,7 @@ public final class BulkConnection implements AutoCloseable {
     }
 
     /** Returns once exactly this content has arrived. Any other answer throws. */
-    void verify(Content content) throws IOException {
+    void verify(SeededContent content) throws IOException {
         sendHead("GET", "/" + content.name(), 0);
         long length = receiveHead(content);
         var crc = new CRC32C();
@@ -85,7 +85,7 @@ public final class BulkConnection implements AutoCloseable {
     }
 
     /** Returns the body's length, and leaves what has arrived of the body in the buffer. */
-    private long receiveHead(Content content) throws IOException {
+    private long receiveHead(SeededContent content) throws IOException {
         return lengthIn(requireOk(receiveHead(), "/" + content.name()));
     }
 

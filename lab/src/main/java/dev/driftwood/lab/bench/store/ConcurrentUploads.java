@@ -19,9 +19,9 @@ public record ConcurrentUploads(int saved, int mibEach, double seconds, long pea
 
     static ConcurrentUploads measure(LocalCluster cluster, SplittableRandom random) {
         long[] seeds = random.longs(UPLOADS).toArray();
-        List<Content> objects = IntStream.range(0, UPLOADS)
+        List<SeededContent> objects = IntStream.range(0, UPLOADS)
                 .parallel()
-                .mapToObj(i -> Content.generate(StoreBenchmark.BUCKET + "/upload-" + i, seeds[i], MIB_EACH << 20))
+                .mapToObj(i -> SeededContent.generate(StoreBenchmark.BUCKET + "/upload-" + i, seeds[i], MIB_EACH << 20))
                 .toList();
         String token = cluster.client().token();
 

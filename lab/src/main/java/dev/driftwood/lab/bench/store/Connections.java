@@ -44,7 +44,7 @@ record Connections(URI server, String token) {
     }
 
     /** Each on a connection of its own, all at once. */
-    void put(List<Content> contents) {
+    void put(List<SeededContent> contents) {
         run(contents.size(), (number, connection) -> {
             connection.put(contents.get(number));
             return number;
@@ -52,9 +52,9 @@ record Connections(URI server, String token) {
     }
 
     /** Reads each back in turn. */
-    void verify(List<Content> contents) {
+    void verify(List<SeededContent> contents) {
         run(1, (number, connection) -> {
-            for (Content content : contents) {
+            for (SeededContent content : contents) {
                 connection.verify(content);
             }
             return number;

@@ -1,6 +1,6 @@
 package dev.driftwood.lab.bench.store;
 
-import dev.driftwood.cluster.Deadline;
+import dev.driftwood.base.Deadline;
 import dev.driftwood.lab.LabException;
 import dev.driftwood.lab.cluster.LabNode;
 import dev.driftwood.lab.host.Cores;
@@ -33,19 +33,19 @@ public record LargeReads(double overNginx, List<Turn> driftwood, List<Turn> ngin
     public record Turn(double mibPerSecond, double busyCores) {}
 
     static LargeReads measure(LabNode node, Cores cores, Path dir, SplittableRandom random) {
-        List<Content> objects = IntStream.range(0, OBJECTS)
-                .mapToObj(i -> Content.generate(
+        List<SeededContent> objects = IntStream.range(0, OBJECTS)
+                .mapToObj(i -> SeededContent.generate(
                         StoreBenchmark.BUCKET + "/large-" + i, random.nextLong(), random.nextInt(8 * MIB, 60 * MIB)))
                 .toList();
         var toNode = new Connections(node.url(), node.client().token());
-        for (Content object : objects) {
+        for (SeededContent object : objects) {
             toNode.put(List.of(object));
             if (!node.client().replicas(object.name()).nodes().contains(node.name())) {
                 throw new LabException("local reads need a cluster in which " + node + " holds every object");
             }
         }
         HostProcess process = node.process().orElseThrow();
-        try (var yardstick = new Yardstick(dir, objects, cores)) {
+        try (var yardstick = new NginxBaseline(dir, objects, cores)) {
             var toNginx = new Connections(yardstick.url(), toNode.token());
             read(toNginx, objects, TURN, random.nextLong(), yardstick::cpuTime);
             read(toNode, objects, WARM_UP, random.nextLong(), process::cpuTime);
@@ -67,7 +67,7 @@ public record LargeReads(double overNginx, List<Turn> driftwood, List<Turn> ngin
     }
 
     private static Turn read(
-            Connections server, List<Content> objects, Duration length, long seed, Supplier<Duration> cpuTime) {
+            Connections server, List<SeededContent> objects, Duration length, long seed, Supplier<Duration> cpuTime) {
         Duration cpuBefore = cpuTime.get();
         long start = System.nanoTime();
         Deadline end = Deadline.after(length);
@@ -75,7 +75,7 @@ public record LargeReads(double overNginx, List<Turn> driftwood, List<Turn> ngin
             var random = new SplittableRandom(seed + number);
             long total = 0;
             while (!end.hasPassed()) {
-                Content object = objects.get(random.nextInt(objects.size()));
+                SeededContent object = objects.get(random.nextInt(objects.size()));
                 connection.verify(object);
                 total += object.size();
             }

@@ -3,8 +3,8 @@ package dev.driftwood.lab.chaos.check;
 import static java.util.stream.Collectors.counting;
 import static java.util.stream.Collectors.groupingBy;
 
-import dev.driftwood.lab.chaos.check.Access.Change;
-import dev.driftwood.lab.chaos.check.Access.Write;
+import dev.driftwood.lab.chaos.check.KeyAccess.Change;
+import dev.driftwood.lab.chaos.check.KeyAccess.Write;
 import dev.driftwood.lab.chaos.history.Event.Call;
 import dev.driftwood.lab.chaos.history.Reply;
 import dev.driftwood.lab.chaos.history.Request;
@@ -53,7 +53,7 @@ final class AuditCheck {
     }
 
     /** Whether what was read at the end is the right version is judged with the key's other reads. */
-    List<Violation> of(String key, List<Access> accesses) {
+    List<Violation> of(String key, List<KeyAccess> accesses) {
         List<Write> writes = accesses.stream()
                 .filter(Write.class::isInstance)
                 .map(Write.class::cast)

@@ -30,7 +30,7 @@ final class BucketCheck {
                 .collect(toSet());
     }
 
-    static List<Violation> of(List<Call> calls, List<Access> accesses) {
+    static List<Violation> of(List<Call> calls, List<KeyAccess> accesses) {
         var violations = new ArrayList<Violation>();
         for (Call deletion : calls) {
             if (deletion.request() instanceof Request.DeleteBucket(String bucket)
@@ -42,8 +42,8 @@ final class BucketCheck {
                         .min()
                         .orElse(Span.NEVER);
                 accesses.stream()
-                        .filter(access ->
-                                access instanceof Access.Write && access.key().startsWith(bucket + "/"))
+                        .filter(access -> access instanceof KeyAccess.Write
+                                && access.key().startsWith(bucket + "/"))
                         .filter(write -> write.by().span().end() < madeAgain)
                         .map(write -> new Violation(
                                 Promise.SAVED,

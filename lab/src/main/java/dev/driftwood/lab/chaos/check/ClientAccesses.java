@@ -1,9 +1,9 @@
 package dev.driftwood.lab.chaos.check;
 
-import dev.driftwood.lab.chaos.check.Access.Actor;
-import dev.driftwood.lab.chaos.check.Access.Change;
-import dev.driftwood.lab.chaos.check.Access.Glimpse;
-import dev.driftwood.lab.chaos.check.Access.Sign;
+import dev.driftwood.lab.chaos.check.KeyAccess.Actor;
+import dev.driftwood.lab.chaos.check.KeyAccess.Change;
+import dev.driftwood.lab.chaos.check.KeyAccess.Glimpse;
+import dev.driftwood.lab.chaos.check.KeyAccess.Sign;
 import dev.driftwood.lab.chaos.history.Event.Call;
 import dev.driftwood.lab.chaos.history.Reply;
 import dev.driftwood.lab.chaos.history.Reply.Problem;
@@ -20,7 +20,7 @@ final class ClientAccesses {
      * @param keys all that anyone touched, since a listing also speaks of those that it leaves out
      * @param staleness the promise that is broken if this call sees the past
      */
-    static Stream<Access> of(Call call, NavigableSet<String> keys, Promise staleness) {
+    static Stream<KeyAccess> of(Call call, NavigableSet<String> keys, Promise staleness) {
         String key = call.request().subject();
         var by = new Actor(call.request().getClass().getSimpleName() + " at " + call.node(), call.span(), staleness);
         return switch (call.request()) {
@@ -44,14 +44,14 @@ final class ClientAccesses {
         };
     }
 
-    private static Stream<Access> write(String key, Actor by, Change change, long condition, Reply reply) {
-        var refusal = new Access.Refusal(key, by, change);
+    private static Stream<KeyAccess> write(String key, Actor by, Change change, long condition, Reply reply) {
+        var refusal = new KeyAccess.Refusal(key, by, change);
         return switch (reply) {
-            case Reply.Saved(long version) -> Stream.of(new Access.Write(key, by, version, change, condition));
+            case Reply.Saved(long version) -> Stream.of(new KeyAccess.Write(key, by, version, change, condition));
             case Problem(int status, String _)
             when status == 412 -> Stream.of(refusal, new Glimpse(key, by, new Sign.Failed(condition)));
             case Problem(int status, String _) when status == 404 -> Stream.of(refusal, missing(key, by));
-            default -> Stream.of(leavesDoubt(reply) ? new Access.Doubt(key, by, change, condition) : refusal);
+            default -> Stream.of(leavesDoubt(reply) ? new KeyAccess.Doubt(key, by, change, condition) : refusal);
         };
     }
 
@@ -60,15 +60,15 @@ final class ClientAccesses {
                 || (reply instanceof Problem(int status, String _) && (status == 500 || status == 504));
     }
 
-    private static Stream<Access> read(String key, Actor by, Reply reply) {
+    private static Stream<KeyAccess> read(String key, Actor by, Reply reply) {
         return switch (reply) {
-            case Reply.Found found -> Stream.of(new Access.Read(key, by, found.version(), found.content()));
+            case Reply.Found found -> Stream.of(new KeyAccess.Read(key, by, found.version(), found.content()));
             case Problem(int status, String _) when status == 404 -> Stream.of(missing(key, by));
             default -> Stream.empty();
         };
     }
 
-    private static Stream<Access> listing(String prefix, Actor by, Reply reply, NavigableSet<String> keys) {
+    private static Stream<KeyAccess> listing(String prefix, Actor by, Reply reply, NavigableSet<String> keys) {
         if (!(reply instanceof Reply.Listed(var sizes))) {
             return Stream.empty();
         }
@@ -80,7 +80,7 @@ final class ClientAccesses {
         });
     }
 
-    private static Access missing(String key, Actor by) {
+    private static KeyAccess missing(String key, Actor by) {
         return new Glimpse(key, by, new Sign.Missing(0));
     }
 }

@@ -32,7 +32,7 @@ final class CompletionCheck {
                         .isPresent();
     }
 
-    static Optional<Violation> of(Invocation invocation, Conditions conditions) {
+    static Optional<Violation> of(Invocation invocation, FaultConditions conditions) {
         if (!gaveUpAfterWriting(invocation) || isExcused(invocation, conditions)) {
             return Optional.empty();
         }
@@ -43,7 +43,7 @@ final class CompletionCheck {
                         .formatted(outcome.writes().size(), outcome.error())));
     }
 
-    private static boolean isExcused(Invocation invocation, Conditions conditions) {
+    private static boolean isExcused(Invocation invocation, FaultConditions conditions) {
         Span life = invocation.life();
         Set<String> keys = invocation.keys();
         boolean slowed = conditions.faultsIn(life).anyMatch(Fault::onlySlows);

@@ -3,7 +3,7 @@ package dev.driftwood.lab.chaos.check;
 import static java.util.stream.Collectors.counting;
 import static java.util.stream.Collectors.groupingBy;
 
-import dev.driftwood.lab.chaos.check.Figures.Share;
+import dev.driftwood.lab.chaos.check.CampaignCounts.Share;
 import dev.driftwood.lab.chaos.history.Event.Call;
 import dev.driftwood.lab.chaos.history.Event.Saturation;
 import dev.driftwood.lab.chaos.history.Fault;
@@ -53,8 +53,8 @@ final class IsolationCheck {
 
     private static final String COMPILING = "saturated cores after a node's start";
 
-    private final Conditions conditions;
-    private final Conditions acrossTheCuts;
+    private final FaultConditions conditions;
+    private final FaultConditions acrossTheCuts;
     private final List<Saturation> saturations;
     private final Duration onTime;
     private final long loadBegan;
@@ -67,8 +67,8 @@ final class IsolationCheck {
 
     /** @param load in the order in which it was sent */
     IsolationCheck(History history, List<Call> load, List<Invocation> invocations, Duration onTime) {
-        this.conditions = Conditions.sparingIslands(history);
-        this.acrossTheCuts = Conditions.acrossTheCutsOf(history);
+        this.conditions = FaultConditions.sparingIslands(history);
+        this.acrossTheCuts = FaultConditions.acrossTheCutsOf(history);
         this.saturations = history.all(Saturation.class);
         this.onTime = onTime;
         this.loadBegan =
@@ -112,7 +112,7 @@ final class IsolationCheck {
         long sent = call.span().start();
         long due = sent + onTime.toNanos() / 1000;
         var recently = new Span(sent - GRACE_MICROS, due);
-        Conditions seen =
+        FaultConditions seen =
                 conditions.faultsOn(call.node(), recently).anyMatch(Fault::cutsInTwo) ? acrossTheCuts : conditions;
         boolean reads = call.request() instanceof Request.Get;
         if (hungUpEarly(call)
@@ -122,7 +122,7 @@ final class IsolationCheck {
                         .allMatch(fault -> fault.slowsADisk() || (reads && fault.fillsADisk()))) {
             return;
         }
-        Majority majority = reads ? seen.readable() : seen.healthy();
+        MajorityTimeline majority = reads ? seen.readable() : seen.healthy();
         List<Fault> inForce = seen.faultsIn(new Span(sent, sent)).toList();
         if (!majority.heldThroughout(recently, keys)) {
             majority.waitThatAloneStopped(recently, keys).ifPresent(wait -> excuse(call, wait.name()));

@@ -1,13 +1,13 @@
 package dev.driftwood.lab.chaos.check;
 
-import dev.driftwood.lab.chaos.check.Access.Actor;
-import dev.driftwood.lab.chaos.check.Access.Change;
-import dev.driftwood.lab.chaos.check.Access.Doubt;
-import dev.driftwood.lab.chaos.check.Access.Glimpse;
-import dev.driftwood.lab.chaos.check.Access.Read;
-import dev.driftwood.lab.chaos.check.Access.Refusal;
-import dev.driftwood.lab.chaos.check.Access.Sign;
-import dev.driftwood.lab.chaos.check.Access.Write;
+import dev.driftwood.lab.chaos.check.KeyAccess.Actor;
+import dev.driftwood.lab.chaos.check.KeyAccess.Change;
+import dev.driftwood.lab.chaos.check.KeyAccess.Doubt;
+import dev.driftwood.lab.chaos.check.KeyAccess.Glimpse;
+import dev.driftwood.lab.chaos.check.KeyAccess.Read;
+import dev.driftwood.lab.chaos.check.KeyAccess.Refusal;
+import dev.driftwood.lab.chaos.check.KeyAccess.Sign;
+import dev.driftwood.lab.chaos.check.KeyAccess.Write;
 import dev.driftwood.lab.chaos.history.Digest;
 import dev.driftwood.lab.chaos.history.Request;
 import dev.driftwood.lab.chaos.history.Span;
@@ -38,7 +38,7 @@ final class KeyCheck {
     private static final long UNWRITTEN = 0;
 
     private final String key;
-    private final List<Access> accesses;
+    private final List<KeyAccess> accesses;
     private final List<Violation> violations = new ArrayList<>();
     private final NavigableMap<Long, Write> writes = new TreeMap<>();
     private final Map<Long, Digest> contents = new HashMap<>();
@@ -57,13 +57,13 @@ final class KeyCheck {
         }
     }
 
-    private KeyCheck(String key, List<Access> accesses) {
+    private KeyCheck(String key, List<KeyAccess> accesses) {
         this.key = key;
         this.accesses = accesses;
         this.unseen = new ArrayList<>(all(Doubt.class));
     }
 
-    static List<Violation> of(String key, List<Access> accesses) {
+    static List<Violation> of(String key, List<KeyAccess> accesses) {
         var check = new KeyCheck(key, accesses);
         check.all(Write.class).forEach(check::place);
         check.all(Read.class).forEach(check::place);
@@ -241,7 +241,7 @@ final class KeyCheck {
         return write == null || write.change() instanceof Change.Remove;
     }
 
-    private <T extends Access> List<T> all(Class<T> type) {
+    private <T extends KeyAccess> List<T> all(Class<T> type) {
         return accesses.stream().filter(type::isInstance).map(type::cast).toList();
     }
 

@@ -3,8 +3,8 @@ package dev.driftwood.lab.chaos.check;
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.toList;
 
-import dev.driftwood.lab.chaos.check.Access.Actor;
-import dev.driftwood.lab.chaos.check.Access.Change;
+import dev.driftwood.lab.chaos.check.KeyAccess.Actor;
+import dev.driftwood.lab.chaos.check.KeyAccess.Change;
 import dev.driftwood.lab.chaos.history.Event.Call;
 import dev.driftwood.lab.chaos.history.Reply;
 import dev.driftwood.lab.chaos.history.Request;
@@ -18,7 +18,7 @@ import java.util.TreeMap;
  * write, which is judged with the key's other accesses.
  */
 final class MultipartCheck {
-    final List<Access> accesses = new ArrayList<>();
+    final List<KeyAccess> accesses = new ArrayList<>();
     final List<Violation> violations = new ArrayList<>();
 
     MultipartCheck(List<Call> calls) {
@@ -47,12 +47,12 @@ final class MultipartCheck {
         var change =
                 new Change.Replace(((Request.Complete) completions.getFirst().request()).content());
         if (!saved.isEmpty()) {
-            accesses.add(new Access.Write(
+            accesses.add(new KeyAccess.Write(
                     key, by, ((Reply.Saved) saved.getFirst().reply()).version(), change, Request.ALWAYS));
         } else if (!aborted && completions.stream().anyMatch(call -> ClientAccesses.leavesDoubt(call.reply()))) {
-            accesses.add(new Access.Doubt(key, by, change, Request.ALWAYS));
+            accesses.add(new KeyAccess.Doubt(key, by, change, Request.ALWAYS));
         } else {
-            accesses.add(new Access.Refusal(key, by, change));
+            accesses.add(new KeyAccess.Refusal(key, by, change));
         }
         if (aborted && !saved.isEmpty()) {
             violations.add(new Violation(Promise.ONCE, key, span, "its upload was both completed and aborted"));

@@ -32,15 +32,15 @@ final class OutcomeCheck {
     private static final Duration REPLACED_VERSIONS_KEPT = Duration.ofSeconds(90);
 
     private final Invocation invocation;
-    private final Conditions conditions;
+    private final FaultConditions conditions;
     private final List<Violation> violations = new ArrayList<>();
 
-    private OutcomeCheck(Invocation invocation, Conditions conditions) {
+    private OutcomeCheck(Invocation invocation, FaultConditions conditions) {
         this.invocation = invocation;
         this.conditions = conditions;
     }
 
-    static List<Violation> of(Invocation invocation, Conditions conditions) {
+    static List<Violation> of(Invocation invocation, FaultConditions conditions) {
         var check = new OutcomeCheck(invocation, conditions);
         invocation.acceptance().ifPresent(check::checkAcceptance);
         invocation.ending().ifPresent(check::checkEnding);
@@ -53,7 +53,7 @@ final class OutcomeCheck {
      * fit node could tell. A look-up that fails counts only for the stretch with a majority in which it falls, since the
      * invocation may have ended unseen in an earlier one.
      */
-    static Duration waited(Invocation invocation, Conditions conditions) {
+    static Duration waited(Invocation invocation, FaultConditions conditions) {
         Optional<Call> acceptance = invocation.acceptance();
         if (acceptance.isEmpty()) {
             return Duration.ZERO;
@@ -79,7 +79,7 @@ final class OutcomeCheck {
                 failedLookUps.add(span.start());
             }
         }
-        Majority majority = conditions.reachable();
+        MajorityTimeline majority = conditions.reachable();
         Set<String> keys = invocation.keysOfOutcome();
         Duration longest = majority.longestWithin(new Span(accepted, Math.max(accepted, unanswered)), keys);
         for (long asked : failedLookUps) {

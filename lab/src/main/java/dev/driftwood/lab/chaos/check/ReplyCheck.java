@@ -30,7 +30,7 @@ final class ReplyCheck {
 
     private ReplyCheck() {}
 
-    static Optional<Violation> of(Call call, Conditions conditions) {
+    static Optional<Violation> of(Call call, FaultConditions conditions) {
         if (call.reply() instanceof Reply.Found found && found.flaw() != null) {
             return broken(Promise.RIGHT_RESULT, call, "served a wrong output: " + found.flaw());
         }

@@ -39,7 +39,7 @@ public record Report(History history, Verdict verdict) {
     }
 
     public String summary() {
-        Figures figures = verdict.figures();
+        CampaignCounts figures = verdict.figures();
         String kinds =
                 history.faults().stream().collect(groupingBy(Fault::kind, TreeMap::new, counting())).entrySet().stream()
                         .map(kind -> kind.getValue() + " " + kind.getKey())

@@ -53,20 +53,20 @@ final class TriggerCheck {
                             && (mayHaveBeenDeleted || (!written.isEmpty() && version < written.first())));
         }
 
-        void add(Access access) {
+        void add(KeyAccess access) {
             switch (access) {
-                case Access.Write write
-                when write.change() instanceof Access.Change.Remove -> {
+                case KeyAccess.Write write
+                when write.change() instanceof KeyAccess.Change.Remove -> {
                     mayHaveBeenDeleted = true;
                     isInDoubt |= write.version() == 0;
                     deletions.add(write.version());
                 }
-                case Access.Write write when write.version() > 0 -> written.add(write.version());
-                case Access.Write _ -> isInDoubt = true;
-                case Access.Read read -> written.add(read.version());
-                case Access.Doubt doubt -> {
+                case KeyAccess.Write write when write.version() > 0 -> written.add(write.version());
+                case KeyAccess.Write _ -> isInDoubt = true;
+                case KeyAccess.Read read -> written.add(read.version());
+                case KeyAccess.Doubt doubt -> {
                     isInDoubt = true;
-                    mayHaveBeenDeleted |= doubt.change() instanceof Access.Change.Remove;
+                    mayHaveBeenDeleted |= doubt.change() instanceof KeyAccess.Change.Remove;
                 }
                 default -> {}
             }
@@ -75,7 +75,7 @@ final class TriggerCheck {
 
     private TriggerCheck() {}
 
-    static List<Violation> of(List<Call> calls, List<Access> accesses) {
+    static List<Violation> of(List<Call> calls, List<KeyAccess> accesses) {
         Map<Request.Tally, Call> lastReads = new HashMap<>();
         List<Call> triggers = new ArrayList<>();
         for (Call call : calls) {
@@ -113,7 +113,7 @@ final class TriggerCheck {
      * event may be waiting for a busy node. If none has lately been busy, it is timed from the write that caused it. Its
      * object is written just once, so it has no other invocation to wait for.
      */
-    static List<Violation> lateAmong(List<Call> calls, Conditions conditions, List<Saturation> saturations) {
+    static List<Violation> lateAmong(List<Call> calls, FaultConditions conditions, List<Saturation> saturations) {
         Map<String, Call> writes = new HashMap<>();
         Map<Request.Tally, Long> seenRunning = new HashMap<>();
         Map<String, Violation> late = new TreeMap<>();

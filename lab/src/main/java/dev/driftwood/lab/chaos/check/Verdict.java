@@ -22,7 +22,7 @@ import java.util.stream.Stream;
 
 /** What the checks make of a history. The violations are in order of gravity, then of time. */
 public record Verdict(
-        List<Violation> violations, Figures figures, List<Bystanders> bystanders, List<WitnessWait> excuses) {
+        List<Violation> violations, CampaignCounts figures, List<Bystanders> bystanders, List<WitnessWait> excuses) {
     /** Of valid accepted invocations, while a majority is reachable. Failing everything is no way to pass. */
     private static final double LEAST_SUCCESS_WITH_MAJORITY = 0.999;
 
@@ -41,18 +41,18 @@ public record Verdict(
                 .orElseThrow(() -> new LabException("the history has no audit: its recording did not finish"));
         List<Call> calls = history.calls();
         List<Invocation> invocations = Invocation.among(calls);
-        var conditions = Conditions.of(history);
+        var conditions = FaultConditions.of(history);
         var audit = new AuditCheck(audited, calls, conditions.topology());
         var deployments = new DeploymentCheck(calls);
         var violations = new ArrayList<Violation>();
-        var accesses = new ArrayList<Access>();
+        var accesses = new ArrayList<KeyAccess>();
 
         for (Invocation invocation : invocations) {
             violations.addAll(OutcomeCheck.of(invocation, conditions));
             CompletionCheck.of(invocation, conditions).ifPresent(violations::add);
             violations.addAll(audit.of(invocation));
             deployments.of(invocation).ifPresent(violations::add);
-            Replay.of(invocation).ifPresent(replay -> {
+            ScriptReplay.of(invocation).ifPresent(replay -> {
                 violations.addAll(replay.violations);
                 accesses.addAll(replay.accesses);
             });
@@ -67,7 +67,7 @@ public record Verdict(
                     .forEach(accesses::add);
         }
         accesses.stream()
-                .collect(groupingBy(Access::key, TreeMap::new, toList()))
+                .collect(groupingBy(KeyAccess::key, TreeMap::new, toList()))
                 .forEach((key, ofKey) -> {
                     violations.addAll(audit.of(key, ofKey));
                     violations.addAll(KeyCheck.of(key, ofKey));
@@ -84,7 +84,7 @@ public record Verdict(
         }
 
         List<Call> load = calls.stream().filter(call -> !audit.covers(call)).toList();
-        Figures figures = Figures.of(load, history.faults().size(), invocations, conditions);
+        CampaignCounts figures = CampaignCounts.of(load, history.faults().size(), invocations, conditions);
         violations.addAll(checkProgress(figures, audited));
         var isolation = new IsolationCheck(history, load, invocations, onTime);
         violations.addAll(isolation.violations());
@@ -98,15 +98,16 @@ public record Verdict(
         return violations.isEmpty();
     }
 
-    private static NavigableSet<String> writtenKeys(List<Call> calls, List<Access> byFunctions) {
+    private static NavigableSet<String> writtenKeys(List<Call> calls, List<KeyAccess> byFunctions) {
         Stream<String> byClients = calls.stream()
                 .map(Call::request)
                 .filter(Request.Put.class::isInstance)
                 .map(Request::subject);
-        return Stream.concat(byClients, byFunctions.stream().map(Access::key)).collect(toCollection(TreeSet::new));
+        return Stream.concat(byClients, byFunctions.stream().map(KeyAccess::key))
+                .collect(toCollection(TreeSet::new));
     }
 
-    private static List<Violation> checkProgress(Figures figures, Span audit) {
+    private static List<Violation> checkProgress(CampaignCounts figures, Span audit) {
         var shortfalls = new ArrayList<String>();
         if (!figures.withMajority().reaches(LEAST_SUCCESS_WITH_MAJORITY)) {
             shortfalls.add("with a majority, only " + figures.withMajority() + " accepted invocations succeeded");

@@ -38,7 +38,7 @@ final class DataFaults {
 
     private DataFaults() {}
 
-    static void emptyDisk(Scene scene) {
+    static void emptyDisk(FaultContext scene) {
         scene.destroy(scene.holdersOfAWrite().stream(), node -> {
             scene.stage().kill(node);
             erase(node);
@@ -47,7 +47,7 @@ final class DataFaults {
     }
 
     /** The copy is taken file by file while the node runs. */
-    static void oldDisk(Scene scene) {
+    static void oldDisk(FaultContext scene) {
         scene.take(scene.storage()).ifPresent(node -> {
             Path copy = node.copyData();
             letTheCopyAge(scene);
@@ -60,7 +60,7 @@ final class DataFaults {
     }
 
     /** The copy is from before the first fault, and so may be of a member that has been replaced since. */
-    static void oldestDisk(Scene scene) {
+    static void oldestDisk(FaultContext scene) {
         Map<LabNode, Path> copies = scene.stage().firstCopies();
         scene.destroy(scene.storage().filter(copies::containsKey), node -> {
             stopWithOrWithoutAReboot(scene, node);
@@ -73,13 +73,13 @@ final class DataFaults {
      * A and B save writes while C is away. B forgets them, and A falls asleep as C returns. B and C look like a
      * majority, and must not act as one.
      */
-    static void forgetfulMajority(Scene scene, double leastSeconds, double mostSeconds) {
+    static void forgetfulMajority(FaultContext scene, double leastSeconds, double mostSeconds) {
         var holders = new ArrayList<>(scene.holdersOfAWrite());
         Collections.shuffle(holders, scene.random());
         LabNode a = holders.get(0);
         LabNode b = holders.get(1);
         LabNode c = holders.get(2);
-        Stage stage = scene.stage();
+        FaultableCluster stage = scene.stage();
         Runnable story = () -> {
             stage.kill(c);
             Path copy = b.copyData();
@@ -99,7 +99,7 @@ final class DataFaults {
     }
 
     /** The same story about one key. It is saved after B's copy, and A sleeps until a read of it has been answered. */
-    static void forgottenWrite(Scene scene) {
+    static void forgottenWrite(FaultContext scene) {
         Workload workload = scene.workload();
         String key = workload.unusedKey();
         var holders = new ArrayList<>(scene.holdersOf(key));
@@ -107,7 +107,7 @@ final class DataFaults {
         LabNode a = holders.get(0);
         LabNode b = holders.get(1);
         LabNode c = holders.get(2);
-        Stage stage = scene.stage();
+        FaultableCluster stage = scene.stage();
         Runnable story = () -> {
             stage.kill(c);
             Path copy = b.copyData();
@@ -123,14 +123,14 @@ final class DataFaults {
         scene.destroy(b, () -> scene.impair(List.of(a, c), story));
     }
 
-    static void flipBitsInObjects(Scene scene) {
+    static void flipBitsInObjects(FaultContext scene) {
         scene.strike(rotting(scene), node -> {
             flip(files(node.dataDir().resolve("objects"), scene).limit(OBJECTS_FLIPPED), scene.random());
             scene.hold(3, 6);
         });
     }
 
-    static void flipBitsInLogs(Scene scene) {
+    static void flipBitsInLogs(FaultContext scene) {
         scene.destroy(rotting(scene), node -> {
             scene.stage().kill(node);
             Stream<Path> logs = files(node.dataDir().resolve("members"), scene)
@@ -142,13 +142,13 @@ final class DataFaults {
     }
 
     /** A flipped bit may lie unnoticed for long. They all go to one node, so that no two copies of anything rot. */
-    private static Stream<LabNode> rotting(Scene scene) {
+    private static Stream<LabNode> rotting(FaultContext scene) {
         return scene.stage().nodes().stream()
                 .filter(node -> node.role() == Role.STORAGE)
                 .limit(1);
     }
 
-    static void letTheCopyAge(Scene scene) {
+    static void letTheCopyAge(FaultContext scene) {
         switch (scene.random().nextInt(4)) {
             case 0 -> scene.hold(0, 0.2);
             case 1 -> scene.hold(0.2, 5);
@@ -156,7 +156,7 @@ final class DataFaults {
         }
     }
 
-    static void stopWithOrWithoutAReboot(Scene scene, LabNode node) {
+    static void stopWithOrWithoutAReboot(FaultContext scene, LabNode node) {
         scene.stage().kill(node);
         if (scene.random().nextBoolean()) {
             node.powerOff();
@@ -179,7 +179,7 @@ final class DataFaults {
     }
 
     /** In a random order. */
-    private static Stream<Path> files(Path folder, Scene scene) {
+    private static Stream<Path> files(Path folder, FaultContext scene) {
         while (true) {
             try (var all = Files.walk(folder)) {
                 var files = new ArrayList<>(all.filter(Files::isRegularFile).toList());

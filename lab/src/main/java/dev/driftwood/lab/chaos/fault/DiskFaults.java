@@ -15,27 +15,27 @@ final class DiskFaults {
 
     private DiskFaults() {}
 
-    static void losePower(Scene scene) {
+    static void losePower(FaultContext scene) {
         scene.strike(scene.holdersOfAWrite().stream(), node -> blackOut(scene, List.of(node)));
     }
 
-    static void losePowerEverywhere(Scene scene) {
+    static void losePowerEverywhere(FaultContext scene) {
         List<LabNode> all = scene.shuffled();
         scene.impair(all, () -> blackOut(scene, all));
     }
 
-    static void nearlyFill(Scene scene) {
+    static void nearlyFill(FaultContext scene) {
         scene.strike(scene.storage(), node -> fill(scene, node, NEARLY_FULL));
     }
 
-    static void fill(Scene scene) {
+    static void fill(FaultContext scene) {
         scene.strike(scene.storage(), node -> fill(scene, node, new ByteSize(0)));
         scene.hold(2, 3);
     }
 
     /** A shard loses its leader while one or both of its other disks are full. */
-    static void electOnAFullDisk(Scene scene) {
-        Stage stage = scene.stage();
+    static void electOnAFullDisk(FaultContext scene) {
+        FaultableCluster stage = scene.stage();
         List<LabNode> holders = scene.holdersOfAWrite();
         List<LabNode> full = holders.subList(1, scene.random().nextInt(2, 4));
         stage.impair(FaultKind.FULL_DISK.label(), full, () -> {
@@ -51,7 +51,7 @@ final class DiskFaults {
     }
 
     /** For longer than an invocation may take. They stay reachable, so nothing excuses a late outcome. */
-    static void slowTwo(Scene scene) {
+    static void slowTwo(FaultContext scene) {
         List<LabNode> victims = scene.holdersOfAWrite().subList(0, 2);
         scene.stage().impair(FaultKind.SLOW_DISK.label(), victims, () -> {
             victims.forEach(node -> node.slowDisk(SLOW));
@@ -60,7 +60,7 @@ final class DiskFaults {
         });
     }
 
-    static void slow(Scene scene) {
+    static void slow(FaultContext scene) {
         scene.strike(scene.storage(), node -> {
             node.slowDisk(SLOW);
             scene.hold(5, 15);
@@ -68,7 +68,7 @@ final class DiskFaults {
         });
     }
 
-    static void stall(Scene scene) {
+    static void stall(FaultContext scene) {
         scene.strike(scene.storage(), node -> {
             LoopDisk disk = scene.stage().diskOf(node);
             disk.freeze();
@@ -77,7 +77,7 @@ final class DiskFaults {
         });
     }
 
-    private static void fill(Scene scene, LabNode node, ByteSize free) {
+    private static void fill(FaultContext scene, LabNode node, ByteSize free) {
         LoopDisk disk = scene.stage().diskOf(node);
         disk.fillUpTo(free);
         scene.hold(5, 15);
@@ -85,7 +85,7 @@ final class DiskFaults {
     }
 
     /** The process stops first, so that it does not live to see its disk fail. */
-    static void cutPower(Stage stage, LabNode node) {
+    static void cutPower(FaultableCluster stage, LabNode node) {
         stage.excuse(node);
         node.pause();
         stage.diskOf(node).cutPower();
@@ -94,8 +94,8 @@ final class DiskFaults {
         node.powerOff();
     }
 
-    private static void blackOut(Scene scene, List<LabNode> nodes) {
-        Stage stage = scene.stage();
+    private static void blackOut(FaultContext scene, List<LabNode> nodes) {
+        FaultableCluster stage = scene.stage();
         Parallel.forEach(nodes, node -> cutPower(stage, node));
         scene.hold(0, 4);
         nodes.forEach(stage::start);

@@ -107,7 +107,7 @@ public enum FaultKind {
                         .contains(this);
     }
 
-    void make(Scene scene) {
+    void make(FaultContext scene) {
         switch (this) {
             case KILL -> ProcessFaults.kill(scene);
             case KILL_LEADER_AFTER_WRITE -> ProcessFaults.killLeaderAfterWrite(scene);

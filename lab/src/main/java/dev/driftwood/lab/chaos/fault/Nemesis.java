@@ -1,11 +1,11 @@
 package dev.driftwood.lab.chaos.fault;
 
-import dev.driftwood.cluster.Deadline;
+import dev.driftwood.base.Deadline;
 import dev.driftwood.lab.Parallel;
-import dev.driftwood.lab.chaos.fault.Schedule.Card;
+import dev.driftwood.lab.chaos.fault.FaultSchedule.Card;
 import dev.driftwood.lab.chaos.workload.Workload;
 import dev.driftwood.lab.cluster.LabNode;
-import dev.driftwood.lab.host.Rights;
+import dev.driftwood.lab.host.HostPrivileges;
 import java.time.Duration;
 import java.util.EnumSet;
 import java.util.List;
@@ -16,13 +16,13 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 
 /** Plays a schedule on a stage. */
-public record Nemesis(Stage stage, Workload workload, Consumer<String> progress) {
+public record Nemesis(FaultableCluster stage, Workload workload, Consumer<String> progress) {
     private static final double LONGEST_LEAD_IN_SECONDS = 3;
 
     /** Begins rounds for so long, and returns when the last is over or the cluster is stuck. */
     public void run(Set<FaultKind> wanted, long seed, Duration length) {
         Set<FaultKind> kinds = possible(wanted);
-        var schedule = new Schedule(kinds, seed);
+        var schedule = new FaultSchedule(kinds, seed);
         if (kinds.contains(FaultKind.OLDEST_DISK)) {
             stage.keepCopies();
         }
@@ -36,11 +36,11 @@ public record Nemesis(Stage stage, Workload workload, Consumer<String> progress)
             }
             Set<LabNode> taken = ConcurrentHashMap.newKeySet();
             if (kinds.contains(FaultKind.SPLIT) && round.getFirst().kind() != FaultKind.SPLIT) {
-                var scene = new Scene(FaultKind.SPLIT, stage, splits.split(), taken, workload);
+                var scene = new FaultContext(FaultKind.SPLIT, stage, splits.split(), taken, workload);
                 Thread.startVirtualThread(() -> SplitFaults.splitMeanwhile(scene));
             }
             Parallel.forEach(round, card -> {
-                var scene = new Scene(card.kind(), stage, new SplittableRandom(card.seed()), taken, workload);
+                var scene = new FaultContext(card.kind(), stage, new SplittableRandom(card.seed()), taken, workload);
                 scene.hold(0, LONGEST_LEAD_IN_SECONDS);
                 unless(stuck, () -> card.kind().make(scene));
             });
@@ -52,7 +52,7 @@ public record Nemesis(Stage stage, Workload workload, Consumer<String> progress)
             if (!stuck.get()) {
                 action.run();
             }
-        } catch (Stage.Stuck e) {
+        } catch (FaultableCluster.Stuck e) {
             progress.accept(String.valueOf(e.getMessage()));
             stuck.set(true);
         }
@@ -61,7 +61,7 @@ public record Nemesis(Stage stage, Workload workload, Consumer<String> progress)
     private Set<FaultKind> possible(Set<FaultKind> wanted) {
         Set<FaultKind> kinds = EnumSet.noneOf(FaultKind.class);
         for (FaultKind kind : wanted) {
-            if ((kind.needsRoot() && !Rights.overNetwork()) || (kind.needsOwnDisks() && !stage.hasDisks())) {
+            if ((kind.needsRoot() && !HostPrivileges.overNetwork()) || (kind.needsOwnDisks() && !stage.hasDisks())) {
                 progress.accept("leaving out " + kind.label() + ", which needs root"
                         + (kind.needsOwnDisks() ? " and loop devices" : ""));
             } else {

@@ -2,14 +2,14 @@ package dev.driftwood.lab.chaos.fault;
 
 import static java.util.stream.Collectors.groupingBy;
 
-import dev.driftwood.cluster.Deadline;
+import dev.driftwood.base.Deadline;
 import dev.driftwood.lab.LabException;
 import dev.driftwood.lab.Parallel;
 import dev.driftwood.lab.chaos.history.Event;
 import dev.driftwood.lab.chaos.history.Span;
 import dev.driftwood.lab.chaos.workload.Workload;
-import dev.driftwood.lab.cluster.Cut;
 import dev.driftwood.lab.cluster.LabNode;
+import dev.driftwood.lab.cluster.NetworkCut;
 import dev.driftwood.lab.cluster.Role;
 import java.time.Duration;
 import java.util.HashSet;
@@ -89,17 +89,17 @@ public final class Outages {
     }
 
     private final Plan plan;
-    private final Stage stage;
+    private final FaultableCluster stage;
     private final Workload workload;
-    private final Scene scene;
+    private final FaultContext scene;
     private int outages;
 
-    public Outages(Plan plan, Stage stage, Workload workload) {
+    public Outages(Plan plan, FaultableCluster stage, Workload workload) {
         this.plan = plan;
         this.stage = stage;
         this.workload = workload;
-        this.scene =
-                new Scene(FaultKind.EMPTY_DISK, stage, new SplittableRandom(plan.seed()), new HashSet<>(), workload);
+        this.scene = new FaultContext(
+                FaultKind.EMPTY_DISK, stage, new SplittableRandom(plan.seed()), new HashSet<>(), workload);
     }
 
     /** Returns when the last outage is over, or the cluster is stuck. */
@@ -107,7 +107,7 @@ public final class Outages {
         try {
             age();
             plan.targets().forEach(this::strike);
-        } catch (Stage.Stuck e) {
+        } catch (FaultableCluster.Stuck e) {
             stage.note(String.valueOf(e.getMessage()));
         }
     }
@@ -173,9 +173,9 @@ public final class Outages {
     /** A rack stays connected within itself. Other victims also lose one another, or they would be a majority. */
     private void cutOff(String what, List<LabNode> victims) {
         if (what.equals("rack")) {
-            stage.cluster.cut(Cut.isolate(victims.getFirst().rack()));
+            stage.cluster.cut(NetworkCut.isolate(victims.getFirst().rack()));
         } else {
-            victims.forEach(node -> stage.cluster.cut(Cut.isolate(node.name())));
+            victims.forEach(node -> stage.cluster.cut(NetworkCut.isolate(node.name())));
         }
     }
 
@@ -189,7 +189,7 @@ public final class Outages {
                 hold();
                 workload.lookUpUnfinished();
                 declaredLost.set(!stage.hasAsMembers(victims));
-            } catch (Stage.Stuck e) {
+            } catch (FaultableCluster.Stuck e) {
                 end.run();
                 throw e;
             }

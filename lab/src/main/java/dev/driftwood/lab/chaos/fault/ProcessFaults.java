@@ -13,22 +13,22 @@ final class ProcessFaults {
 
     private ProcessFaults() {}
 
-    static void kill(Scene scene) {
+    static void kill(FaultContext scene) {
         scene.strike(scene.shuffled().stream(), node -> killFor(scene, List.of(node), 0, 8));
     }
 
-    static void killLeaderAfterWrite(Scene scene) {
+    static void killLeaderAfterWrite(FaultContext scene) {
         scene.strike(scene.holdersOfAWrite().stream(), node -> killFor(scene, List.of(node), 0, 8));
     }
 
-    static void killAll(Scene scene) {
+    static void killAll(FaultContext scene) {
         List<LabNode> all = scene.shuffled();
         scene.impair(all, () -> killFor(scene, all, 0, 3));
     }
 
     /** Every node goes down, and one or two stay so for longer than an invocation may take. */
-    static void restartWithoutSome(Scene scene, Consumer<LabNode> stop) {
-        Stage stage = scene.stage();
+    static void restartWithoutSome(FaultContext scene, Consumer<LabNode> stop) {
+        FaultableCluster stage = scene.stage();
         List<LabNode> away = scene.storage().limit(scene.random().nextInt(1, 3)).toList();
         List<LabNode> rest =
                 stage.nodes().stream().filter(node -> !away.contains(node)).toList();
@@ -46,7 +46,7 @@ final class ProcessFaults {
     }
 
     /** Functions want several times the memory that the nodes have. Any node may run one, so all may refuse work. */
-    static void pressMemory(Scene scene) {
+    static void pressMemory(FaultContext scene) {
         scene.impair(scene.stage().nodes(), () -> {
             for (int wave = 0; wave < WAVES_OF_LARGE_HEAPS; wave++) {
                 scene.workload()
@@ -59,20 +59,20 @@ final class ProcessFaults {
     }
 
     /** Its replicas are made again elsewhere, and then it returns with the old ones. */
-    static void longAbsence(Scene scene) {
-        double lost = (double) Stage.LOST_AFTER.toSeconds();
+    static void longAbsence(FaultContext scene) {
+        double lost = (double) FaultableCluster.LOST_AFTER.toSeconds();
         scene.strike(scene.storage(), node -> killFor(scene, List.of(node), lost + 1, lost + 10));
     }
 
     /** Each node is killed as soon as the last one is ready. */
-    static void churn(Scene scene) {
+    static void churn(FaultContext scene) {
         for (int i = 0; i < KILLS_IN_A_ROW; i++) {
             List<LabNode> victim = List.of(scene.shuffled().getFirst());
             scene.impair(victim, () -> killFor(scene, victim, 0, 2));
         }
     }
 
-    static void terminate(Scene scene) {
+    static void terminate(FaultContext scene) {
         scene.strike(scene.shuffled().stream(), node -> {
             scene.stage().excuse(node);
             node.stop();
@@ -80,12 +80,12 @@ final class ProcessFaults {
         });
     }
 
-    static void pause(Scene scene) {
+    static void pause(FaultContext scene) {
         scene.strike(scene.shuffled().stream(), node -> pauseFor(scene, node, 0.5, 12));
     }
 
     /** Longer than every timeout. The attempt that it was running wakes long after another has finished. */
-    static void longPauseAfterWrite(Scene scene) {
+    static void longPauseAfterWrite(FaultContext scene) {
         scene.strike(scene.holdersOfAWrite().stream(), node -> pauseFor(scene, node, 23, 40));
     }
 
@@ -93,7 +93,7 @@ final class ProcessFaults {
      * Two or three holders of a key get a sliver of a core each, for longer than an invocation may take. They stay alive
      * and reachable, so nothing excuses a late outcome.
      */
-    static void starve(Scene scene, double leastCores, double mostCores) {
+    static void starve(FaultContext scene, double leastCores, double mostCores) {
         List<LabNode> victims =
                 scene.holdersOfAWrite().subList(0, scene.random().nextInt(3) == 0 ? 2 : 3);
         double cores = scene.random().nextDouble(leastCores, mostCores);
@@ -108,7 +108,7 @@ final class ProcessFaults {
         scene.hold(5, 10);
     }
 
-    static void joinAndDrain(Scene scene) {
+    static void joinAndDrain(FaultContext scene) {
         replace(scene, _ -> {});
     }
 
@@ -117,8 +117,8 @@ final class ProcessFaults {
      *
      * @param meanwhile is given the old node as it begins to drain
      */
-    static void replace(Scene scene, Consumer<LabNode> meanwhile) {
-        Stage stage = scene.stage();
+    static void replace(FaultContext scene, Consumer<LabNode> meanwhile) {
+        FaultableCluster stage = scene.stage();
         scene.take(scene.storage()).ifPresent(old -> {
             LabNode newcomer = stage.cluster.addNode(Role.STORAGE, old.rack());
             scene.taken().add(newcomer);
@@ -130,7 +130,7 @@ final class ProcessFaults {
         });
     }
 
-    private static void drain(Stage stage, LabNode node) {
+    private static void drain(FaultableCluster stage, LabNode node) {
         String request = "/v1/nodes/" + node.name() + "/drain";
         stage.await(node.name(), "drain", () -> {
             stage.ask(client -> client.send("POST", request));
@@ -141,13 +141,13 @@ final class ProcessFaults {
         });
     }
 
-    private static void killFor(Scene scene, List<LabNode> nodes, double leastSeconds, double mostSeconds) {
+    private static void killFor(FaultContext scene, List<LabNode> nodes, double leastSeconds, double mostSeconds) {
         Parallel.forEach(nodes, scene.stage()::kill);
         scene.hold(leastSeconds, mostSeconds);
         nodes.forEach(scene.stage()::start);
     }
 
-    private static void pauseFor(Scene scene, LabNode node, double leastSeconds, double mostSeconds) {
+    private static void pauseFor(FaultContext scene, LabNode node, double leastSeconds, double mostSeconds) {
         node.pause();
         scene.hold(leastSeconds, mostSeconds);
         node.resume();

@@ -1,18 +1,6 @@
 package dev.driftwood.lab.chaos.fault;
 
 import com.google.protobuf.ByteString;
-import dev.driftwood.cluster.consensus.NotApplied;
-import dev.driftwood.cluster.consensus.Roster;
-import dev.driftwood.cluster.consensus.TableView;
-import dev.driftwood.cluster.consensus.ratis.LogFolder;
-import dev.driftwood.cluster.consensus.state.Machines;
-import dev.driftwood.cluster.consensus.state.State;
-import dev.driftwood.cluster.consensus.state.StateMemory;
-import dev.driftwood.cluster.consensus.wire.Batch;
-import dev.driftwood.cluster.identity.NodeId;
-import dev.driftwood.cluster.map.ClusterMap;
-import dev.driftwood.cluster.map.Group;
-import dev.driftwood.cluster.map.MapCache;
 import dev.driftwood.cluster.membership.MapMachine;
 import dev.driftwood.invocation.home.HomeMachine;
 import dev.driftwood.lab.LabException;
@@ -20,6 +8,18 @@ import dev.driftwood.lab.chaos.history.Digest;
 import dev.driftwood.lab.chaos.history.Event;
 import dev.driftwood.lab.chaos.history.Span;
 import dev.driftwood.lab.cluster.LabNode;
+import dev.driftwood.net.identity.NodeId;
+import dev.driftwood.replication.CommittedMembers;
+import dev.driftwood.replication.NotApplied;
+import dev.driftwood.replication.TableView;
+import dev.driftwood.replication.map.ClusterMap;
+import dev.driftwood.replication.map.GroupPlacement;
+import dev.driftwood.replication.map.MapCache;
+import dev.driftwood.replication.ratis.RaftLogFolder;
+import dev.driftwood.replication.state.MachineRegistry;
+import dev.driftwood.replication.state.ReplicaDatabase;
+import dev.driftwood.replication.state.RocksMemoryBudget;
+import dev.driftwood.replication.wire.Batch;
 import dev.driftwood.store.catalog.CatalogMachine;
 import dev.driftwood.store.heat.ObjectHeat;
 import dev.driftwood.store.outbox.OutboxMachine;
@@ -51,18 +51,18 @@ final class ReplicaFiles {
     private static final long STATE_MEMORY_BYTES = 64 << 20;
     private static final SizeInBytes LARGEST_ENTRY = SizeInBytes.valueOf(64 << 20);
 
-    private final StateMemory memory;
-    private final Machines machines = new Machines();
+    private final RocksMemoryBudget memory;
+    private final MachineRegistry machines = new MachineRegistry();
     private final List<Event> found = new ArrayList<>();
 
     /** @param log the entries that follow the state */
-    private record Copy(NodeId member, State state, NavigableMap<Long, LogEntryProto> log) {
+    private record Copy(NodeId member, ReplicaDatabase state, NavigableMap<Long, LogEntryProto> log) {
         long lastIndex() {
             return log.isEmpty() ? state.applied().getIndex() : log.lastKey();
         }
     }
 
-    private ReplicaFiles(StateMemory memory) {
+    private ReplicaFiles(RocksMemoryBudget memory) {
         this.memory = memory;
         List.of(
                         new MapMachine(),
@@ -76,14 +76,14 @@ final class ReplicaFiles {
     /** A replica for each voter that the newest map names, or an incident if that cannot be read. */
     static List<Event> of(List<LabNode> nodes) {
         Map<String, Path> folders = nodes.stream().collect(Collectors.toMap(LabNode::name, LabNode::dataDir));
-        try (var memory = new StateMemory(STATE_MEMORY_BYTES)) {
+        try (var memory = new RocksMemoryBudget(STATE_MEMORY_BYTES)) {
             ClusterMap newest = ClusterMap.NONE;
             for (Path folder : folders.values()) {
                 ClusterMap map = new MapCache(folder).current();
                 newest = map.epoch() > newest.epoch() ? map : newest;
             }
             var files = new ReplicaFiles(memory);
-            for (Group group : newest.groups()) {
+            for (GroupPlacement group : newest.groups()) {
                 files.read(group, folders);
             }
             return files.found;
@@ -92,7 +92,7 @@ final class ReplicaFiles {
         }
     }
 
-    private void read(Group group, Map<String, Path> folders) throws IOException, NotApplied {
+    private void read(GroupPlacement group, Map<String, Path> folders) throws IOException, NotApplied {
         var copies = new ArrayList<Copy>();
         try {
             for (NodeId voter : group.voters()) {
@@ -121,10 +121,10 @@ final class ReplicaFiles {
         }
     }
 
-    private Copy open(Group group, NodeId member, Path folder) throws IOException {
+    private Copy open(GroupPlacement group, NodeId member, Path folder) throws IOException {
         var log = new TreeMap<Long, LogEntryProto>();
-        var state = new State(group.id(), folder.resolve("state"), memory);
-        try (var files = Files.list(new LogFolder(group.id(), folder).home().resolve("current"))) {
+        var state = new ReplicaDatabase(group.id(), folder.resolve("state"), memory);
+        try (var files = Files.list(new RaftLogFolder(group.id(), folder).home().resolve("current"))) {
             for (Path file : files.toList()) {
                 LogSegmentPath segment = LogSegmentPath.matchLogSegment(file);
                 if (segment != null) {
@@ -141,8 +141,8 @@ final class ReplicaFiles {
         return new Copy(member, state, log.tailMap(state.applied().getIndex(), false));
     }
 
-    private Event.Replica describe(Group group, Copy copy, long upTo) throws IOException, NotApplied {
-        State state = copy.state;
+    private Event.Replica describe(GroupPlacement group, Copy copy, long upTo) throws IOException, NotApplied {
+        ReplicaDatabase state = copy.state;
         RaftConfigurationProto last = LogEntryProto.parseFrom(
                         state.applied().getConfiguration().toByteArray())
                 .getConfigurationEntry();
@@ -162,14 +162,14 @@ final class ReplicaFiles {
                 group.isSettled() ? namesOf(Set.copyOf(group.voters())) : List.of());
     }
 
-    private void apply(LogEntryProto entry, State state) throws IOException {
+    private void apply(LogEntryProto entry, ReplicaDatabase state) throws IOException {
         if (entry.hasConfigurationEntry()) {
             RaftConfigurationProto members = entry.getConfigurationEntry();
-            Roster before = state.context().roster();
-            var after =
-                    new Roster(entry.getIndex(), nodesIn(members.getPeersList()), nodesIn(members.getListenersList()));
+            CommittedMembers before = state.context().roster();
+            var after = new CommittedMembers(
+                    entry.getIndex(), nodesIn(members.getPeersList()), nodesIn(members.getListenersList()));
             boolean stands = members.getOldPeersCount() > 0
-                    || before.equals(new Roster(before.index(), after.voters(), after.listeners()));
+                    || before.equals(new CommittedMembers(before.index(), after.voters(), after.listeners()));
             state.applyConfiguration(
                     entry.getTerm(),
                     entry.getIndex(),
@@ -183,9 +183,9 @@ final class ReplicaFiles {
     }
 
     /** A row's key begins with its machine's number. */
-    private static Map<Integer, Digest> digestsOf(State state) throws NotApplied {
+    private static Map<Integer, Digest> digestsOf(ReplicaDatabase state) throws NotApplied {
         var digests = new TreeMap<Integer, Digest>();
-        try (State.Export rows = state.export()) {
+        try (ReplicaDatabase.Export rows = state.export()) {
             while (rows.hasNext()) {
                 TableView.Entry row = rows.next();
                 var crc = new CRC32();

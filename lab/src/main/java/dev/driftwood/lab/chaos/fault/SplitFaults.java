@@ -16,13 +16,13 @@ final class SplitFaults {
     /** Shards never merge, and a long campaign must not drown its few nodes in them. */
     private static final int MOST_SHARDS_PER_NODE = 12;
 
-    private static final List<BiConsumer<Scene, String>> STRIKES =
+    private static final List<BiConsumer<FaultContext, String>> STRIKES =
             List.of(SplitFaults::sleepThrough, SplitFaults::killEvery, SplitFaults::pauseOne, SplitFaults::rollBack);
 
     private SplitFaults() {}
 
     /** Impairs no node, so every promise is due in full. */
-    static void splitMeanwhile(Scene scene) {
+    static void splitMeanwhile(FaultContext scene) {
         scene.hold(0, 6);
         long nodes = scene.stage().nodes().stream()
                 .filter(node -> node.role() == Role.STORAGE)
@@ -39,22 +39,22 @@ final class SplitFaults {
         }
     }
 
-    static void strikeSplits(Scene scene) {
+    static void strikeSplits(FaultContext scene) {
         killOne(scene, target(scene));
         STRIKES.get(scene.random().nextInt(STRIKES.size())).accept(scene, target(scene));
     }
 
     /** Half the time, the leader. */
-    private static void killOne(Scene scene, String key) {
+    private static void killOne(FaultContext scene, String key) {
         List<LabNode> holders = scene.holdersOf(key);
         killDuring(scene, key, List.of(scene.random().nextBoolean() ? holders.getFirst() : holders.getLast()));
     }
 
-    private static void killEvery(Scene scene, String key) {
+    private static void killEvery(FaultContext scene, String key) {
         killDuring(scene, key, scene.holdersOf(key));
     }
 
-    private static void killDuring(Scene scene, String key, List<LabNode> victims) {
+    private static void killDuring(FaultContext scene, String key, List<LabNode> victims) {
         splitAndWaitAMoment(scene, key);
         scene.impair(victims, () -> {
             Parallel.forEach(victims, scene.stage()::kill);
@@ -63,7 +63,7 @@ final class SplitFaults {
         });
     }
 
-    private static void pauseOne(Scene scene, String key) {
+    private static void pauseOne(FaultContext scene, String key) {
         LabNode leader = scene.holdersOf(key).getFirst();
         splitAndWaitAMoment(scene, key);
         scene.impair(List.of(leader), () -> {
@@ -74,7 +74,7 @@ final class SplitFaults {
     }
 
     /** One holder misses the whole split, and is needed for a majority as soon as it is back. */
-    private static void sleepThrough(Scene scene, String key) {
+    private static void sleepThrough(FaultContext scene, String key) {
         List<LabNode> holders = scene.holdersOf(key);
         LabNode sleeper = holders.getLast();
         scene.impair(List.of(sleeper), () -> {
@@ -91,7 +91,7 @@ final class SplitFaults {
     }
 
     /** A holder comes back with a disk from before the split. */
-    private static void rollBack(Scene scene, String key) {
+    private static void rollBack(FaultContext scene, String key) {
         scene.stage().awaitSettled();
         LabNode node = scene.holdersOf(key).getLast();
         Path copy = node.copyData();
@@ -105,19 +105,19 @@ final class SplitFaults {
     }
 
     /** A key that is being written, or one anywhere, since every shard is home to some invocations. */
-    private static String target(Scene scene) {
+    private static String target(FaultContext scene) {
         return scene.random().nextBoolean()
                 ? scene.workload().awaitAWrite()
                 : "any/" + scene.random().nextLong();
     }
 
-    private static void splitAndWaitAMoment(Scene scene, String key) {
+    private static void splitAndWaitAMoment(FaultContext scene, String key) {
         split(scene, key);
         scene.hold(0, SPLIT_SECONDS);
     }
 
     /** Returns once the split has begun, or was refused, as it is while the shard moves. */
-    private static void split(Scene scene, String key) {
+    private static void split(FaultContext scene, String key) {
         scene.stage()
                 .ask(client -> client.send("POST", "/v1/objects/" + key + "/split"))
                 .ifPresent(reply -> scene.stage().note("split: " + reply.text().strip()));

@@ -185,7 +185,7 @@ public final class Clients {
         });
     }
 
-    public Reply invoke(Target node, Order order, boolean async) {
+    public Reply invoke(Target node, PlannedInvocation order, boolean async) {
         var request = new Request.Invoke(order.id(), order.function(), order.script(), async, order.result());
         return call(
                 node,

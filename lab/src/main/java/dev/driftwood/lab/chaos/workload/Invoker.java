@@ -1,6 +1,6 @@
 package dev.driftwood.lab.chaos.workload;
 
-import dev.driftwood.cluster.Deadline;
+import dev.driftwood.base.Deadline;
 import dev.driftwood.lab.Parallel;
 import dev.driftwood.lab.chaos.history.Reply;
 import dev.driftwood.lab.chaos.history.Reply.Standing;
@@ -25,7 +25,7 @@ record Invoker(Clients clients, RandomGenerator random, RetryPolicy retries) {
         this(clients, random, RetryPolicy.INSISTENT);
     }
 
-    void send(Order order) {
+    void send(PlannedInvocation order) {
         switch (random.nextInt(10)) {
             case 0 -> clients.invoke(impatient(), order, random.nextBoolean());
             case 1 -> race(order, order);
@@ -36,7 +36,7 @@ record Invoker(Clients clients, RandomGenerator random, RetryPolicy retries) {
     }
 
     /** Sends once and waits. It resends only if that brings no outcome. */
-    void await(Target gateway, Order order) {
+    void await(Target gateway, PlannedInvocation order) {
         var sent = new CompletableFuture<Reply>();
         Reply reply = Parallel.alongside(
                 () -> {
@@ -52,7 +52,7 @@ record Invoker(Clients clients, RandomGenerator random, RetryPolicy retries) {
     }
 
     /** Sends two requests under one key through two nodes at once. If they differ, only one may run. */
-    void race(Order one, Order other) {
+    void race(PlannedInvocation one, PlannedInvocation other) {
         var sends = List.of(Map.entry(one, clients.any(random)), Map.entry(other, clients.any(random)));
         List<Reply> replies = Parallel.map(sends, 2, send -> clients.invoke(send.getValue(), send.getKey(), false));
         if (isRefusal(replies.getFirst())) {
@@ -63,7 +63,7 @@ record Invoker(Clients clients, RandomGenerator random, RetryPolicy retries) {
     }
 
     /** Resends and asks until there is an outcome, then asks once more, since that must never change. */
-    void follow(Order order, Reply first) {
+    void follow(PlannedInvocation order, Reply first) {
         if (isRefusal(first) && random.nextBoolean()) {
             return;
         }
@@ -88,7 +88,7 @@ record Invoker(Clients clients, RandomGenerator random, RetryPolicy retries) {
     }
 
     /** A waiting client is not told when it was accepted, and the time to an outcome runs from then. */
-    private void lookUpUntil(Future<Reply> sent, Order order) {
+    private void lookUpUntil(Future<Reply> sent, PlannedInvocation order) {
         while (true) {
             try {
                 sent.get(ONLOOKERS_PAUSE.toMillis(), TimeUnit.MILLISECONDS);

@@ -11,7 +11,7 @@ import java.util.function.UnaryOperator;
  */
 record RoutedCall(
         Clients clients,
-        Shipped shipped,
+        ShippedFunctionCalls shipped,
         UnaryOperator<String> newId,
         RetryPolicy retries,
         String name,
@@ -20,7 +20,8 @@ record RoutedCall(
 
     void run() {
         if (random.nextInt(5) == 0) {
-            Order order = random.nextBoolean() ? shipped.sample(name, keys, random) : shipped.media(name, keys, random);
+            PlannedInvocation order =
+                    random.nextBoolean() ? shipped.sample(name, keys, random) : shipped.media(name, keys, random);
             send(routed(order, order.script().steps().getLast().keys().getFirst()));
             return;
         }
@@ -30,10 +31,15 @@ record RoutedCall(
             default -> keys.own(name);
         };
         var scripts = new Scripts(name, keys, random);
-        Order order =
-                routed(Order.ofProbe(name, random.nextInt(6) == 0 ? scripts.forking(key) : scripts.putting(key)), key);
+        PlannedInvocation order = routed(
+                PlannedInvocation.ofProbe(name, random.nextInt(6) == 0 ? scripts.forking(key) : scripts.putting(key)),
+                key);
         if (random.nextInt(30) == 0) {
-            invoker().race(order, Order.ofProbe(order.id(), new Scripts(name + "+rival", keys, random).putting(key)));
+            invoker()
+                    .race(
+                            order,
+                            PlannedInvocation.ofProbe(
+                                    order.id(), new Scripts(name + "+rival", keys, random).putting(key)));
         } else {
             send(order);
         }
@@ -43,8 +49,8 @@ record RoutedCall(
     }
 
     /** The suffix is only a hint, so some ids have none, and some have a wrong one. */
-    private Order routed(Order order, String output) {
-        Order routed = switch (random.nextInt(10)) {
+    private PlannedInvocation routed(PlannedInvocation order, String output) {
+        PlannedInvocation routed = switch (random.nextInt(10)) {
             case 0 -> order;
             case 1 -> order.routedTo(keys.register(random));
             default -> order.routedTo(output);
@@ -53,7 +59,7 @@ record RoutedCall(
         return routed;
     }
 
-    private void send(Order order) {
+    private void send(PlannedInvocation order) {
         if (random.nextInt(8) == 0) {
             invoker().send(order);
         } else {

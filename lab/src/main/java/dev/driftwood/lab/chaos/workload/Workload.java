@@ -1,6 +1,6 @@
 package dev.driftwood.lab.chaos.workload;
 
-import dev.driftwood.cluster.Deadline;
+import dev.driftwood.base.Deadline;
 import dev.driftwood.lab.Checkout;
 import dev.driftwood.lab.LabException;
 import dev.driftwood.lab.Parallel;
@@ -64,7 +64,7 @@ public final class Workload {
 
     private final Clients clients;
     private final Corpus corpus;
-    private final Shipped shipped;
+    private final ShippedFunctionCalls shipped;
     private final long seed;
     private final Set<String> ids = ConcurrentHashMap.newKeySet();
     private final ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
@@ -78,13 +78,13 @@ public final class Workload {
     private volatile Keys keys = new Keys("chaos-" + tag);
     private volatile String hotKey = keys.logs().getFirst();
     private volatile RetryPolicy retries = RetryPolicy.INSISTENT;
-    private volatile @Nullable Administration administration;
-    private volatile @Nullable Tallies tallies;
+    private volatile @Nullable AdminWorkload administration;
+    private volatile @Nullable TriggerWorkload tallies;
 
     public Workload(Clients clients, Corpus corpus, long seed) {
         this.clients = clients;
         this.corpus = corpus;
-        this.shipped = new Shipped(corpus);
+        this.shipped = new ShippedFunctionCalls(corpus);
         this.seed = seed;
     }
 
@@ -93,7 +93,7 @@ public final class Workload {
         var modules = new TreeMap<String, Path>(Checkout.shippedFunctions());
         modules.put(Request.Invoke.PROBE, Scripts.probe());
         if (traffic == Traffic.RACES) {
-            modules.put(Request.Invoke.COUNTER, Races.compileCounter(scratch));
+            modules.put(Request.Invoke.COUNTER, RaceWorkload.compileCounter(scratch));
         }
         List<Target> nodes = clients.all();
         var turn = new AtomicInteger();
@@ -115,10 +115,10 @@ public final class Workload {
         }
         if (traffic == Traffic.OUTAGE) {
             retries = RetryPolicy.BACKING_OFF;
-            administration = new Administration(clients, this::newId, keys.bucket());
+            administration = new AdminWorkload(clients, this::newId, keys.bucket());
         }
         if (traffic == Traffic.TRIGGERS) {
-            tallies = new Tallies(clients, keys.bucket());
+            tallies = new TriggerWorkload(clients, keys.bucket());
         }
     }
 
@@ -142,14 +142,14 @@ public final class Workload {
                 begin(() -> {
                     switch (traffic) {
                         case MIXED -> runErrand(name, current, own);
-                        case THRONGS -> new Throngs(clients, shipped, this::newId, name, current, own).run();
+                        case THRONGS -> new CrowdWorkload(clients, shipped, this::newId, name, current, own).run();
                         case HOT_KEY -> pileOn(name, current, own);
                         case TRANSFERS -> transfer(name, current, own);
                         case ROUTED -> route(name, current, own);
                         case OUTAGE -> administer(name, current, own);
                         case TRIGGERS -> trigger(name, current, own);
                         case RACES -> race(name, current, own);
-                        case VIRAL -> new Craze(clients, this::newId, name, current, own).run();
+                        case VIRAL -> new ViralWorkload(clients, this::newId, name, current, own).run();
                     }
                     room.release();
                 });
@@ -167,7 +167,8 @@ public final class Workload {
         var random = new SplittableRandom(seed - number);
         String id = newId(tag + "-aim" + number);
         String log = keys.ownLog(id);
-        Order order = Order.ofProbe(id, new Scripts(id, keys, random).lingerAfterAppendingTo(log));
+        PlannedInvocation order =
+                PlannedInvocation.ofProbe(id, new Scripts(id, keys, random).lingerAfterAppendingTo(log));
         var invoker = new Invoker(clients, random.split());
         Target gateway = clients.any(random);
         begin(() -> invoker.follow(order, clients.invoke(gateway, order, false)));
@@ -211,7 +212,7 @@ public final class Workload {
             int number = largeHeaps.size();
             var random = new SplittableRandom(~seed - number);
             String id = newId(tag + "-heap" + number);
-            Order order = Order.ofProbe(id, new Scripts(id, keys, random).withALargeHeap());
+            PlannedInvocation order = PlannedInvocation.ofProbe(id, new Scripts(id, keys, random).withALargeHeap());
             var done = new CompletableFuture<Void>();
             largeHeaps.add(done);
             begin(() -> {
@@ -244,7 +245,7 @@ public final class Workload {
         for (int generation = 0; generation <= keys.generation(); generation++) {
             prefixes.add(keys.ofGeneration(generation).prefix());
         }
-        Span audited = new Audit(clients, shipped::inspect).of(ids, keys.used(), prefixes);
+        Span audited = new FinalAudit(clients, shipped::inspect).of(ids, keys.used(), prefixes);
         Optional.ofNullable(tallies).ifPresent(kept -> kept.audit(keys.used()));
         return new Span(audited.start(), Span.now());
     }
@@ -291,13 +292,14 @@ public final class Workload {
         if (random.nextBoolean()) {
             runErrand(name, keys, random);
         } else {
-            Order order = Order.ofProbe(newId(name), new Scripts(name, keys, random).derivingFrom(hotKey));
+            PlannedInvocation order =
+                    PlannedInvocation.ofProbe(newId(name), new Scripts(name, keys, random).derivingFrom(hotKey));
             new Invoker(clients, random).await(clients.any(random), order);
         }
     }
 
     private void transfer(String name, Keys keys, SplittableRandom random) {
-        var transfers = new Transfers(clients, name, keys, random);
+        var transfers = new TransferWorkload(clients, name, keys, random);
         switch (random.nextInt(100)) {
             case 0, 1, 2 -> transfers.shareAFile();
             case 3 -> transfers.revokeAKey();
@@ -309,7 +311,7 @@ public final class Workload {
         if (random.nextBoolean()) {
             new RoutedCall(clients, shipped, this::newId, retries, name, keys, random).run();
         } else {
-            new Throngs(clients, shipped, this::newId, name, keys, random).run();
+            new CrowdWorkload(clients, shipped, this::newId, name, keys, random).run();
         }
     }
 
@@ -328,7 +330,7 @@ public final class Workload {
     }
 
     private void race(String name, Keys keys, SplittableRandom random) {
-        var races = new Races(clients, this::newId, name, keys, random);
+        var races = new RaceWorkload(clients, this::newId, name, keys, random);
         int permille = random.nextInt(1000);
         if (permille < 4) {
             races.deleteABucketUnderWriters();
@@ -342,7 +344,7 @@ public final class Workload {
     }
 
     private void administer(String name, Keys keys, SplittableRandom random) {
-        Administration owner = Objects.requireNonNull(administration);
+        AdminWorkload owner = Objects.requireNonNull(administration);
         int permille = random.nextInt(1000);
         if (permille < 1) {
             owner.redeploy(name, keys, random);
@@ -363,7 +365,7 @@ public final class Workload {
         if (random.nextBoolean()) {
             clients.get(clients.any(random), key);
         } else {
-            new Invoker(clients, random, retries).send(Order.ofProbe(newId(name), Scripts.reading(key)));
+            new Invoker(clients, random, retries).send(PlannedInvocation.ofProbe(newId(name), Scripts.reading(key)));
         }
     }
 
@@ -374,7 +376,7 @@ public final class Workload {
             if (member == CROWD) {
                 clients.put(clients.any(random), key, drawValue(name, random), Request.ALWAYS);
             }
-            Order order = Order.ofProbe(newId(name + "-" + member), Scripts.studying(key));
+            PlannedInvocation order = PlannedInvocation.ofProbe(newId(name + "-" + member), Scripts.studying(key));
             new Invoker(clients, random, retries).follow(order, clients.invoke(gateway, order, false));
         }
     }
@@ -390,8 +392,8 @@ public final class Workload {
         return name;
     }
 
-    private static Order probe(String id, String author, Keys keys, RandomGenerator random) {
-        return Order.ofProbe(id, new Scripts(author, keys, random).draw());
+    private static PlannedInvocation probe(String id, String author, Keys keys, RandomGenerator random) {
+        return PlannedInvocation.ofProbe(id, new Scripts(author, keys, random).draw());
     }
 
     private static byte[] drawValue(String author, RandomGenerator random) {

@@ -43,7 +43,7 @@ public final class Clips {
                 -frames:v %2$d %5$s -threads 1 -g %1$d -colorspace bt709 -b:v %3$d -maxrate %3$d -bufsize %4$d -bitexact
                 """.formatted(FRAMES_A_SECOND, frames, codec.bitsASecond, codec.bitsASecond / 4, codec.options);
         new Encoder("ffmpeg", options)
-                .encode(new Exposure(seed, PANORAMA_WIDTH, HEIGHT, 1, Grain.FAINT)::writeTo, file);
+                .encode(new SyntheticPhoto(seed, PANORAMA_WIDTH, HEIGHT, 1, PhotoGrain.FAINT)::writeTo, file);
         return Duration.ofSeconds(frames).dividedBy(FRAMES_A_SECOND);
     }
 }

@@ -1,7 +1,7 @@
 package dev.driftwood.lab.media.synthesis;
 
 import dev.driftwood.lab.LabException;
-import dev.driftwood.lab.host.Tool;
+import dev.driftwood.lab.host.ExternalCommand;
 import java.io.BufferedOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -19,8 +19,8 @@ record Encoder(String program, String options) {
 
     /** Returns the file's size. */
     long encode(RawMedia media, Path file) {
-        var command =
-                new ArrayList<>(Tool.of(program, options.strip().split("\\s+")).command());
+        var command = new ArrayList<>(
+                ExternalCommand.of(program, options.strip().split("\\s+")).command());
         command.add(file.toAbsolutePath().toString());
         try {
             Process process =

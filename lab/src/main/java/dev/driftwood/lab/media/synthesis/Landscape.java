@@ -5,7 +5,7 @@ import java.util.SplittableRandom;
 
 /**
  * Ridges in haze above a lake, at any size. Positions are in heights of the picture, from its top left corner. It has
- * the shapes of a photo, and {@link Grain} adds the detail.
+ * the shapes of a photo, and {@link PhotoGrain} adds the detail.
  */
 final class Landscape {
     private static final int RIDGES = 5;

@@ -29,7 +29,7 @@ public final class Photos {
 
     /** Writes a photo within a few percent of {@code bytes}. A trial on a few bands finds how many pixels that takes. */
     public static void write(Path file, long seed, long bytes) {
-        Exposure guess = exposure(seed, bytes / TYPICAL_BYTES_PER_PIXEL);
+        SyntheticPhoto guess = exposure(seed, bytes / TYPICAL_BYTES_PER_PIXEL);
         int bands = Math.ceilDiv(guess.height() / BAND_ROWS, TRIAL_STEP);
         long trialBytes = JPEG.encode(
                 out -> guess.writeRows(out, y -> y / BAND_ROWS % TRIAL_STEP == 0 && y / BAND_ROWS / TRIAL_STEP < bands),
@@ -40,14 +40,14 @@ public final class Photos {
 
     /** Writes a sharp photo with little grain, which is slower to make and nicer to look at. */
     public static void writeForViewing(Path file, long seed, int width) {
-        JPEG.encode(new Exposure(seed, width, width * 2 / 3, 1, Grain.FAINT)::writeTo, file);
+        JPEG.encode(new SyntheticPhoto(seed, width, width * 2 / 3, 1, PhotoGrain.FAINT)::writeTo, file);
     }
 
     /** Writes 12 megapixels of Display P3 in 48 tiles. With an odd seed, the phone was held upright. */
     public static void writeHeic(Path file, long seed) {
         int width = TILES_ACROSS * TILE_SIDE;
-        var exposure =
-                new Exposure(seed, width, TILES_DOWN * TILE_SIDE, Math.ceilDiv(width, LANDSCAPE_WIDTH), Grain.CAMERA);
+        var exposure = new SyntheticPhoto(
+                seed, width, TILES_DOWN * TILE_SIDE, Math.ceilDiv(width, LANDSCAPE_WIDTH), PhotoGrain.CAMERA);
         HEVC_TILES.encode(exposure::writeTo, file);
         TiledHeic heic = TiledHeic.ofFrames(Folders.readBytes(file), TILE_SIDE)
                 .inDisplayP3()
@@ -55,8 +55,8 @@ public final class Photos {
         Folders.write(file, heic.write(TILES_ACROSS, HEIC_WIDTH, HEIC_HEIGHT));
     }
 
-    private static Exposure exposure(long seed, double pixels) {
+    private static SyntheticPhoto exposure(long seed, double pixels) {
         int width = (int) Math.sqrt(pixels * 3 / 2);
-        return new Exposure(seed, width, width * 2 / 3, Math.ceilDiv(width, LANDSCAPE_WIDTH), Grain.CAMERA);
+        return new SyntheticPhoto(seed, width, width * 2 / 3, Math.ceilDiv(width, LANDSCAPE_WIDTH), PhotoGrain.CAMERA);
     }
 }

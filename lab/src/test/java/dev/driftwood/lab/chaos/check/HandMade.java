@@ -2,7 +2,6 @@ package dev.driftwood.lab.chaos.check;
 
 import static java.util.stream.Collectors.toSet;
 
-import dev.driftwood.cluster.map.KeyHash;
 import dev.driftwood.lab.Json;
 import dev.driftwood.lab.chaos.history.Digest;
 import dev.driftwood.lab.chaos.history.Event;
@@ -20,6 +19,7 @@ import dev.driftwood.lab.chaos.history.Script.Step;
 import dev.driftwood.lab.chaos.history.Span;
 import dev.driftwood.lab.chaos.history.Value;
 import dev.driftwood.lab.client.InvocationReply.Write;
+import dev.driftwood.replication.map.KeyHash;
 import java.io.ByteArrayOutputStream;
 import java.util.ArrayList;
 import java.util.List;

@@ -2,13 +2,13 @@ package dev.driftwood.lab.chaos.check;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.driftwood.lab.chaos.check.Access.Actor;
-import dev.driftwood.lab.chaos.check.Access.Change;
-import dev.driftwood.lab.chaos.check.Access.Doubt;
-import dev.driftwood.lab.chaos.check.Access.Glimpse;
-import dev.driftwood.lab.chaos.check.Access.Read;
-import dev.driftwood.lab.chaos.check.Access.Sign;
-import dev.driftwood.lab.chaos.check.Access.Write;
+import dev.driftwood.lab.chaos.check.KeyAccess.Actor;
+import dev.driftwood.lab.chaos.check.KeyAccess.Change;
+import dev.driftwood.lab.chaos.check.KeyAccess.Doubt;
+import dev.driftwood.lab.chaos.check.KeyAccess.Glimpse;
+import dev.driftwood.lab.chaos.check.KeyAccess.Read;
+import dev.driftwood.lab.chaos.check.KeyAccess.Sign;
+import dev.driftwood.lab.chaos.check.KeyAccess.Write;
 import dev.driftwood.lab.chaos.history.Digest;
 import dev.driftwood.lab.chaos.history.Request;
 import dev.driftwood.lab.chaos.history.Span;
@@ -37,7 +37,7 @@ class KeyCheckTest {
     void onReadsAndWritesItAgreesWithASearchOfEveryOrder() {
         int linearizable = 0;
         for (int seed = 0; seed < SEEDS; seed++) {
-            List<Access> accesses = arbitrary(new SplittableRandom(seed));
+            List<KeyAccess> accesses = arbitrary(new SplittableRandom(seed));
             boolean found = canBeOrdered(accesses, 0);
             assertThat(KeyCheck.of(KEY, accesses).isEmpty()).as("seed %d", seed).isEqualTo(found);
             linearizable += found ? 1 : 0;
@@ -47,8 +47,8 @@ class KeyCheckTest {
 
     /** One access takes effect at each instant, inside a span of any width. Some writes lose their reply. As in the
      * workload, a condition names only a version that was read. */
-    private static List<Access> singleCopy(RandomGenerator random) {
-        var accesses = new ArrayList<Access>();
+    private static List<KeyAccess> singleCopy(RandomGenerator random) {
+        var accesses = new ArrayList<KeyAccess>();
         long version = 0;
         long versionRead = Request.IF_ABSENT;
         boolean exists = false;
@@ -77,8 +77,8 @@ class KeyCheckTest {
         return accesses;
     }
 
-    private static List<Access> arbitrary(RandomGenerator random) {
-        var accesses = new ArrayList<Access>();
+    private static List<KeyAccess> arbitrary(RandomGenerator random) {
+        var accesses = new ArrayList<KeyAccess>();
         for (int i = 0; i < 7; i++) {
             long version = i < 3 ? i + 1 : random.nextInt(1, 4);
             long start = 3 * version + random.nextInt(10);
@@ -91,8 +91,8 @@ class KeyCheckTest {
         return accesses;
     }
 
-    private static boolean canBeOrdered(List<Access> left, long version) {
-        for (Access next : left) {
+    private static boolean canBeOrdered(List<KeyAccess> left, long version) {
+        for (KeyAccess next : left) {
             var rest = new ArrayList<>(left);
             rest.remove(next);
             boolean mayGoFirst = rest.stream()

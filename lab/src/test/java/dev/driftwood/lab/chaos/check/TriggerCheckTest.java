@@ -15,7 +15,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 class TriggerCheckTest {
     private static final String KEY = "box/key";
     private static final Span SPAN = new Span(0, 1);
-    private static final Access.Actor BY = new Access.Actor("a client", SPAN, Promise.LINEARIZABLE);
+    private static final KeyAccess.Actor BY = new KeyAccess.Actor("a client", SPAN, Promise.LINEARIZABLE);
     private static final Digest CONTENT = Digest.of(new byte[0]);
 
     /** A write is its version, a deletion has a minus, and a question mark is a write in doubt. */
@@ -56,10 +56,11 @@ class TriggerCheckTest {
         }
     }
 
-    private static Access access(String write) {
-        Access.Change change = write.startsWith("-") ? new Access.Change.Remove() : new Access.Change.Replace(CONTENT);
+    private static KeyAccess access(String write) {
+        KeyAccess.Change change =
+                write.startsWith("-") ? new KeyAccess.Change.Remove() : new KeyAccess.Change.Replace(CONTENT);
         return write.equals("?")
-                ? new Access.Doubt(KEY, BY, change, Request.ALWAYS)
-                : new Access.Write(KEY, BY, Long.parseLong(write.replace("-", "")), change, Request.ALWAYS);
+                ? new KeyAccess.Doubt(KEY, BY, change, Request.ALWAYS)
+                : new KeyAccess.Write(KEY, BY, Long.parseLong(write.replace("-", "")), change, Request.ALWAYS);
     }
 }

@@ -1,0 +1,96 @@
+package dev.driftwood.base;
+
+import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
+import static java.nio.file.StandardOpenOption.READ;
+
+import java.io.FileOutputStream;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.Optional;
+import java.util.zip.CRC32C;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A small file that is replaced whole and read back intact or not at all.
+ *
+ * <pre>
+ * +-----------------+----------+-------------------------------+
+ * | format: 4 bytes | contents | CRC-32C of all before: 4 bytes |
+ * +-----------------+----------+-------------------------------+
+ * </pre>
+ *
+ * @param format the version of the contents' layout. A file of another version is refused, not misread
+ */
+public record ChecksummedFile(Path path, int format) {
+    private static final Logger log = LoggerFactory.getLogger(ChecksummedFile.class);
+
+    /** The contents, or empty if the file is missing or damaged. */
+    public Optional<byte[]> read() throws IOException {
+        ByteBuffer file;
+        try {
+            file = ByteBuffer.wrap(Files.readAllBytes(path));
+        } catch (NoSuchFileException _) {
+            return Optional.empty();
+        }
+        int end = file.limit() - Integer.BYTES;
+        if (end < Integer.BYTES || file.getInt(end) != checksum(file.array(), end)) {
+            log.warn("Ignoring {}, which fails its checksum", path);
+            return Optional.empty();
+        }
+        if (file.getInt(0) != format) {
+            throw new IOException(
+                    ("%s has format %d, and this release knows only format %d. Nothing was changed. Run the release"
+                                    + " that wrote this data folder, or start with an empty one")
+                            .formatted(path, file.getInt(0), format));
+        }
+        return Optional.of(Arrays.copyOfRange(file.array(), Integer.BYTES, end));
+    }
+
+    /** Returns once the new contents would survive a power cut. If it fails, the old or the new contents remain. */
+    public void replace(byte[] contents) throws IOException {
+        var file = ByteBuffer.allocate(contents.length + 2 * Integer.BYTES);
+        file.putInt(format).put(contents).putInt(checksum(file.array(), file.position()));
+        replaceWhole(path, file.array());
+    }
+
+    /** The same for a file that has a layout of its own. */
+    public static void replaceWhole(Path path, byte[] bytes) throws IOException {
+        Path draft = path.resolveSibling(path.getFileName() + ".draft");
+        try (var out = new FileOutputStream(draft.toFile())) {
+            out.write(bytes);
+            out.getFD().sync();
+        }
+        Files.move(draft, path, ATOMIC_MOVE);
+        syncFolder(path.toAbsolutePath().resolveSibling(""));
+    }
+
+    /** The same for a file in memory, which needs no sync. */
+    public void replaceInMemory(byte[] contents) throws IOException {
+        var file = ByteBuffer.allocate(contents.length + 2 * Integer.BYTES);
+        file.putInt(format).put(contents).putInt(checksum(file.array(), file.position()));
+        Path draft = path.resolveSibling(path.getFileName() + ".draft");
+        try (var out = new FileOutputStream(draft.toFile())) {
+            out.write(file.array());
+        }
+        Files.move(draft, path, ATOMIC_MOVE);
+    }
+
+    /** Makes the creation, renaming or deletion of the folder's entries survive a power cut. */
+    public static void syncFolder(Path folder) throws IOException {
+        try (var channel = FileChannel.open(folder, READ)) {
+            channel.force(true);
+        }
+    }
+
+    private static int checksum(byte[] bytes, int length) {
+        var crc = new CRC32C();
+        crc.update(bytes, 0, length);
+        return (int) crc.getValue();
+    }
+}

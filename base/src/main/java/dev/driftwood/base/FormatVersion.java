@@ -1,0 +1,89 @@
+package dev.driftwood.base;
+
+/**
+ * One number for everything that a node writes to its disk or sends to a peer: schemas, table rows, the layouts and
+ * names of files, and continuations. There is one number because a log entry is a message and a file at once.
+ *
+ * <p>A node seals the number into its data folder and states it in every handshake, and it refuses a folder or a peer
+ * that has another. Versions are only ever appended. {@code FormatVersionTest} fails when a format differs from the
+ * last version's fingerprint, and prints the line to append.
+ */
+public enum FormatVersion {
+    V1("", "Every commit from before formats were fingerprinted, although their formats differ"),
+    V2("489e28fe5efe", "The first version with a fingerprint"),
+    V3(
+            "559b337a85e2",
+            "Disk levels between replicas, the periods that records are kept, and a member's note of its cluster"),
+    V4("cbf8c1c4d820", "Blocked and suspended invocations"),
+    V5("6496df2e2ef1", "Witnesses on standby"),
+    V6("082f4e8ba51c", "Multipart uploads note their creator, and objects their upload"),
+    V7("555d140fa43f", "The catalog holds buckets, keys, functions and modules"),
+    V8("913ac805e26b", "No format. The fingerprint now covers static fields"),
+    V9("7e01c05aad66", "Asking a node what it waits for, and trusting its disk"),
+    V10("530a9d718a9e", "Final writes, routed ids and forks"),
+    V11("620fbbeb9fd3", "The same bytes: the code that notes a member's cluster has moved"),
+    V12("020e65393a55", "A module's record says what it was prepared from"),
+    V13("cb19744b1d9b", "Starved nodes say so, and the roll call asks who waits for witnesses"),
+    V14("4dbcc72e5430", "Continuations carry inodes and scratch files, and look-ups carry times"),
+    V15("6e119958ae8d", "The stamps of sends, and a shard's refusal for lack of room"),
+    V16("2aa6621ff508", "Each shard's outbox, triggers, and the origin of a request"),
+    V17("b443190fd0d6", "Renditions: their files, their calls, and the capture of an output"),
+    V18("8eb332cd126e", "Write quorums of witnesses, the process of a testimony, and flapping links"),
+    V19("c9f03f1200d2", "The trace context of a request, and the length of its last attempt"),
+    V20("c47a1312af16", "A bucket's entry has its settings"),
+    V21("800a5892dadc", "The age at which a suspension ends, and whether an attempt is a retry"),
+    V22("6c4036002285", "A run records its looks at its inputs, and a shared prefix ends at one"),
+    V23("a8ea66276929", "A rendition's file has chunks of 256 KiB"),
+    V24("8a9db40d23ed", "A function names an image, which holds its captured start-up and names its code"),
+    V25("5e5702363e91", "Relative scratch folders, and a compiler reports its progress and its fallbacks"),
+    V26("ea1c53a5fd83", "Replies carry the load of a disk, and a busy disk refuses a send"),
+    V27("326879c729fc", "Nodes tell the console their statistics and readiness, and a rendition has a trace context"),
+    V28("d2619c028a29", "Nodes excuse attempts that stopped at a silent shard"),
+    V29("b141f2c5f6f2", "A home that has restarted sets the ages of its invocations back"),
+    V30("cbc104180bc8", "A follower relays the command of a node that cannot reach the leader"),
+    V31(
+            "63a9a3502d49",
+            "Witnessed commits, vote files, digests of entries, fences of buckets, endings of uploads, locks, and stamps from homes"),
+    V32(
+            "c723d9e175d3",
+            "Offers of files, buckets' ids in versions, fences of homes, keys' shares, slow disks, and birthmarks of ledgers"),
+    V33(
+            "dd4f4f0ccba6",
+            "Eras from the clock, retired copies, slots of triggers, permits to write, rehearsals, and what emptied replicas say"),
+    V34("b0000c134741", "No permits to write"),
+    V35(
+            "6d87a5d58793",
+            "Children in the map, tags of segments, fingerprints of keys, former prefixes, what tasks read, and more in roll calls and revivals"),
+    V36("40fda33e3dd6", "The ranges that tasks read, and refused writes of outdated versions"),
+    V37(
+            "a1165cfcdcec",
+            "A clock in replies, claims of names, former holders in revivals, and appends that drop digests"),
+    ;
+
+    private final String fingerprint;
+    private final String change;
+
+    FormatVersion(String fingerprint, String change) {
+        this.fingerprint = fingerprint;
+        this.change = change;
+    }
+
+    /** The only version that this release reads and writes. */
+    public static FormatVersion current() {
+        return values()[values().length - 1];
+    }
+
+    public int number() {
+        return Integer.parseInt(name().substring(1));
+    }
+
+    /** A hash of this version's number and of the definitions of its formats. */
+    public String fingerprint() {
+        return fingerprint;
+    }
+
+    /** How this version differs from the one before. */
+    public String change() {
+        return change;
+    }
+}

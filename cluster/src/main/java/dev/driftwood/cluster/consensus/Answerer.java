@@ -1,9 +1,0 @@
-package dev.driftwood.cluster.consensus;
-
-/** Which replica a query goes to first. Its answer is as fresh either way. */
-public enum Answerer {
-    /** The one on this node, or else the leader, which need not catch up first. */
-    QUICKEST,
-    /** One drawn at random, for more queries than a leader should answer alone. */
-    ANY_REPLICA
-}

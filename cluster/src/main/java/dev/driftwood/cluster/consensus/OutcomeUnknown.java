@@ -1,8 +1,0 @@
-package dev.driftwood.cluster.consensus;
-
-/** The command may have reached a log. It may have been applied, may be applied later, or may never be. */
-public final class OutcomeUnknown extends GroupFailure {
-    public OutcomeUnknown(String why) {
-        super(why);
-    }
-}

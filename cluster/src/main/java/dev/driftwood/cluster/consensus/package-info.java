@@ -1,6 +1,0 @@
-/**
- * Replicated state machines, as the rest of the system sees them. A group (a shard, or the map) has one log, and hosts
- * several independent {@link dev.driftwood.cluster.consensus.Machine}s in it. This package knows nothing of what they
- * hold, and its users know nothing of Ratis or RocksDB, which stay in the packages below it.
- */
-package dev.driftwood.cluster.consensus;

@@ -1,2 +1,0 @@
-/** How a command finds its group's leader, and a query a replica, from any node. It knows nothing of logs or files. */
-package dev.driftwood.cluster.consensus.routing;

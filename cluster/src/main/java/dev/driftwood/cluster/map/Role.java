@@ -1,7 +1,0 @@
-package dev.driftwood.cluster.map;
-
-/** Every node answers clients and runs functions. Only storage nodes hold replicas. */
-public enum Role {
-    STORAGE,
-    COMPUTE
-}

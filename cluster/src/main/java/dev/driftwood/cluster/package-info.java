@@ -1,2 +1,0 @@
-/** Node identity, transport, the consensus binding, the map and liveness. It knows nothing of objects or functions. */
-package dev.driftwood.cluster;

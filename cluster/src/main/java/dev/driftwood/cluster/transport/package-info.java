@@ -1,5 +1,0 @@
-/**
- * Calls between nodes, over one authenticated port each. It knows nodes' ids and addresses, and nothing of the map,
- * consensus or what the calls mean. Start at {@link dev.driftwood.cluster.transport.Transport}.
- */
-package dev.driftwood.cluster.transport;

@@ -1,0 +1,82 @@
+package dev.driftwood.replication.map;
+
+import static java.util.stream.Collectors.counting;
+import static java.util.stream.Collectors.groupingBy;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class MapCacheTest {
+    private final ClusterMap first = Members.founded(60, 6);
+    private final ClusterMap second = first.next(
+            List.of(Members.storage(60, 6), Members.storage(1, 6).withDraining(true)),
+            List.of(first.groups()
+                    .get(5)
+                    .withWanted(
+                            List.of(Members.storage(60, 6).id()),
+                            Members.storage(60, 6).id())),
+            List.of(Members.storage(2, 6).id()));
+
+    @TempDir
+    Path disk;
+
+    @Test
+    void theMapSurvivesARestart() throws IOException {
+        new MapCache(disk).offer(second);
+
+        assertSame(new MapCache(disk).current(), second);
+    }
+
+    @Test
+    void neitherAnOlderMapNorAnotherClustersIsAdopted() throws IOException {
+        var cache = new MapCache(disk);
+        cache.offer(second);
+
+        cache.offer(first);
+        cache.offer(new ClusterMap(first.cluster() + 1, 99, first.members(), first.shards(), first.groups()));
+
+        assertSame(cache.current(), second);
+    }
+
+    @Test
+    void aPeerThatIsJustBehindIsSentOnlyTheDifference() throws IOException {
+        var ahead = new MapCache(disk);
+        var behind = new MapCache(Files.createDirectory(disk.resolve("peer")));
+        ahead.offer(first);
+        ahead.offer(second);
+        behind.offer(first);
+
+        var update = ahead.updateSince(first.epoch());
+        behind.offer(update);
+
+        assertSame(behind.current(), second);
+        assertThat(update.getSerializedSize()).isLessThan(400);
+    }
+
+    @Test
+    void keysSpreadEvenlyAndNeverMove() {
+        ClusterMap map = Members.founded(3, 3);
+
+        var counts = IntStream.range(0, 12_000)
+                .mapToObj(i -> map.shardFor("photos/" + i))
+                .collect(groupingBy(shard -> shard, counting()));
+
+        assertThat(counts)
+                .hasSize(12)
+                .allSatisfy((_, count) -> assertThat(count).isBetween(850L, 1150L));
+        assertThat(KeyHash.of("").value()).isEqualTo(0xe3b0c44298fc1c14L);
+    }
+
+    private static void assertSame(ClusterMap actual, ClusterMap expected) {
+        assertThat(actual.epoch()).isEqualTo(expected.epoch());
+        assertThat(actual.members()).isEqualTo(expected.members());
+        assertThat(actual.groups()).isEqualTo(expected.groups());
+        assertThat(actual.shards()).isEqualTo(expected.shards());
+    }
+}

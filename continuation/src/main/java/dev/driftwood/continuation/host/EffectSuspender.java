@@ -1,0 +1,149 @@
+package dev.driftwood.continuation.host;
+
+import dev.driftwood.continuation.Answer;
+import dev.driftwood.continuation.Effect;
+import dev.driftwood.continuation.InputQuery;
+import dev.driftwood.continuation.Limits;
+import dev.driftwood.continuation.Outcome.Failed;
+import dev.driftwood.continuation.host.HostCallInterruption.Failure;
+import dev.driftwood.continuation.host.HostCallInterruption.Suspension;
+import dev.driftwood.continuation.memory.MemoryReservation;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Where a host call meets the world: each method returns the answer that has arrived, or else suspends the call. An answer
+ * is given only to an effect that equals the one that it was made for, in its key, version, range and bytes.
+ */
+final class EffectSuspender {
+    private record Arrival(Effect asked, Answer answer) {}
+
+    private final Limits limits;
+    private final MemoryReservation reservation;
+    private @Nullable Arrival arrived;
+    private int performed;
+    private long writtenBytes;
+
+    private boolean isTask;
+
+    EffectSuspender(Limits limits, MemoryReservation reservation, int performed, long writtenBytes, boolean isTask) {
+        this.isTask = isTask;
+        this.limits = limits;
+        this.reservation = reservation;
+        this.performed = performed;
+        this.writtenBytes = writtenBytes;
+    }
+
+    int performed() {
+        return performed;
+    }
+
+    long writtenBytes() {
+        return writtenBytes;
+    }
+
+    boolean isTask() {
+        return isTask;
+    }
+
+    void becomeTask() {
+        isTask = true;
+        performed = 0;
+    }
+
+    void countTasks(int effects) {
+        requireMore(effects);
+        performed += effects;
+    }
+
+    /** The call that was suspended must ask for that effect first when it is repeated. */
+    void deliver(Effect asked, Answer answer) {
+        arrived = new Arrival(asked, answer);
+    }
+
+    void requireAnswerTaken() {
+        if (arrived != null) {
+            throw new IllegalStateException("a repeated call no longer asks for " + arrived.asked);
+        }
+    }
+
+    Answer perform(Effect effect) {
+        return unlessRejected(attempt(effect));
+    }
+
+    /** As {@link #perform}, but a rejection is returned, and does not end the function. */
+    Answer attempt(Effect effect) {
+        if (arrived == null) {
+            requireMore(1);
+            if (effect instanceof Effect.Mutation) {
+                requireWritable(0);
+            }
+        }
+        Answer answer = answerTo(effect);
+        performed++;
+        return answer;
+    }
+
+    Answer.Bytes read(Effect.Read read) {
+        return (Answer.Bytes) perform(read);
+    }
+
+    /** Not counted, because whether it is needed depends on where the function has been. */
+    Answer.Bytes refetch(Effect.Read read) {
+        return (Answer.Bytes) unlessRejected(answerTo(new Effect.Refetch(read)));
+    }
+
+    /** Not counted, because whether the run pauses is no choice of the function's. */
+    void pauseBefore(InputQuery look) {
+        unlessRejected(answerTo(new Effect.Look(look)));
+    }
+
+    /** The effect is built only once it is paid for, because that copies its bytes. */
+    Answer mutate(long bytes, Supplier<Effect.Mutation> mutation) {
+        if (arrived == null) {
+            requireMore(1);
+            requireWritable(bytes);
+            reservation.takeOnHeap(bytes);
+        }
+        Answer answer = answerTo(mutation.get());
+        reservation.giveBackOnHeap(bytes);
+        performed++;
+        writtenBytes += bytes;
+        return unlessRejected(answer);
+    }
+
+    void requireWritable(long bytes) {
+        if (isTask) {
+            throw new Failure(
+                    Failed.REJECTED, "a task may only read; let it return its bytes, and write them afterwards");
+        }
+        if (bytes < 0 || bytes > limits.writtenBytes() - writtenBytes) {
+            throw new Failure(Failed.WRITE_LIMIT, "it writes more than " + limits.writtenBytes() + " bytes");
+        }
+    }
+
+    void requireMore(long effects) {
+        if (effects > limits.effects() - performed) {
+            throw new Failure(Failed.EFFECT_LIMIT, "it performs more than " + limits.effects() + " effects");
+        }
+    }
+
+    private Answer answerTo(Effect effect) {
+        Arrival arrival = arrived;
+        if (arrival == null) {
+            throw new Suspension(effect);
+        }
+        if (!arrival.asked.equals(effect)) {
+            throw new IllegalStateException("the answer to " + arrival.asked + " has come to " + effect);
+        }
+        arrived = null;
+        return arrival.answer;
+    }
+
+    private static Answer unlessRejected(Answer answer) {
+        if (answer instanceof Answer.Rejected(var why)) {
+            throw new Failure(Failed.REJECTED, why);
+        }
+        return answer;
+    }
+}

@@ -1,0 +1,293 @@
+package dev.driftwood.continuation.host;
+
+import com.google.protobuf.ByteString;
+import dev.driftwood.continuation.Answer;
+import dev.driftwood.continuation.Effect;
+import dev.driftwood.continuation.InputQuery;
+import dev.driftwood.continuation.Inputs;
+import dev.driftwood.continuation.Limits;
+import dev.driftwood.continuation.Outcome;
+import dev.driftwood.continuation.Outcome.Failed;
+import dev.driftwood.continuation.ResourceUsage;
+import dev.driftwood.continuation.host.HostCallInterruption.Failure;
+import dev.driftwood.continuation.memory.GuestMemorySlot;
+import dev.driftwood.continuation.memory.MemoryReservation;
+import dev.driftwood.continuation.wire.FailureState;
+import dev.driftwood.continuation.wire.OwnedValues;
+import dev.driftwood.continuation.wire.ViewReference;
+import java.lang.foreign.MemorySegment;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The values that one run owns outside its memory: all that its host calls can see or change. */
+public final class HostState {
+    final ByteString arguments;
+    /** These belong to the image, and do not travel. */
+    final List<EmbeddedResource> resources;
+
+    final SqliteCode sqlite;
+
+    final MemoryReservation reservation;
+    final GuestMemory memory;
+    final EffectSuspender effects;
+    final Inodes inodes;
+    final Descriptors descriptors;
+    final WriteBehind writeBehind;
+    final Claims claims;
+    final Locks locks;
+    final ReadSet reads;
+    final StaleReads staleReads;
+    final NameLookUps lookUps;
+    final PathResolver namespace;
+    final ProcessInputs process;
+    final ReadAhead readAhead;
+    final MappedObjectViews views;
+    final InputAccessLog looks;
+    final GuestEntropy entropy;
+    final OutputBuffer joined;
+    private final long memoryLimit;
+    private final int outputLimit;
+    private final OutputBuffer stdout;
+    private final OutputBuffer stderr;
+
+    private @Nullable FailureState failure;
+
+    /** Throws {@link IllegalArgumentException} for values that no run could have had. */
+    public HostState(
+            OwnedValues owned,
+            List<ViewReference> views,
+            List<EmbeddedResource> resources,
+            SqliteCode sqlite,
+            Limits limits,
+            GuestMemorySlot slot,
+            MemoryReservation reservation) {
+        this.memoryLimit = limits.memoryBytes();
+        this.outputLimit = limits.outputBytes();
+        requireSound(
+                owned.getStdout().size() <= outputLimit && owned.getStderr().size() <= outputLimit, "the output");
+        requireSound(owned.getEffects() >= 0 && owned.getWrittenBytes() >= 0, "the usage");
+        reservation.takeOnHeap(owned.getArguments().size());
+        this.arguments = owned.getArguments();
+        this.resources = resources;
+        this.sqlite = sqlite;
+        this.reservation = reservation;
+        this.effects = new EffectSuspender(
+                limits, reservation, owned.getEffects(), owned.getWrittenBytes(), owned.getIsTask());
+        this.looks = new InputAccessLog(effects, owned);
+        this.joined = new OutputBuffer(reservation, owned.getJoined());
+        this.inodes = new Inodes(this, owned.getInodesList());
+        this.descriptors = new Descriptors(this, owned.getDescriptorsMap());
+        this.writeBehind = new WriteBehind(this, owned.getWriteBehind());
+        this.claims = new Claims(effects, owned.getClaim());
+        this.locks = new Locks(this, owned.getLocks());
+        this.reads = new ReadSet(this, owned.getReadsList());
+        this.staleReads = new StaleReads(this, owned.getStaleReads());
+        this.lookUps = new NameLookUps(this, owned.getLookUpsList());
+        this.namespace = new PathResolver(this, owned.getNamespace());
+        this.process = new ProcessInputs(arguments, looks, owned.getStdinPosition());
+        this.failure = owned.hasFailure() ? owned.getFailure() : null;
+        this.readAhead = new ReadAhead(effects, reservation, slot, owned.getWindowsList());
+        this.views = new MappedObjectViews(slot, effects, reservation, views);
+        this.memory = new GuestMemory(slot, this.views);
+        this.entropy = new GuestEntropy(owned, looks);
+        this.stdout = new OutputBuffer(reservation, owned.getStdout());
+        this.stderr = new OutputBuffer(reservation, owned.getStderr());
+    }
+
+    public static OwnedValues atStart(Inputs inputs) {
+        return afterStartUp(
+                OwnedValues.newBuilder().putAllDescriptors(Descriptors.AT_START).build(), inputs);
+    }
+
+    /** The values of a run that begins where a start-up was captured. */
+    public static OwnedValues afterStartUp(OwnedValues captured, Inputs inputs) {
+        var owned = captured.toBuilder().setPausesAtLooks(inputs.pausesAtLooks());
+        setInputs(owned, inputs);
+        return owned.build();
+    }
+
+    /** Replaces all that the values hold of a run's inputs. The run must not have drawn a random byte. */
+    public static void setInputs(OwnedValues.Builder owned, Inputs inputs) {
+        owned.setArguments(ByteString.copyFromUtf8(inputs.arguments()))
+                .setRandomState(inputs.seed())
+                .setClockNanos(Instant.EPOCH.until(inputs.time()).toNanos() + owned.getElapsedNanos());
+    }
+
+    public OwnedValues capture() {
+        OwnedValues.Builder owned = looks.addTo(entropy.toWire());
+        if (failure != null) {
+            owned.setFailure(failure);
+        }
+        return owned.setArguments(arguments)
+                .setStdinPosition(process.inputPosition())
+                .addAllInodes(inodes.toWire())
+                .setWriteBehind(writeBehind.toWire())
+                .setClaim(claims.toWire())
+                .setLocks(locks.toWire())
+                .addAllReads(reads.toWire())
+                .setStaleReads(staleReads.toWire())
+                .setNamespace(namespace.toWire())
+                .addAllLookUps(lookUps.toWire())
+                .setStdout(stdout.copy())
+                .setStderr(stderr.copy())
+                .putAllDescriptors(descriptors.toWire())
+                .addAllWindows(readAhead.toWire())
+                .setIsTask(effects.isTask())
+                .setJoined(joined.copy())
+                .setEffects(effects.performed())
+                .setWrittenBytes(effects.writtenBytes())
+                .build();
+    }
+
+    /** About the size of {@link #capture}, without copying anything. */
+    public long ownedBytes() {
+        return arguments.size()
+                + inodes.draftBytes()
+                + descriptors.bufferedBytes()
+                + stdout.size()
+                + stderr.size()
+                + joined.size();
+    }
+
+    /** The pages that can travel as references to objects, ascending. */
+    public List<ViewReference> untouchedViews() {
+        return views.untouched(memory.usedByCall()).stream()
+                .map(view -> ViewReference.newBuilder()
+                        .setAddress(view.address())
+                        .setRange(PinnedVersion.toWire(view.read()))
+                        .build())
+                .toList();
+    }
+
+    /** How much of memory has been mapped from objects. */
+    public long mappedBytes() {
+        return views.presentBytes();
+    }
+
+    /** Makes this run a start-up, which has no inputs. It is suspended before any look at them, and never resumed. */
+    public void beginStartUp() {
+        looks.forbidAll();
+    }
+
+    /** Suspends a start-up that has come to the end of its program without a look. It does nothing to any other run. */
+    public void endStartUp() {
+        looks.suspendIfForbidden(InputQuery.ALL_ARGUMENTS);
+    }
+
+    /** Hands over the answer that the suspended call will find when it is repeated. */
+    public void deliver(Effect asked, Answer answer) {
+        effects.deliver(asked, answer);
+    }
+
+    /** Suspends like a host call, until the memory is whole again after a move. */
+    public void refetchViews() {
+        views.refetch();
+        effects.requireAnswerTaken();
+    }
+
+    /** The function has failed. The guest's stack will be shown after what it logged. */
+    public void recordFailure(Failure why, String guestStack) {
+        failure = FailureState.newBuilder()
+                .setCode(why.code())
+                .setMessage(String.valueOf(why.getMessage()))
+                .setGuestStack(guestStack)
+                .build();
+    }
+
+    /**
+     * Saves what must be saved now that the function has ended, and suspends like a host call to do so. After a success
+     * that is every file, as for any process. After a failure it is only a file that had been closed or synced.
+     */
+    public Outcome finish() {
+        if (effects.isTask() && failure == null) {
+            recordFailure(new Failure(Failed.EXIT, "a task exited instead of returning its result"), "");
+        }
+        try {
+            writeBehind.continueFlush();
+            if (failure == null) {
+                writeBehind.saveEverything();
+            } else {
+                writeBehind.beforeRead();
+            }
+        } catch (Failure unsaved) {
+            // The save comes before the function's own failure in program order, so it is the one to report.
+            recordFailure(unsaved, "");
+        }
+        return outcome();
+    }
+
+    /** What a task prints is added to what its parent has printed already. */
+    void becomeTask(int index) {
+        entropy.branch(effects.performed(), index);
+        effects.becomeTask();
+        reads.becomeTask();
+        stdout.free();
+        stderr.free();
+    }
+
+    Outcome.Returned returning(ByteString result) {
+        return new Outcome.Returned(result, reads.forTheParent(), stdout.copy(), stderr.text());
+    }
+
+    private Outcome outcome() {
+        String logged = stderr.text();
+        if (failure == null) {
+            return new Outcome.Succeeded(stdout.text(), logged);
+        }
+        String stack = failure.getGuestStack();
+        boolean midLine = !stack.isEmpty() && !logged.isEmpty() && !logged.endsWith("\n");
+        return new Failed(failure.getCode(), failure.getMessage(), logged + (midLine ? "\n" : "") + stack);
+    }
+
+    /** Its memory and its scratch files share one limit. */
+    public void requireMemoryFor(long moreBytes) {
+        if (memory.size() + inodes.scratchBytes() + moreBytes > memoryLimit) {
+            throw new Failure(Failed.MEMORY_LIMIT, beyondMemory(memoryLimit));
+        }
+    }
+
+    public static String beyondMemory(long limitBytes) {
+        return "it needs more than " + limitBytes + " bytes of memory";
+    }
+
+    public ResourceUsage usage(Duration cpu) {
+        return new ResourceUsage(cpu, effects.performed(), effects.writtenBytes(), looks.seen());
+    }
+
+    /** A function reads its own writes: every descriptor on the key moves to the new version, unless it has edits. */
+    void repin(String key, Answer.Written written) {
+        var pin = new PinnedVersion(key, written.version(), written.size());
+        descriptors.repinObjects(pin);
+        inodes.storedAt(key).forEach(inode -> inode.repin(pin));
+    }
+
+    /** Whether anything would be pinned to a new version of the key, and so let the function see which that is. */
+    boolean hasOpen(String key) {
+        return descriptors.hasObjectOpen(key) || !inodes.storedAt(key).isEmpty();
+    }
+
+    void print(MemorySegment bytes) {
+        if (bytes.byteSize() > outputLimit - stdout.size()) {
+            throw new Failure(Failed.OUTPUT_LIMIT, "it prints more than " + outputLimit + " bytes");
+        }
+        stdout.write(stdout.size(), bytes);
+    }
+
+    /** A codec's warnings are no reason to fail, so what passes the limit is dropped. */
+    void log(MemorySegment bytes) {
+        stderr.write(stderr.size(), bytes.asSlice(0, Math.min(bytes.byteSize(), outputLimit - stderr.size())));
+    }
+
+    String lastLineLogged() {
+        String logged = stderr.text().strip();
+        return logged.substring(logged.lastIndexOf('\n') + 1);
+    }
+
+    static void requireSound(boolean condition, String what) {
+        if (!condition) {
+            throw new IllegalArgumentException(what + " is impossible");
+        }
+    }
+}

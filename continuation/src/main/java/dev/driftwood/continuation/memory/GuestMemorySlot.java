@@ -1,0 +1,189 @@
+package dev.driftwood.continuation.memory;
+
+import static dev.driftwood.continuation.memory.AddressRange.PAGE_BYTES;
+import static dev.driftwood.continuation.memory.AnonymousMapping.KERNEL_PAGE_BYTES;
+
+import dev.driftwood.continuation.Limits;
+import java.lang.foreign.MemorySegment;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Address space for one guest of one module, used by run after run, because mapping and unmapping serialise every
+ * thread of the process.
+ *
+ * <pre>
+ * 0             end of warm part      size            size + scratch        512 MiB + scratch
+ * | image, heap | more heap           | call stack,   | never accessible    | read-ahead windows |
+ * | overwritten | given back to the   | while it is   |                     |                    |
+ * | on reset    | kernel on reset     | being unwound |                     |                    |
+ * </pre>
+ *
+ * <p>No run sees a byte of the one before: a guest can write only below {@code size + scratch}, the size never
+ * shrinks during a run, and {@link #reset} returns all of that to the image. The windows are the host's alone.
+ */
+public final class GuestMemorySlot implements AutoCloseable {
+    public static final int SCRATCH_BYTES = 16 << 20;
+    public static final int WINDOWS = 4;
+    public static final int WINDOW_BYTES = 1 << 20;
+
+    private static final long GUEST_BYTES = Limits.MAX_MEMORY_BYTES + SCRATCH_BYTES;
+    /** Kept resident between runs, since a page fault costs many times more than overwriting the page. */
+    private static final long WARM_BYTES = 4 << 20;
+    /** The warm part always reaches this far past the image. */
+    private static final long LEAST_WARM_HEAP_BYTES = 2 << 20;
+    /** If more than this is resident in the warm part, however large the image makes that, all of it is given back. */
+    private static final long MAX_WARM_BYTES = 16 << 20;
+    /** Every later run would compare a slot's own copies of shared pages, so more than these are given back too. */
+    private static final long MAX_COPIED_BYTES = 1 << 20;
+
+    /** A heap that passes this is given huge pages, which are far cheaper to fault in and to scan. */
+    private static final long HUGE_PAGES_FROM = 8 << 20;
+    /** Less than this is cheaper to fill with zeros than to give back and fault in again. */
+    private static final long RELEASE_FROM_BYTES = 2 << 20;
+
+    private final AnonymousMapping mapping = new AnonymousMapping(GUEST_BYTES + (long) WINDOWS * WINDOW_BYTES);
+    private final MemorySegment bytes = mapping.bytes().asSlice(0, GUEST_BYTES);
+    private final InitialMemoryImage image;
+    private final WrittenPages written;
+    private final long warmEnd;
+    private long size;
+    private boolean hugePages;
+    private long warmBytes;
+    private int windowsUsed;
+
+    public GuestMemorySlot(InitialMemoryImage image, WrittenPages written) {
+        this.image = image;
+        this.written = written;
+        this.warmEnd = roundUp(Math.clamp(image.end() + LEAST_WARM_HEAP_BYTES, WARM_BYTES, GUEST_BYTES));
+        image.install(mapping);
+    }
+
+    /** All that the guest could ever address. */
+    public MemorySegment bytes() {
+        return bytes;
+    }
+
+    public MemorySegment window(int index) {
+        windowsUsed = Math.max(windowsUsed, index + 1);
+        return mapping.bytes().asSlice(GUEST_BYTES + (long) index * WINDOW_BYTES, WINDOW_BYTES);
+    }
+
+    public long size() {
+        return size;
+    }
+
+    public void growTo(long newSize) {
+        assert newSize >= size && newSize <= Limits.MAX_MEMORY_BYTES;
+        size = newSize;
+        // Never under the image, where laying out one page of data would make two megabytes resident.
+        long hugeFrom = roundUp(Math.max(HUGE_PAGES_FROM, image.end()));
+        if (size > hugeFrom && !hugePages) {
+            hugePages = true;
+            mapping.preferHugePages(new AddressRange(hugeFrom, GUEST_BYTES));
+        }
+    }
+
+    /** A superset of the pages that differ from the image, found without reading them. */
+    public List<AddressRange> candidates() {
+        return candidatesBelow(size);
+    }
+
+    /** The parts of the candidates that really differ, leaving out the excluded ranges. Both lists ascend. */
+    public List<AddressRange> changedAmong(List<AddressRange> candidates, List<AddressRange> excluded) {
+        var changed = new ArrayList<AddressRange>();
+        int next = 0;
+        for (AddressRange candidate : candidates) {
+            for (long page = candidate.start(); page < candidate.end(); page += PAGE_BYTES) {
+                while (next < excluded.size() && excluded.get(next).end() <= page) {
+                    next++;
+                }
+                boolean isExcluded =
+                        next < excluded.size() && excluded.get(next).start() <= page;
+                if (!isExcluded) {
+                    image.addChanges(bytes, page, changed);
+                }
+            }
+        }
+        return changed;
+    }
+
+    /** The bytes of those candidates whose first words differ. */
+    public long changedAtAGlance(List<AddressRange> candidates) {
+        long changed = 0;
+        for (AddressRange candidate : candidates) {
+            for (long page = candidate.start(); page < candidate.end(); page += PAGE_BYTES) {
+                changed += image.beginsAlike(bytes, page) ? 0 : PAGE_BYTES;
+            }
+        }
+        return changed;
+    }
+
+    /** Fills a range with zeros, giving the memory of a large one back. */
+    public void zero(AddressRange range) {
+        // A released page is no candidate any more, so none that may differ from the image as zeros is released.
+        var cold = new AddressRange(roundUp(Math.max(range.start(), warmEnd)), range.end() & -KERNEL_PAGE_BYTES);
+        if (cold.length() < RELEASE_FROM_BYTES) {
+            fillWithZeros(range.start(), range.end());
+        } else {
+            fillWithZeros(range.start(), cold.start());
+            mapping.release(cold);
+            fillWithZeros(cold.end(), range.end());
+        }
+    }
+
+    /** Makes it as it was when new. */
+    public void reset() {
+        List<AddressRange> candidates = candidatesBelow(size + SCRATCH_BYTES);
+        long keptEnd = isWorthKeepingWarm(candidates) ? warmEnd : 0;
+        warmBytes = 0;
+        for (AddressRange candidate : candidates) {
+            for (long page = candidate.start(); page < Math.min(candidate.end(), keptEnd); page += PAGE_BYTES) {
+                warmBytes += PAGE_BYTES;
+                if (!image.matches(bytes, page)) {
+                    image.restore(bytes, page);
+                }
+            }
+        }
+        if (!candidates.isEmpty() && candidates.getLast().end() > keptEnd) {
+            mapping.release(new AddressRange(keptEnd, GUEST_BYTES));
+            warmBytes += image.layOut(bytes, keptEnd);
+        }
+        size = 0;
+    }
+
+    /** The most that it can have kept resident at its last {@link #reset}. */
+    public long idleBytes() {
+        return warmBytes + (long) windowsUsed * WINDOW_BYTES;
+    }
+
+    @Override
+    public void close() {
+        mapping.close();
+    }
+
+    /** The image's copied pages are always among them, since laying them out wrote to them, as every reset does again. */
+    private List<AddressRange> candidatesBelow(long end) {
+        return written.candidates(bytes, end);
+    }
+
+    private boolean isWorthKeepingWarm(List<AddressRange> candidates) {
+        long resident = 0;
+        long copied = 0;
+        for (AddressRange candidate : candidates) {
+            for (long page = candidate.start(); page < Math.min(candidate.end(), warmEnd); page += PAGE_BYTES) {
+                resident += PAGE_BYTES;
+                copied += image.isShared(page) ? PAGE_BYTES : 0;
+            }
+        }
+        return resident <= MAX_WARM_BYTES && copied <= MAX_COPIED_BYTES;
+    }
+
+    private void fillWithZeros(long start, long end) {
+        bytes.asSlice(start, end - start).fill((byte) 0);
+    }
+
+    private static long roundUp(long address) {
+        return (address + KERNEL_PAGE_BYTES - 1) & -KERNEL_PAGE_BYTES;
+    }
+}

@@ -1,0 +1,149 @@
+package dev.driftwood.continuation.prepare;
+
+import static dev.driftwood.wasm.binary.Opcodes.LOCAL_GET;
+import static dev.driftwood.wasm.binary.Opcodes.LOCAL_SET;
+import static dev.driftwood.wasm.binary.Opcodes.LOCAL_TEE;
+
+import com.google.protobuf.ByteString;
+import dev.driftwood.wasm.binary.BinaryModule;
+import dev.driftwood.wasm.binary.DecodedFunction;
+import dev.driftwood.wasm.binary.FunctionEncoder;
+import dev.driftwood.wasm.binary.ModuleDeclarations;
+import dev.driftwood.wasm.binary.Opcodes;
+import dev.driftwood.wasm.binary.TypedInstruction;
+import dev.driftwood.wasm.binary.ValueType;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+import run.endive.wasm.types.OpCode;
+
+/**
+ * Takes out of a module what engines could treat differently: code that can never run, and the choice of a NaN's bits.
+ *
+ * <p>WebAssembly lets arithmetic give a NaN of any sign and payload, and processors and compilers use that freedom. Here the
+ * function behaves as if every such result were the positive quiet NaN without a payload. Instructions that only move bits,
+ * such as loads, {@code neg} and {@code copysign}, keep them. A result is left as it is where it goes only to more arithmetic
+ * or to a comparison, directly or through a local, since those treat all NaNs alike.
+ */
+final class DeterminismRewrite {
+    private static final Set<Integer> ARITHMETIC =
+            opcodes("F(32|64)_(ADD|SUB|MUL|DIV|MIN|MAX|SQRT|CEIL|FLOOR|TRUNC|NEAREST|DEMOTE_F64|PROMOTE_F32)");
+    private static final Set<Integer> TESTS = opcodes("F(32|64)_(EQ|NE|LT|GT|LE|GE)|I(32|64)_TRUNC_.*|DROP");
+
+    private static final int UNKNOWN = -1;
+
+    private final DecodedFunction function;
+    private final List<TypedInstruction> instructions;
+
+    /** For each instruction, the only one that takes its result, if that is known. */
+    private final int[] consumers;
+
+    /** The locals that are read by something that could tell two NaNs apart. */
+    private final BitSet exposedLocals = new BitSet();
+
+    private DeterminismRewrite(DecodedFunction function) {
+        this.function = function;
+        this.instructions = function.instructions();
+        this.consumers = consumersIn(instructions);
+        for (int at = 0; at < instructions.size(); at++) {
+            if (instructions.get(at).opcode() == LOCAL_GET && !goesToArithmeticOrTest(at)) {
+                exposedLocals.set(instructions.get(at).index());
+            }
+        }
+    }
+
+    /** The module must not use exceptions. */
+    static BinaryModule apply(BinaryModule module) {
+        var declarations = ModuleDeclarations.of(module);
+        var bodies = new ArrayList<>(module.bodies());
+        for (int body = 0; body < bodies.size(); body++) {
+            var function = DecodedFunction.of(declarations, declarations.importCount() + body, bodies.get(body));
+            if (function.hasDeadCode()
+                    || function.instructions().stream().anyMatch(each -> ARITHMETIC.contains(each.opcode()))) {
+                bodies.set(body, new DeterminismRewrite(function).encode());
+            }
+        }
+        return module.withBodies(bodies);
+    }
+
+    private ByteString encode() {
+        var out = new FunctionEncoder(function);
+        var scratch = new EnumMap<ValueType, Integer>(ValueType.class);
+        for (int at = 0; at < instructions.size() - 1; at++) {
+            TypedInstruction instruction = instructions.get(at);
+            out.copy(instruction);
+            if (ARITHMETIC.contains(instruction.opcode()) && isExposed(at)) {
+                ValueType type = instruction.results().getFirst();
+                int result = scratch.computeIfAbsent(type, out::addLocal);
+                out.op(LOCAL_TEE, result).canonicalNan(type);
+                out.op(LOCAL_GET, result).op(LOCAL_GET, result);
+                out.op((type == ValueType.F32 ? OpCode.F32_EQ : OpCode.F64_EQ).opcode());
+                out.op(Opcodes.SELECT);
+            }
+        }
+        return out.finish();
+    }
+
+    /** Whether the function might see the bits of this instruction's result. */
+    private boolean isExposed(int producer) {
+        if (consumers[producer] == UNKNOWN) {
+            return true;
+        }
+        TypedInstruction consumer = instructions.get(consumers[producer]);
+        return switch (consumer.opcode()) {
+            case LOCAL_SET -> exposedLocals.get(consumer.index());
+            case LOCAL_TEE -> exposedLocals.get(consumer.index()) || !goesToArithmeticOrTest(consumers[producer]);
+            default -> !goesToArithmeticOrTest(producer);
+        };
+    }
+
+    private boolean goesToArithmeticOrTest(int producer) {
+        if (consumers[producer] == UNKNOWN) {
+            return false;
+        }
+        int opcode = instructions.get(consumers[producer]).opcode();
+        return ARITHMETIC.contains(opcode) || TESTS.contains(opcode);
+    }
+
+    /** A value that a branch may carry, or that is a block's result, has no known consumer. */
+    private static int[] consumersIn(List<TypedInstruction> instructions) {
+        int[] consumers = new int[instructions.size()];
+        Arrays.fill(consumers, UNKNOWN);
+        var producers = new ArrayList<Integer>();
+        for (int at = 0; at < instructions.size(); at++) {
+            TypedInstruction instruction = instructions.get(at);
+            while (producers.size() < instruction.stack().height()) {
+                producers.add(UNKNOWN);
+            }
+            for (int left = instruction.operands(); left > 0; left--) {
+                int producer = producers.removeLast();
+                if (producer != UNKNOWN) {
+                    consumers[producer] = at;
+                }
+            }
+            int kept = switch (instruction.opcode()) {
+                case Opcodes.ELSE, Opcodes.END -> instruction.block().base().height();
+                case Opcodes.BR_IF ->
+                    producers.size()
+                            - instruction.targets().getFirst().carried().size();
+                default -> producers.size();
+            };
+            producers.subList(kept, producers.size()).clear();
+            if (instruction.results().size() == 1) {
+                producers.add(at);
+            }
+        }
+        return consumers;
+    }
+
+    private static Set<Integer> opcodes(String names) {
+        return Arrays.stream(OpCode.values())
+                .filter(opcode -> opcode.name().matches(names))
+                .map(OpCode::opcode)
+                .collect(Collectors.toUnmodifiableSet());
+    }
+}

@@ -1,0 +1,232 @@
+package dev.driftwood.continuation.prepare;
+
+import com.google.protobuf.ByteString;
+import dev.driftwood.continuation.Limits;
+import dev.driftwood.continuation.host.HostFunction;
+import dev.driftwood.continuation.host.Imports;
+import dev.driftwood.wasm.InvalidModuleException;
+import dev.driftwood.wasm.binary.BinaryModule;
+import dev.driftwood.wasm.binary.DeclarationValidator;
+import dev.driftwood.wasm.binary.DecodedFunction;
+import dev.driftwood.wasm.binary.ModuleDeclarations;
+import dev.driftwood.wasm.engine.Guest;
+import dev.driftwood.wasm.engine.GuestImports;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import run.endive.wasm.Parser;
+import run.endive.wasm.WasmModule;
+import run.endive.wasm.types.ActiveElement;
+import run.endive.wasm.types.Element;
+import run.endive.wasm.types.Export;
+import run.endive.wasm.types.ExternalType;
+import run.endive.wasm.types.FunctionImport;
+import run.endive.wasm.types.FunctionType;
+import run.endive.wasm.types.Import;
+import run.endive.wasm.types.Instruction;
+import run.endive.wasm.types.MemoryLimits;
+import run.endive.wasm.types.OpCode;
+import run.endive.wasm.types.SectionId;
+import run.endive.wasm.types.ValType;
+
+/**
+ * Decides whether a module can be a function. Beyond being valid, it must keep all its state where a continuation
+ * finds it: in one memory, in numeric globals and on the call stack.
+ */
+final class ModuleInspection {
+    private static final int MAX_TABLE_ENTRIES = 100_000;
+    private static final int MAX_GLOBALS = 10_000;
+    private static final int MAX_PARAMETERS = 100;
+
+    /** A node parses types and imports before it knows what they cost, to fifty times their size. The shipped codecs have 2 KiB of types. */
+    private static final int MAX_TYPE_BYTES = 128 << 10;
+
+    /** Several times as many as there are functions to import. */
+    private static final int MAX_IMPORTS = 1_000;
+
+    /** The limit that browsers have agreed on. */
+    private static final int MAX_FUNCTION_BYTES = 7_654_321;
+
+    private static final List<ValType> NUMBERS = List.of(ValType.I32, ValType.I64, ValType.F32, ValType.F64);
+
+    private static final String EMSCRIPTEN_ADVICE = ". Either it was built to run inside JavaScript, as by Emscripten,"
+            + " or it was linked with symbols left undefined. Build it for wasm32-wasi, as `driftwood build` does";
+
+    private ModuleInspection() {}
+
+    static BinaryModule sectionsOf(ByteString wasm) throws InvalidModuleException {
+        try {
+            var module = BinaryModule.of(wasm);
+            module.bodies();
+            return module;
+        } catch (IllegalArgumentException e) {
+            throw notValid(e);
+        }
+    }
+
+    /** Returns the module without the bodies of its functions. */
+    static WasmModule checkDeclarations(BinaryModule module) throws InvalidModuleException {
+        require(
+                module.section(SectionId.TYPE).map(ByteString::size).orElse(0) <= MAX_TYPE_BYTES,
+                "its types take over " + (MAX_TYPE_BYTES >> 10) + " KiB");
+        WasmModule declarations =
+                parse(() -> module.without(SectionId.CUSTOM).withEmptyBodies().bytes());
+        checkImports(declarations);
+        checkStart(declarations);
+        checkMemory(declarations);
+        checkState(declarations);
+        checkTypes(declarations);
+        return declarations;
+    }
+
+    /** Throws {@link IllegalArgumentException} unless it is valid. Each function is decoded, and then dropped. */
+    static void validate(BinaryModule module) throws InvalidModuleException {
+        DeclarationValidator.check(module);
+        var declarations = ModuleDeclarations.of(module);
+        int function = declarations.importCount();
+        for (ByteString body : module.bodies()) {
+            require(
+                    body.size() <= MAX_FUNCTION_BYTES,
+                    "one of its functions has over " + MAX_FUNCTION_BYTES + " bytes");
+            DecodedFunction.of(declarations, function++, body);
+        }
+    }
+
+    static int functionCount(WasmModule module) {
+        return module.importSection().importCount() + module.functionSection().functionCount();
+    }
+
+    private static WasmModule parse(Supplier<byte[]> wasm) throws InvalidModuleException {
+        try {
+            return Parser.parse(wasm.get());
+        } catch (RuntimeException | AssertionError e) {
+            throw notValid(e);
+        }
+    }
+
+    static InvalidModuleException notValid(Throwable why) {
+        return new InvalidModuleException(
+                "it is not valid WebAssembly: " + Objects.requireNonNullElse(why.getMessage(), "its code is malformed"),
+                why);
+    }
+
+    static String nameOf(Import wanted) {
+        return wanted.module() + "." + wanted.name();
+    }
+
+    private static int constant(List<Instruction> expression) throws InvalidModuleException {
+        require(
+                expression.size() == 1 && expression.getFirst().opcode() == OpCode.I32_CONST,
+                "a segment's position is not a constant");
+        return (int) expression.getFirst().operand(0);
+    }
+
+    private static void checkImports(WasmModule module) throws InvalidModuleException {
+        require(module.importSection().importCount() <= MAX_IMPORTS, "it has more than " + MAX_IMPORTS + " imports");
+        for (Import wanted : module.importSection().stream().toList()) {
+            HostFunction offered = Imports.find(nameOf(wanted)).orElse(null);
+            if (offered == null || !(wanted instanceof FunctionImport function)) {
+                throw new InvalidModuleException("it has an unknown import, " + nameOf(wanted)
+                        + "; a function may import only from wasi_snapshot_preview1 and driftwood"
+                        + (wanted.module().equals("env") ? EMSCRIPTEN_ADVICE : ""));
+            }
+            String signature = signatureOf(module.typeSection().getType(function.typeIndex()));
+            require(
+                    signature.equals(offered.signature()),
+                    "it imports " + nameOf(wanted) + " as " + signature + " instead of " + offered.signature());
+        }
+    }
+
+    private static void checkStart(WasmModule module) throws InvalidModuleException {
+        for (int i = 0; i < module.exportSection().exportCount(); i++) {
+            Export export = module.exportSection().getExport(i);
+            if (export.name().equals(Guest.ENTRY_POINT) && export.exportType() == ExternalType.FUNCTION) {
+                int defined = export.index() - module.importSection().importCount();
+                require(
+                        defined >= 0
+                                && defined < module.functionSection().functionCount()
+                                && signatureOf(module.functionSection().getFunctionType(defined, module.typeSection()))
+                                        .equals(":"),
+                        "_start must be its own function, with no parameters and no result");
+                return;
+            }
+        }
+        throw new InvalidModuleException("it exports no _start; build it as a program with a main()");
+    }
+
+    private static void checkMemory(WasmModule module) throws InvalidModuleException {
+        long initialBytes = 0;
+        if (module.memorySection().isPresent() && module.memorySection().get().memoryCount() > 0) {
+            MemoryLimits limits = module.memorySection().get().getMemory(0).limits();
+            initialBytes = (long) limits.initialPages() * GuestImports.WASM_PAGE_BYTES;
+        }
+        require(
+                initialBytes <= Limits.MAX_MEMORY_BYTES,
+                "it starts with " + (initialBytes >> 20) + " MiB of memory, and the most is "
+                        + (Limits.MAX_MEMORY_BYTES >> 20));
+    }
+
+    private static void checkState(WasmModule module) throws InvalidModuleException {
+        require(module.tableSection().tableCount() <= 1, "it has more than one table");
+        long entries = module.tableSection().tableCount() == 0
+                ? 0
+                : module.tableSection().getTable(0).limits().min();
+        require(
+                entries == 0
+                        || module.tableSection().getTable(0).initialize().stream()
+                                .allMatch(first -> first.opcode() != OpCode.REF_FUNC),
+                "its table does not start empty");
+        require(entries <= MAX_TABLE_ENTRIES, "its table has more than " + MAX_TABLE_ENTRIES + " entries");
+        for (Element element : module.elementSection().elements()) {
+            if (element instanceof ActiveElement active) {
+                long end = Integer.toUnsignedLong(constant(active.offset())) + active.elementCount();
+                require(end <= entries, "an element segment lies outside its table");
+                require(
+                        active.initializers().stream().allMatch(ModuleInspection::isConstant),
+                        "an entry of its table is not a constant");
+            }
+        }
+        require(module.globalSection().globalCount() <= MAX_GLOBALS, "it has more than " + MAX_GLOBALS + " globals");
+        for (var global : module.globalSection().globals()) {
+            requireNumbers(List.of(global.valueType()));
+            require(isConstant(global.initInstructions()), "a global does not start as a plain constant");
+        }
+    }
+
+    private static boolean isConstant(List<Instruction> expression) {
+        return expression.stream().filter(each -> each.opcode() != OpCode.END).count() == 1
+                && expression.getFirst().opcode() != OpCode.GLOBAL_GET;
+    }
+
+    private static void checkTypes(WasmModule module) throws InvalidModuleException {
+        for (FunctionType type : module.typeSection().types()) {
+            require(type.params().size() <= MAX_PARAMETERS, "a function has over " + MAX_PARAMETERS + " parameters");
+            require(type.returns().size() <= MAX_PARAMETERS, "a function has over " + MAX_PARAMETERS + " results");
+            requireNumbers(type.params());
+            requireNumbers(type.returns());
+        }
+    }
+
+    private static String signatureOf(FunctionType type) {
+        return letters(type.params()) + ":" + letters(type.returns());
+    }
+
+    private static String letters(List<ValType> types) {
+        return types.stream()
+                .map(type -> String.valueOf("?iIfF".charAt(NUMBERS.indexOf(type) + 1)))
+                .collect(Collectors.joining());
+    }
+
+    private static void requireNumbers(List<ValType> types) throws InvalidModuleException {
+        require(
+                NUMBERS.containsAll(types),
+                "it has vector or reference values; build it without SIMD, and with -mno-reference-types");
+    }
+
+    private static void require(boolean condition, String otherwise) throws InvalidModuleException {
+        if (!condition) {
+            throw new InvalidModuleException(otherwise);
+        }
+    }
+}

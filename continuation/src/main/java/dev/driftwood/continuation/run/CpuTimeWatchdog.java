@@ -1,0 +1,75 @@
+package dev.driftwood.continuation.run;
+
+import dev.driftwood.continuation.GuestThread;
+import dev.driftwood.continuation.RunSupervisor;
+import dev.driftwood.wasm.engine.Guest;
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
+import java.time.Duration;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.locks.LockSupport;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Measures the CPU time of the guest on one thread, and stops it when that runs out or it is cancelled. One background
+ * thread patrols all of them. The lock ensures that a stop meant for one run never reaches the sandbox's next.
+ */
+final class CpuTimeWatchdog {
+    private static final Duration PATROL_INTERVAL = Duration.ofMillis(25);
+    private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
+    private static final Set<CpuTimeWatchdog> ALL = ConcurrentHashMap.newKeySet();
+    private static final ThreadLocal<CpuTimeWatchdog> OF_THREAD = ThreadLocal.withInitial(() -> {
+        var watchdog = new CpuTimeWatchdog();
+        ALL.add(watchdog);
+        return watchdog;
+    });
+
+    static {
+        Thread.ofPlatform().name("guest-watchdog").daemon().start(CpuTimeWatchdog::patrol);
+    }
+
+    private record Watch(Guest guest, RunSupervisor supervisor, long startNanos, long allowedNanos) {}
+
+    private final Thread thread = Thread.currentThread();
+    private @Nullable Watch watch;
+
+    static void requireGuestThread() {
+        if (!(Thread.currentThread() instanceof GuestThread)) {
+            throw new IllegalStateException("guest code runs only on a GuestThread, not on " + Thread.currentThread());
+        }
+    }
+
+    static CpuTimeWatchdog ofThisThread() {
+        return OF_THREAD.get();
+    }
+
+    synchronized void begin(Guest guest, RunSupervisor supervisor, long allowedNanos) {
+        watch = new Watch(guest, supervisor, THREADS.getCurrentThreadCpuTime(), allowedNanos);
+    }
+
+    /** Returns the CPU time since {@link #begin}. */
+    synchronized long end() {
+        Watch ended = Objects.requireNonNull(watch);
+        watch = null;
+        ended.guest.setStopped(false);
+        return THREADS.getCurrentThreadCpuTime() - ended.startNanos;
+    }
+
+    private synchronized void check() {
+        if (watch != null
+                && (watch.supervisor.isCancelled()
+                        || THREADS.getThreadCpuTime(thread.threadId()) - watch.startNanos > watch.allowedNanos)) {
+            watch.guest.setStopped(true);
+        }
+    }
+
+    private static void patrol() {
+        while (true) {
+            LockSupport.parkNanos(PATROL_INTERVAL.toNanos());
+            ALL.removeIf(watchdog -> !watchdog.thread.isAlive());
+            ALL.forEach(CpuTimeWatchdog::check);
+        }
+    }
+}

@@ -1,0 +1,25 @@
+package dev.driftwood.wasm.engine.aot;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.driftwood.continuation.Guests;
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.Objects;
+import java.util.zip.CRC32;
+import org.junit.jupiter.api.Test;
+
+/** Libraries are kept under the engine's name, so one name must never stand for two kinds of code. */
+class EngineNameTest {
+    @Test
+    void theNameChangesWithTheBindingThatEveryLibraryContains() throws IOException {
+        var binding = new CRC32();
+        try (InputStream header = Objects.requireNonNull(NativeEngine.class.getResourceAsStream("binding.h"))) {
+            binding.update(header.readAllBytes());
+        }
+
+        assertThat(Guests.NATIVE.name() + " has " + Long.toHexString(binding.getValue()))
+                .as("if binding.h now compiles to other code, raise the number in the engine's name")
+                .isEqualTo("native-11-" + ClangToolchain.PROCESSOR + " has bb48f801");
+    }
+}

@@ -1,0 +1,126 @@
+package dev.driftwood.gateway.s3;
+
+import dev.driftwood.base.Deadline;
+import dev.driftwood.gateway.http.ByteRange;
+import dev.driftwood.gateway.http.ErrorCode;
+import dev.driftwood.gateway.http.Request;
+import dev.driftwood.gateway.http.RequestFailure;
+import dev.driftwood.gateway.http.Response;
+import dev.driftwood.gateway.http.ResponseBody;
+import dev.driftwood.gateway.route.Api;
+import dev.driftwood.store.ObjectStore;
+import dev.driftwood.store.object.ObjectName;
+import dev.driftwood.store.object.ObjectVersion;
+import dev.driftwood.store.shard.ObjectMachine;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+
+/** {@code GET} and {@code HEAD} of an object. One look-up pins a version, and every byte sent belongs to it. */
+final class GetOperations {
+    /** Small enough to stay in the core's own cache from the read to the send. */
+    private static final int LOCAL_BUFFER_BYTES = 256 << 10;
+
+    /** So much of a download is booked at the disk before it begins, and must be expected within the time below. */
+    private static final int BOOKED_BYTES = 8 << 20;
+
+    private static final Duration BOOKED_BYTES_WITHIN = Duration.ofMillis(500);
+
+    /** A client that is refused would only ask again, and gives up after a few tries. So it waits here first. */
+    private static final Duration WAIT_FOR_THE_DISK = Duration.ofSeconds(5);
+
+    private static final Duration BOOKING_INTERVAL = Duration.ofMillis(250);
+
+    private interface Sink {
+        void write(ByteBuffer bytes) throws IOException;
+    }
+
+    private final S3StoreAdapter storage;
+
+    GetOperations(S3StoreAdapter storage) {
+        this.storage = storage;
+    }
+
+    Response serve(ObjectName name, Request request) throws RequestFailure {
+        // One deadline until the head is out, so that an error still comes in time.
+        Deadline toBegin = Api.deadline();
+        ObjectVersion object = storage.open(name, toBegin);
+        if (!Preconditions.allowRead(request, "", object)) {
+            return ObjectHeaders.describe(Response.empty(304), object, request.target());
+        }
+        Optional<ByteRange> part = ByteRange.askedBy(request, object.etag(), object.size());
+        ObjectSlice slice = part.map(range -> new ObjectSlice(object, range.offset(), range.length()))
+                .orElse(ObjectSlice.whole(object));
+        Response response =
+                Response.streamed(part.isPresent() ? 206 : 200, slice.length(), body -> send(slice, body, toBegin));
+        if (part.isPresent()) {
+            response.with("Content-Range", part.get().contentRange());
+        }
+        return ObjectHeaders.describe(response, object, request.target());
+    }
+
+    /** Objects have no tags, but clients ask for them before they copy one. */
+    Response tags(ObjectName name) throws RequestFailure {
+        storage.open(name);
+        return XmlDocument.of("Tagging").add("TagSet", "").toResponse();
+    }
+
+    private void send(ObjectSlice slice, ResponseBody body, Deadline toBegin) throws IOException {
+        bookAtTheDisk(slice, toBegin.atMost(WAIT_FOR_THE_DISK));
+        ObjectVersion object = slice.object();
+        boolean isHere = storage.store().hasHere(object.name(), object.version(), slice.offset());
+        // A short download must end in time and not be broken off, so it begins only once its bytes are in memory.
+        boolean isShort = slice.length() <= SliceChannel.FEW_BYTES;
+        long most = isHere ? LOCAL_BUFFER_BYTES : isShort ? SliceChannel.FEW_BYTES : SliceChannel.BUFFER_BYTES;
+        int bufferBytes = (int) Math.min(slice.length(), most);
+        boolean readsTwice = isShort
+                && bufferBytes < slice.length()
+                && !storage.store().isAtHand(object.name(), object.version(), slice.offset(), (int) slice.length());
+        try (var _ = storage.admission().admit(bufferBytes)) {
+            if (readsTwice) {
+                // The first reading fills the page cache, which a slow client cannot hold on to.
+                readChecked(slice, bufferBytes, toBegin, _ -> {});
+            }
+            readChecked(slice, bufferBytes, toBegin, body::write);
+        }
+    }
+
+    /** A download cannot be refused once it has begun, and too many of them at a disk would all crawl. */
+    private void bookAtTheDisk(ObjectSlice slice, Deadline patience) throws RequestFailure {
+        ObjectStore store = storage.store();
+        ObjectName name = slice.object().name();
+        long version = slice.object().version();
+        int length = (int) Math.min(slice.length(), BOOKED_BYTES);
+        if (length == 0 || slice.object().size() <= ObjectMachine.MAX_INLINE_BYTES) {
+            return;
+        }
+        while (!store.isAtHand(name, version, slice.offset(), length)
+                && !store.prefetch(
+                        name, version, slice.offset(), length, System.nanoTime(), Optional.of(BOOKED_BYTES_WITHIN))) {
+            if (!patience.pause(BOOKING_INTERVAL)) {
+                throw ErrorCode.SLOW_DOWN.because("The disks that hold " + name + " have too much to read.");
+            }
+        }
+    }
+
+    /** It sends the very bytes that were checked. A file that the kernel sent could be damaged after its check. */
+    private void readChecked(ObjectSlice slice, int bufferBytes, Deadline toBegin, Sink sink) throws IOException {
+        ByteBuf memory = ByteBufAllocator.DEFAULT.directBuffer(bufferBytes);
+        try (var source = new SliceChannel(storage.store(), List.of(slice), toBegin)) {
+            ByteBuffer buffer = memory.nioBuffer(0, bufferBytes);
+            while (source.read(buffer.clear()) > 0) {
+                // What fits in the buffer is read whole before any of it is sent.
+                while (bufferBytes == slice.length() && buffer.hasRemaining()) {
+                    var _ = source.read(buffer);
+                }
+                sink.write(buffer.flip());
+            }
+        } finally {
+            memory.release();
+        }
+    }
+}

@@ -1,0 +1,85 @@
+package dev.driftwood.gateway.s3;
+
+import dev.driftwood.base.Deadline;
+import dev.driftwood.gateway.auth.Caller;
+import dev.driftwood.gateway.http.ErrorCode;
+import dev.driftwood.gateway.http.Request;
+import dev.driftwood.gateway.http.RequestFailure;
+import dev.driftwood.gateway.http.Response;
+import dev.driftwood.gateway.route.Api;
+import dev.driftwood.store.object.Condition;
+import dev.driftwood.store.object.Metadata;
+import dev.driftwood.store.object.ObjectName;
+import dev.driftwood.store.object.PutRequest;
+import dev.driftwood.store.object.WriteResult;
+import java.io.IOException;
+
+/** Makes a new version of an object, from a request's body or from another object. */
+final class PutOperations {
+    static final String DIRECTIVE = "x-amz-metadata-directive";
+
+    private static final int MAX_SELF_COPIES = 5;
+
+    private final S3StoreAdapter storage;
+    private final CopyOperations copies;
+
+    PutOperations(S3StoreAdapter storage) {
+        this.storage = storage;
+        this.copies = new CopyOperations(storage);
+    }
+
+    Response put(ObjectName name, Request request, Caller caller) throws IOException {
+        WriteResult.Written written = storage.upload(
+                name,
+                request,
+                ObjectHeaders.toMetadata(request),
+                Preconditions.forWrite(request, name, caller),
+                Api.deadline());
+        return ObjectHeaders.confirmChecksums(ObjectHeaders.describe(Response.empty(200), written), request);
+    }
+
+    Response copy(ObjectName name, Request request, Caller caller) throws IOException {
+        Condition condition = Preconditions.forWrite(request, name, caller);
+        // HTTP libraries add a content type unasked, so that alone is no sign that new metadata was meant.
+        if (!request.headers().contains(DIRECTIVE)
+                && !ObjectHeaders.toMetadata(request).user().isEmpty()) {
+            throw ErrorCode.INVALID_REQUEST.because("A copy takes new metadata only with " + DIRECTIVE + ": REPLACE.");
+        }
+        Deadline deadline = Api.deadline();
+        if (!CopySource.nameIn(request).equals(name)) {
+            return copy(name, request, condition, CopySource.open(storage, request, deadline), deadline);
+        }
+        // Tools move by a copy and a delete. As in S3, only this keeps an object that is moved to where it is.
+        if (!request.header(DIRECTIVE).orElse("").equals("REPLACE")) {
+            throw ErrorCode.INVALID_REQUEST.because(
+                    "A copy onto itself needs " + DIRECTIVE + ": REPLACE, or it would change nothing.");
+        }
+        // That is how tools change metadata. It may replace only the version that it copies, or it would undo a write.
+        for (int tries = 0; tries < MAX_SELF_COPIES && (tries == 0 || !deadline.hasPassed()); tries++) {
+            ObjectSlice source = CopySource.open(storage, request, deadline);
+            Preconditions.require(condition, source.object());
+            try {
+                return copy(
+                        name, request, new Condition.VersionIs(source.object().version()), source, deadline);
+            } catch (RequestFailure failure) {
+                if (failure.code() != ErrorCode.PRECONDITION_FAILED) {
+                    throw failure;
+                }
+            }
+        }
+        throw ErrorCode.SERVICE_UNAVAILABLE.because(
+                "The object changed while it was copied onto itself. The copy was not applied: send it again.");
+    }
+
+    private Response copy(ObjectName name, Request request, Condition condition, ObjectSlice source, Deadline deadline)
+            throws IOException {
+        Metadata metadata = switch (request.header(DIRECTIVE).orElse("COPY")) {
+            case "COPY" -> source.object().metadata();
+            case "REPLACE" -> ObjectHeaders.toMetadata(request);
+            default -> throw ErrorCode.INVALID_ARGUMENT.because("The metadata directive is COPY or REPLACE.");
+        };
+        CopyOperations.Copied copied =
+                copies.copy(request, new PutRequest(name, metadata, condition), source, deadline);
+        return ObjectHeaders.describe(CopySource.result("CopyObjectResult", copied), copied.written());
+    }
+}

@@ -1,0 +1,177 @@
+package dev.driftwood.gateway.s3;
+
+import dev.driftwood.gateway.http.ErrorCode;
+import dev.driftwood.gateway.http.Request;
+import dev.driftwood.gateway.http.RequestTarget.Parameter;
+import dev.driftwood.gateway.route.AcceptedInputs;
+import java.io.IOException;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * The S3 operations that are supported, and all that each of them accepts. S3 tells operations apart by query parameters
+ * and one header, so a request is taken for an operation only if that operation knows every one of its parameters.
+ */
+enum S3Operation {
+    LIST_BUCKETS("GET", Scope.SERVICE, Inputs.NONE.withParameters("prefix", "max-buckets", "continuation-token")),
+
+    CREATE_BUCKET("PUT", Scope.BUCKET, Inputs.NONE.withBody()),
+    HEAD_BUCKET("HEAD", Scope.BUCKET, Inputs.NONE),
+    DELETE_BUCKET("DELETE", Scope.BUCKET, Inputs.NONE),
+    GET_BUCKET_LOCATION("GET", Scope.BUCKET, Inputs.NONE, "location"),
+    GET_BUCKET_VERSIONING("GET", Scope.BUCKET, Inputs.NONE, "versioning"),
+    PUT_BUCKET_CORS("PUT", Scope.BUCKET, Inputs.NONE.withBody(), "cors"),
+    GET_BUCKET_CORS("GET", Scope.BUCKET, Inputs.NONE, "cors"),
+    DELETE_BUCKET_CORS("DELETE", Scope.BUCKET, Inputs.NONE, "cors"),
+    PUT_BUCKET_POLICY("PUT", Scope.BUCKET, Inputs.NONE.withBody(), "policy"),
+    GET_BUCKET_POLICY("GET", Scope.BUCKET, Inputs.NONE, "policy"),
+    DELETE_BUCKET_POLICY("DELETE", Scope.BUCKET, Inputs.NONE, "policy"),
+    POST_OBJECT("POST", Scope.BUCKET, AcceptedInputs.NONE.withBody()),
+    LIST_OBJECTS("GET", Scope.BUCKET, Inputs.LISTING.withParameters("marker")),
+    LIST_OBJECTS_V2(
+            "GET",
+            Scope.BUCKET,
+            Inputs.LISTING.withParameters("continuation-token", "start-after", "fetch-owner"),
+            "list-type"),
+    DELETE_OBJECTS("POST", Scope.BUCKET, Inputs.NONE.withBody(), "delete"),
+
+    GET_OBJECT("GET", Scope.OBJECT, Inputs.READ),
+    HEAD_OBJECT("HEAD", Scope.OBJECT, Inputs.READ),
+    GET_OBJECT_TAGGING("GET", Scope.OBJECT, Inputs.NONE, "tagging"),
+    PUT_OBJECT(
+            "PUT",
+            Scope.OBJECT,
+            Inputs.WRITE.withHeaders(ObjectHeaders.USER_PREFIX).withBody()),
+    COPY_OBJECT(
+            "PUT",
+            Scope.COPY,
+            Inputs.COPY.withHeaders("if-match", "if-none-match", ObjectHeaders.USER_PREFIX, PutOperations.DIRECTIVE)),
+    DELETE_OBJECT("DELETE", Scope.OBJECT, Inputs.WRITE),
+
+    CREATE_MULTIPART_UPLOAD(
+            "POST",
+            Scope.OBJECT,
+            Inputs.NONE.withHeaders(ObjectHeaders.USER_PREFIX, MultipartChecksums.ALGORITHM, MultipartChecksums.TYPE),
+            "uploads"),
+    UPLOAD_PART("PUT", Scope.OBJECT, Inputs.NONE.withBody(), "uploadId", "partNumber"),
+    UPLOAD_PART_COPY("PUT", Scope.COPY, Inputs.COPY.withHeaders(CopySource.RANGE), "uploadId", "partNumber"),
+    COMPLETE_MULTIPART_UPLOAD(
+            "POST",
+            Scope.OBJECT,
+            Inputs.WRITE
+                    .withHeaders(MultipartChecksums.TYPE, MultipartUploads.OBJECT_SIZE)
+                    .withBody(),
+            "uploadId"),
+    ABORT_MULTIPART_UPLOAD("DELETE", Scope.OBJECT, Inputs.NONE, "uploadId"),
+    LIST_PARTS("GET", Scope.OBJECT, Inputs.NONE.withParameters("max-parts", "part-number-marker"), "uploadId"),
+    LIST_MULTIPART_UPLOADS(
+            "GET",
+            Scope.BUCKET,
+            Inputs.NONE.withParameters("prefix", "max-uploads", "key-marker", "upload-id-marker", "encoding-type"),
+            "uploads");
+
+    private enum Scope {
+        SERVICE,
+        BUCKET,
+        OBJECT,
+        COPY
+    }
+
+    /** What several operations accept alike. */
+    private static final class Inputs {
+        /** These headers are accepted only with the values that ask for what happens here anyway. */
+        static final Map<String, Set<String>> ALWAYS_SO = Map.ofEntries(
+                Map.entry("x-amz-acl", Set.of("private", "bucket-owner-full-control")),
+                Map.entry("x-amz-object-ownership", Set.of("BucketOwnerEnforced")),
+                Map.entry("x-amz-expected-bucket-owner", Set.of(XmlDocument.OWNER)),
+                Map.entry("x-amz-source-expected-bucket-owner", Set.of(XmlDocument.OWNER)),
+                Map.entry("x-amz-bucket-namespace", Set.of("global")),
+                Map.entry("x-amz-bucket-object-lock-enabled", Set.of("false")),
+                Map.entry("x-amz-bypass-governance-retention", Set.of("true", "false")),
+                Map.entry("x-amz-request-payer", Set.of("requester")),
+                Map.entry("x-amz-storage-class", Set.of("STANDARD")),
+                Map.entry("x-amz-optional-object-attributes", Set.of("RestoreStatus")),
+                Map.entry("x-amz-tagging", Set.of("")),
+                Map.entry("x-amz-tagging-directive", Set.of("COPY", "REPLACE")),
+                Map.entry("x-amz-object-annotation-directive", Set.of("COPY", "EXCLUDE")));
+
+        /** Some SDKs repeat the operation's name in {@code x-id}. */
+        static final AcceptedInputs NONE = AcceptedInputs.NONE
+                .withParameters("x-id")
+                .withHeaders(ALWAYS_SO.keySet().toArray(String[]::new));
+
+        static final AcceptedInputs LISTING = NONE.withParameters("prefix", "delimiter", "max-keys", "encoding-type");
+
+        static final AcceptedInputs READ = NONE.withParameters(ObjectHeaders.overrideParameters())
+                .withHeaders("if-match", "if-none-match", "if-modified-since", "if-unmodified-since")
+                .withHeaders("range", "if-range", "x-amz-checksum-mode");
+
+        static final AcceptedInputs WRITE = NONE.withHeaders("if-match", "if-none-match");
+
+        static final AcceptedInputs COPY = NONE.withHeaders(
+                CopySource.HEADER,
+                CopySource.HEADER + "-if-match",
+                CopySource.HEADER + "-if-none-match",
+                CopySource.HEADER + "-if-modified-since",
+                CopySource.HEADER + "-if-unmodified-since");
+    }
+
+    private final String method;
+    private final Scope scope;
+
+    @SuppressWarnings("ImmutableEnumChecker") // It cannot be modified.
+    private final List<String> requiredParameters;
+
+    @SuppressWarnings("ImmutableEnumChecker") // Nor can this.
+    private final AcceptedInputs inputs;
+
+    S3Operation(String method, Scope scope, AcceptedInputs inputs, String... requiredParameters) {
+        this.method = method;
+        this.scope = scope;
+        this.requiredParameters = List.of(requiredParameters);
+        this.inputs = inputs.withParameters(requiredParameters);
+    }
+
+    /** The operation that a request asks for, if all of the request can be honoured. */
+    static S3Operation of(Request request, S3Resource resource) throws IOException {
+        Scope scope = scopeOf(request, resource);
+        List<String> parameters =
+                request.target().parameters().stream().map(Parameter::name).toList();
+        for (S3Operation operation : values()) {
+            if (operation.scope == scope
+                    && operation.method.equals(request.method())
+                    && parameters.containsAll(operation.requiredParameters)
+                    && parameters.stream().allMatch(operation.inputs::acceptsParameter)) {
+                operation.check(request);
+                return operation;
+            }
+        }
+        throw ErrorCode.NOT_IMPLEMENTED.because("Driftwood does not support " + request.method() + " here"
+                + (parameters.isEmpty() ? "." : " with the parameters " + parameters + "."));
+    }
+
+    /** The name under which metrics count it. */
+    String label() {
+        return name().toLowerCase(Locale.ROOT);
+    }
+
+    void check(Request request) throws IOException {
+        for (Map.Entry<String, String> header : request.headers()) {
+            Set<String> honoured = Inputs.ALWAYS_SO.get(header.getKey().toLowerCase(Locale.ROOT));
+            if (honoured != null && !honoured.contains(header.getValue())) {
+                throw ErrorCode.NOT_IMPLEMENTED.because(
+                        "Driftwood supports " + header.getKey() + " only with one of the values " + honoured + ".");
+            }
+        }
+        inputs.check(request, ErrorCode.NOT_IMPLEMENTED);
+    }
+
+    private static Scope scopeOf(Request request, S3Resource resource) {
+        if (resource.key().isEmpty()) {
+            return resource.bucket().isEmpty() ? Scope.SERVICE : Scope.BUCKET;
+        }
+        return request.headers().contains(CopySource.HEADER) ? Scope.COPY : Scope.OBJECT;
+    }
+}

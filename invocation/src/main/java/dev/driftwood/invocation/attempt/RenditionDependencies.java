@@ -1,0 +1,92 @@
+package dev.driftwood.invocation.attempt;
+
+import com.google.protobuf.ByteString;
+import dev.driftwood.continuation.Answer;
+import dev.driftwood.continuation.Effect;
+import dev.driftwood.invocation.function.Grants;
+import dev.driftwood.invocation.home.RequestDigests;
+import dev.driftwood.invocation.wire.CaptureProgress;
+import dev.driftwood.invocation.wire.Dependency;
+import dev.driftwood.store.object.StoreException;
+import java.util.List;
+import java.util.stream.Gatherers;
+
+/**
+ * What a rendition's function has asked the store beyond its source, as a contact sheet asks for its photos. Functions are
+ * deterministic, so the rendition is current for exactly as long as the same questions get the same answers.
+ */
+public record RenditionDependencies(StoreEffects store) {
+    /** They travel with the continuation, and every request for the rendition repeats them all. */
+    public static final int MAX_COUNT = 256;
+
+    private static final int CHECKED_AT_ONCE = 16;
+
+    /** Asks each question afresh, and with these grants, so a rendition is not current for one who may not read its inputs. */
+    public boolean areCurrent(List<Dependency> dependencies, Grants grants) {
+        return dependencies.isEmpty()
+                || dependencies.stream()
+                        .gather(Gatherers.mapConcurrent(
+                                CHECKED_AT_ONCE,
+                                each -> digestOf(ask(each, grants)).equals(each.getAnswerDigest())))
+                        .toList()
+                        .stream()
+                        .allMatch(Boolean::booleanValue);
+    }
+
+    /** Returns the answer, having noted it if the attempt computes a rendition. */
+    static Answer note(Attempt attempt, Effect question, Answer answer) {
+        if (attempt.request().hasCapture()) {
+            Dependency.Builder dependency = Dependency.newBuilder().setAnswerDigest(digestOf(answer));
+            if (question instanceof Effect.List(var prefix, var after, int limit, boolean asFolder)) {
+                dependency
+                        .getListingBuilder()
+                        .setPrefix(prefix)
+                        .setAfter(after)
+                        .setLimit(limit)
+                        .setAsFolder(asFolder);
+            } else {
+                dependency.setKey(question.key());
+            }
+            attempt.captured(merge(
+                    attempt.capture(),
+                    CaptureProgress.newBuilder().addDependencies(dependency).build()));
+        }
+        return answer;
+    }
+
+    /** Adds the dependencies of {@code more}, such as a task's, and leaves the output as it is. */
+    static CaptureProgress merge(CaptureProgress progress, CaptureProgress more) {
+        CaptureProgress.Builder merged = progress.toBuilder();
+        boolean areTooMany = progress.getHasTooManyDependencies() || more.getHasTooManyDependencies();
+        for (Dependency dependency : more.getDependenciesList()) {
+            if (merged.getDependenciesList().contains(dependency)) {
+                continue;
+            }
+            if (merged.getDependenciesCount() < MAX_COUNT) {
+                merged.addDependencies(dependency);
+            } else {
+                areTooMany = true;
+            }
+        }
+        return merged.setHasTooManyDependencies(areTooMany).build();
+    }
+
+    private Answer ask(Dependency dependency, Grants grants) {
+        Dependency.Listing listing = dependency.getListing();
+        Effect question = dependency.hasListing()
+                ? new Effect.List(listing.getPrefix(), listing.getAfter(), listing.getLimit(), listing.getAsFolder())
+                : new Effect.Stat(dependency.getKey());
+        try {
+            return StoreEffects.deny(question, grants)
+                    .orElseGet(() -> question instanceof Effect.List list
+                            ? store.list(list, grants)
+                            : store.lookUp(question.key()));
+        } catch (ShardUnavailable unavailable) {
+            throw new StoreException.Unavailable("the shard of an object that the function reads is down", unavailable);
+        }
+    }
+
+    private static ByteString digestOf(Answer answer) {
+        return RequestDigests.of(ByteString.EMPTY, "", Recordings.record(answer));
+    }
+}

@@ -1,0 +1,167 @@
+package dev.driftwood.invocation.home;
+
+import dev.driftwood.replication.liveness.ShardCircuitBreaker;
+import java.time.Duration;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What one replica has seen of one unfinished invocation. Its {@link InvocationRecovery} guards it.
+ *
+ * <p>The invocation's age is the age in the log, plus the time that this replica has seen pass since. Elections and slow
+ * commits therefore count against the invocation, as they count against the promised 30 seconds. An outage of the home
+ * does not count, because the promised time starts again after it. An attempt that vanishes in an outage does count, since a
+ * function that kills its nodes may be the cause of the outage.
+ */
+final class AttemptLiveness {
+    /** The promised 30 s run from a shard's return, and its election and the probe may have used this much of them. */
+    static final Duration AGE_AFTER_OUTAGE = Duration.ofSeconds(3);
+
+    /** A shard that was silent while its holders could be heard may have had its majority all along. */
+    static final Duration AGE_AFTER_SILENCE = Duration.ofSeconds(8);
+
+    /** For the same reason such a silence of the home counts, but the age runs ahead of the log by at most this. */
+    private static final long MAX_UNLOGGED_NANOS = Duration.ofSeconds(12).toNanos();
+
+    static final Duration PROMISED_TIME = Duration.ofSeconds(30);
+
+    private static final long RECENT_NANOS = Duration.ofSeconds(1).toNanos();
+
+    /** An outage of the home or of a shard to be written, with the age that the log could hold at its end. */
+    private record Outage(long endedAt, long loggedNanos) {
+        /** Replicas notice its end at different moments, and an age that was proposed before it may commit after it. */
+        private static final Duration SLACK = Duration.ofSeconds(3);
+
+        boolean isDisprovedBy(long laterLoggedNanos, long now) {
+            long counted = Math.max(loggedNanos, AGE_AFTER_OUTAGE.toNanos()) + (now - endedAt);
+            return laterLoggedNanos > counted + SLACK.toNanos();
+        }
+
+        long nanosUsedSince(long now) {
+            return AGE_AFTER_OUTAGE.toNanos() + now - endedAt;
+        }
+    }
+
+    long heardAt;
+    boolean isBeingHandled;
+    boolean isAttemptExcused;
+
+    /** See {@link Backlog#timeUsedBy}. */
+    Duration usedSinceRestart = Duration.ZERO;
+
+    private long seenAt;
+    private long ageNanos;
+    private long loggedNanos;
+    private long uncountedNanos;
+    private boolean isOutlasted;
+    private int intents = -1;
+    private long intendedAt;
+    private long handledAt;
+    private @Nullable Outage ofHome;
+    private @Nullable Outage ofShardToWrite;
+
+    AttemptLiveness(long now) {
+        heardAt = now;
+        seenAt = now;
+        intendedAt = now - RECENT_NANOS;
+        handledAt = now - RECENT_NANOS;
+    }
+
+    /** For the half that a split has given the invocation to. What the parent was doing about it is not carried on. */
+    AttemptLiveness(AttemptLiveness parent) {
+        heardAt = parent.heardAt;
+        isAttemptExcused = parent.isAttemptExcused;
+        seenAt = parent.seenAt;
+        ageNanos = parent.ageNanos;
+        loggedNanos = parent.loggedNanos;
+        uncountedNanos = parent.uncountedNanos;
+        isOutlasted = parent.isOutlasted;
+        intents = parent.intents;
+        intendedAt = parent.intendedAt;
+        handledAt = parent.handledAt;
+        ofHome = parent.ofHome;
+        ofShardToWrite = parent.ofShardToWrite;
+    }
+
+    void beginHandling() {
+        isBeingHandled = true;
+        handledAt = seenAt;
+    }
+
+    /** A command that is refused at once, as on a full disk, must not be repeated at every review. */
+    boolean wasJustHandled() {
+        return seenAt - handledAt < RECENT_NANOS;
+    }
+
+    void seeIntents(int count, long now) {
+        intendedAt = intents >= 0 && count > intents ? now : intendedAt;
+        intents = count;
+    }
+
+    /** Whether its last intent is so new that the write has had no time to stall. */
+    boolean hasJustIntended() {
+        return seenAt - intendedAt < RECENT_NANOS;
+    }
+
+    /**
+     * A replica that was paused or cut off cannot tell whether the others carried on without it, so it assumes an outage.
+     * If they did carry on, they have logged more time than it has counted, and it learns that before it can lead.
+     */
+    void see(Duration logged, boolean isHomeDown, long now) {
+        long loggedBefore = loggedNanos;
+        loggedNanos = logged.toNanos();
+        boolean isResumed = loggedNanos < loggedBefore;
+        long elapsed = now - seenAt;
+        seenAt = now;
+        if (isHomeDown || elapsed >= ShardCircuitBreaker.OUTAGE.toNanos()) {
+            ageNanos = Math.max(loggedNanos, AGE_AFTER_OUTAGE.toNanos());
+            ofHome = new Outage(now, loggedBefore);
+        } else {
+            long counted = isResumed ? 0 : ageNanos + elapsed;
+            ageNanos = Math.clamp(counted, loggedNanos, loggedNanos + MAX_UNLOGGED_NANOS);
+            uncountedNanos = isResumed ? 0 : uncountedNanos + Math.max(0, counted - ageNanos);
+        }
+        if (ofHome != null && (isResumed || ofHome.isDisprovedBy(loggedNanos, now))) {
+            ofHome = null;
+        }
+        if (ofShardToWrite != null && (isResumed || ofShardToWrite.isDisprovedBy(loggedNanos, now))) {
+            ofShardToWrite = null;
+        }
+    }
+
+    /**
+     * Whether the home's present silence has outlasted the promised time of an invocation that has written. It then counts as
+     * an outage even if the holders are heard, since a failure could no longer be on time and would only leave it half done.
+     */
+    boolean seeSilenceOfHome(boolean isSilent) {
+        Duration passed = timeUsed(false).plusNanos(ofHome == null ? uncountedNanos : 0);
+        isOutlasted = isSilent && intents > 0 && (isOutlasted || passed.compareTo(PROMISED_TIME) >= 0);
+        return isOutlasted;
+    }
+
+    boolean hasSeenOutageOfHome() {
+        return ofHome != null;
+    }
+
+    void seeOutageOfShardToWrite() {
+        ofShardToWrite = new Outage(seenAt, ageNanos);
+    }
+
+    /** How long it has been unfinished, leaving out its home's outages. This is what the leader logs. */
+    Duration age() {
+        return Duration.ofNanos(ageNanos);
+    }
+
+    /**
+     * How much of the promised time it has used. That starts again after an outage that this replica saw. One of a shard to be
+     * written counts only once the invocation is unblocked, since only a suspension may wait without limit.
+     */
+    Duration timeUsed(boolean isUnblocked) {
+        long used = Math.max(usedSinceRestart.toNanos(), ofHome == null ? ageNanos : ofHome.nanosUsedSince(seenAt));
+        return Duration.ofNanos(
+                ofShardToWrite != null && isUnblocked ? Math.min(used, ofShardToWrite.nanosUsedSince(seenAt)) : used);
+    }
+
+    Duration unlogged() {
+        return Duration.ofNanos(ageNanos - loggedNanos);
+    }
+}

@@ -1,0 +1,341 @@
+package dev.driftwood.invocation.home;
+
+import com.google.protobuf.ByteString;
+import dev.driftwood.base.Budget;
+import dev.driftwood.base.Deadline;
+import dev.driftwood.continuation.RunSupervisor;
+import dev.driftwood.invocation.wire.Blocked;
+import dev.driftwood.invocation.wire.Command;
+import dev.driftwood.invocation.wire.Ending;
+import dev.driftwood.invocation.wire.Entry;
+import dev.driftwood.invocation.wire.Fault;
+import dev.driftwood.invocation.wire.FinalWrite;
+import dev.driftwood.invocation.wire.FirstStep;
+import dev.driftwood.invocation.wire.Intent;
+import dev.driftwood.invocation.wire.ModulesInUse;
+import dev.driftwood.invocation.wire.Request;
+import dev.driftwood.invocation.wire.Stamp;
+import dev.driftwood.invocation.wire.Verdict;
+import dev.driftwood.replication.GroupCalls;
+import dev.driftwood.replication.NotApplied;
+import dev.driftwood.replication.OutcomeUnknown;
+import dev.driftwood.replication.map.ClusterMap;
+import dev.driftwood.replication.map.GroupRecipient;
+import dev.driftwood.replication.map.KeyHash;
+import dev.driftwood.replication.map.ShardId;
+import dev.driftwood.store.object.WriteResult;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Collection;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+
+/** Every home's {@link InvocationLedger}, from any node. */
+public final class HomeClient {
+    /** Long enough to sit out an election. */
+    private static final Duration PATIENCE = Duration.ofSeconds(6);
+
+    /** Long enough for a node to restart, since among thousands of homes there is always one that lacks a majority. */
+    private static final Duration CENSUS_PATIENCE = Duration.ofMinutes(1);
+
+    private static final int MAX_PROPOSALS = 5;
+
+    /** An entry is on the heap as it arrives, and again as it is parsed. */
+    private static final long ENTRY_WEIGHT = 2L * RunSupervisor.HEAP_WEIGHT;
+
+    private static final int MEMORY_OVER_ENTRIES = 4;
+
+    private final GroupCalls groups;
+    private final Budget largeEntries;
+    private final RecordRetention retention;
+    private final Function<KeyHash, ShardId> shardOf;
+    private final Map<ShardId, Stamp> stamps = new ConcurrentHashMap<>();
+
+    HomeClient(GroupCalls groups) {
+        this(groups, RecordRetention.DEFAULT, _ -> new ShardId(1));
+    }
+
+    /** With no limit on memory. */
+    public HomeClient(GroupCalls groups, RecordRetention retention, Function<KeyHash, ShardId> shardOf) {
+        this(groups, retention, shardOf, new Budget("unlimited", Integer.MAX_VALUE));
+    }
+
+    /**
+     * @param shardOf may be out of date, which only costs a send a second command
+     * @param memory large entries that are on their way here may take a part of it
+     */
+    public HomeClient(GroupCalls groups, RecordRetention retention, Function<KeyHash, ShardId> shardOf, Budget memory) {
+        largeEntries = memory.part("large entries", memory.capacityBytes() / MEMORY_OVER_ENTRIES);
+        this.shardOf = shardOf;
+        this.groups = groups;
+        this.retention = retention;
+    }
+
+    RecordRetention retention() {
+        return retention;
+    }
+
+    public Optional<Entry> find(String id) throws HomeUnreachable {
+        return find(id, PATIENCE);
+    }
+
+    /** For a caller that may have less time. */
+    public Optional<Entry> find(String id, Duration timeLeft) throws HomeUnreachable {
+        Deadline deadline = Deadline.after(timeLeft).atMost(PATIENCE);
+        try {
+            return entryWithin(id, ask(id, InvocationLedger.SMALL_ENTRY_BYTES, deadline), deadline);
+        } catch (NotApplied e) {
+            throw new HomeUnreachable(false, e);
+        }
+    }
+
+    /** If the entry was withheld, makes room for it and asks again. It may have grown by then. */
+    private Optional<Entry> entryWithin(String id, Verdict first, Deadline deadline) throws NotApplied {
+        Verdict verdict = first;
+        while (verdict.getWithheldBytes() > 0) {
+            int bytes = verdict.getWithheldBytes() + InvocationLedger.SMALL_ENTRY_BYTES;
+            try (var _ = largeEntries
+                    .take(Math.min(ENTRY_WEIGHT * bytes, largeEntries.capacityBytes()), deadline)
+                    .orElseThrow(() -> new NotApplied("this node has no memory for the record"))) {
+                verdict = ask(id, bytes, deadline);
+            }
+        }
+        return entryOf(verdict);
+    }
+
+    private Verdict ask(String id, int mostBytes, Deadline deadline) throws NotApplied {
+        return verdict(
+                groups.query(InvocationIds.homeOf(id), HomeMachine.ID, HomeMachine.queryFor(id, mostBytes), deadline));
+    }
+
+    /** Whether the key's shard has a majority. Every shard is a home, and can say that no invocation has an empty id. */
+    public boolean answers(KeyHash key, Duration patience) {
+        try {
+            groups.query(key, HomeMachine.ID, ByteString.EMPTY, Deadline.after(patience));
+            return true;
+        } catch (NotApplied _) {
+            return false;
+        }
+    }
+
+    /**
+     * The hashes of the modules that unfinished invocations run, from every home in turn. Each home says where its keys
+     * end, so none is missed even if the map has not heard of a split.
+     *
+     * @param fence names a fence that each home sets before it answers, unless it has. From then on it accepts no command
+     *     that was made before
+     */
+    public Set<String> modulesInUse(ClusterMap map, long fence) throws HomeUnreachable {
+        Set<String> hashes = new HashSet<>();
+        long last = Long.MAX_VALUE;
+        do {
+            var first = new KeyHash(last + 1);
+            ModulesInUse answer = modulesInUseAt(first);
+            if (answer.getLastFence() != fence) {
+                commit(first, Command.newBuilder().setFence(fence), CENSUS_PATIENCE);
+                answer = modulesInUseAt(first);
+            }
+            hashes.addAll(answer.getHashesList());
+            // A shard that has never split does not know its range, but then the map does.
+            last = Math.min(answer.getLastKeyHash(), map.rangeAround(first).last());
+        } while (last < Long.MAX_VALUE);
+        return hashes;
+    }
+
+    private ModulesInUse modulesInUseAt(KeyHash home) throws HomeUnreachable {
+        try {
+            return LedgerTable.parse(
+                    ModulesInUse.parser(),
+                    groups.query(home, HomeMachine.ID, HomeMachine.MODULES_IN_USE, Deadline.after(CENSUS_PATIENCE)));
+        } catch (NotApplied e) {
+            throw new HomeUnreachable(false, e);
+        }
+    }
+
+    /** The last that this node has had from the id's home. */
+    Stamp stampFor(String id) {
+        return stamps.getOrDefault(shardOf.apply(InvocationIds.homeOf(id)), Stamp.getDefaultInstance());
+    }
+
+    /** Granted if this very send was accepted. The verdict holds the id's entry, unless the stamp is stale. */
+    Verdict accept(Request request, FirstStep first, Stamp stamp) throws HomeUnreachable {
+        var accept =
+                Command.Accept.newBuilder().setRequest(request).setFirst(first).setStamp(stamp);
+        // The largest ending fits in a command only without its request. Its attempt then commits it next.
+        if (Command.newBuilder().setAccept(accept).build().getSerializedSize() > GroupCalls.MAX_COMMAND_BYTES) {
+            accept.clearFirst();
+        }
+        KeyHash home = InvocationIds.homeOf(request.getId());
+        try {
+            Verdict verdict = commit(home, Command.newBuilder().setAccept(accept));
+            stamps.put(shardOf.apply(home), verdict.getStamp());
+            return verdict.getWithheldBytes() == 0 ? verdict : withItsEntry(request.getId(), verdict);
+        } catch (HomeUnreachable e) {
+            if (e.mayApply() || !e.isForLackOfRoom()) {
+                throw e;
+            }
+            // Joining an invocation that an earlier send made takes no room.
+            return Verdict.newBuilder()
+                    .setEntry(find(request.getId()).orElseThrow(() -> e))
+                    .build();
+        }
+    }
+
+    /** The id is known to have been accepted, so a failure must not pass for a refusal. */
+    private Verdict withItsEntry(String id, Verdict joined) throws HomeUnreachable {
+        try {
+            Entry entry = entryWithin(id, joined, Deadline.after(PATIENCE))
+                    .orElseThrow(() -> new NotApplied("its record has just expired"));
+            return joined.toBuilder().clearWithheldBytes().setEntry(entry).build();
+        } catch (NotApplied e) {
+            throw new HomeUnreachable(true, e);
+        }
+    }
+
+    /** Granted if this intent is step {@code step} of the invocation's history. The verdict holds home's mark. */
+    public Verdict intend(InvocationNumber number, int step, Intent intent) throws HomeUnreachable {
+        var intend = Command.Intend.newBuilder()
+                .setSequence(number.sequence())
+                .setStep(step)
+                .setIntent(intent);
+        return commit(number, Command.newBuilder().setIntend(intend));
+    }
+
+    /**
+     * Returns the ended entry, whichever attempt ended it. It returns nothing if the history has left this attempt behind,
+     * if the final write could not be applied, or if home has a lock to release before the invocation fails.
+     */
+    public Optional<Entry> finish(
+            InvocationNumber number, int step, long previousWriteVersion, Ending ending, Optional<FinalWrite> write)
+            throws HomeUnreachable {
+        var finish = Command.Finish.newBuilder()
+                .setSequence(number.sequence())
+                .setStep(step)
+                .setPreviousWriteVersion(previousWriteVersion)
+                .setEnding(ending);
+        write.ifPresent(finish::setFinalWrite);
+        return entryOf(commit(number, Command.newBuilder().setFinish(finish))).filter(Entry::hasEnding);
+    }
+
+    Verdict close(InvocationNumber number, Fault fault) throws HomeUnreachable {
+        var close = Command.Close.newBuilder().setSequence(number.sequence()).setFault(fault);
+        return commit(number, Command.newBuilder().setClose(close), AbortProtocol.PATIENCE);
+    }
+
+    /** Returns the entry. It is still closing if it has a lock to release first. */
+    Optional<Entry> fail(Entry closing, Optional<WriteResult.Written> lastWrite) throws HomeUnreachable {
+        var fail = Command.Fail.newBuilder().setSequence(closing.getSequence()).setReleases(closing.getReleasesCount());
+        lastWrite.ifPresent(
+                written -> fail.setPreviousWriteVersion(written.version()).setPreviousWriteSize(written.size()));
+        return entryOf(
+                commit(InvocationNumber.of(closing), Command.newBuilder().setFail(fail), AbortProtocol.PATIENCE));
+    }
+
+    /** Granted unless the invocation has ended or is closing. The verdict holds the history to replay. */
+    public Verdict retry(InvocationNumber number, int attempt, int excused, Instant bootedAt) throws HomeUnreachable {
+        var retry = Command.Retry.newBuilder()
+                .setSequence(number.sequence())
+                .setAttempt(attempt)
+                .setExcused(excused)
+                .setBootMillis(bootedAt.toEpochMilli());
+        return commit(number, Command.newBuilder().setRetry(retry));
+    }
+
+    /** Tells home where an attempt stopped, so that it starts no other until that shard answers. */
+    public void block(InvocationNumber number, Blocked blocked) throws HomeUnreachable {
+        var block = Command.Block.newBuilder().setSequence(number.sequence()).setBlocked(blocked);
+        commit(number, Command.newBuilder().setBlock(block));
+    }
+
+    boolean suspend(InvocationNumber number, Command.Suspend suspend) throws HomeUnreachable {
+        return commit(number, Command.newBuilder().setSuspend(suspend)).getGranted();
+    }
+
+    void resume(ShardId home, List<Long> sequences) throws HomeUnreachable {
+        commitForAll(
+                home,
+                sequences,
+                left -> Command.newBuilder()
+                        .setResume(Command.Resume.newBuilder().addAllSequences(left)));
+    }
+
+    void age(ShardId home, Map<Long, Long> millisBySequence) throws HomeUnreachable {
+        commitForAll(
+                home,
+                millisBySequence.keySet(),
+                left -> Command.newBuilder()
+                        .setAge(Command.Age.newBuilder().putAllMillisBySequence(agesOf(left, millisBySequence::get))));
+    }
+
+    void resetAges(ShardId home, List<Long> sequences) throws HomeUnreachable {
+        commitForAll(
+                home,
+                sequences,
+                left -> Command.newBuilder()
+                        .setAge(Command.Age.newBuilder()
+                                .setIsReset(true)
+                                .putAllMillisBySequence(agesOf(left, _ -> 0L))));
+    }
+
+    private static Map<Long, Long> agesOf(List<Long> sequences, Function<Long, Long> millis) {
+        return sequences.stream().collect(Collectors.toMap(sequence -> sequence, millis));
+    }
+
+    /** Home takes as many as fit into one entry of its log, the lowest first. */
+    private void commitForAll(ShardId home, Collection<Long> sequences, Function<List<Long>, Command.Builder> command)
+            throws HomeUnreachable {
+        List<Long> left = sequences.stream().sorted().toList();
+        while (!left.isEmpty()) {
+            left = left.subList(left.size() - commit(home, command.apply(left)).getLeft(), left.size());
+        }
+    }
+
+    /** Returns whether more entries have expired than it could drop at once. */
+    boolean expire(ShardId home, long period) throws HomeUnreachable {
+        var expire = Command.Expire.newBuilder().setPeriod(period).setPeriodsKept(retention.periodsKept());
+        return commit(home, Command.newBuilder().setExpire(expire)).getGranted();
+    }
+
+    private Verdict commit(InvocationNumber number, Command.Builder command) throws HomeUnreachable {
+        return commit(number, command, PATIENCE);
+    }
+
+    private Verdict commit(InvocationNumber number, Command.Builder command, Duration patience) throws HomeUnreachable {
+        command.getAddresseeBuilder().setSeries(number.series()).setSequence(number.sequence());
+        return commit(number.home(), command, patience);
+    }
+
+    private Verdict commit(GroupRecipient home, Command.Builder command) throws HomeUnreachable {
+        return commit(home, command, PATIENCE);
+    }
+
+    private Verdict commit(GroupRecipient home, Command.Builder command, Duration patience) throws HomeUnreachable {
+        ByteString bytes = command.build().toByteString();
+        Deadline deadline = Deadline.after(patience);
+        for (int proposal = 1; ; proposal++) {
+            try {
+                return verdict(groups.propose(home, HomeMachine.ID, bytes, deadline));
+            } catch (NotApplied e) {
+                throw new HomeUnreachable(proposal > 1, e);
+            } catch (OutcomeUnknown e) {
+                if (proposal == MAX_PROPOSALS) {
+                    throw new HomeUnreachable(true, e);
+                }
+            }
+        }
+    }
+
+    private static Verdict verdict(ByteString bytes) {
+        return LedgerTable.parse(Verdict.parser(), bytes);
+    }
+
+    private static Optional<Entry> entryOf(Verdict verdict) {
+        return verdict.hasEntry() ? Optional.of(verdict.getEntry()) : Optional.empty();
+    }
+}

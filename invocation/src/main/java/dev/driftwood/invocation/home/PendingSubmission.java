@@ -1,0 +1,233 @@
+package dev.driftwood.invocation.home;
+
+import dev.driftwood.base.Deadline;
+import dev.driftwood.invocation.wire.Acceptance;
+import dev.driftwood.invocation.wire.Blocked;
+import dev.driftwood.invocation.wire.FirstStep;
+import dev.driftwood.invocation.wire.Request;
+import dev.driftwood.invocation.wire.Stamp;
+import dev.driftwood.invocation.wire.Verdict;
+import dev.driftwood.replication.NotApplied;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Supplier;
+
+/**
+ * One send of a request, at its gateway, on its way to being accepted. Thread-safe.
+ *
+ * <p>Its function may start first. The acceptance then waits until the attempt <em>claims</em> it, so that it can share
+ * a log entry with the first intent or with the outcome.
+ *
+ * <p><b>Why that is safe.</b> An attempt without a number can only read. It gets one only here, and only if home granted
+ * this very send, so it began from the accepted record. Acceptance is proposed once, by the gateway, which replies only
+ * after that. So a send that was refused, or that joined another, can never be accepted later.
+ *
+ * <p>If the attempt meets an unavailable shard before any of that, the gateway's one chance to propose is spent on a
+ * look-up instead. The send joins the id's invocation if there is one, and is otherwise refused. The same happens if the
+ * attempt is held back for seconds, behind others that cost far more than admission had expected. Until then it defers acceptance.
+ */
+public final class PendingSubmission {
+    /** A send must be proposed to its home within this time of resolving its function, or its code might be collected. */
+    public static final Duration TIME_TO_ACCEPT = Duration.ofSeconds(15);
+
+    /** A client that waits cannot see when it was accepted, so a longer delay would come out of its promised 30 seconds. */
+    private static final Duration LATEST_PROPOSAL = Duration.ofSeconds(5);
+
+    private static final Duration LATEST_REPLY = Duration.ofSeconds(30);
+
+    /** A deferral is renewed several times in this, unless the attempt has started or is lost. */
+    private static final Duration DEFERRAL = Duration.ofSeconds(1);
+
+    private static final Duration LATEST_DEFERRAL = LATEST_PROPOSAL.minus(DEFERRAL.multipliedBy(2));
+
+    private final HomeClient homes;
+
+    private final Request request;
+    private final Supplier<Duration> age;
+
+    /** A stamp is always taken before the age is checked, or a send that was held up could pass for a new one. */
+    private final Stamp stamp;
+
+    private final AtomicBoolean isProposed = new AtomicBoolean();
+    private final CompletableFuture<Verdict> verdict = new CompletableFuture<>();
+
+    private volatile Optional<Blocked> obstacle = Optional.empty();
+    private volatile Duration deferredUntilAge = Duration.ZERO;
+    private volatile Duration commitLatency = Duration.ZERO;
+
+    /** @param age how long ago the client's request arrived, on a clock that runs on while this node is paused */
+    public PendingSubmission(HomeClient homes, Request request, Supplier<Duration> age) {
+        this.homes = homes;
+        this.request = request;
+        this.age = age;
+        stamp = homes.stampFor(request.getId());
+    }
+
+    public Request request() {
+        return request;
+    }
+
+    /** Has it accepted for an attempt that started early, unless that has been tried already. */
+    public Acceptance claim(FirstStep first) {
+        if (first.hasHeldBack() && deferOrRefuse()) {
+            return Acceptance.newBuilder().setIsDeferred(true).build();
+        }
+        boolean carriedStep = propose(first);
+        try {
+            Verdict answer = verdict();
+            if (answer.getGranted()) {
+                return Acceptance.newBuilder()
+                        .setNumber(InvocationNumber.of(answer.getEntry()).toWire())
+                        .setTookStep(carriedStep && answer.getTookStep())
+                        .setMark(answer.getMark())
+                        .build();
+            }
+        } catch (HomeUnreachable _) {
+            // The client is told. If the send was accepted after all, its home will start it again.
+        }
+        return Acceptance.getDefaultInstance();
+    }
+
+    /** For a send whose attempt is held back. Returns true if its acceptance may wait, and otherwise withdraws it. */
+    public boolean deferOrRefuse() {
+        Duration now = age.get();
+        if (isProposed.get() || now.compareTo(LATEST_DEFERRAL) >= 0) {
+            withdraw(Blocked.newBuilder()
+                    .setIsOverloaded(true)
+                    .setWasHeldBack(true)
+                    .build());
+            return false;
+        }
+        deferredUntilAge = now.plus(DEFERRAL);
+        return true;
+    }
+
+    /** Makes sure that it is never accepted, unless that has been proposed already. */
+    public void withdraw(Blocked blocked) {
+        propose(FirstStep.newBuilder().setBlocked(blocked).build());
+    }
+
+    /** Why it was withdrawn. Its verdict then holds an entry only if another send of the id was accepted. */
+    public Optional<Blocked> obstacle() {
+        return obstacle;
+    }
+
+    /** Has it accepted before any attempt. Returns the verdict to start one from, if that is for this node to do. */
+    public Optional<Verdict> acceptFirst() throws HomeUnreachable {
+        return propose(FirstStep.getDefaultInstance())
+                ? Optional.of(verdict()).filter(PendingSubmission::isRunnable)
+                : Optional.empty();
+    }
+
+    /** Waits for an attempt's claim to be answered, and returns whether it was. A deferral extends the deadline. */
+    public boolean awaitClaim(Deadline deadline) {
+        awaitVerdict(deadline);
+        while (!verdict.isDone()
+                && deferralLeft().isPositive()
+                && !Thread.currentThread().isInterrupted()) {
+            awaitVerdict(Deadline.after(deferralLeft()));
+        }
+        return verdict.isDone();
+    }
+
+    private Duration deferralLeft() {
+        return deferredUntilAge.minus(age.get());
+    }
+
+    private void awaitVerdict(Deadline deadline) {
+        try {
+            verdict.get(deadline.remainingNanos(), TimeUnit.NANOSECONDS);
+        } catch (InterruptedException _) {
+            Thread.currentThread().interrupt();
+        } catch (ExecutionException | TimeoutException _) {
+            // The verdict tells of a failure.
+        }
+    }
+
+    /** How long to wait for its end, from now. A slow acceptance does not make the reply late. */
+    public Duration timeToWait(Duration wanted) {
+        return Collections.min(List.of(wanted, LATEST_REPLY.minus(age.get())));
+    }
+
+    /** How long home took to give its verdict. */
+    public Duration commitLatency() {
+        return commitLatency;
+    }
+
+    /** Whether this very send has been accepted, or may yet be, without having ended in the same command. */
+    public boolean mayBeRunning() {
+        try {
+            return verdict.isDone() ? isRunnable(verdict()) : isProposed.get();
+        } catch (HomeUnreachable e) {
+            return e.mayApply();
+        }
+    }
+
+    public boolean isAwaitingHome() {
+        return isProposed.get() && !verdict.isDone();
+    }
+
+    /** Waits for home's answer. Call it only once acceptance has been claimed or asked for. */
+    public Verdict verdict() throws HomeUnreachable {
+        try {
+            return verdict.join();
+        } catch (CompletionException e) {
+            if (e.getCause() instanceof HomeUnreachable unreachable) {
+                throw unreachable;
+            }
+            throw e;
+        }
+    }
+
+    private boolean propose(FirstStep first) {
+        if (isProposed.getAndSet(true)) {
+            return false;
+        }
+        try {
+            if (age.get().compareTo(LATEST_PROPOSAL) >= 0) {
+                throw new HomeUnreachable(false, new NotApplied("this node was held up for too long to ask it"));
+            }
+            verdict.complete(first.hasBlocked() ? lookUpInstead(first.getBlocked()) : accept(first));
+        } catch (HomeUnreachable | RuntimeException e) {
+            verdict.completeExceptionally(e);
+        }
+        return true;
+    }
+
+    /**
+     * Home denies a stale stamp, and always will, because it may have run the id and forgotten it, or the code may have been
+     * collected. A send that is too young for either is proposed again, with the stamp of that denial.
+     */
+    private Verdict accept(FirstStep first) throws HomeUnreachable {
+        Duration ageBefore = age.get();
+        Verdict answer = homes.accept(request, first, stamp);
+        commitLatency = age.get().minus(ageBefore);
+        while (answer.getIsStale()) {
+            if (age.get().compareTo(RecordRetention.SHORTEST) >= 0) {
+                throw new HomeUnreachable(
+                        true, new NotApplied("this node was held up, and home may have forgotten it"));
+            }
+            answer = homes.accept(request, first, answer.getStamp());
+        }
+        return answer;
+    }
+
+    private Verdict lookUpInstead(Blocked blocked) throws HomeUnreachable {
+        obstacle = Optional.of(blocked);
+        Verdict.Builder denied = Verdict.newBuilder();
+        homes.find(request.getId()).ifPresent(denied::setEntry);
+        return denied.build();
+    }
+
+    public static boolean isRunnable(Verdict verdict) {
+        return verdict.getGranted() && !verdict.getEntry().hasEnding();
+    }
+}

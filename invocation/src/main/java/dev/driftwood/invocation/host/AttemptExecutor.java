@@ -1,0 +1,212 @@
+package dev.driftwood.invocation.host;
+
+import dev.driftwood.base.load.Flow;
+import dev.driftwood.continuation.InvalidContinuationException;
+import dev.driftwood.continuation.LoadedFunction;
+import dev.driftwood.continuation.Step;
+import dev.driftwood.invocation.attempt.Attempt;
+import dev.driftwood.invocation.attempt.EffectHandler;
+import dev.driftwood.invocation.function.LoadedModule;
+import dev.driftwood.invocation.function.LoadedModules;
+import dev.driftwood.invocation.home.InvocationRecovery;
+import dev.driftwood.invocation.memory.GuestMemoryLease;
+import dev.driftwood.invocation.memory.GuestMemoryPool;
+import dev.driftwood.invocation.placement.AttemptTrace;
+import dev.driftwood.invocation.reuse.PrefixSharing;
+import dev.driftwood.invocation.wire.Entry;
+import dev.driftwood.invocation.wire.Luggage;
+import dev.driftwood.invocation.wire.Request;
+import dev.driftwood.invocation.wire.Verdict;
+import dev.driftwood.store.object.StoreException;
+import dev.driftwood.wasm.InvalidModuleException;
+import java.lang.foreign.MemorySegment;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Lets attempts onto this node while it has room, and gives each a virtual thread that handles its effects. */
+public final class AttemptExecutor implements InvocationRecovery.Runner {
+    private static final Logger log = LoggerFactory.getLogger(AttemptExecutor.class);
+
+    private interface Opening {
+        Step of(LoadedFunction function) throws InvalidContinuationException, InterruptedException;
+    }
+
+    private final AttemptTrace.Stop here;
+    private final EffectHandler handler;
+    private final LoadedModules modules;
+    private final GuestMemoryPool guestMemoryPool;
+    private final InvocationAdmission admission;
+    private final PrefixSharing sharing;
+    private final AttemptHeartbeats attemptHeartbeats;
+    private final Consumer<Entry> announce;
+    private final WriteTrials trials;
+
+    public AttemptExecutor(
+            AttemptTrace.Stop here,
+            EffectHandler handler,
+            LoadedModules modules,
+            GuestMemoryPool guestMemoryPool,
+            InvocationAdmission admission,
+            PrefixSharing sharing,
+            AttemptHeartbeats attemptHeartbeats,
+            Consumer<Entry> announce) {
+        this.here = here;
+        this.handler = handler;
+        this.modules = modules;
+        this.guestMemoryPool = guestMemoryPool;
+        this.admission = admission;
+        this.sharing = sharing;
+        this.attemptHeartbeats = attemptHeartbeats;
+        this.announce = announce;
+        trials = new WriteTrials(
+                admission,
+                (request, limit) -> handler.dryRun().countWrites(Attempt.beginEarly(request, here), limit),
+                System::nanoTime);
+    }
+
+    public Optional<Flow> admit(Request request) {
+        return trials.admit(request, sharing.covers(request)).join();
+    }
+
+    public boolean admitBackground(String code) {
+        return admission.admitBackground(code);
+    }
+
+    public void observeCommit(Flow flow, Duration latency) {
+        admission.observeCommit(flow, latency);
+    }
+
+    public void learnFrom(Entry ended) {
+        admission.learnFrom(ended);
+    }
+
+    public void forget(Request request) {
+        admission.forget(request);
+    }
+
+    public boolean isInBurst(Flow flow) {
+        return admission.isInBurst(flow);
+    }
+
+    public boolean isCrowdedBy(String code) {
+        return attemptHeartbeats.isCrowdedBy(code);
+    }
+
+    public boolean admitQuestion() {
+        return admission.admitQuestion();
+    }
+
+    @Override
+    public Duration lag() {
+        return admission.schedulingDelay();
+    }
+
+    @Override
+    public Duration usualCpu(String code) {
+        return admission.usualCpu(code);
+    }
+
+    @Override
+    public boolean admitRetry(Duration cpu) {
+        return admission.admitRetry(cpu);
+    }
+
+    @Override
+    public void start(Verdict granted) {
+        run(Attempt.begin(granted, here), granted.getEntry().getAttempts() == 1);
+    }
+
+    /** Starts the first attempt of a send that is not accepted yet. */
+    public void startEarly(Request request) {
+        run(Attempt.beginEarly(request, here), true);
+    }
+
+    /** Starts a rival to that attempt. It shares no work, or it would only wait for the attempt that it is to overtake. */
+    public void startHedge(Request request) {
+        LocalAttempt visit = visit(Attempt.beginEarly(request, here));
+        welcome(visit, function -> PrefixSharing.startAfresh(visit.attempt(), runner(visit, function)));
+    }
+
+    private void run(Attempt attempt, boolean isFirst) {
+        LocalAttempt visit = visit(attempt);
+        welcome(visit, function -> sharing.start(attempt, isFirst, runner(visit, function)));
+    }
+
+    private PrefixSharing.Runner runner(LocalAttempt visit, LoadedFunction function) {
+        return new PrefixSharing.Runner(function, visit.lodger(), guest -> handler.turn(visit.attempt(), guest));
+    }
+
+    /** Takes over an attempt from another node, unless there is no room for it. */
+    boolean receive(Luggage luggage, ByteBuffer continuation) {
+        int bytes = continuation.remaining();
+        LocalAttempt visit = visit(Attempt.unpack(luggage, bytes, here));
+        if (!admission.hasRoom() || !visit.lodger().tryHold(bytes)) {
+            return false;
+        }
+        // The encoded form is let go as soon as it is restored, though the visit may last for seconds.
+        var encoded = new ArrayDeque<>(List.of(MemorySegment.ofBuffer(continuation)));
+        welcome(visit, function -> {
+            Optional<Step> shared = sharing.overtake(visit.attempt(), runner(visit, function));
+            Step step = shared.isPresent() ? shared.get() : function.restore(encoded.element(), visit.lodger());
+            encoded.clear();
+            visit.lodger().release(bytes);
+            return step;
+        });
+        return true;
+    }
+
+    /** Restores the task's copy before it returns, so the encoded form is only borrowed. */
+    void startTask(Attempt task, MemorySegment encoded, GuestMemoryLease parent) {
+        LocalAttempt visit = visit(task, parent.newTask(task::heapBytes));
+        try {
+            Step copy = modules.load(task.request().getCode()).function().restore(encoded, visit.lodger());
+            welcome(visit, _ -> copy);
+        } catch (InvalidModuleException | InvalidContinuationException e) {
+            throw new IllegalStateException("a function that is running here could not be copied", e);
+        }
+    }
+
+    @Override
+    public boolean hasRoom() {
+        return admission.hasRoom();
+    }
+
+    private LocalAttempt visit(Attempt attempt) {
+        return visit(attempt, guestMemoryPool.newLodger(attempt.journey().beganAtNanos(), attempt::heapBytes));
+    }
+
+    private LocalAttempt visit(Attempt attempt, GuestMemoryLease lodger) {
+        attempt.journey().reportQueuesTo(admission.observerOf(attempt.request()));
+        attempt.lodgeWith(lodger);
+        return new LocalAttempt(attempt, lodger);
+    }
+
+    private void welcome(LocalAttempt visit, Opening first) {
+        Attempt attempt = visit.attempt();
+        attemptHeartbeats.add(visit);
+        Thread.startVirtualThread(() -> {
+            var _ = InvocationRecovery.logAs(attempt.id());
+            try (GuestMemoryLease lodger = visit.lodger()) {
+                LoadedModule module = modules.load(attempt.request().getCode());
+                module.fallbackReason().ifPresent(attempt::runsOnFallbackEngine);
+                LoadedFunction function = module.function();
+                handler.run(attempt, lodger.park(first.of(function), function)).ifPresent(announce);
+            } catch (StoreException | RejectedExecutionException e) {
+                log.info("An attempt could not start: {}", e.getMessage());
+            } catch (InterruptedException _) {
+                Thread.currentThread().interrupt();
+            } catch (InvalidModuleException | InvalidContinuationException | RuntimeException e) {
+                log.error("An attempt broke", e);
+            } finally {
+                attemptHeartbeats.remove(visit);
+            }
+        });
+    }
+}

@@ -1,0 +1,169 @@
+package dev.driftwood.invocation.host;
+
+import dev.driftwood.base.Deadline;
+import dev.driftwood.invocation.attempt.Attempt;
+import dev.driftwood.invocation.attempt.TaskRunner;
+import dev.driftwood.invocation.attempt.WaitingGateways;
+import dev.driftwood.invocation.home.InvocationNumber;
+import dev.driftwood.invocation.home.InvocationRecovery;
+import dev.driftwood.invocation.wire.FirstStep;
+import dev.driftwood.invocation.wire.Numbers;
+import dev.driftwood.invocation.wire.TaskReport;
+import dev.driftwood.net.identity.NodeId;
+import dev.driftwood.net.transport.CallFailed;
+import dev.driftwood.net.transport.Rpc;
+import dev.driftwood.net.transport.TrafficClass;
+import dev.driftwood.net.transport.Transport;
+import dev.driftwood.replication.map.ClusterMap;
+import dev.driftwood.replication.map.MapCache;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+
+/**
+ * Tells homes which attempts are alive on this node. All of a home's replicas hear it, so that a new leader knows at
+ * once. Most invocations end before their first report is due, and cost nothing. One that started early has to claim its
+ * acceptance first, or defer it while it is held back. A task of a fork tells its parent instead.
+ */
+public final class AttemptHeartbeats {
+    static final Rpc<Numbers, Numbers> ALIVE =
+            Rpc.of("attempt.alive", TrafficClass.CONTROL, Numbers.parser(), Numbers.parser());
+
+    public static final Duration INTERVAL = InvocationRecovery.QUIET.dividedBy(4);
+
+    private final Transport transport;
+    private final MapCache maps;
+    private final WaitingGateways gateways;
+    private final TaskRunner tasks;
+    private final WorkerPool workers;
+    private final Set<LocalAttempt> visits = ConcurrentHashMap.newKeySet();
+    private final Set<InvocationNumber> due = ConcurrentHashMap.newKeySet();
+    private final ExcusedAttempts excused = new ExcusedAttempts();
+
+    public AttemptHeartbeats(
+            Transport transport, MapCache maps, WaitingGateways gateways, TaskRunner tasks, WorkerPool workers) {
+        this.workers = workers;
+        this.tasks = tasks;
+        this.transport = transport;
+        this.maps = maps;
+        this.gateways = gateways;
+    }
+
+    /** An attempt that hops quickly could be missed by every round, so it is looked at when it arrives, too. */
+    void add(LocalAttempt localAttempt) {
+        visits.add(localAttempt);
+        noteIfDue(localAttempt);
+    }
+
+    void remove(LocalAttempt localAttempt) {
+        visits.remove(localAttempt);
+        Attempt attempt = localAttempt.attempt();
+        if (attempt.isAccepted() && (localAttempt.lodger().wasEvicted() || attempt.hasMetSilence())) {
+            excused.add(attempt.number());
+        }
+    }
+
+    /** Whether calls of the module with this hash fill this node, so that an attempt of one may be late to report. */
+    boolean isCrowdedBy(String code) {
+        return workers.crowding().codes().contains(code);
+    }
+
+    public int attemptsHere() {
+        return visits.size();
+    }
+
+    /** Call this a few times a second. It never waits. */
+    public void send() {
+        WorkerPool.Crowding crowding = workers.crowding();
+        for (LocalAttempt localAttempt : visits) {
+            Attempt attempt = localAttempt.attempt();
+            if (!crowding.holdsBack(attempt)
+                    || attempt.isAccepted()
+                    || attempt.task().isPresent()) {
+                noteIfDue(localAttempt);
+            } else if (!localAttempt.lodger().isCancelled()) {
+                Thread.startVirtualThread(
+                        () -> claim(localAttempt, FirstStep.newBuilder().setHeldBack(true)));
+            }
+        }
+
+        Map<NodeId, Numbers.Builder> reports = new HashMap<>();
+        Function<NodeId, Numbers.Builder> reportTo =
+                holder -> reports.computeIfAbsent(holder, _ -> Numbers.newBuilder());
+        for (InvocationNumber number : due.toArray(InvocationNumber[]::new)) {
+            due.remove(number);
+            holdersOfHome(number).forEach(holder -> reportTo.apply(holder).addNumbers(number.toWire()));
+        }
+        excused.undelivered(this::holdersOfHome).stream()
+                .filter(notice -> !transport.isUnresponsive(notice.holder()))
+                .forEach(notice -> reportTo.apply(notice.holder())
+                        .addExcused(notice.number().toWire()));
+        // A home that needs a starved replica starts no attempts, and any other has a leader that is well.
+        reports.keySet().removeIf(transport::isStarved);
+        reports.forEach((holder, report) -> Thread.startVirtualThread(() -> send(holder, report.build())));
+    }
+
+    private List<NodeId> holdersOfHome(InvocationNumber number) {
+        ClusterMap map = maps.current();
+        return map.holders(map.shardFor(number.home()));
+    }
+
+    public void cancelAll() {
+        visits.forEach(LocalAttempt::cancel);
+    }
+
+    private void noteIfDue(LocalAttempt localAttempt) {
+        Attempt attempt = localAttempt.attempt();
+        if (!attempt.journey().takeReport(INTERVAL)) {
+            return;
+        }
+        if (attempt.task().isPresent()) {
+            Thread.startVirtualThread(() -> {
+                if (!tasks.report(attempt, TaskReport.newBuilder())) {
+                    localAttempt.cancel();
+                }
+            });
+        } else if (attempt.isAccepted()) {
+            due.add(attempt.number());
+        } else {
+            Thread.startVirtualThread(() -> claim(localAttempt, FirstStep.newBuilder()));
+        }
+    }
+
+    /** Its acceptance stands for the first report. */
+    private void claim(LocalAttempt localAttempt, FirstStep.Builder first) {
+        gateways.claim(localAttempt.attempt().request(), first.build()).ifPresent(acceptance -> {
+            if (acceptance.hasNumber()) {
+                localAttempt.attempt().acceptedAs(InvocationNumber.of(acceptance.getNumber()));
+            } else if (!acceptance.getIsDeferred()) {
+                localAttempt.cancel();
+            }
+        });
+    }
+
+    private void send(NodeId holder, Numbers report) {
+        try {
+            Numbers over = transport.call(holder, ALIVE, report, Deadline.after(InvocationRecovery.QUIET));
+            report.getExcusedList()
+                    .forEach(number ->
+                            excused.delivered(new ExcusedAttempts.Notice(holder, InvocationNumber.of(number))));
+            if (over.getNumbersCount() > 0) {
+                cancel(over.getNumbersList().stream().map(InvocationNumber::of).collect(Collectors.toSet()));
+            }
+        } catch (CallFailed _) {
+            // At worst, home starts an attempt that was not needed.
+        }
+    }
+
+    private void cancel(Set<InvocationNumber> over) {
+        visits.stream()
+                .filter(localAttempt -> localAttempt.attempt().isAccepted()
+                        && over.contains(localAttempt.attempt().number()))
+                .forEach(LocalAttempt::cancel);
+    }
+}

@@ -1,0 +1,167 @@
+package dev.driftwood.invocation.host;
+
+import dev.driftwood.base.Budget;
+import dev.driftwood.base.Deadline;
+import dev.driftwood.continuation.Continuation;
+import dev.driftwood.invocation.attempt.Attempt;
+import dev.driftwood.invocation.attempt.TaskRunner;
+import dev.driftwood.invocation.home.InvocationRecovery;
+import dev.driftwood.invocation.memory.BlockingListener;
+import dev.driftwood.invocation.memory.GuestMemoryLease;
+import dev.driftwood.invocation.wire.TaskOrder;
+import dev.driftwood.invocation.wire.TaskReceipt;
+import dev.driftwood.invocation.wire.TaskReport;
+import dev.driftwood.net.identity.NodeId;
+import dev.driftwood.net.transport.CallFailed;
+import dev.driftwood.net.transport.Rpc;
+import dev.driftwood.net.transport.TrafficClass;
+import dev.driftwood.net.transport.Transport;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
+import java.lang.foreign.MemorySegment;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ThreadLocalRandom;
+import org.jspecify.annotations.Nullable;
+
+/** The forks whose parents wait on this node, and the way that tasks here report to theirs. Thread-safe. */
+public final class ForkTaskRouter implements TaskRunner {
+    private static final Rpc<TaskReport, TaskReceipt> REPORT =
+            Rpc.of("task.report", TrafficClass.CONTINUATION, TaskReport.parser(), TaskReceipt.parser());
+
+    private static final int MAX_AT_ONCE = 8;
+
+    /** The copies of one fork take at most this part of the node's budget, unless a single copy is larger. */
+    private static final int BUDGET_OVER_COPIES = 8;
+
+    /** Running a task again that is only slow to be heard would make a lagging node lag more. */
+    private static final int LAGS_IN_PATIENCE = 8;
+
+    private final Transport transport;
+    private final Budget memory;
+    private final Map<Long, TaskInbox> inboxesByRun = new ConcurrentHashMap<>();
+    private volatile @Nullable AttemptExecutor host;
+
+    public ForkTaskRouter(Transport transport, Budget memory) {
+        this.transport = transport;
+        this.memory = memory;
+        transport.serve(REPORT, (report, _) -> {
+            TaskInbox inbox = inboxesByRun.get(report.getRun());
+            return TaskReceipt.newBuilder()
+                    .setIsWanted(inbox != null && inbox.add(report))
+                    .build();
+        });
+    }
+
+    public void startOn(AttemptExecutor node) {
+        host = node;
+    }
+
+    @Override
+    public Optional<Copies> copy(Attempt parent, Continuation rest) {
+        int size = rest.encodedBytes();
+        GuestMemoryLease lodger = parent.lodger().orElseThrow();
+        return lodger.tryReserve(size) ? Optional.of(new EncodedCopies(rest, size, lodger)) : Optional.empty();
+    }
+
+    @Override
+    public boolean report(Attempt task, TaskReport.Builder report) {
+        TaskOrder order = task.task().orElseThrow();
+        try {
+            return transport
+                    .call(
+                            NodeId.parse(order.getParent()),
+                            REPORT,
+                            report.setRun(order.getRun()).build(),
+                            Deadline.after(InvocationRecovery.QUIET))
+                    .getIsWanted();
+        } catch (CallFailed _) {
+            // If the parent hears nothing more, it runs the task again.
+            return true;
+        }
+    }
+
+    private final class EncodedCopies implements Copies {
+        private final AttemptExecutor node = Objects.requireNonNull(host);
+        private final TaskInbox inbox;
+        private final List<Long> runs = new ArrayList<>();
+        private final GuestMemoryLease lodger;
+        private final BlockingListener.Stall awaiting;
+        private final ByteBuf buffer;
+        private final MemorySegment encoded;
+        private final long bytesOfACopy;
+
+        EncodedCopies(Continuation rest, int size, GuestMemoryLease lodger) {
+            this.lodger = lodger;
+            inbox = new TaskInbox(lodger);
+            bytesOfACopy = Math.max(size, rest.residentBytes());
+            buffer = ByteBufAllocator.DEFAULT.directBuffer(size, size);
+            encoded = MemorySegment.ofBuffer(buffer.nioBuffer(0, size));
+            awaiting = lodger.awaitTasks();
+            try {
+                rest.encodeTo(encoded);
+            } catch (RuntimeException e) {
+                close();
+                throw e;
+            }
+        }
+
+        @Override
+        public int width() {
+            return node.hasRoom()
+                    ? Math.clamp(memory.capacityBytes() / BUDGET_OVER_COPIES / bytesOfACopy, 1, MAX_AT_ONCE)
+                    : 1;
+        }
+
+        @Override
+        public TaskOrder.Builder newOrder() {
+            runs.add(ThreadLocalRandom.current().nextLong());
+            inboxesByRun.put(runs.getLast(), inbox);
+            return TaskOrder.newBuilder().setParent(transport.self().toString()).setRun(runs.getLast());
+        }
+
+        @Override
+        public void start(Attempt task) {
+            node.startTask(task, encoded, lodger);
+        }
+
+        @Override
+        public void forget(TaskOrder order) {
+            inboxesByRun.remove(order.getRun());
+        }
+
+        @Override
+        public Optional<TaskReport> await(Duration patience) {
+            return inbox.await(patience);
+        }
+
+        @Override
+        public boolean awaitRoom() {
+            return lodger.awaitRoom();
+        }
+
+        @Override
+        public Duration patience() {
+            return InvocationRecovery.QUIET.plus(node.lag().multipliedBy(LAGS_IN_PATIENCE));
+        }
+
+        @Override
+        public long nanoTime() {
+            return System.nanoTime();
+        }
+
+        @Override
+        public void close() {
+            runs.forEach(inboxesByRun::remove);
+            inbox.close();
+            awaiting.close();
+            buffer.release();
+            lodger.release(encoded.byteSize());
+        }
+    }
+}

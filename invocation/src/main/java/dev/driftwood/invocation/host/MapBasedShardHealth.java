@@ -1,0 +1,67 @@
+package dev.driftwood.invocation.host;
+
+import dev.driftwood.invocation.home.HomeClient;
+import dev.driftwood.net.identity.NodeId;
+import dev.driftwood.replication.liveness.PeerSuspicion;
+import dev.driftwood.replication.liveness.ShardCircuitBreaker;
+import dev.driftwood.replication.map.KeyHash;
+import dev.driftwood.replication.map.MapCache;
+import dev.driftwood.replication.map.ShardId;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+
+/** What the circuit breaker needs to know, from this node's copy of the map and its opinion of its peers. */
+public record MapBasedShardHealth(
+        MapCache maps, PeerSuspicion liveness, HomeClient homes, BooleanSupplier lacksWitnesses)
+        implements ShardCircuitBreaker.Shards {
+    @Override
+    public ShardId shardFor(KeyHash key) {
+        return maps.current().shardFor(key);
+    }
+
+    @Override
+    public List<KeyHash> oneKeyOfEach() {
+        return maps.current().shards().stream()
+                .map(shard -> new KeyHash(shard.firstHash()))
+                .toList();
+    }
+
+    @Override
+    public boolean looksDown(ShardId shard) {
+        List<NodeId> holders = maps.current().holders(shard);
+        int usable = 0;
+        for (NodeId holder : holders) {
+            usable += liveness.isSuspect(holder) || liveness.isSwamped(holder) ? 0 : 1;
+        }
+        return usable <= holders.size() / 2;
+    }
+
+    /** Two holders that can hear each other but too few witnesses are no majority, since neither may vote. */
+    @Override
+    public boolean looksGone(ShardId shard) {
+        List<NodeId> holders = maps.current().holders(shard);
+        long silent = holders.stream().filter(liveness::isSuspect).count();
+        return 2 * silent >= holders.size() || (silent > 0 && lacksWitnesses.getAsBoolean());
+    }
+
+    @Override
+    public boolean isStarved(ShardId shard) {
+        return liveness.needsStarvedVoter(maps.current().holders(shard));
+    }
+
+    @Override
+    public boolean commitsTakeSeconds(ShardId shard) {
+        return liveness.slowCommits().persistIn(shard);
+    }
+
+    @Override
+    public boolean needsSlowDisk(ShardId shard) {
+        return liveness.needsSlowDisk(maps.current().holders(shard));
+    }
+
+    @Override
+    public boolean answers(KeyHash key, Duration patience) {
+        return homes.answers(key, patience);
+    }
+}

@@ -1,0 +1,188 @@
+package dev.driftwood.invocation.memory;
+
+import dev.driftwood.base.Budget;
+import dev.driftwood.continuation.Effect;
+import dev.driftwood.continuation.LoadedFunction;
+import dev.driftwood.continuation.RunSupervisor;
+import dev.driftwood.continuation.Step;
+import java.util.ArrayDeque;
+import java.util.Comparator;
+import java.util.Deque;
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+
+/** One run's stay on this node: the memory that it has drawn from the budget, and the flag that ends it early. */
+public final class GuestMemoryLease implements RunSupervisor, AutoCloseable {
+    /** Oldest first. The tasks of a fork come right after their parent, in the order in which they were started. */
+    static final Comparator<GuestMemoryLease> BY_AGE = Comparator.<GuestMemoryLease, GuestMemoryLease>comparing(
+                    GuestMemoryLease::head, (a, b) -> Long.signum(a.beganAtNanos - b.beganAtNanos))
+            .thenComparingLong(lodger -> lodger.head().serial)
+            .thenComparingLong(lodger -> lodger.serial);
+
+    private static final AtomicLong SERIALS = new AtomicLong();
+
+    private record Drawn(Budget.Lease lease, long bytes) {}
+
+    private final GuestMemoryPool guestMemoryPool;
+    private final long beganAtNanos;
+    private final long serial = SERIALS.getAndIncrement();
+    private final @Nullable GuestMemoryLease parent;
+    private final LongSupplier ownersBytes;
+    private final Deque<Drawn> drawn = new ArrayDeque<>();
+    private long drawnBytes;
+    private long spareBytes;
+    private long answerBytes;
+    private volatile long bufferBytes;
+    private volatile boolean cancelled;
+    private volatile boolean evicted;
+
+    GuestMemoryLease(
+            GuestMemoryPool guestMemoryPool,
+            long beganAtNanos,
+            @Nullable GuestMemoryLease parent,
+            LongSupplier ownersBytes) {
+        this.parent = parent;
+        this.ownersBytes = ownersBytes;
+        this.guestMemoryPool = guestMemoryPool;
+        this.beganAtNanos = beganAtNanos;
+    }
+
+    /** For a task of this run's fork, which ends with this run. */
+    public GuestMemoryLease newTask(LongSupplier ownersBytes) {
+        return new GuestMemoryLease(guestMemoryPool, beganAtNanos, this, ownersBytes);
+    }
+
+    /** The run whose fork this belongs to, or else itself. */
+    GuestMemoryLease head() {
+        return parent == null ? this : parent;
+    }
+
+    /** Until this is closed, its memory will not come free unless its tasks get theirs, on whichever node they are. */
+    public BlockingListener.Stall awaitTasks() {
+        return guestMemoryPool.awaitTasks(this);
+    }
+
+    /** The same step, but its continuation and all that follow may be spilled while they wait. */
+    public Step park(Step step, LoadedFunction function) {
+        if (!(step instanceof Step.Yielded paused)) {
+            return step;
+        }
+        return new Step.Yielded(
+                paused.effect(),
+                ParkedContinuation.of(paused, remainderAt(paused.effect()), function, this, guestMemoryPool));
+    }
+
+    /** Spilling takes only the continuation out of memory, and neither its effect nor its owner. */
+    private long remainderAt(Effect effect) {
+        int written =
+                effect instanceof Effect.Mutation mutation ? mutation.bytes().size() : 0;
+        return HEAP_WEIGHT * (written + ownersBytes.getAsLong());
+    }
+
+    /** Takes the bytes only if they are free now. */
+    public boolean tryHold(long bytes) {
+        return keep(guestMemoryPool.tryTake(this, bytes), bytes);
+    }
+
+    /** This may wait while others make room. */
+    @Override
+    public boolean tryReserve(long bytes) {
+        return takeSpare(bytes) || keep(guestMemoryPool.take(this, bytes), bytes);
+    }
+
+    /**
+     * Pays for a part of the next answer, which is on the heap already. So it does not wait, and may use the shares that are kept
+     * free. The run takes it over when it is resumed.
+     */
+    public synchronized boolean tryHoldForAnswer(long bytes) {
+        long weighed = HEAP_WEIGHT * bytes;
+        boolean isHeld = takeSpare(weighed) || keep(guestMemoryPool.tryTakeRemainder(weighed), weighed);
+        answerBytes += isHeld ? weighed : 0;
+        return isHeld;
+    }
+
+    /** Waits, as for more memory, until it uses none of the shares that are kept free. */
+    public boolean awaitRoom() {
+        return guestMemoryPool.take(this, 0).isPresent();
+    }
+
+    /** What was reserved for the answer becomes spare, so the run need not wait for it again to keep a copy. */
+    synchronized void handAnswerOver() {
+        spareBytes += answerBytes;
+        answerBytes = 0;
+    }
+
+    /** Its owner has leased this much for a read, which like its own memory stays taken for as long as it waits. */
+    public void holdsBuffer(long bytes) {
+        bufferBytes = bytes;
+    }
+
+    /** All that stays taken while it waits. */
+    long tiedBytes() {
+        return bytes() + bufferBytes;
+    }
+
+    private synchronized boolean takeSpare(long bytes) {
+        boolean isEnough = bytes <= spareBytes;
+        spareBytes -= isEnough ? bytes : 0;
+        return isEnough;
+    }
+
+    private synchronized boolean keep(Optional<Budget.Lease> lease, long bytes) {
+        if (lease.isPresent()) {
+            drawn.push(new Drawn(lease.get(), bytes));
+            drawnBytes += bytes;
+        }
+        return lease.isPresent();
+    }
+
+    /** A lease goes back whole or not at all, so what is left over stays here as spare. */
+    @Override
+    public synchronized void release(long bytes) {
+        spareBytes += bytes;
+        for (var each = drawn.iterator(); each.hasNext() && spareBytes > 0; ) {
+            Drawn next = each.next();
+            if (next.bytes() <= spareBytes) {
+                each.remove();
+                next.lease().close();
+                spareBytes -= next.bytes();
+                drawnBytes -= next.bytes();
+            }
+        }
+    }
+
+    /** Whether nobody can be waiting for memory that it has. */
+    public boolean holdsNothing() {
+        return tiedBytes() == 0;
+    }
+
+    synchronized long bytes() {
+        return drawnBytes;
+    }
+
+    @Override
+    public boolean isCancelled() {
+        return cancelled || (parent != null && parent.cancelled);
+    }
+
+    /** Whether it had to end because others had the memory, though it would have fitted by itself. */
+    public boolean wasEvicted() {
+        return evicted;
+    }
+
+    void evict() {
+        evicted = true;
+        cancel();
+    }
+
+    public void cancel() {
+        cancelled = true;
+    }
+
+    @Override
+    public synchronized void close() {
+        release(drawnBytes - spareBytes);
+    }
+}

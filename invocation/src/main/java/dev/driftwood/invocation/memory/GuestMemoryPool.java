@@ -1,0 +1,210 @@
+package dev.driftwood.invocation.memory;
+
+import dev.driftwood.base.Budget;
+import dev.driftwood.base.Deadline;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.LongSupplier;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/**
+ * The memory of all the functions on one node. Thread-safe.
+ *
+ * <p>When a function needs more than is free, parked continuations are spilled to disk. If only running ones are left,
+ * it waits for them to park or end. That cannot deadlock: when those that hold the memory are all waiting too, the
+ * oldest evicts the youngest, whose home will start it again. A parent that waits for its tasks counts as waiting, and a
+ * fork is evicted whole. Large heaps leave a share free, so that they never starve
+ * small functions.
+ *
+ * <p>A huge heap is never spilled. It would be in memory twice while it was written, and push all else out of the page
+ * cache, only to let in another that would go the same way. Huge heaps take turns instead.
+ */
+public final class GuestMemoryPool implements AutoCloseable {
+    private static final double LARGE_SHARE = 1.0 / 16;
+    private static final double HUGE_SHARE = 1.0 / 4;
+    private static final double KEPT_FROM_LARGE = 0.15;
+    private static final double KEPT_FROM_NEWCOMERS = 0.10;
+
+    /** Continuations that have been parked for a while are spilled, unasked, until this much is free. */
+    private static final double COMFORTABLY_FREE = 0.25;
+
+    /** Large heaps take turns, and more than this would not get theirs in time. */
+    private static final int MOST_WAITING = 16;
+
+    private static final Duration A_WHILE = Duration.ofMillis(200);
+    private static final Duration PATIENCE = Duration.ofSeconds(8);
+    private static final Duration POLL = Duration.ofMillis(10);
+
+    private final Budget budget;
+    private final SpillFolder folder;
+    private final BlockingListener stalls;
+    private final Set<ParkedContinuation> parked = ConcurrentHashMap.newKeySet();
+
+    /** With the bytes that each is waiting for. */
+    private final Map<GuestMemoryLease, Long> waiting = new ConcurrentHashMap<>();
+
+    private final Set<GuestMemoryLease> parents = ConcurrentHashMap.newKeySet();
+
+    private final Thread reliever =
+            Thread.ofPlatform().daemon().name("continuation-spiller").unstarted(this::relieve);
+    private volatile boolean closed;
+
+    public GuestMemoryPool(Budget budget, SpillFolder folder, BlockingListener stalls) {
+        this.budget = budget;
+        this.folder = folder;
+        this.stalls = stalls;
+        reliever.start();
+    }
+
+    /**
+     * @param beganAtNanos when its attempt began, since the older of two leases wins
+     * @param ownersBytes what its attempt keeps on the heap, beside the continuation
+     */
+    public GuestMemoryLease newLodger(long beganAtNanos, LongSupplier ownersBytes) {
+        return new GuestMemoryLease(this, beganAtNanos, null, ownersBytes);
+    }
+
+    public boolean hasRoom() {
+        return isFree(0, KEPT_FROM_NEWCOMERS) && waiting.size() < MOST_WAITING;
+    }
+
+    /** Continuations that wait here, in memory or on disk. */
+    public int parkedCount() {
+        return parked.size() + folder.count();
+    }
+
+    Optional<Budget.Lease> tryTake(GuestMemoryLease lodger, long bytes) {
+        return isFree(bytes, keptFrom(lodger, bytes)) ? budget.tryTake(bytes) : Optional.empty();
+    }
+
+    private double keptFrom(GuestMemoryLease lodger, long bytes) {
+        boolean isLarge = (double) (lodger.bytes() + bytes) > (double) budget.capacityBytes() * LARGE_SHARE;
+        return isLarge ? KEPT_FROM_LARGE : 0;
+    }
+
+    /** For what cannot wait, or is about to give back more, so it may use the shares that are kept free. */
+    Optional<Budget.Lease> tryTakeRemainder(long bytes) {
+        return budget.tryTake(bytes);
+    }
+
+    Optional<Budget.Lease> take(GuestMemoryLease lodger, long bytes) {
+        Optional<Budget.Lease> lease = tryTake(lodger, bytes);
+        boolean couldFit = fits(lodger.bytes() + bytes, KEPT_FROM_LARGE);
+        if (lease.isPresent() || !couldFit) {
+            return lease;
+        }
+        waiting.put(lodger, bytes);
+        try (var _ = stalls.begin()) {
+            Deadline deadline = Deadline.after(PATIENCE);
+            Deadline evictAt = Deadline.after(A_WHILE);
+            while (lease.isEmpty() && !lodger.isCancelled() && !deadline.hasPassed()) {
+                if (!spillOneFor(lodger, bytes) && deadline.pause(POLL) && evictAt.hasPassed()) {
+                    evictFor(lodger);
+                    evictAt = Deadline.after(A_WHILE);
+                }
+                lease = tryTake(lodger, bytes);
+            }
+            if (lease.isEmpty() && deadline.hasPassed()) {
+                lodger.evict();
+            }
+            return lease;
+        } finally {
+            waiting.remove(lodger);
+        }
+    }
+
+    BlockingListener.Stall awaitTasks(GuestMemoryLease parent) {
+        parents.add(parent);
+        return () -> parents.remove(parent);
+    }
+
+    /** Only if the waiters hold so much that no function's ending could make room. */
+    private void evictFor(GuestMemoryLease lodger) {
+        Map<GuestMemoryLease, Long> holdings = Stream.concat(waiting.keySet().stream(), parents.stream())
+                .distinct()
+                .collect(Collectors.toMap(other -> other, GuestMemoryLease::tiedBytes));
+        // The wishes are read last, so that one which has just been granted is not counted as held and as wanted.
+        Map<GuestMemoryLease, Long> wishes = Map.copyOf(waiting);
+        holdings.keySet()
+                .removeIf(other -> other.isCancelled() || !(wishes.containsKey(other) || parents.contains(other)));
+        long tiedBytes = holdings.values().stream().mapToLong(Long::longValue).sum();
+        if (wishes.entrySet().stream()
+                .noneMatch(wish -> fits(tiedBytes + wish.getValue(), keptFrom(wish.getKey(), wish.getValue())))) {
+            holdings.keySet().stream()
+                    .filter(other -> other.tiedBytes() > 0)
+                    .max(GuestMemoryLease.BY_AGE)
+                    .filter(youngest -> GuestMemoryLease.BY_AGE.compare(lodger, youngest) < 0)
+                    .map(youngest -> youngest.head().equals(lodger.head()) ? youngest : youngest.head())
+                    .ifPresent(GuestMemoryLease::evict);
+        }
+    }
+
+    /** Not if spilling them all would still be too little, as while a huge heap waits for another. */
+    private boolean spillOneFor(GuestMemoryLease lodger, long bytes) {
+        List<ParkedContinuation> spillable =
+                parked.stream().filter(this::isSpillable).toList();
+        long gain =
+                spillable.stream().mapToLong(ParkedContinuation::residentBytes).sum();
+        return isFree(bytes - gain, keptFrom(lodger, bytes))
+                && spillable.stream()
+                        .filter(each -> isFree(each.remainderBytes(), 0))
+                        .max(Comparator.comparingLong(ParkedContinuation::residentBytes))
+                        .map(ParkedContinuation::spill)
+                        .orElse(false);
+    }
+
+    private boolean isSpillable(ParkedContinuation continuation) {
+        return continuation.residentBytes() > 0
+                && (double) continuation.residentBytes() <= (double) budget.capacityBytes() * HUGE_SHARE;
+    }
+
+    private void relieve() {
+        while (!closed) {
+            LockSupport.parkNanos(A_WHILE.toNanos());
+            for (ParkedContinuation each : parked) {
+                if (isFree(0, COMFORTABLY_FREE)) {
+                    break;
+                }
+                if (isSpillable(each) && each.hasWaited(A_WHILE)) {
+                    var _ = each.spill();
+                }
+            }
+        }
+    }
+
+    private boolean isFree(long bytes, double shareKept) {
+        return fits(budget.usedBytes() + bytes, shareKept);
+    }
+
+    private boolean fits(long bytes, double shareKept) {
+        return (double) bytes <= (double) budget.capacityBytes() * (1 - shareKept);
+    }
+
+    BlockingListener stalls() {
+        return stalls;
+    }
+
+    SpillFolder folder() {
+        return folder;
+    }
+
+    void add(ParkedContinuation continuation) {
+        parked.add(continuation);
+    }
+
+    void remove(ParkedContinuation continuation) {
+        parked.remove(continuation);
+    }
+
+    @Override
+    public void close() {
+        closed = true;
+    }
+}

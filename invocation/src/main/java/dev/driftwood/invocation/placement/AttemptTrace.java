@@ -1,0 +1,261 @@
+package dev.driftwood.invocation.placement;
+
+import dev.driftwood.continuation.Continuation;
+import dev.driftwood.continuation.Effect;
+import dev.driftwood.continuation.Step;
+import dev.driftwood.invocation.wire.Luggage;
+import dev.driftwood.invocation.wire.TaskOrder;
+import dev.driftwood.invocation.wire.TracedHop;
+import dev.driftwood.net.identity.NodeId;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
+
+/** Where an attempt has been, and which {@link ExecutionLeg} it is on. Its times leave out time on the wire. */
+public final class AttemptTrace {
+    /** An attempt whose bytes arrive within this time of its beginning can still compute and commit within a second. */
+    public static final Duration READ_WITHIN = Duration.ofMillis(600);
+
+    /** Later hops are left out of the trace, so that it fits in a log entry. */
+    private static final int MAX_HOPS = 128;
+
+    private static final int MAX_KEY_CHARS = 256;
+
+    /**
+     * The node that the attempt is on, and what that node knows of functions.
+     *
+     * @param count is told the placement of each leg that resumes there
+     */
+    public record Stop(String node, FunctionProfiles habits, Consumer<String> count) {
+        public Stop(String node, FunctionProfiles habits) {
+            this(node, habits, _ -> {});
+        }
+    }
+
+    private final Stop here;
+    private final String code;
+    private final List<TracedHop> trace;
+    private final Map<String, Integer> legsBegun;
+    private final long beganAtNanos;
+    private long readBytesBefore;
+    private final Set<NodeId> refusers = new HashSet<>();
+    private volatile long reportedAtMicros;
+    private long cpuNanos;
+    private ExecutionLeg leg;
+    private QueueObserver queues = (_, _) -> {};
+    private boolean hasMovedOnThisLeg;
+    private boolean isAwaited;
+    private final boolean stays;
+
+    /** The size of the continuation that has just arrived, until it has resumed. Otherwise 0. */
+    private int arrivedBytes;
+
+    private AttemptTrace(Stop here, String code, Luggage luggage, int arrivedBytes) {
+        this.here = here;
+        this.code = code;
+        this.arrivedBytes = arrivedBytes;
+        trace = new ArrayList<>(luggage.getTraceList());
+        legsBegun = new HashMap<>(luggage.getLegsBegunMap());
+        beganAtNanos = System.nanoTime() - luggage.getElapsedMicros() * 1000;
+        readBytesBefore = luggage.getReadBytesBefore();
+        reportedAtMicros = luggage.getReportedAtMicros();
+        cpuNanos = luggage.getCpuNanos();
+        leg = luggage.hasLeg() ? ExecutionLeg.unpack(luggage.getLeg()) : ExecutionLeg.START;
+        hasMovedOnThisLeg = arrivedBytes > 0;
+        stays = luggage.getTask().getStays();
+        isAwaited = luggage.getTask().getIsAwaited();
+    }
+
+    public static AttemptTrace begin(Stop here, String code) {
+        return new AttemptTrace(here, code, Luggage.getDefaultInstance(), 0);
+    }
+
+    public static AttemptTrace arrive(Stop here, Luggage luggage, int continuationBytes) {
+        return new AttemptTrace(here, luggage.getRequest().getCode().getHash(), luggage, continuationBytes);
+    }
+
+    /**
+     * For a task, which sets out from where its parent is now. It goes on counting its parent's legs, or its first read of a
+     * large object would be forecast from the parent's first read of a tiny one, at a thousand times its cost.
+     */
+    public AttemptTrace branch(TaskOrder order) {
+        long now = elapsedMicros();
+        Luggage start = Luggage.newBuilder()
+                .setTask(order)
+                .setLeg(ExecutionLeg.TASK.pack())
+                .putAllLegsBegun(legsBegun)
+                .setElapsedMicros(now)
+                .setReportedAtMicros(now)
+                .build();
+        return new AttemptTrace(here, code, start, 0);
+    }
+
+    /** Takes in a task that has ended. Its CPU time is the parent's, but teaches nothing about the parent's own leg. */
+    public void join(int task, List<TracedHop> hops, long taskCpuNanos) {
+        // Some room is left for the parent's own last hops.
+        hops.stream()
+                .limit(Math.max(0, MAX_HOPS * 7 / 8 - trace.size()))
+                .forEach(hop -> trace.add(hop.toBuilder().setTask(task + 1).build()));
+        cpuNanos += taskCpuNanos;
+        leg = leg.afterCharging(taskCpuNanos);
+    }
+
+    public Luggage.Builder pack() {
+        return Luggage.newBuilder()
+                .addAllTrace(trace)
+                .putAllLegsBegun(legsBegun)
+                .setLeg(leg.pack())
+                .setReadBytesBefore(readBytesBefore)
+                .setCpuNanos(cpuNanos)
+                .setElapsedMicros(elapsedMicros())
+                .setReportedAtMicros(reportedAtMicros);
+    }
+
+    /** Notes what a turn of guest code came to. If that ends a leg, the node learns from it. */
+    public void reached(Step step) {
+        switch (step) {
+            case Step.Yielded(var effect, var rest) -> {
+                cpuNanos = rest.usage().cpu().toNanos();
+                if (!leg.goesOnWith(effect)) {
+                    endLeg();
+                    beginLeg(effect);
+                }
+            }
+            case Step.Finished(var _, var usage) -> {
+                cpuNanos = usage.cpu().toNanos();
+                endLeg();
+            }
+            case Step.Abandoned _ -> {}
+        }
+    }
+
+    /** Notes that the function goes on from a state that another run computed, which teaches nothing. */
+    public void skipTo(long sharedCpuNanos) {
+        cpuNanos = sharedCpuNanos;
+        leg = new ExecutionLeg(ExecutionLeg.Kind.SHARED, 0, "", 0, 0, 0, cpuNanos);
+    }
+
+    private void beginLeg(Effect effect) {
+        int ordinal = legsBegun.merge(ExecutionLeg.Kind.of(effect).name(), 1, Integer::sum) - 1;
+        leg = ExecutionLeg.after(effect, ordinal, cpuNanos);
+    }
+
+    private void endLeg() {
+        here.habits().learn(code, leg, new LegForecast(leg.readBytes(), cpuNanos - leg.cpuBeforeNanos()));
+        readBytesBefore += leg.readBytes();
+        hasMovedOnThisLeg = false;
+        refusers.clear();
+    }
+
+    /** What is left of this leg. */
+    public LegForecast forecast() {
+        return here.habits().forecast(code, leg).less(leg.readBytes(), cpuNanos - leg.cpuBeforeNanos());
+    }
+
+    public void reportQueuesTo(QueueObserver observer) {
+        queues = observer;
+    }
+
+    /** Tells admission how long this leg is expected to wait for other work. */
+    public void joinsQueue(Duration delay) {
+        queues.joinedQueue(delay, forecast());
+    }
+
+    /** A function moves at most once on a leg, so it never bounces without progress. Nor is any node asked twice. */
+    public boolean mayGoTo(NodeId other) {
+        return mayMove() && !refusers.contains(other);
+    }
+
+    /** Says that other invocations wait to share what it computes. */
+    public void markAwaited() {
+        isAwaited = true;
+    }
+
+    public boolean isAwaited() {
+        return isAwaited;
+    }
+
+    boolean mayMove() {
+        return !hasMovedOnThisLeg && !stays;
+    }
+
+    public void refusedBy(NodeId other) {
+        refusers.add(other);
+    }
+
+    public void resumed(Effect effect, Continuation rest, boolean pulled) {
+        boolean shipped = arrivedBytes > 0;
+        boolean isNews = shipped || (leg.readBytes() == 0 && !(effect instanceof Effect.Refetch));
+        String placement = shipped ? "ship" : pulled ? "pull" : "local";
+        if (isNews) {
+            here.count().accept(placement);
+        }
+        if (isNews && trace.size() < MAX_HOPS) {
+            trace.add(TracedHop.newBuilder()
+                    .setEffect(leg.kind().name().toLowerCase(Locale.ROOT))
+                    .setKey(leg.key().substring(0, Math.min(leg.key().length(), MAX_KEY_CHARS)))
+                    .setNode(here.node())
+                    .setPlacement(placement)
+                    .setContinuationBytes(shipped ? arrivedBytes : rest.roughBytes())
+                    .setAtMicros(elapsedMicros())
+                    .build());
+        }
+        if (effect instanceof Effect.Read read) {
+            leg = leg.having(read);
+        }
+        arrivedBytes = 0;
+    }
+
+    /** The hash of the function's code. */
+    public String code() {
+        return code;
+    }
+
+    public ExecutionLeg leg() {
+        return leg;
+    }
+
+    /** On all its earlier legs. */
+    public long readBytesBefore() {
+        return readBytesBefore;
+    }
+
+    public List<TracedHop> trace() {
+        return List.copyOf(trace);
+    }
+
+    /** What the function has used so far, on all nodes. */
+    public long cpuNanos() {
+        return cpuNanos;
+    }
+
+    /** On this node's monotonic clock. */
+    public long beganAtNanos() {
+        return beganAtNanos;
+    }
+
+    /** How much longer the attempt can wait for bytes and still be on time. It may be negative. */
+    public Duration timeLeftToRead() {
+        return READ_WITHIN.minusNanos(System.nanoTime() - beganAtNanos);
+    }
+
+    /** True once in each {@code interval}, wherever the attempt is. Any thread may ask. */
+    public boolean takeReport(Duration interval) {
+        long now = elapsedMicros();
+        if (now - reportedAtMicros < interval.toNanos() / 1000) {
+            return false;
+        }
+        reportedAtMicros = now;
+        return true;
+    }
+
+    public long elapsedMicros() {
+        return (System.nanoTime() - beganAtNanos) / 1000;
+    }
+}

@@ -1,0 +1,103 @@
+package dev.driftwood.invocation.placement;
+
+import dev.driftwood.continuation.Effect;
+import dev.driftwood.invocation.wire.PackedLeg;
+
+/**
+ * What a function does from one effect until the next, where all its reads of one object in a row count as one. It is
+ * the unit that is forecast and placed, so many small reads of an object move a function once.
+ *
+ * @param ordinal how many legs of its kind came before it in the attempt
+ * @param cpuBeforeNanos what the function had used when the leg began
+ */
+public record ExecutionLeg(
+        Kind kind,
+        int ordinal,
+        String key,
+        long firstReadBytes,
+        long restOfObjectBytes,
+        long readBytes,
+        long cpuBeforeNanos) {
+
+    static final ExecutionLeg START = new ExecutionLeg(Kind.START, 0, "", 0, 0, 0, 0);
+
+    public enum Kind {
+        START,
+        OPEN,
+        STAT,
+        READ,
+        LIST,
+        WRITE,
+        DELETE,
+        /** What the parent does once its tasks have ended. */
+        FORK,
+        /** What a task does before its first effect. */
+        TASK,
+        /** What a function does next after taking over the state of another run. */
+        SHARED;
+
+        static Kind of(Effect effect) {
+            return switch (effect) {
+                case Effect.Open _ -> OPEN;
+                case Effect.Stat _ -> STAT;
+                case Effect.Read _, Effect.Refetch _ -> READ;
+                case Effect.Fork _ -> FORK;
+                case Effect.Look _ -> SHARED;
+                case Effect.List _ -> LIST;
+                case Effect.Write _, Effect.Append _ -> WRITE;
+                case Effect.Delete _ -> DELETE;
+            };
+        }
+    }
+
+    static ExecutionLeg after(Effect effect, int ordinal, long cpuNanos) {
+        Kind kind = Kind.of(effect);
+        return effect instanceof Effect.Read read
+                ? new ExecutionLeg(
+                        kind, ordinal, read.key(), read.length(), read.objectBytes() - read.offset(), 0, cpuNanos)
+                : new ExecutionLeg(kind, ordinal, effect.key(), 0, 0, 0, cpuNanos);
+    }
+
+    static final ExecutionLeg TASK = new ExecutionLeg(Kind.TASK, 0, "", 0, 0, 0, 0);
+
+    /** The same leg, once the function has been charged for work that was done elsewhere. */
+    ExecutionLeg afterCharging(long cpuNanos) {
+        return new ExecutionLeg(
+                kind, ordinal, key, firstReadBytes, restOfObjectBytes, readBytes, cpuBeforeNanos + cpuNanos);
+    }
+
+    public boolean goesOnWith(Effect effect) {
+        return effect instanceof Effect.Refetch
+                || (kind == Kind.READ
+                        && effect instanceof Effect.Read read
+                        && read.key().equals(key));
+    }
+
+    ExecutionLeg having(Effect.Read read) {
+        return new ExecutionLeg(
+                kind, ordinal, key, firstReadBytes, restOfObjectBytes, readBytes + read.length(), cpuBeforeNanos);
+    }
+
+    PackedLeg pack() {
+        return PackedLeg.newBuilder()
+                .setKind(kind.name())
+                .setOrdinal(ordinal)
+                .setKey(key)
+                .setFirstReadBytes(firstReadBytes)
+                .setRestOfObjectBytes(restOfObjectBytes)
+                .setReadBytes(readBytes)
+                .setCpuBeforeNanos(cpuBeforeNanos)
+                .build();
+    }
+
+    public static ExecutionLeg unpack(PackedLeg packed) {
+        return new ExecutionLeg(
+                Kind.valueOf(packed.getKind()),
+                packed.getOrdinal(),
+                packed.getKey(),
+                packed.getFirstReadBytes(),
+                packed.getRestOfObjectBytes(),
+                packed.getReadBytes(),
+                packed.getCpuBeforeNanos());
+    }
+}

@@ -1,0 +1,152 @@
+package dev.driftwood.invocation.home;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.driftwood.invocation.wire.Command;
+import dev.driftwood.invocation.wire.Ending;
+import dev.driftwood.invocation.wire.Entry;
+import dev.driftwood.invocation.wire.Intent;
+import dev.driftwood.invocation.wire.Request;
+import dev.driftwood.invocation.wire.Verdict;
+import dev.driftwood.replication.MemoryTable;
+import dev.driftwood.replication.RecoveryEpoch;
+import dev.driftwood.replication.map.HashRange;
+import dev.driftwood.replication.map.ShardId;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** The parts of forgetting, which take too long for the simulator to reach. */
+class InvocationLedgerTest {
+    private static final long PERIODS_KEPT = RecordRetention.DEFAULT.periodsKept();
+
+    private final MemoryTable table = new MemoryTable();
+    private final InvocationLedger ledger = new InvocationLedger(
+            new ShardId(1),
+            RecoveryEpoch.of(0),
+            new LedgerTable.Editor(table),
+            _ -> OptionalLong.empty(),
+            new TriggerDeliveries(table));
+
+    @Test
+    void theMarkWaitsForTheOldestUnfinishedInvocation() {
+        long first = accept("first", 1).getEntry().getSequence();
+        long second = accept("second", 2).getEntry().getSequence();
+
+        assertThat(finish(second, 0).getMark()).isEqualTo(first);
+        assertThat(finish(first, 0).getMark()).isEqualTo(second + 1);
+    }
+
+    @Test
+    void anIdIsRememberedForADayAndIsThenANewInvocation() {
+        long sequence = accept("id", 1).getEntry().getSequence();
+        expire(5);
+        finish(sequence, 0);
+
+        expire(5 + 24 * 6 + 1);
+        assertThat(accept("id", 2).getGranted()).isFalse();
+
+        expire(5 + PERIODS_KEPT);
+        Verdict again = accept("id", 3);
+        assertThat(again.getGranted()).isTrue();
+        assertThat(again.getEntry().getSequence()).isGreaterThan(sequence);
+        assertThat(intend(sequence).getGranted()).as("an attempt from before").isFalse();
+    }
+
+    @Test
+    void anUnfinishedInvocationNeverExpires() {
+        long sequence = accept("id", 1).getEntry().getSequence();
+        expire(10L * PERIODS_KEPT);
+
+        assertThat(intend(sequence).getGranted()).isTrue();
+    }
+
+    @Test
+    void expiryLeavesNothingButTheCounters() {
+        for (int i = 0; i < 2500; i++) {
+            long sequence = accept("id-" + i, i).getEntry().getSequence();
+            intend(sequence);
+            finish(sequence, 1);
+        }
+
+        assertThat(expire(PERIODS_KEPT)).isTrue();
+        assertThat(expire(PERIODS_KEPT)).isTrue();
+        assertThat(expire(PERIODS_KEPT)).isFalse();
+        assertThat(table.size()).isOne();
+    }
+
+    @Test
+    void aHalfExpiresPastTheNumbersThatWentWithTheOther() {
+        List<Entry> accepted = IntStream.range(0, 20)
+                .mapToObj(i -> accept("id-" + i, i).getEntry())
+                .toList();
+        accepted.stream().limit(10).forEach(entry -> finish(entry.getSequence(), 0));
+
+        new LedgerTable.Editor(table).narrow(HashRange.ALL.lowerHalf());
+        for (Entry entry : accepted.subList(10, 20)) {
+            boolean stayed = HashRange.ALL
+                    .lowerHalf()
+                    .contains(InvocationNumber.of(entry).home());
+            assertThat(finish(entry.getSequence(), 0).getGranted()).isEqualTo(stayed);
+        }
+        expire(PERIODS_KEPT);
+
+        assertThat(table.size()).isOne();
+    }
+
+    @Test
+    void theHistoriesOfThoseThatWentWithTheOtherHalfExpireToo() {
+        IntStream.range(0, 20)
+                .forEach(i -> intend(accept("id-" + i, i).getEntry().getSequence()));
+
+        new LedgerTable.Editor(table).narrow(HashRange.ALL.lowerHalf());
+        IntStream.range(0, 20).forEach(sequence -> finish(sequence, 1));
+        expire(PERIODS_KEPT);
+
+        assertThat(table.size()).isOne();
+    }
+
+    @Test
+    void aRetryThatIsRepeatedExcusesAnEvictedAttemptOnce() {
+        long sequence = accept("id", 1).getEntry().getSequence();
+        var retry =
+                Command.Retry.newBuilder().setSequence(sequence).setAttempt(2).setExcused(1);
+
+        apply(Command.newBuilder().setRetry(retry));
+        Entry entry = apply(Command.newBuilder().setRetry(retry)).getEntry();
+
+        assertThat(entry.getAttempts() - entry.getExcused()).isOne();
+    }
+
+    private Verdict accept(String id, long seed) {
+        var accept = Command.Accept.newBuilder()
+                .setRequest(Request.newBuilder().setId(id).setSeed(seed));
+        Verdict verdict = apply(Command.newBuilder().setAccept(accept));
+        return verdict.getIsStale()
+                ? apply(Command.newBuilder().setAccept(accept.setStamp(verdict.getStamp())))
+                : verdict;
+    }
+
+    private Verdict intend(long sequence) {
+        var intent = Intent.newBuilder().setKey("bucket/key");
+        return apply(Command.newBuilder()
+                .setIntend(Command.Intend.newBuilder().setSequence(sequence).setIntent(intent)));
+    }
+
+    private Verdict finish(long sequence, int step) {
+        var finish =
+                Command.Finish.newBuilder().setSequence(sequence).setStep(step).setEnding(Ending.getDefaultInstance());
+        return apply(Command.newBuilder().setFinish(finish));
+    }
+
+    private boolean expire(long period) {
+        return apply(Command.newBuilder()
+                        .setExpire(Command.Expire.newBuilder().setPeriod(period).setPeriodsKept(PERIODS_KEPT)))
+                .getGranted();
+    }
+
+    private Verdict apply(Command.Builder command) {
+        return ledger.apply(command.build());
+    }
+}

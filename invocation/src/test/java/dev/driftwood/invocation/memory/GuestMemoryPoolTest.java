@@ -1,0 +1,124 @@
+package dev.driftwood.invocation.memory;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.driftwood.base.Budget;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class GuestMemoryPoolTest {
+    private static final int MIB = 1 << 20;
+
+    private final Budget budget = new Budget("functions", 100 * MIB);
+
+    @TempDir
+    Path folder;
+
+    @Test
+    void whenTwoHeapsWaitForEachOthersMemoryTheYoungerGivesWay() throws IOException {
+        try (var lodgings = lodgings()) {
+            GuestMemoryLease older = lodgings.newLodger(1, () -> 0);
+            GuestMemoryLease younger = lodgings.newLodger(2, () -> 0);
+            assertThat(older.tryReserve(40 * MIB) && younger.tryReserve(40 * MIB))
+                    .isTrue();
+
+            var youngerGrew = CompletableFuture.supplyAsync(() -> {
+                try (younger) {
+                    return younger.tryReserve(20 * MIB);
+                }
+            });
+
+            assertThat(older.tryReserve(20 * MIB)).isTrue();
+            assertThat(youngerGrew.join()).isFalse();
+            assertThat(younger.isCancelled()).isTrue();
+            assertThat(younger.wasEvicted()).isTrue();
+        }
+    }
+
+    @Test
+    void aYoungerParentThatWaitsForItsTasksGivesWayWithThem() throws IOException {
+        try (var lodgings = lodgings()) {
+            GuestMemoryLease older = lodgings.newLodger(1, () -> 0);
+            GuestMemoryLease younger = lodgings.newLodger(2, () -> 0);
+            GuestMemoryLease youngersTask = younger.newTask(() -> 0);
+            assertThat(older.tryHoldForAnswer(10 * MIB) && younger.tryHoldForAnswer(10 * MIB))
+                    .isTrue();
+
+            try (var _ = older.awaitTasks();
+                    var _ = younger.awaitTasks()) {
+                var youngerGrew = CompletableFuture.supplyAsync(() -> {
+                    try (younger) {
+                        return youngersTask.tryReserve(20 * MIB);
+                    }
+                });
+
+                assertThat(older.newTask(() -> 0).tryReserve(20 * MIB)).isTrue();
+                assertThat(youngerGrew.join()).isFalse();
+            }
+            assertThat(younger.wasEvicted()).isTrue();
+            assertThat(older.isCancelled()).isFalse();
+        }
+    }
+
+    @Test
+    void whenTwoTasksWaitForEachOthersMemoryTheLaterGivesWayAndTheirParentStays() throws IOException {
+        try (var lodgings = lodgings()) {
+            GuestMemoryLease parent = lodgings.newLodger(1, () -> 0);
+            GuestMemoryLease first = parent.newTask(() -> 0);
+            GuestMemoryLease second = parent.newTask(() -> 0);
+            assertThat(first.tryReserve(40 * MIB) && second.tryReserve(40 * MIB))
+                    .isTrue();
+
+            var secondGrew = growOrLeave(second, () -> {});
+
+            assertThat(first.tryReserve(20 * MIB)).isTrue();
+            assertThat(secondGrew.join()).isFalse();
+            assertThat(parent.isCancelled()).isFalse();
+        }
+    }
+
+    @Test
+    void aWaiterThatHoldsOnlyAReadBufferGivesWayToo() throws IOException {
+        try (var lodgings = lodgings()) {
+            GuestMemoryLease older = lodgings.newLodger(1, () -> 0);
+            GuestMemoryLease younger = lodgings.newLodger(2, () -> 0);
+            Budget.Lease buffer = budget.tryTake(70 * MIB).orElseThrow();
+            younger.holdsBuffer(70 * MIB);
+
+            var youngerGrew = growOrLeave(younger, buffer::close);
+
+            assertThat(older.tryReserve(20 * MIB)).isTrue();
+            assertThat(youngerGrew.join()).isFalse();
+        }
+    }
+
+    private static CompletableFuture<Boolean> growOrLeave(GuestMemoryLease lease, Runnable onLeaving) {
+        return CompletableFuture.supplyAsync(() -> {
+            try (lease) {
+                return lease.tryReserve(20 * MIB);
+            } finally {
+                onLeaving.run();
+            }
+        });
+    }
+
+    @Test
+    void largeHeapsLeaveRoomForSmallFunctions() throws IOException {
+        try (var lodgings = lodgings()) {
+            GuestMemoryLease large = lodgings.newLodger(1, () -> 0);
+            assertThat(large.tryReserve(84 * MIB)).isTrue();
+            assertThat(large.tryReserve(2 * MIB)).isFalse();
+
+            assertThat(large.wasEvicted()).as("it would never fit").isFalse();
+            assertThat(lodgings.hasRoom()).isTrue();
+            assertThat(lodgings.newLodger(2, () -> 0).tryReserve(4 * MIB)).isTrue();
+        }
+    }
+
+    private GuestMemoryPool lodgings() throws IOException {
+        return new GuestMemoryPool(budget, new SpillFolder(folder, MIB), () -> () -> {});
+    }
+}

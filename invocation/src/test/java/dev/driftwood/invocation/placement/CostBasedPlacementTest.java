@@ -1,0 +1,230 @@
+package dev.driftwood.invocation.placement;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.driftwood.continuation.Effect;
+import dev.driftwood.invocation.Heap;
+import dev.driftwood.invocation.wire.Quote;
+import dev.driftwood.net.identity.NodeId;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
+import org.junit.jupiter.api.Test;
+
+/** A node far from the data, with two holders and one of their rack-mates to choose from. */
+class CostBasedPlacementTest {
+    private static final int KIB = 1 << 10;
+    private static final int MIB = 1 << 20;
+    private static final NodeId SELF = new NodeId("self", 0);
+    private static final NodeId HOLDER = new NodeId("holder", 0);
+    private static final NodeId OTHER_HOLDER = new NodeId("other-holder", 0);
+    private static final NodeId RACK_MATE = new NodeId("rack-mate", 0);
+    private static final Effect.Read PHOTO = new Effect.Read("photos/cat", 1, 0, 64 * KIB, 6 * MIB);
+
+    private final Map<NodeId, Integer> waitMillis = new HashMap<>();
+    private final FunctionProfiles functionProfiles = new FunctionProfiles();
+    private double opensPerSecond;
+    private final Placement placement = new CostBasedPlacement(new FakeMarket());
+    private float uplinkNanosPerByte = 32;
+    private int diskBacklogMillis;
+    private int inquiries;
+
+    @Test
+    void aSmallContinuationGoesToTheLeastBusyHolder() {
+        waitMillis.put(HOLDER, 30);
+        assertThat(choose(64 * KIB, PHOTO)).isEqualTo(new PlacementDecision.At(OTHER_HOLDER));
+    }
+
+    @Test
+    void anIdleClusterShipsEvenOnFastLinks() {
+        uplinkNanosPerByte = 1;
+        assertThat(choose(256 * KIB, PHOTO))
+                .isIn(new PlacementDecision.At(HOLDER), new PlacementDecision.At(OTHER_HOLDER));
+    }
+
+    @Test
+    void aHeapLargerThanTheDataStaysHoweverBusyThisNodeIs() {
+        waitMillis.put(SELF, 4000);
+        assertThat(choose(200 * MIB, PHOTO)).isEqualTo(PlacementDecision.HERE);
+        assertThat(inquiries).isZero();
+    }
+
+    @Test
+    void whenHoldersAreBusyAndUplinksThinTheirRackMatePulls() {
+        waitMillis.putAll(Map.of(HOLDER, 100, OTHER_HOLDER, 100));
+        assertThat(choose(64 * KIB, PHOTO)).isEqualTo(new PlacementDecision.At(RACK_MATE));
+    }
+
+    @Test
+    void aFunctionGoesToAHolderWhoseDiskHasAQueueRatherThanPullThroughThatQueue() {
+        waitMillis.putAll(Map.of(HOLDER, 100, OTHER_HOLDER, 110));
+        diskBacklogMillis = 300;
+        assertThat(choose(64 * KIB, PHOTO)).isEqualTo(new PlacementDecision.At(HOLDER));
+    }
+
+    @Test
+    void whenAllOthersAreBusyThisNodePullsOnlyIfItsLinkIsFast() {
+        waitMillis.putAll(Map.of(HOLDER, 100, OTHER_HOLDER, 110, RACK_MATE, 100));
+        assertThat(choose(64 * KIB, PHOTO)).isEqualTo(new PlacementDecision.At(HOLDER));
+
+        uplinkNanosPerByte = 1;
+        assertThat(choose(64 * KIB, PHOTO)).isEqualTo(PlacementDecision.HERE);
+    }
+
+    @Test
+    void aBusyClusterPullsForWhatComputesMuchForEachByteAndNotForTheRest() {
+        waitMillis.putAll(Map.of(SELF, 300, HOLDER, 300, OTHER_HOLDER, 300, RACK_MATE, 100));
+        learn(Duration.ofMillis(30));
+        assertThat(choose(64 * KIB, PHOTO)).isEqualTo(new PlacementDecision.At(HOLDER));
+
+        learn(Duration.ofMillis(900));
+        assertThat(choose(64 * KIB, PHOTO)).isEqualTo(new PlacementDecision.At(RACK_MATE));
+    }
+
+    @Test
+    void nobodyIsAskedWhileTheClusterIsQuiet() {
+        assertThat(choose(64 * KIB, PHOTO)).isNotEqualTo(PlacementDecision.HERE);
+        assertThat(inquiries).isZero();
+    }
+
+    @Test
+    void aBystanderThatCannotWinIsNotAsked() {
+        waitMillis.putAll(Map.of(HOLDER, 100, OTHER_HOLDER, 100, RACK_MATE, 100));
+        assertThat(choose(64 * KIB, PHOTO)).isEqualTo(new PlacementDecision.At(HOLDER));
+        assertThat(inquiries).isEqualTo(2);
+    }
+
+    @Test
+    void aFunctionThatIsKnownToReadLittleOfALargeObjectStays() {
+        for (long size : List.of(60 * MIB, 10 * MIB, 30 * MIB)) {
+            ExecutionLeg leg = ExecutionLeg.after(new Effect.Read("clips/any", 1, 0, 64 * KIB, size), 0, 0);
+            functionProfiles.learn("code", leg, new LegForecast(128 * KIB, 1_000_000));
+        }
+        assertThat(choose(256 * KIB, PHOTO)).isEqualTo(PlacementDecision.HERE);
+    }
+
+    @Test
+    void aHotObjectIsCopiedHereOnceItsHoldersAreBusy() {
+        waitMillis.putAll(Map.of(HOLDER, 100, OTHER_HOLDER, 100, RACK_MATE, 100));
+        assertThat(choose(64 * KIB, PHOTO)).isNotEqualTo(PlacementDecision.HERE);
+        opensPerSecond = 12;
+        assertThat(choose(64 * KIB, PHOTO)).isEqualTo(PlacementDecision.HERE);
+    }
+
+    @Test
+    void nobodyIsAskedTwiceAndAFunctionResumesWhereItLands() {
+        var heap = new Heap(64 * KIB, Duration.ZERO);
+        AttemptTrace attemptTrace = journeyAt(heap, PHOTO);
+        for (int asked = 0;
+                placement.choose(PHOTO, heap, attemptTrace) instanceof PlacementDecision.At(var node);
+                asked++) {
+            assertThat(asked).isLessThan(3);
+            attemptTrace.refusedBy(node);
+        }
+
+        AttemptTrace landed = AttemptTrace.arrive(
+                new AttemptTrace.Stop("self", functionProfiles),
+                journeyAt(heap, PHOTO).pack().build(),
+                1);
+        var next = new Effect.Read(PHOTO.key(), 1, 64 * KIB, 64 * KIB, 6 * MIB);
+        assertThat(placement.choose(PHOTO, heap, landed)).isEqualTo(PlacementDecision.HERE);
+        landed.resumed(PHOTO, heap, true);
+        landed.reached(heap.at(next));
+        assertThat(placement.choose(next, heap, landed)).isEqualTo(PlacementDecision.HERE);
+    }
+
+    private void learn(Duration cpu) {
+        for (int run = 0; run < 50; run++) {
+            functionProfiles.learn(
+                    "code", ExecutionLeg.after(PHOTO, 0, 0), new LegForecast(PHOTO.objectBytes(), cpu.toNanos()));
+        }
+    }
+
+    private PlacementDecision choose(long continuationBytes, Effect.Read read) {
+        var heap = new Heap(continuationBytes, Duration.ZERO);
+        return placement.choose(read, heap, journeyAt(heap, read));
+    }
+
+    private AttemptTrace journeyAt(Heap heap, Effect effect) {
+        AttemptTrace attemptTrace = AttemptTrace.begin(new AttemptTrace.Stop("self", functionProfiles), "code");
+        attemptTrace.reached(heap.at(effect));
+        return attemptTrace;
+    }
+
+    private final class FakeMarket implements ClusterLoadView {
+        @Override
+        public Offer here(Effect.Read read) {
+            return offer(new Candidate(SELF, false, false));
+        }
+
+        @Override
+        public List<Candidate> holders(String key) {
+            return List.of(new Candidate(HOLDER, true, true), new Candidate(OTHER_HOLDER, true, true));
+        }
+
+        @Override
+        public List<Candidate> servers(String key, LegForecast leg) {
+            return holders(key);
+        }
+
+        @Override
+        public double opensPerSecondHere(String key) {
+            return opensPerSecond;
+        }
+
+        @Override
+        public boolean holdsHere(String key) {
+            return false;
+        }
+
+        @Override
+        public List<Candidate> bystanders(String key) {
+            return List.of(new Candidate(RACK_MATE, false, true));
+        }
+
+        @Override
+        public List<Offer> ask(List<Candidate> candidates, Effect.Read read, Predicate<Offer> isGoodEnough) {
+            inquiries += candidates.size();
+            return recall(candidates);
+        }
+
+        @Override
+        public List<Offer> recall(List<Candidate> candidates) {
+            return candidates.stream().map(this::offer).toList();
+        }
+
+        @Override
+        public long usualWaitNanos() {
+            return (long) (1e6
+                    * waitMillis.values().stream()
+                            .mapToInt(wait -> wait)
+                            .average()
+                            .orElse(0));
+        }
+
+        @Override
+        public double nanosPerByteTo(NodeId node) {
+            return uplinkNanosPerByte;
+        }
+
+        @Override
+        public long cacheBytes() {
+            return 60 * MIB;
+        }
+
+        private Offer offer(Candidate from) {
+            return new Offer(
+                    from,
+                    Quote.newBuilder()
+                            .setHasBytes(from.isHolder())
+                            .setLongWaitMicros(1000L * waitMillis.getOrDefault(from.node(), 0))
+                            .setDisk(Quote.Path.newBuilder()
+                                    .setBacklogMicros(from.isHolder() ? 1000L * diskBacklogMillis : 0))
+                            .setNear(Quote.Path.newBuilder().setNanosPerByte(1))
+                            .setFar(Quote.Path.newBuilder().setNanosPerByte(uplinkNanosPerByte))
+                            .build());
+        }
+    }
+}

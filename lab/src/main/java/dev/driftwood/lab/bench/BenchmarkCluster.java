@@ -1,0 +1,252 @@
+package dev.driftwood.lab.bench;
+
+import static java.util.stream.Collectors.toMap;
+
+import dev.driftwood.lab.Checkout;
+import dev.driftwood.lab.LabException;
+import dev.driftwood.lab.client.ClusterPopulator;
+import dev.driftwood.lab.client.DriftwoodClient;
+import dev.driftwood.lab.cluster.ClusterSpec;
+import dev.driftwood.lab.cluster.LabNode;
+import dev.driftwood.lab.cluster.LocalCluster;
+import dev.driftwood.lab.host.Cores;
+import dev.driftwood.lab.host.Folders;
+import dev.driftwood.lab.load.Call;
+import dev.driftwood.lab.media.Corpus;
+import dev.driftwood.lab.media.Job;
+import dev.driftwood.lab.media.MediaObject;
+import dev.driftwood.lab.media.Mix;
+import dev.driftwood.lab.media.MixSpec;
+import dev.driftwood.lab.media.References;
+import dev.driftwood.lab.network.LinkRate;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.UUID;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** A cluster with the shipped functions and a new corpus in it, and the native build's times and outputs beside it. */
+public final class BenchmarkCluster {
+    private static final String OUTPUT_BUCKET = "media-outputs";
+    /** Storing and warming up are not measured, and would take long through thin uplinks. */
+    private static final LinkRate FAST_UPLINK = LinkRate.parse("10gbit");
+
+    private final BenchmarkPlan plan;
+    private final @Nullable LocalCluster lab;
+    private final List<DriftwoodClient> nodes;
+    private final int cores;
+    private final Corpus corpus;
+    private final References references;
+    private final BenchmarkTrials trials;
+
+    private BenchmarkCluster(
+            BenchmarkPlan plan, @Nullable LocalCluster lab, List<DriftwoodClient> nodes, int cores, Corpus corpus) {
+        this.plan = plan;
+        this.lab = lab;
+        this.nodes = nodes;
+        this.cores = cores;
+        this.corpus = corpus;
+        plan.progress().accept("timing the native codecs");
+        this.references = new References(corpus)
+                .prepare(new Mix(corpus, plan.mix()).shares().keySet());
+        this.trials =
+                new BenchmarkTrials(plan, cores, () -> Optional.ofNullable(lab).map(KernelCounters::of));
+    }
+
+    public static <R> R onLab(BenchmarkPlan plan, ClusterSpec spec, Function<BenchmarkCluster, R> benchmark) {
+        return onLab(plan, spec, _ -> {}, benchmark);
+    }
+
+    /**
+     * Runs a benchmark on a new cluster on this host. The native codecs run on the nodes' cores, and the load on the
+     * others.
+     *
+     * @param layOut may add nodes, before any starts
+     */
+    public static <R> R onLab(
+            BenchmarkPlan plan,
+            ClusterSpec spec,
+            Consumer<LocalCluster> layOut,
+            Function<BenchmarkCluster, R> benchmark) {
+        Cores all = Cores.allowed();
+        Runtime.getRuntime().addShutdownHook(new Thread(() -> tidy(plan)));
+        try (var lab = LocalCluster.create(plan.folder().resolve("cluster"), spec)) {
+            layOut.accept(lab.precompileShippedFunctions());
+            Cores spare = lab.spareCores();
+            Cores ofNodes = spec.cores() == null ? all : all.without(spare);
+            Corpus corpus = makeCorpus(plan);
+            ofNodes.pinThisProcess();
+            var rig = new BenchmarkCluster(
+                    plan,
+                    lab,
+                    lab.describe().clients().stream()
+                            .map(node -> DriftwoodClient.withOwnConnections(node.url(), node.token()))
+                            .toList(),
+                    ofNodes.count(),
+                    corpus);
+            (spare.count() > 0 ? spare : all).pinThisProcess();
+
+            plan.progress().accept("starting " + lab.nodes().size() + " nodes on " + ofNodes.count() + " cores");
+            long cacheKib = rig.cacheBytes() / 1024;
+            if (!spec.settings().containsKey("store.cache")) {
+                lab.nodes().forEach(node -> node.setSetting("store.cache", cacheKib == 0 ? "0" : cacheKib + "k"));
+            }
+            lab.start();
+            rig.stock();
+            return benchmark.apply(rig);
+        } finally {
+            all.pinThisProcess();
+            tidy(plan);
+        }
+    }
+
+    /** On a running cluster with so many cores in all. The native codecs run here, so this host should be alike. */
+    public static <R> R onCluster(
+            BenchmarkPlan plan, List<DriftwoodClient> nodes, int cores, Function<BenchmarkCluster, R> benchmark) {
+        Runtime.getRuntime().addShutdownHook(new Thread(() -> tidy(plan)));
+        try {
+            var rig = new BenchmarkCluster(plan, null, nodes, cores, makeCorpus(plan));
+            rig.stock();
+            return benchmark.apply(rig);
+        } finally {
+            tidy(plan);
+        }
+    }
+
+    public BenchmarkPlan plan() {
+        return plan;
+    }
+
+    public LocalCluster lab() {
+        if (lab == null) {
+            throw new LabException("this benchmark needs a lab on this host");
+        }
+        return lab;
+    }
+
+    public List<DriftwoodClient> nodes() {
+        return nodes;
+    }
+
+    public Corpus corpus() {
+        return corpus;
+    }
+
+    public References references() {
+        return references;
+    }
+
+    public BenchmarkTrials trials() {
+        return trials;
+    }
+
+    /** The plan's own mix. */
+    public Traffic traffic() {
+        return traffic(plan.mix());
+    }
+
+    public Traffic traffic(MixSpec spec) {
+        var mix = new Mix(corpus, spec);
+        references.prepare(mix.shares().keySet());
+        return new Traffic(nodes, random -> new MediaCall(mix.next(random, newOutput()), references));
+    }
+
+    /** A call with an output of its own. */
+    public Call call(Job job, int liveStateKib) {
+        return new MediaCall(job.to(newOutput(), liveStateKib), references);
+    }
+
+    /** Searches for the goodput of the plan's mix. */
+    public double capacity() {
+        return trials.goodput(
+                        "", traffic(), trials.saturate("saturate", traffic()).correctPerSecond())
+                .map(LoadRun::correctPerSecond)
+                .orElseThrow(() ->
+                        new LabException("the cluster kept up at no rate, so it has no capacity; give --capacity"));
+    }
+
+    /** What one node may keep of objects that it does not hold. */
+    public long cacheBytes() {
+        return Math.round(corpus.bytes() * plan.cacheShare());
+    }
+
+    public Duration meanNativeCpu() {
+        return references.meanNativeCpu(new Mix(corpus, plan.mix()));
+    }
+
+    public void warmUp(Traffic traffic) {
+        throughFastLinks(() -> trials.warmUp(traffic));
+    }
+
+    /** Stores these files of the corpus's folder, each as a new version that no node has cached. */
+    public void store(List<String> names) {
+        Map<String, Path> files = names.stream().collect(toMap(name -> name, corpus.folder()::resolve));
+        throughFastLinks(() -> new ClusterPopulator(nodes).store(files));
+    }
+
+    public BenchmarkConditions conditions() {
+        boolean apart = lab == null
+                ? nodes.stream().noneMatch(node -> node.url().getHost().matches("127\\..*|localhost"))
+                : lab.spec().cores() != null && lab.spareCores().count() > 0;
+        List<String> died = Optional.ofNullable(lab).stream()
+                .flatMap(cluster -> cluster.nodes().stream())
+                .filter(node -> !node.isRunning())
+                .map(LabNode::name)
+                .toList();
+        return new BenchmarkConditions(
+                plan.corpus(),
+                corpus.bytes(),
+                plan.mix(),
+                lab == null ? null : lab.spec(),
+                cores,
+                apart,
+                trials.isSteady(),
+                died);
+    }
+
+    private void stock() {
+        plan.progress().accept("deploying the functions, and storing " + (corpus.bytes() >> 20) + " MiB");
+        var stocking = new ClusterPopulator(nodes);
+        throughFastLinks(() -> stocking.deploy(Checkout.shippedFunctions()));
+        stocking.createBucket(OUTPUT_BUCKET);
+        stocking.createBucket(Corpus.BUCKET);
+        store(corpus.objects().stream().map(MediaObject::name).toList());
+    }
+
+    private void throughFastLinks(Runnable work) {
+        Optional<LinkRate> usual =
+                Optional.ofNullable(lab).map(cluster -> cluster.spec().uplink());
+        usual.ifPresent(_ -> lab().setUplink(FAST_UPLINK));
+        work.run();
+        usual.ifPresent(rate -> lab().setUplink(rate));
+    }
+
+    public static String newOutput() {
+        return OUTPUT_BUCKET + "/" + UUID.randomUUID();
+    }
+
+    private static Corpus makeCorpus(BenchmarkPlan plan) {
+        plan.progress()
+                .accept("making " + plan.corpus().objects() + " objects from seed "
+                        + plan.corpus().seed());
+        Path kept = plan.keptCorpora();
+        return kept == null
+                ? Corpus.generate(plan.corpus(), plan.folder().resolve("corpus"))
+                : Corpus.kept(plan.corpus(), kept.toAbsolutePath());
+    }
+
+    /** Ends the local cluster, and removes the gigabytes, even after a Ctrl-C. */
+    private static void tidy(BenchmarkPlan plan) {
+        Path dir = plan.folder().resolve("cluster");
+        if (LocalCluster.existsIn(dir)) {
+            LocalCluster cluster = LocalCluster.open(dir);
+            cluster.close();
+            cluster.nodes().forEach(LabNode::wipe);
+        }
+        Folders.delete(plan.folder().resolve("corpus"));
+    }
+}

@@ -1,0 +1,267 @@
+package dev.driftwood.net.transport;
+
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.MessageLite;
+import dev.driftwood.base.Deadline;
+import dev.driftwood.net.identity.NodeId;
+import dev.driftwood.net.transport.wire.Head;
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelOption;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The end of a connection that dialled, and makes calls.
+ *
+ * <p>While the peer owes it anything, it watches for silence: first it pings, then it suspects the peer, and at last it
+ * closes, so that the next call dials afresh rather than wait for TCP's backed-off retransmissions. Silence is counted
+ * in ticks, not by the clock, so that this process's own pause is not held against the peer. An idle connection has no
+ * timer and no traffic. The ticks also end calls at their deadlines, so a caller needs no timer of its own.
+ */
+final class ClientConnection extends PeerConnection {
+    /** A deadline nearer than this could fall before the next tick. */
+    private static final long IMMINENT_NANOS = 2 * ConnectionTimer.TICK.toNanos();
+
+    private static final int TICKS_TO_PING = 2;
+    private static final int TICKS_TO_DOUBT_OWN_LINK = 3;
+    private static final int TICKS_TO_SUSPECT = 6;
+    private static final int TICKS_TO_CLOSE = 20;
+
+    private final NodeId node;
+    private final Peer peer;
+    private final ConnectionTimer ticker;
+    private final SchedulingDelayMonitor schedulingDelayMonitor;
+    private final FlapDetector flaps;
+    private final MedianClock clock;
+    private final AtomicLong lastCall = new AtomicLong();
+    private final Map<Long, Call> calls = new ConcurrentHashMap<>();
+    private final AtomicBoolean watching = new AtomicBoolean();
+    private volatile boolean owesAnswer;
+    private volatile long owedSince;
+    private volatile boolean hasHungUp;
+    private int silentTicks;
+
+    /** Written by the event loop, and read by the caller once {@code ended} opens. */
+    private static final class Call {
+        final CountDownLatch ended = new CountDownLatch(1);
+        final long askedAt = System.nanoTime();
+        final Deadline patience;
+        final Deadline deadline;
+        Head head = Head.getDefaultInstance();
+        long repliedAt;
+
+        @Nullable
+        MessageAssembler reply;
+
+        boolean hasExpired;
+
+        Call(Deadline patience, Deadline deadline) {
+            this.patience = patience;
+            this.deadline = deadline;
+        }
+
+        boolean isImminent() {
+            return deadline.remainingNanos() < IMMINENT_NANOS;
+        }
+
+        boolean isArriving() {
+            return reply != null && !reply.isWhole();
+        }
+
+        void expire() {
+            if (ended.getCount() > 0) {
+                hasExpired = true;
+                ended.countDown();
+            }
+        }
+    }
+
+    ClientConnection(
+            Channel channel,
+            NodeId node,
+            Peer peer,
+            ConnectionTimer ticker,
+            SchedulingDelayMonitor schedulingDelayMonitor,
+            FlapDetector flaps,
+            MedianClock clock) {
+        super(channel);
+        this.node = node;
+        this.peer = peer;
+        this.ticker = ticker;
+        this.schedulingDelayMonitor = schedulingDelayMonitor;
+        this.flaps = flaps;
+        this.clock = clock;
+        // Once this end has closed, or its process has died, the kernel would retransmit its requests for minutes.
+        trySet(ChannelOption.SO_LINGER, 0);
+    }
+
+    boolean isOpen() {
+        return channel.isActive();
+    }
+
+    boolean isBusy() {
+        return !calls.isEmpty();
+    }
+
+    <Q extends MessageLite, R extends MessageLite> RpcPayload<R> call(
+            Rpc<Q, R> rpc, RpcPayload<Q> request, Deadline patience, Deadline deadline) throws CallFailed {
+        long id = lastCall.incrementAndGet();
+        var call = new Call(patience, deadline);
+        calls.put(id, call);
+        try {
+            markAs(rpc.lane());
+            expectAnswer();
+            var head = Head.newBuilder().setRpc(rpc.name()).setTimeoutNanos(deadline.remainingNanos());
+            if (!send(id, head, request, patience)) {
+                throw new CallFailed.NotSent(describe(rpc, isOpen() ? "it is not reading" : "the connection closed"));
+            }
+            if (!awaitEnd(call)) {
+                throw new CallFailed.NoReply(describe(rpc, "no reply in time"));
+            }
+            return outcome(rpc, call);
+        } catch (InterruptedException _) {
+            Thread.currentThread().interrupt();
+            throw new CallFailed.NoReply(describe(rpc, "interrupted"));
+        } catch (InvalidProtocolBufferException _) {
+            throw new CallFailed.NoReply(describe(rpc, "the reply is malformed"));
+        } finally {
+            calls.remove(id);
+        }
+    }
+
+    /** Returns false if the deadline came first. */
+    private static boolean awaitEnd(Call call) throws InterruptedException {
+        if (call.isImminent()) {
+            return call.ended.await(call.deadline.remainingNanos(), NANOSECONDS) && !call.hasExpired;
+        }
+        call.ended.await();
+        return !call.hasExpired;
+    }
+
+    /** Closes, without holding that against the peer. */
+    void hangUp() {
+        hasHungUp = true;
+        close();
+    }
+
+    /** Asks for a sign of life, unless one is awaited already. */
+    void probe() {
+        if (!owesAnswer) {
+            expectAnswer();
+            signal(FrameDecoder.PING, 0);
+        }
+    }
+
+    private <R extends MessageLite> RpcPayload<R> outcome(Rpc<?, R> rpc, Call call)
+            throws CallFailed, InvalidProtocolBufferException {
+        if (call.reply == null || !call.reply.isWhole()) {
+            throw new CallFailed.NoReply(describe(rpc, "the connection or the reply broke off"));
+        }
+        schedulingDelayMonitor.waitedHere(System.nanoTime() - call.repliedAt);
+        schedulingDelayMonitor.waitedAtPeer(call.head.getWaitedNanos());
+        schedulingDelayMonitor.heardOfPeer(call.head.getLagNanos(), call.head.getSwamped());
+        peer.said(call.head, call.repliedAt);
+        clock.heard(node, call.head.getWallMillis(), call.askedAt, call.repliedAt);
+        return switch (call.head.getStatus()) {
+            case ANSWERED -> call.reply.open(rpc.replies());
+            case REFUSED -> throw new CallFailed.Refused(call.head.getReason());
+            case BUSY -> throw CallFailed.Refused.busy(call.head.getReason());
+            case CRASHED, UNRECOGNIZED -> throw new CallFailed.NoReply(describe(rpc, call.head.getReason()));
+        };
+    }
+
+    private String describe(Rpc<?, ?> rpc, String problem) {
+        return rpc.name() + " to " + node.name() + ": " + problem;
+    }
+
+    @Override
+    void onHead(long id, Head head) {
+        Call call = calls.get(id);
+        if (call != null && call.reply == null) {
+            call.head = head;
+            call.reply = new MessageAssembler(head);
+        }
+    }
+
+    @Override
+    void onBody(long id, ByteBuf payload) {
+        Call call = calls.get(id);
+        if (call != null && call.reply != null) {
+            call.reply.add(payload);
+            if (call.reply.isWhole()) {
+                call.repliedAt = System.nanoTime();
+                call.ended.countDown();
+            }
+        }
+    }
+
+    @Override
+    void onAbandon(long id) {
+        Call call = calls.get(id);
+        if (call != null) {
+            call.ended.countDown();
+        }
+    }
+
+    @Override
+    void onSignOfLife() {
+        silentTicks = 0;
+        owesAnswer = false;
+        peer.heard();
+        flaps.heardFromAnyPeer();
+    }
+
+    @Override
+    public void channelInactive(ChannelHandlerContext context) {
+        if (!hasHungUp) {
+            peer.suspect();
+        }
+        calls.values().forEach(call -> call.ended.countDown());
+    }
+
+    private void expectAnswer() {
+        if (!owesAnswer) {
+            owedSince = System.nanoTime();
+            owesAnswer = true;
+        }
+        if (watching.compareAndSet(false, true)) {
+            ticker.watch(this);
+        }
+    }
+
+    void tick() {
+        watching.set(false);
+        if (!isOpen() || (!owesAnswer && calls.isEmpty())) {
+            silentTicks = 0;
+            return;
+        }
+        boolean isBackedUp =
+                silentTicks < TICKS_TO_SUSPECT && calls.values().stream().anyMatch(Call::isArriving);
+        for (Call call : calls.values()) {
+            if (call.patience.hasPassed() && !isBackedUp) {
+                call.expire();
+            } else if (call.isImminent()) {
+                var _ = channel.eventLoop().schedule(call::expire, call.deadline.remainingNanos(), NANOSECONDS);
+            }
+        }
+        silentTicks++;
+        if (silentTicks == TICKS_TO_PING) {
+            signal(FrameDecoder.PING, 0);
+        } else if (silentTicks == TICKS_TO_DOUBT_OWN_LINK && !peer.isSuspect()) {
+            flaps.foundSilent(node, owedSince);
+        } else if (silentTicks == TICKS_TO_SUSPECT) {
+            peer.suspect();
+        } else if (silentTicks == TICKS_TO_CLOSE) {
+            close();
+        }
+        expectAnswer();
+    }
+}

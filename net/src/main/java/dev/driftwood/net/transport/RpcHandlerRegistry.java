@@ -1,0 +1,218 @@
+package dev.driftwood.net.transport;
+
+import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.MessageLite;
+import com.sun.management.OperatingSystemMXBean;
+import dev.driftwood.base.Budget;
+import dev.driftwood.base.Deadline;
+import dev.driftwood.base.load.DiskLoad;
+import io.micrometer.core.instrument.DistributionSummary;
+import io.micrometer.core.instrument.Gauge;
+import io.micrometer.core.instrument.MeterRegistry;
+import java.lang.management.ManagementFactory;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.time.InstantSource;
+import java.util.EnumMap;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The handlers that this node offers, the threads that they run on, and the budgets that bound both. */
+final class RpcHandlerRegistry implements AutoCloseable {
+    private static final Logger log = LoggerFactory.getLogger(RpcHandlerRegistry.class);
+
+    /** Charged for each call on top of its bytes, for its thread's stack. */
+    private static final int CALL_OVERHEAD_BYTES = 4096;
+
+    private static final int UNCHARGED_REPLY_BYTES = 16 << 10;
+
+    private static final Duration CLOSING_WAIT = Duration.ofSeconds(1);
+
+    private final Map<String, Service<?, ?>> services = new ConcurrentHashMap<>();
+    private final Map<TrafficClass, Budget> budgets = new EnumMap<>(TrafficClass.class);
+    private final Map<String, DistributionSummary> arrivals = new ConcurrentHashMap<>();
+    private final Budget largeReplies;
+    private final MeterRegistry metrics;
+    private final SchedulingDelayMonitor lag = new SchedulingDelayMonitor(
+            System::nanoTime,
+            ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class)::getProcessCpuTime,
+            StarvationDetector::spinInBackground);
+    private final FlapDetector flaps = new FlapDetector(System::nanoTime);
+    private final MedianClock clock = new MedianClock(InstantSource.system(), System::nanoTime);
+    private final SlowDiskDetector ownDisk = new SlowDiskDetector(System::nanoTime);
+    private final ExecutorService threads =
+            Executors.newThreadPerTaskExecutor(Thread.ofVirtual().name("call").factory());
+    private final InboundRpcQueue inboundRpcQueue = new InboundRpcQueue(threads, System::nanoTime);
+    private volatile Supplier<Optional<Duration>> backlog = Optional::empty;
+    private volatile Supplier<DiskLoad> diskLoad = () -> DiskLoad.IDLE;
+
+    record Service<Q extends MessageLite, R extends MessageLite>(
+            Rpc<Q, R> rpc, RpcHandler<RpcPayload<Q>, RpcPayload<R>> handler) {
+        RpcPayload<R> answer(MessageAssembler request, RpcCaller caller) throws CallFailed {
+            try {
+                return answer(request.open(rpc.requests()), caller);
+            } catch (InvalidProtocolBufferException _) {
+                throw new CallFailed.Refused("a malformed request for " + rpc.name());
+            }
+        }
+
+        RpcPayload<R> answer(RpcPayload<Q> request, RpcCaller caller) throws CallFailed {
+            try {
+                return handler.handle(request, caller);
+            } catch (CallFailed.Refused refusal) {
+                throw refusal;
+            } catch (RuntimeException | AssertionError bug) {
+                log.error("The handler of {} failed", rpc.name(), bug);
+                throw new CallFailed.NoReply("the handler failed: " + bug);
+            } catch (Exception e) {
+                log.debug("The handler of {} failed", rpc.name(), e);
+                throw new CallFailed.NoReply("the handler failed: " + e);
+            }
+        }
+    }
+
+    RpcHandlerRegistry(long inboundBytes, MeterRegistry metrics) {
+        this.metrics = metrics;
+        Gauge.builder("driftwood.lag", () -> (double) lag.recent().toNanos() / 1e9)
+                .description("How long messages wait for a thread, here or at the peers that this node calls")
+                .baseUnit("seconds")
+                .register(metrics);
+        for (TrafficClass lane : TrafficClass.values()) {
+            var budget = new Budget(lane.name().toLowerCase(Locale.ROOT), lane.shareOf(inboundBytes));
+            budgets.put(lane, budget);
+            Gauge.builder("driftwood.transport.inbound", budget, Budget::usedBytes)
+                    .description("Requests from peers that are arriving or being answered")
+                    .baseUnit("bytes")
+                    .tag("lane", budget.name())
+                    .register(metrics);
+        }
+        Budget control = Objects.requireNonNull(budgets.get(TrafficClass.CONTROL));
+        largeReplies = control.part("large replies", control.capacityBytes() / 2);
+    }
+
+    void add(Service<?, ?> service) {
+        if (services.putIfAbsent(service.rpc().name(), service) != null) {
+            throw new IllegalStateException(service.rpc().name() + " is served twice");
+        }
+    }
+
+    Service<?, ?> named(String rpc) throws CallFailed.Refused {
+        Service<?, ?> service = services.get(rpc);
+        if (service == null || threads.isShutdown()) {
+            throw new CallFailed.Refused("this node does not serve " + rpc + " now");
+        }
+        return service;
+    }
+
+    Budget.Lease admit(Rpc<?, ?> rpc, long bytes) throws CallFailed.Refused {
+        arrivals.computeIfAbsent(rpc.name(), this::newSummary).record((double) bytes);
+        if ((rpc.lane() == TrafficClass.BULK || rpc.lane() == TrafficClass.CONTINUATION) && lag.isStarved()) {
+            throw CallFailed.Refused.busy("it is starved of CPU, and takes no files or continuations");
+        }
+        Budget budget = Objects.requireNonNull(budgets.get(rpc.lane()));
+        return budget.tryTake(bytes + CALL_OVERHEAD_BYTES)
+                .orElseThrow(() ->
+                        CallFailed.Refused.busy("no room for " + bytes + " bytes in the " + budget.name() + " lane"));
+    }
+
+    /**
+     * A small query can have a large reply, which waits for the caller to read it. It never waits, since the reply exists already.
+     */
+    Optional<Budget.Lease> admitReply(Rpc<?, ?> rpc, MessageLite reply) throws CallFailed.Refused {
+        if (!rpc.isQuery() || reply.getSerializedSize() <= UNCHARGED_REPLY_BYTES) {
+            return Optional.empty();
+        }
+        // The message, and its encoding.
+        long bytes = Math.min(2L * reply.getSerializedSize(), largeReplies.capacityBytes() / 2);
+        return Optional.of(
+                largeReplies.tryTake(bytes).orElseThrow(() -> CallFailed.Refused.busy("no room for the reply")));
+    }
+
+    private DistributionSummary newSummary(String rpc) {
+        return DistributionSummary.builder("driftwood.transport.requests")
+                .description("Requests from peers, whether or not there was room for them")
+                .baseUnit("bytes")
+                .tag("rpc", rpc)
+                .register(metrics);
+    }
+
+    void mention(Supplier<Optional<Duration>> source) {
+        backlog = source;
+    }
+
+    void mentionDiskLoad(Supplier<DiskLoad> source) {
+        diskLoad = source;
+    }
+
+    DiskLoad diskLoad() {
+        return diskLoad.get();
+    }
+
+    Optional<Duration> backlog() {
+        return backlog.get();
+    }
+
+    SlowDiskDetector ownDisk() {
+        return ownDisk;
+    }
+
+    MedianClock clock() {
+        return clock;
+    }
+
+    FlapDetector flaps() {
+        return flaps;
+    }
+
+    SchedulingDelayMonitor lag() {
+        return lag;
+    }
+
+    /** Runs {@code answer} on a thread of its own, unless this node is swamped and has to {@code refuse}. */
+    void run(Rpc<?, ?> rpc, Runnable answer, Runnable refuse) {
+        if (rpc.lane() != TrafficClass.CONSENSUS && lag.isSwamped()) {
+            inboundRpcQueue.join(rpc.name(), answer, refuse);
+        } else {
+            threads.execute(answer);
+        }
+    }
+
+    /** Answers this node's own call on the caller's thread. Attachments are copied, so ownership is as over a socket. */
+    @SuppressWarnings("unchecked") // An rpc's name stands for its types.
+    <Q extends MessageLite, R extends MessageLite> RpcPayload<R> answerOwn(
+            Rpc<Q, R> rpc, RpcPayload<Q> request, Handshake.Party self, Deadline deadline) throws CallFailed {
+        var service = (Service<Q, R>) named(rpc.name());
+        RpcPayload<R> reply = service.answer(copyOf(request), new RpcCaller(self.node(), self.address(), deadline));
+        try {
+            return copyOf(reply);
+        } finally {
+            reply.whenSent().run();
+        }
+    }
+
+    /** Gives running handlers a moment. They are not interrupted, since that would close the files that they share. */
+    @Override
+    public void close() {
+        threads.shutdown();
+        try {
+            var _ = threads.awaitTermination(CLOSING_WAIT.toNanos(), TimeUnit.NANOSECONDS);
+        } catch (InterruptedException _) {
+            Thread.currentThread().interrupt();
+        }
+    }
+
+    private static <M> RpcPayload<M> copyOf(RpcPayload<M> parcel) {
+        var copy = ByteBuffer.allocate(parcel.attachment().remaining());
+        return new RpcPayload<>(
+                parcel.message(), copy.put(parcel.attachment().slice()).flip());
+    }
+}

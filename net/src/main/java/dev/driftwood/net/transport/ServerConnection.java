@@ -1,0 +1,153 @@
+package dev.driftwood.net.transport;
+
+import com.google.protobuf.Empty;
+import com.google.protobuf.MessageLite;
+import dev.driftwood.base.Budget;
+import dev.driftwood.base.Deadline;
+import dev.driftwood.base.load.DiskLoad;
+import dev.driftwood.net.transport.wire.Head;
+import dev.driftwood.net.transport.wire.Status;
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.handler.timeout.IdleStateEvent;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
+
+/** The end of a connection that listened. It admits requests against their lane's budget, and sends the replies. */
+final class ServerConnection extends PeerConnection {
+    /** On a full link the caller's pings queue behind its own upload, so progress is signalled unasked. */
+    private static final Duration PROGRESS_INTERVAL = Duration.ofMillis(500);
+
+    private static final int MAX_REASON_LENGTH = 2000;
+
+    private final Handshake.Party caller;
+    private final RpcHandlerRegistry services;
+    private final Map<Long, Request> arriving = new HashMap<>();
+    private Deadline nextProgress = Deadline.after(PROGRESS_INTERVAL);
+
+    private record Request(
+            RpcHandlerRegistry.Service<?, ?> service, RpcCaller caller, MessageAssembler body, Budget.Lease room) {}
+
+    ServerConnection(Channel channel, Handshake.Party caller, RpcHandlerRegistry services) {
+        super(channel);
+        this.caller = caller;
+        this.services = services;
+    }
+
+    @Override
+    void onHead(long call, Head head) {
+        onAbandon(call);
+        try {
+            var service = services.named(head.getRpc());
+            markAs(service.rpc().lane());
+            var room = services.admit(service.rpc(), bodyBytes(head));
+            var deadline = Deadline.after(Duration.ofNanos(head.getTimeoutNanos()));
+            var from = new RpcCaller(caller.node(), caller.address(), deadline);
+            arriving.put(call, new Request(service, from, new MessageAssembler(head), room));
+        } catch (CallFailed.Refused refusal) {
+            refuseAtOnce(call, refusal);
+        }
+    }
+
+    @Override
+    void onBody(long call, ByteBuf payload) {
+        Request request = arriving.get(call);
+        if (request != null) {
+            request.body().add(payload);
+            if (request.body().isWhole()) {
+                arriving.remove(call);
+                start(call, request);
+                return;
+            }
+        }
+        if (nextProgress.hasPassed()) {
+            nextProgress = Deadline.after(PROGRESS_INTERVAL);
+            signal(FrameDecoder.PONG, 0);
+        }
+    }
+
+    @Override
+    void onAbandon(long call) {
+        Request request = arriving.remove(call);
+        if (request != null) {
+            request.room().close();
+        }
+    }
+
+    @Override
+    void onSignOfLife() {}
+
+    @Override
+    public void userEventTriggered(ChannelHandlerContext context, Object event) {
+        if (event instanceof IdleStateEvent) {
+            close();
+        }
+    }
+
+    @Override
+    public void channelInactive(ChannelHandlerContext context) {
+        arriving.values().forEach(request -> request.room().close());
+        arriving.clear();
+    }
+
+    private void start(long call, Request request) {
+        long arrivedAt = System.nanoTime();
+        services.run(request.service().rpc(), () -> answer(call, request, System.nanoTime() - arrivedAt), () -> {
+            request.room().close();
+            refuseAtOnce(call, CallFailed.Refused.busy("it is too far behind with its work"));
+        });
+    }
+
+    private void answer(long call, Request request, long waitedNanos) {
+        services.lag().waitedHere(waitedNanos);
+        Deadline deadline = request.caller().deadline();
+        try (var _ = request.room()) {
+            // A node that did all the work whose callers have gone might never catch up. A late append still helps.
+            if (deadline.hasPassed() && request.service().rpc().lane() != TrafficClass.CONSENSUS) {
+                return;
+            }
+            RpcPayload<? extends MessageLite> reply = request.service().answer(request.body(), request.caller());
+            try (var _ = services.admitReply(request.service().rpc(), reply.message())
+                    .orElse(null)) {
+                send(call, withLag(Head.newBuilder(), waitedNanos), reply, deadline);
+            } finally {
+                reply.whenSent().run();
+            }
+        } catch (CallFailed failure) {
+            send(call, withLag(headOf(failure), waitedNanos), RpcPayload.of(Empty.getDefaultInstance()), deadline);
+        }
+    }
+
+    private Head.Builder withLag(Head.Builder head, long waitedNanos) {
+        services.backlog().ifPresent(length -> head.setBacklogMicros(length.toNanos() / 1000));
+        DiskLoad disk = services.diskLoad();
+        return head.setWaitedNanos(waitedNanos)
+                .setDiskBacklogMicros(disk.backlog().toNanos() / 1000)
+                .setDiskNanosPerByte((float) disk.nanosPerByte())
+                .setSwamped(services.lag().isSwamped())
+                .setStarved(services.lag().isStarved())
+                .setFlapping(services.flaps().isHeldDown())
+                .setSlowDisk(services.ownDisk().isSlow())
+                .setWallMillis(System.currentTimeMillis())
+                .setLagNanos(services.lag().ownNanos());
+    }
+
+    /** The event loop may not wait for room. A caller that is not reading goes without, and times out. */
+    private void refuseAtOnce(long call, CallFailed.Refused refusal) {
+        if (channel.isWritable()) {
+            signal(call, withLag(headOf(refusal), 0).build());
+        }
+    }
+
+    private static Head.Builder headOf(CallFailed failure) {
+        Status status = failure instanceof CallFailed.Refused refusal
+                ? (refusal.isBusy() ? Status.BUSY : Status.REFUSED)
+                : Status.CRASHED;
+        String reason = String.valueOf(failure.getMessage());
+        return Head.newBuilder()
+                .setStatus(status)
+                .setReason(reason.substring(0, Math.min(reason.length(), MAX_REASON_LENGTH)));
+    }
+}

@@ -1,0 +1,29 @@
+package dev.driftwood.replication;
+
+import com.google.protobuf.ByteString;
+import dev.driftwood.base.Deadline;
+import dev.driftwood.replication.map.GroupRecipient;
+
+/** Commands and queries for any group, from any node. Calls block until their deadline. */
+public interface GroupCalls {
+    /** Larger commands are refused. Bulk data belongs in files, not in a log. */
+    int MAX_COMMAND_BYTES = 1 << 20;
+
+    /**
+     * Commits a command on a majority, and returns what the machine made of it. It follows redirects and waits out
+     * elections, but never sends a command again once it may have reached a log.
+     *
+     * @throws OutcomeUnknown possibly well before the deadline, as when the leader died with the command in hand. A
+     *     caller whose command is safe to repeat should propose it again
+     */
+    ByteString propose(GroupRecipient to, MachineId machine, ByteString command, Deadline deadline)
+            throws NotApplied, OutcomeUnknown;
+
+    /** Answers from a state that includes every command that was committed before this call began. */
+    ByteString query(GroupRecipient to, MachineId machine, ByteString query, Deadline deadline) throws NotApplied;
+
+    default ByteString query(GroupRecipient to, QueryTarget by, MachineId machine, ByteString query, Deadline deadline)
+            throws NotApplied {
+        return query(to, machine, query, deadline);
+    }
+}

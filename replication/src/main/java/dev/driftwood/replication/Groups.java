@@ -1,0 +1,74 @@
+package dev.driftwood.replication;
+
+import dev.driftwood.base.Deadline;
+import dev.driftwood.net.identity.NodeId;
+import dev.driftwood.replication.map.GroupId;
+import dev.driftwood.replication.map.ShardId;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+
+/** Every group in the cluster, from any node, whether or not it holds a replica. Calls block until their deadline. */
+public interface Groups extends GroupCalls {
+    /** Adds a machine to every group. All are registered before the node starts, and every node has the same. */
+    void register(ReplicatedMachine machine);
+
+    /**
+     * Brings back the groups that have lost their majority with these nodes' disks, each from one replica that is left.
+     * Saved writes that this replica lacks are lost. It is safe to ask again.
+     *
+     * @return the groups that this call revived
+     * @throws IllegalArgumentException if one of the nodes is not missing
+     * @throws NotApplied if some are still to be revived, or cannot be
+     */
+    List<GroupId> revive(Set<String> goneForGood, Deadline deadline) throws NotApplied;
+
+    /** Who led the group when this node last heard. */
+    Optional<NodeId> leader(GroupId group);
+
+    /** Asks the group's replicas, until one of them says that it leads. */
+    Optional<NodeId> askForLeader(GroupId group, Deadline deadline);
+
+    /**
+     * Has a shard begin to split in two. It then finishes by itself, whatever fails, as soon as it has a majority.
+     *
+     * @throws NotApplied also if it is moving, or this node's map has yet to hear of its last split
+     */
+    void split(ShardId shard, Deadline deadline) throws NotApplied, OutcomeUnknown;
+
+    /** The replicas that are running on this node. One that is missing now may be back in a moment. */
+    List<Replica> replicas();
+
+    Optional<Replica> replica(GroupId group);
+
+    /** Tells {@code listener} whenever a replica's state has moved on. It runs on the applying thread: be brief. */
+    void onApplied(Consumer<Replica> listener);
+
+    /**
+     * Keeps newcomers on this node from becoming voters until {@code condition} holds. It is polled, must not block, and
+     * is asked only once the replica has applied the roster that names it as a listener.
+     */
+    void promoteWhen(Predicate<Replica> condition);
+
+    /** Has this node say that it is {@linkplain ReplicaHealthReport#isBehind behind} while the condition holds. It must not block. */
+    default void behindWhen(BooleanSupplier condition) {}
+
+    /**
+     * Says that this node is taking in what its replicas lack, so that moves to it are not called off.
+     *
+     * @param bytesToCheck how much it is about to read without another word
+     */
+    default void noteHeadway(long bytesToCheck) {}
+
+    default ReplicaHealthReport holding() {
+        return ReplicaHealthReport.WELL;
+    }
+
+    /** Whether this node's replicas are held back by witnesses that do not answer. */
+    default boolean isWaitingForWitnesses() {
+        return false;
+    }
+}

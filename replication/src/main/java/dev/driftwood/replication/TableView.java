@@ -1,0 +1,40 @@
+package dev.driftwood.replication;
+
+import com.google.protobuf.ByteString;
+import java.util.Optional;
+
+/**
+ * One machine's keys in one group, sorted as unsigned bytes. A view and its scans belong to the call that was given
+ * them: they must not be kept, or used from another thread.
+ */
+public interface TableView {
+    record Entry(ByteString key, ByteString value) {}
+
+    Optional<ByteString> get(ByteString key);
+
+    /** The entry with the greatest key that is not above {@code key}. */
+    Optional<Entry> floor(ByteString key);
+
+    /**
+     * The entries from {@code from} up to but not including {@code to}, read as they are asked for. An empty {@code to}
+     * means no upper bound. A scan may be abandoned at any point. The entry just returned may be replaced or deleted
+     * during a scan; whether the scan sees any other write made since it began is unspecified.
+     */
+    Iterable<Entry> scan(ByteString from, ByteString to);
+
+    /** The entries whose keys start with {@code prefix}. */
+    default Iterable<Entry> scanPrefix(ByteString prefix) {
+        return scan(prefix, endOf(prefix));
+    }
+
+    /** The least key above all that start with {@code prefix}; empty if there is none. */
+    static ByteString endOf(ByteString prefix) {
+        byte[] end = prefix.toByteArray();
+        for (int i = end.length - 1; i >= 0; i--) {
+            if (++end[i] != 0) {
+                return ByteString.copyFrom(end, 0, i + 1);
+            }
+        }
+        return ByteString.EMPTY;
+    }
+}

@@ -1,0 +1,122 @@
+package dev.driftwood.replication.liveness;
+
+import dev.driftwood.net.identity.NodeId;
+import dev.driftwood.net.transport.Transport;
+import dev.driftwood.replication.map.ClusterMap;
+import dev.driftwood.replication.map.MapCache;
+import dev.driftwood.replication.map.Member;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+
+/**
+ * This node's own opinion of whom not to ask first. It comes from the calls that the node makes anyway, so it costs
+ * nothing at rest: a killed peer is suspect as soon as its socket closes, and a paused or cut-off one after a second and
+ * a half of silence. A suspect is probed for as long as anyone asks about it. Thread-safe, and never blocks.
+ */
+public final class PeerSuspicion {
+    private static final int SHARDS_SAMPLED = 32;
+
+    private final Transport transport;
+    private final MapCache maps;
+    private final SlowCommitDetector slowCommits = new SlowCommitDetector(System::nanoTime);
+    private final LinkThroughput withinRack = new LinkThroughput(System::nanoTime);
+    private final LinkThroughput acrossRacks = new LinkThroughput(System::nanoTime);
+
+    public PeerSuspicion(Transport transport, MapCache maps) {
+        this.transport = transport;
+        this.maps = maps;
+    }
+
+    /** A hint, which can be wrong both ways. When nobody else will do, call a suspect anyway. */
+    public boolean isSuspect(NodeId node) {
+        return !node.equals(transport.self())
+                && (maps.current().member(node).map(Member::lost).orElse(false) || transport.isUnresponsive(node));
+    }
+
+    /** Whether the node is alive, but so far behind that work should go elsewhere if it can. */
+    public boolean isSwamped(NodeId node) {
+        return transport.isSwamped(node);
+    }
+
+    /** Whether the node gets so little CPU that it should be asked only for what nobody else can do. */
+    public boolean isStarved(NodeId node) {
+        return transport.isStarved(node);
+    }
+
+    /** Whether the node is alive, but slow to sync, so that its replicas are behind and what waits for them is late. */
+    public boolean hasSlowDisk(NodeId node) {
+        return transport.hasSlowDisk(node);
+    }
+
+    /** Has this node give up its leads for a while, as it does for a slow sync. */
+    public void noteOwnDiskStalled() {
+        transport.ownDisk().noteStall();
+    }
+
+    /** Whether a majority of these voters can be had only with the help of a slow disk. */
+    public boolean needsSlowDisk(Collection<NodeId> voters) {
+        return voters.stream().anyMatch(voter -> hasSlowDisk(voter) && !isSuspect(voter))
+                && voters.stream()
+                                .filter(voter -> !hasSlowDisk(voter) && !isSuspect(voter))
+                                .count()
+                        <= voters.size() / 2;
+    }
+
+    public SlowCommitDetector slowCommits() {
+        return slowCommits;
+    }
+
+    /** Whether a majority of these voters can be had only with the help of a starved one. */
+    public boolean needsStarvedVoter(Collection<NodeId> voters) {
+        return voters.stream().anyMatch(this::isStarved)
+                && !hasWellMajority(voters)
+                && voters.stream()
+                                .filter(voter -> isStarved(voter) || !isSuspect(voter))
+                                .count()
+                        > voters.size() / 2;
+    }
+
+    /** Whether a majority of these voters is neither suspect nor starved. */
+    public boolean hasWellMajority(Collection<NodeId> voters) {
+        return voters.stream()
+                        .filter(voter -> !isStarved(voter) && !isSuspect(voter))
+                        .count()
+                > voters.size() / 2;
+    }
+
+    /**
+     * Whether this node suspects a majority of the holders of nearly every shard. Then it can serve next to nothing, whether
+     * the fault is its own or theirs. A node that can still reach a part of the cluster is not isolated.
+     */
+    public boolean isIsolated() {
+        ClusterMap map = maps.current();
+        long reachable = map.sampleOfKeys(SHARDS_SAMPLED)
+                .map(key -> map.holders(map.shardFor(key)))
+                .filter(holders ->
+                        holders.stream().filter(holder -> !isSuspect(holder)).count() > holders.size() / 2)
+                .count();
+        return reachable <= SHARDS_SAMPLED / 8;
+    }
+
+    /** The same nodes in the same order, but with the suspects moved to the end. */
+    public List<NodeId> suspectsLast(Collection<NodeId> nodes) {
+        var trusted = new ArrayList<NodeId>();
+        var suspects = new ArrayList<NodeId>();
+        nodes.forEach(node -> (isSuspect(node) ? suspects : trusted).add(node));
+        trusted.addAll(suspects);
+        return trusted;
+    }
+
+    /** The path that bulk bytes take between this node and another. */
+    public LinkThroughput linkTo(NodeId node) {
+        ClusterMap map = maps.current();
+        return link(map.member(node)
+                .map(Member::rack)
+                .equals(map.member(transport.self()).map(Member::rack)));
+    }
+
+    public LinkThroughput link(boolean isWithinRack) {
+        return isWithinRack ? withinRack : acrossRacks;
+    }
+}

@@ -1,0 +1,276 @@
+package dev.driftwood.replication.liveness;
+
+import dev.driftwood.replication.map.KeyHash;
+import dev.driftwood.replication.map.ShardId;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Tells work on this node that a shard is unavailable, so that it need not wait for the shard to find that out.
+ * Thread-safe, and never blocks.
+ *
+ * <p>A shard is probed when a call to it has failed, when most of its holders look dead or overloaded, or when a caller
+ * asks for a probe. However much work waits for a shard, this node has one probe of it in flight, and probes follow each
+ * other until one is answered. A healthy shard is never probed and takes no memory here.
+ *
+ * <p>A shard that needs a starved node or a saturated disk for its majority still commits, but only enough to end the work that it has. New work
+ * is turned away from it at once, and it is not probed, since probes would use up what little it can do.
+ *
+ * <p>The breaker is a hint. A mistake makes a request wait or be refused, and cannot change an answer.
+ */
+public final class ShardCircuitBreaker {
+    /** Longer than an election, so a shard that is silent for this long is taken to have no majority. */
+    public static final Duration OUTAGE = Duration.ofSeconds(5);
+
+    /** If most of its holders look down, or a call has waited that long in vain, a shorter silence is enough to turn new work away. */
+    private static final Duration CORROBORATED_SILENCE = Duration.ofSeconds(1);
+
+    private static final Duration ANSWER_LIFE = Duration.ofSeconds(1);
+    private static final Logger log = LoggerFactory.getLogger(ShardCircuitBreaker.class);
+
+    /** The cluster's shards, as this node sees them. */
+    public interface Shards {
+        ShardId shardFor(KeyHash key);
+
+        List<KeyHash> oneKeyOfEach();
+
+        /** Whether a majority of the shard's holders is suspected of being dead, cut off or starved. Never blocks. */
+        boolean looksDown(ShardId shard);
+
+        /** Whether most of the shard's holders cannot be heard at all. Being slow is not enough. Never blocks. */
+        default boolean looksGone(ShardId shard) {
+            return looksDown(shard);
+        }
+
+        /** Whether the shard has a majority only with a node that is starved of CPU. Never blocks. */
+        default boolean isStarved(ShardId shard) {
+            return false;
+        }
+
+        /** Whether the shard has a majority only with a node whose disk is slow. Never blocks. */
+        default boolean needsSlowDisk(ShardId shard) {
+            return false;
+        }
+
+        /** See {@link SlowCommitDetector}. Never blocks. */
+        default boolean commitsTakeSeconds(ShardId shard) {
+            return false;
+        }
+
+        /** Whether a linearizable read of the key's shard succeeds within {@code patience}. */
+        boolean answers(KeyHash key, Duration patience);
+    }
+
+    /** What the probes of a shard have shown. */
+    public enum Status {
+        /** It answered a probe a moment ago. */
+        ANSWERING,
+        /** It commits slowly, and should be asked only for what ends an invocation. */
+        STARVED,
+        /** A probe is under way, and it is too early to tell. */
+        UNKNOWN,
+        /** It has answered no probe for {@link ShardCircuitBreaker#OUTAGE} or longer. */
+        DOWN
+    }
+
+    private final Shards shards;
+    private final Executor tasks;
+    private final LongSupplier nanoTime;
+    private final Map<ShardId, Circuit> circuits = new ConcurrentHashMap<>();
+    private volatile @Nullable Boolean wasAnyOpenThisTick;
+    private final Map<ShardId, Long> holdersGoneAt = new ConcurrentHashMap<>();
+    private volatile boolean hasNotedThisTick;
+
+    public ShardCircuitBreaker(Shards shards, Executor tasks, LongSupplier nanoTime) {
+        this.shards = shards;
+        this.tasks = tasks;
+        this.nanoTime = nanoTime;
+    }
+
+    /** Whether work that needs the key's shard should give up at once. */
+    public boolean isOpen(KeyHash key) {
+        ShardId shard = shards.shardFor(key);
+        if (isStarved(shard)) {
+            return true;
+        }
+        boolean looksDown = shards.looksDown(shard);
+        Circuit circuit = looksDown ? circuitOf(key) : circuits.get(shard);
+        return circuit != null
+                && (circuit.status() == Status.DOWN
+                        || ((looksDown || circuit.hasKeptACallWaiting) && circuit.isSilentFor(CORROBORATED_SILENCE)));
+    }
+
+    /** Call it before a call to the key's shard, and run what it returns if the shard did not answer that call. */
+    public Runnable watchCall(KeyHash key) {
+        long beganAt = nanoTime.getAsLong();
+        return () -> {
+            if (probe(key) != Status.STARVED && nanoTime.getAsLong() - beganAt >= OUTAGE.toNanos()) {
+                circuitOf(key).hasKeptACallWaiting = true;
+            }
+        };
+    }
+
+    /** Whether it is worth asking the key's shard how accepted work has ended. A starved shard still answers that. */
+    public boolean mayAnswer(KeyHash key) {
+        return isStarved(shards.shardFor(key)) || !isOpen(key);
+    }
+
+    /** For work that needs every shard, such as a listing. */
+    public Optional<KeyHash> anyOpen() {
+        return shards.oneKeyOfEach().stream().filter(this::isOpen).findFirst();
+    }
+
+    /** Whether any shard is unavailable. It finds that out at most once a tick, so this is cheap enough for every call. */
+    public boolean isAnyOpen() {
+        Boolean known = wasAnyOpenThisTick;
+        if (known == null) {
+            // Every shard is asked about, because asking is what starts its probe.
+            known = !shards.oneKeyOfEach().stream()
+                    .filter(this::isOpen)
+                    .toList()
+                    .isEmpty();
+            wasAnyOpenThisTick = known;
+        }
+        return known;
+    }
+
+    /** Starts to probe the key's shard, unless that is under way or has just been answered. */
+    public Status probe(KeyHash key) {
+        return isStarved(shards.shardFor(key)) ? Status.STARVED : circuitOf(key).status();
+    }
+
+    /** A shard that is {@link Status#DOWN} may only be very slow. If this holds as well, it has lost its majority. */
+    public boolean holdersLookGone(KeyHash key) {
+        return holdersLookGone(shards.shardFor(key));
+    }
+
+    public boolean holdersLookGone(ShardId shard) {
+        return shards.looksGone(shard);
+    }
+
+    /** Remembers which shards' holders look gone now, for work that will show only later which shards it needs. */
+    public void noteGoneHolders() {
+        if (!hasNotedThisTick) {
+            hasNotedThisTick = true;
+            shards.oneKeyOfEach().stream()
+                    .map(shards::shardFor)
+                    .filter(shards::looksGone)
+                    .forEach(shard -> holdersGoneAt.put(shard, nanoTime.getAsLong()));
+        }
+    }
+
+    /** The time since {@link #noteGoneHolders} last found the holders of the key's shard gone, if it ever has. */
+    public Optional<Duration> timeSinceHoldersWereGone(KeyHash key) {
+        return Optional.ofNullable(holdersGoneAt.get(shards.shardFor(key)))
+                .map(goneAt -> Duration.ofNanos(nanoTime.getAsLong() - goneAt));
+    }
+
+    /** Whether the key's shard has its majority, and a slow disk in it. Its silence is then no outage. */
+    public boolean isOnlySlow(KeyHash key) {
+        return shards.needsSlowDisk(shards.shardFor(key)) && !holdersLookGone(key);
+    }
+
+    /** Of CPU, or of the time of a slow disk. */
+    public boolean isStarved(ShardId shard) {
+        return shards.isStarved(shard)
+                || (shards.commitsTakeSeconds(shard) && shards.needsSlowDisk(shard) && !shards.looksGone(shard));
+    }
+
+    public long shardsDown() {
+        return circuits.values().stream()
+                .filter(circuit -> circuit.status() == Status.DOWN)
+                .count();
+    }
+
+    /** Call this a few times a second. */
+    public void tick() {
+        wasAnyOpenThisTick = null;
+        hasNotedThisTick = false;
+        circuits.values().removeIf(circuit -> circuit.isStale() || isStarved(circuit.shard));
+        circuits.values().forEach(Circuit::probeIfIdle);
+    }
+
+    private Circuit circuitOf(KeyHash key) {
+        Circuit circuit = circuits.compute(
+                shards.shardFor(key),
+                (shard, known) -> known == null || known.isStale() ? new Circuit(shard, key) : known);
+        circuit.probeOnce();
+        return circuit;
+    }
+
+    /** One shard, from its first probe until shortly after the first that it answers. */
+    private final class Circuit {
+        private final ShardId shard;
+        private final KeyHash key;
+        private final long silentSince = nanoTime.getAsLong();
+        private volatile boolean hasKeptACallWaiting;
+        private boolean isProbing;
+        private boolean hasFailed;
+        private boolean hasAnswered;
+        private long answeredAt;
+
+        Circuit(ShardId shard, KeyHash key) {
+            this.shard = shard;
+            this.key = key;
+        }
+
+        /** A probe must have failed as well, because time also passes while this node itself is paused. */
+        synchronized Status status() {
+            if (hasAnswered) {
+                return Status.ANSWERING;
+            }
+            return hasFailed && isSilentFor(OUTAGE) ? Status.DOWN : Status.UNKNOWN;
+        }
+
+        synchronized boolean isSilentFor(Duration duration) {
+            return !hasAnswered && nanoTime.getAsLong() - silentSince >= duration.toNanos();
+        }
+
+        synchronized boolean isStale() {
+            return hasAnswered && nanoTime.getAsLong() - answeredAt > ANSWER_LIFE.toNanos();
+        }
+
+        /** Only the tick repeats a probe, so that probes that fail at once come no faster than it does. */
+        synchronized void probeOnce() {
+            if (!hasFailed) {
+                probeIfIdle();
+            }
+        }
+
+        synchronized void probeIfIdle() {
+            if (!isProbing && !hasAnswered) {
+                isProbing = true;
+                tasks.execute(this::probe);
+            }
+        }
+
+        private void probe() {
+            boolean answered = false;
+            try {
+                answered = shards.answers(key, OUTAGE);
+            } finally {
+                note(answered);
+            }
+        }
+
+        private synchronized void note(boolean answered) {
+            if (answered && status() == Status.DOWN) {
+                log.info("{} answers again", shard);
+            } else if (!answered && !hasFailed) {
+                log.warn("{} does not answer. Work that needs it is refused or waits", shard);
+            }
+            isProbing = false;
+            hasFailed |= !answered;
+            hasAnswered = answered;
+            answeredAt = nanoTime.getAsLong();
+        }
+    }
+}

@@ -1,0 +1,34 @@
+package dev.driftwood.replication.map;
+
+import dev.driftwood.net.identity.NodeId;
+import dev.driftwood.net.transport.Address;
+
+/**
+ * A node as the map knows it.
+ *
+ * @param draining an operator asked for its replicas to be moved away
+ * @param lost it was silent for too long, or another disk took its name. It stays in the map while any group names it,
+ *     and is revived if it answers before then
+ */
+public record Member(NodeId id, Role role, String rack, Address address, boolean draining, boolean lost) {
+    public Member(NodeId id, Role role, String rack, Address address) {
+        this(id, role, rack, address, false, false);
+    }
+
+    public String name() {
+        return id.name();
+    }
+
+    /** Whether replicas belong on it. */
+    public boolean takesReplicas() {
+        return role == Role.STORAGE && !draining && !lost;
+    }
+
+    public Member withDraining(boolean draining) {
+        return new Member(id, role, rack, address, draining, lost);
+    }
+
+    public Member withLost(boolean lost) {
+        return new Member(id, role, rack, address, draining, lost);
+    }
+}

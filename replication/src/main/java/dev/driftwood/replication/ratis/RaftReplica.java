@@ -1,0 +1,351 @@
+package dev.driftwood.replication.ratis;
+
+import static org.apache.ratis.proto.RaftProtos.RaftPeerRole.FOLLOWER;
+
+import dev.driftwood.base.Deadline;
+import dev.driftwood.base.TimeoutScheduler;
+import dev.driftwood.net.identity.NodeId;
+import dev.driftwood.net.transport.CallFailed;
+import dev.driftwood.net.transport.Rpc;
+import dev.driftwood.net.transport.TrafficClass;
+import dev.driftwood.replication.ratis.patches.AdaptiveElectionTimeout;
+import dev.driftwood.replication.ratis.patches.IdleWakeUpPatch;
+import dev.driftwood.replication.ratis.patches.SelfElectionPatch;
+import dev.driftwood.replication.ratis.patches.StaleConfigurationPatch;
+import dev.driftwood.replication.ratis.patches.StuckClosePatch;
+import dev.driftwood.replication.ratis.patches.UnsyncedSegmentPatch;
+import dev.driftwood.replication.state.DamagedReplicaException;
+import dev.driftwood.replication.state.ReplicaDatabase;
+import dev.driftwood.replication.wire.Applied;
+import dev.driftwood.replication.wire.Envelope;
+import dev.driftwood.replication.wire.Progress;
+import dev.driftwood.replication.wire.Rest;
+import dev.driftwood.replication.wire.SnapshotPage;
+import dev.driftwood.replication.wire.SnapshotReceipt;
+import dev.driftwood.replication.witness.LogPosition;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.protocol.RaftGroup;
+import org.apache.ratis.protocol.RaftGroupId;
+import org.apache.ratis.protocol.RaftPeerId;
+import org.apache.ratis.server.DivisionInfo;
+import org.apache.ratis.server.RaftConfiguration;
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.server.raftlog.RaftLog;
+import org.apache.ratis.server.storage.RaftStorage;
+import org.apache.ratis.util.LifeCycle;
+import org.jspecify.annotations.Nullable;
+
+/** One replica's Ratis server, in our own terms. Thread-safe. */
+public final class RaftReplica implements AutoCloseable {
+    public static final Rpc<Envelope, Envelope> MESSAGE =
+            Rpc.of("raft.message", TrafficClass.CONSENSUS, Envelope.parser(), Envelope.parser());
+    public static final Rpc<SnapshotPage, SnapshotReceipt> SNAPSHOT =
+            Rpc.of("raft.snapshot", TrafficClass.BULK, SnapshotPage.parser(), SnapshotReceipt.parser());
+
+    private static final Duration CLOSING_TIMEOUT = Duration.ofSeconds(30);
+    private static final Duration CLOSING_POLL = Duration.ofMillis(10);
+
+    private final ReplicaDatabase state;
+    private final RatisStateMachine applier;
+    private final ForkDetector forks;
+    private final RaftServer server;
+    private final RaftServer.Division division;
+    private final DivisionInfo info;
+    private final VoteGuard voteGuard;
+    private final SoleVoterCommitGuard soleVoter;
+    private final StaleConfigurationPatch configurations;
+    private final InboundRaftGate inbound;
+    private final LeaderOperations leadership;
+
+    /** Asked for on every request and several times a second, and too dear to parse each time. */
+    private volatile @Nullable Named lastLeader;
+
+    private record Named(RaftPeerId peer, NodeId node) {}
+
+    /**
+     * @param founders the voters until the log says otherwise. If there are none, the replica waits for a leader
+     * @throws DamagedReplicaException if the log is unreadable, or does not fit the state
+     */
+    public RaftReplica(
+            ReplicaHost host,
+            RaftLogFolder folder,
+            ReplicaDatabase state,
+            Collection<NodeId> founders,
+            PriorIncarnation predecessor,
+            Runnable onApplied)
+            throws IOException {
+        this.state = state;
+        RaftGroupId groupId = RatisConversions.groupId(folder.group());
+        folder.prepare(state.applied().getConfiguration());
+        var segments = new UnsyncedSegmentPatch(folder);
+        var votes = new VoteFile(folder.voteFile(), host.witnesses()::reportSoon);
+        forks = new ForkDetector(state);
+        applier = new RatisStateMachine(host, state, segments, votes, forks, onApplied);
+        var followers = new FollowerTracker(host, state);
+        var outbound = new OutboundRaftRpc(host, state, followers);
+        server = RaftServer.newBuilder()
+                .setServerId(RatisConversions.peerId(host.self()))
+                .setGroup(RaftGroup.valueOf(groupId, RatisConversions.peers(founders, FOLLOWER)))
+                .setOption(RaftStorage.StartupOption.RECOVER)
+                .setProperties(RatisSettings.keptIn(folder.root()))
+                .setParameters(RatisRpcFactory.using(outbound))
+                .setStateMachine(applier)
+                .build();
+        long applied = state.applied().getIndex();
+        SelfElectionPatch pause;
+        try {
+            division = server.getDivision(groupId);
+            pause = new SelfElectionPatch(division);
+            if (!predecessor.equals(PriorIncarnation.NONE)) {
+                pause.begin();
+            }
+            server.start();
+            IdleWakeUpPatch.stopPauseMonitor(server);
+            IdleWakeUpPatch.stopPollingForCommits(division);
+            IdleWakeUpPatch.finishAppendsInPlace(division);
+            checkCarriesOnFrom(applied, division.getRaftLog());
+            folder.syncParents();
+        } catch (IOException | RuntimeException e) {
+            applier.expectClosing();
+            server.close();
+            throw DamagedReplicaException.shownBy(e, "cannot open the log of " + folder.group());
+        }
+        info = division.getInfo();
+        voteGuard = new VoteGuard(host, division, state, folder, votes, applier, predecessor);
+        configurations = new StaleConfigurationPatch(division, state);
+        inbound = new InboundRaftGate(host, division, segments, voteGuard, configurations, pause);
+        leadership = new LeaderOperations(folder.group(), division, applier, followers);
+        soleVoter = new SoleVoterCommitGuard(host.self(), division, state, voteGuard);
+        outbound.speakFor(voteGuard);
+        applier.begin(soleVoter);
+        if (voteGuard.hasCaughtUp()) {
+            pause.end();
+        } else {
+            pause.endUnlessAlone();
+        }
+    }
+
+    public LeaderOperations leadership() {
+        return leadership;
+    }
+
+    public void dropOutdatedConfigurations() {
+        configurations.dropOutdated();
+    }
+
+    /** False once Ratis has closed itself, as it does when it finds that it is not a voter, or the disk has refused it a write. */
+    public boolean isRunning() {
+        return info.isAlive() && !applier.isOutOfRoom();
+    }
+
+    /** Whether it leads, and has applied an entry of its own term. */
+    public boolean isLeader() {
+        return info.isLeader() && info.isLeaderReady();
+    }
+
+    public long term() {
+        return info.getCurrentTerm();
+    }
+
+    /** The latest term that it has been in, or may have been in without knowing. */
+    public long latestPossibleTerm() {
+        return Math.max(term(), voteGuard.lastDoubtfulTerm());
+    }
+
+    /** Refuses a peer whose log ends there, if that is from before the group was revived. */
+    public void checkNotOutlived(long lastIndex) throws CallFailed.Refused {
+        voteGuard.checkNotOutlived(lastIndex);
+    }
+
+    /** Whether others may be told that this entry is committed. See {@link SoleVoterCommitGuard}. */
+    public boolean awaitCounts(LogPosition committed, Deadline deadline) {
+        return !soleVoter.isAlone() || awaitApplied(committed.index(), deadline);
+    }
+
+    public Optional<NodeId> leader() {
+        RaftPeerId peer = info.getLeaderId();
+        if (peer == null) {
+            return Optional.empty();
+        }
+        Named known = lastLeader;
+        if (known == null || !known.peer().equals(peer)) {
+            known = new Named(peer, RatisConversions.node(peer));
+            lastLeader = known;
+        }
+        return Optional.of(known.node());
+    }
+
+    public Progress progress() {
+        return voteGuard.progress();
+    }
+
+    /** The same with its voters, if it can speak for all that it ever promised. */
+    public Progress progressAsPeer() {
+        Progress.Builder progress = progress().toBuilder().setIsCatchingUp(voteGuard.mayLackWhatItAcknowledged());
+        if (hasCaughtUp()) {
+            electorates().stream()
+                    .flatMap(Set::stream)
+                    .distinct()
+                    .forEach(voter -> progress.addVoters(voter.toString()));
+        }
+        return progress.build();
+    }
+
+    /** Whether it holds all that its {@link PriorIncarnation} promised. */
+    public boolean hasCaughtUp() {
+        return voteGuard.hasCaughtUp();
+    }
+
+    /** Whether it has discarded a damaged state, and has yet to be sent anything. */
+    public boolean lacksState() {
+        return voteGuard.lacksState();
+    }
+
+    /** Where its log ends. */
+    public LogPosition end() {
+        return voteGuard.end();
+    }
+
+    /** The sets of voters that must each give a majority: two during a change, and none before any are known. */
+    public List<Set<NodeId>> electorates() {
+        RaftConfiguration latest = configurations.latest();
+        return Stream.of(latest.getCurrentPeers(), latest.getPreviousPeers())
+                .filter(peers -> !peers.isEmpty())
+                .map(RatisConversions::nodes)
+                .toList();
+    }
+
+    @Nullable
+    LogEntryProto entryAt(long index) throws IOException {
+        return division.getRaftLog().get(index);
+    }
+
+    /** Whether the state or the log has this entry, which must be a committed one. */
+    public boolean holds(LogPosition committed) {
+        try {
+            return state.applied().getIndex() >= committed.index()
+                    || division.getRaftLog().contains(TermIndex.valueOf(committed.term(), committed.index()));
+        } catch (IllegalStateException _) {
+            return false;
+        }
+    }
+
+    /** Waits for the leader to send that entry. */
+    public boolean awaitHeld(LogPosition committed, Deadline deadline) {
+        return TimeoutScheduler.awaitUntil(() -> holds(committed), inbound::nextAppend, deadline);
+    }
+
+    public boolean awaitApplied(long index, Deadline deadline) {
+        return applier.awaitApplied(index, deadline);
+    }
+
+    /** The size of all the commands applied since it was opened. */
+    public long appliedBytes() {
+        return applier.appliedBytes();
+    }
+
+    public Envelope receive(NodeId sender, Envelope request) throws CallFailed, IOException {
+        if (request.getKind() == Envelope.Kind.APPEND) {
+            forks.hear(sender, request.getApplied(), request.getHistory());
+        }
+        return inbound.receive(sender, request);
+    }
+
+    /** Takes in what a leader said outside Ratis: that it leads in that term, and perhaps that an entry is committed. */
+    public void hear(NodeId leader, long term, LogPosition committed) throws CallFailed {
+        inbound.hear(leader, term, committed);
+    }
+
+    /** See {@link ForkDetector#forgetClaims}. */
+    void forgetLeadersHistories() {
+        forks.forgetClaims();
+    }
+
+    /** Whether it has applied nothing for a while. */
+    public boolean isQuiet() {
+        return applier.isQuiet();
+    }
+
+    /** Takes a pulse for a heartbeat, if this replica stands where its leader thinks. */
+    public boolean confirm(NodeId leader, Rest rest) {
+        return inbound.confirm(leader, rest);
+    }
+
+    /**
+     * Call it a few times a second. A follower with a sound disk stays impatient, so that it soon replaces a leader whose disk has stalled.
+     *
+     * @param isSwamped whether this replica is cold or swamped, or needs a swamped one for a majority
+     */
+    public void allowForSlowness(boolean isSwamped) {
+        boolean waitsForDisks = voteGuard.needsSlowDisk() && (info.isLeader() || voteGuard.hasSlowDisk());
+        AdaptiveElectionTimeout.set(
+                division,
+                isSwamped || waitsForDisks || (info.isLeader() && leadership().leansOnSlowDisk()));
+    }
+
+    /** Starts an election as if {@code leader} had asked for it, unless the replica has left that term. */
+    public void standAtOnce(NodeId leader, long term) throws CallFailed {
+        inbound.standAtOnce(leader, term);
+    }
+
+    /** Notes that the state is synced up to there. */
+    public void noteFlushed(Applied flushed) {
+        applier.flushedUpTo(flushed);
+    }
+
+    /** Deletes the log's segments up to that entry, which must not be after the last that was {@linkplain #noteFlushed flushed}. */
+    public void dropLogUpTo(long index) {
+        try {
+            var _ = division.getRaftLog().purge(index);
+        } catch (IllegalStateException _) {
+            // The replica has just closed, and its log is about to go anyway.
+        }
+    }
+
+    /**
+     * While a peer lags, Ratis drops one segment from memory for each that it begins, and none if it is still busy with the last.
+     * Those that it missed would add up in a long log, so this has it drop another.
+     */
+    public void shrinkLogCache() {
+        StuckClosePatch.cacheEvictionOf(division).signal();
+    }
+
+    /** Stops listening to peers for good, if the condition holds at a moment when none is being answered. */
+    public boolean shutOutPeersIf(BooleanSupplier condition) {
+        return inbound.shutIf(condition);
+    }
+
+    /** Returns once nothing more will be applied. */
+    @Override
+    public void close() throws IOException {
+        inbound.shutIf(() -> true);
+        applier.expectClosing();
+        StuckClosePatch.stopApplying(division);
+        division.close();
+        // If Ratis had begun to close by itself, that returned at once.
+        Deadline deadline = Deadline.after(CLOSING_TIMEOUT);
+        while (info.getLifeCycleState() != LifeCycle.State.CLOSED) {
+            if (!deadline.pause(CLOSING_POLL)) {
+                throw new IOException("Ratis does not stop");
+            }
+        }
+        server.close();
+    }
+
+    private static void checkCarriesOnFrom(long applied, RaftLog entries) {
+        TermIndex last = entries.getLastEntryTermIndex();
+        if (last != null && (entries.getStartIndex() > applied + 1 || last.getIndex() < applied)) {
+            throw new DamagedReplicaException("it holds entries %d to %d, and the state stands at %d"
+                    .formatted(entries.getStartIndex(), last.getIndex(), applied));
+        }
+    }
+}

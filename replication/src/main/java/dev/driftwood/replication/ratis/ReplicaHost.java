@@ -1,0 +1,52 @@
+package dev.driftwood.replication.ratis;
+
+import dev.driftwood.net.identity.Identity;
+import dev.driftwood.net.identity.NodeId;
+import dev.driftwood.net.transport.Transport;
+import dev.driftwood.replication.liveness.PeerSuspicion;
+import dev.driftwood.replication.map.MapCache;
+import dev.driftwood.replication.state.DiskReserve;
+import dev.driftwood.replication.state.MachineRegistry;
+import dev.driftwood.replication.state.RocksMemoryBudget;
+import dev.driftwood.replication.witness.Witnesses;
+import io.micrometer.core.instrument.MeterRegistry;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BooleanSupplier;
+
+/**
+ * What all the replicas on a node share.
+ *
+ * @param isCold whether the node has just started, and is still slow and has urgent work
+ */
+public record ReplicaHost(
+        Identity identity,
+        Transport transport,
+        MapCache maps,
+        PeerSuspicion liveness,
+        Witnesses witnesses,
+        MachineRegistry machines,
+        RocksMemoryBudget memory,
+        DiskReserve reserve,
+        BatchingPolicy batching,
+        AtomicBoolean resigned,
+        BooleanSupplier isCold,
+        MeterRegistry metrics) {
+    public NodeId self() {
+        return identity.id();
+    }
+
+    /** Whether others should lead if they can, because this node {@link #isUnwell} or has a slow disk. */
+    public boolean shunsLeading() {
+        return isUnwell() || transport.ownDisk().isSlow();
+    }
+
+    /** Whether it {@link #cannotLead}, or has been swamped or cut off. */
+    public boolean isUnwell() {
+        return cannotLead() || transport.lag().hasBeenSwamped() || transport.isFlapping();
+    }
+
+    /** Whether it is about to stop, or has a full disk. */
+    public boolean cannotLead() {
+        return resigned.get() || reserve.wasFull();
+    }
+}

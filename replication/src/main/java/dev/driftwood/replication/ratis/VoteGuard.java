@@ -1,0 +1,297 @@
+package dev.driftwood.replication.ratis;
+
+import dev.driftwood.base.Deadline;
+import dev.driftwood.net.identity.NodeId;
+import dev.driftwood.net.transport.CallFailed.Refused;
+import dev.driftwood.replication.RecoveryEpoch;
+import dev.driftwood.replication.map.GroupPlacement;
+import dev.driftwood.replication.ratis.patches.AdaptiveElectionTimeout;
+import dev.driftwood.replication.ratis.patches.ElectionRacePatch;
+import dev.driftwood.replication.ratis.patches.IdleWakeUpPatch;
+import dev.driftwood.replication.ratis.patches.StaleConfigurationPatch;
+import dev.driftwood.replication.state.ReplicaDatabase;
+import dev.driftwood.replication.wire.Applied;
+import dev.driftwood.replication.wire.Envelope;
+import dev.driftwood.replication.wire.Progress;
+import dev.driftwood.replication.witness.LogPosition;
+import java.time.Duration;
+import java.util.Optional;
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.server.raftlog.RaftLog;
+import org.apache.ratis.server.storage.RaftStorageMetadata;
+import org.apache.ratis.thirdparty.com.google.protobuf.MessageLite;
+import org.apache.ratis.util.TimeDuration;
+
+/** What a replica has promised, and whether it may promise more. Every message to or from a peer passes this way. */
+public final class VoteGuard {
+    private static final Duration FLUSH_TIMEOUT = Duration.ofSeconds(2);
+    private static final Duration FIRST_FLUSH_POLL = Duration.ofNanos(100_000);
+
+    private final ReplicaHost host;
+    private final RaftServer.Division division;
+    private final ReplicaDatabase state;
+    private final RaftLogFolder folder;
+    private final VoteFile votes;
+    private final RatisStateMachine applier;
+    private final PriorIncarnation predecessor;
+    private volatile LogPosition acknowledged = LogPosition.NONE;
+
+    VoteGuard(
+            ReplicaHost host,
+            RaftServer.Division division,
+            ReplicaDatabase state,
+            RaftLogFolder folder,
+            VoteFile votes,
+            RatisStateMachine applier,
+            PriorIncarnation predecessor) {
+        this.host = host;
+        this.division = division;
+        this.state = state;
+        this.folder = folder;
+        this.predecessor = predecessor;
+        this.votes = votes;
+        this.applier = applier;
+    }
+
+    /** Whether it may vote for a candidate, itself included, whose log ends there. */
+    boolean maySupport(LogPosition candidate) {
+        return allows(candidate) && host.witnesses().awaitVouchedFor();
+    }
+
+    /** Whether it may ask for votes. A slow disk's lease lapses between its rounds, which must not end its election. */
+    boolean mayStand(LogPosition end) {
+        Deadline deadline = Deadline.after(AdaptiveElectionTimeout.FOR_A_SLOW_DISKS_ANSWER);
+        do {
+            if (maySupport(end)) {
+                return true;
+            }
+        } while (allows(end) && waitsForOwnDisk(deadline));
+        return false;
+    }
+
+    private boolean allows(LogPosition candidate) {
+        return host.witnesses().isCleared(folder.group())
+                && predecessor.allows(candidate)
+                && host.witnesses().maySupport(folder.group(), candidate);
+    }
+
+    private boolean waitsForOwnDisk(Deadline deadline) {
+        return hasSlowDisk() && !Thread.currentThread().isInterrupted() && !deadline.hasPassed();
+    }
+
+    /** Whether it is empty, though its group {@linkplain GroupPlacement#hasHistory is not}. */
+    boolean lacksHistory() {
+        return end().index() < 0
+                && host.maps()
+                        .current()
+                        .group(folder.group())
+                        .filter(GroupPlacement::hasHistory)
+                        .isPresent();
+    }
+
+    boolean isCleared() {
+        return host.witnesses().isCleared(folder.group());
+    }
+
+    /** The last term in which it may have voted without knowing it. It votes only in later ones, and follows no earlier leader. */
+    long lastDoubtfulTerm() {
+        return host.witnesses().lastDoubtfulTerm(folder.group());
+    }
+
+    /** Whether it has discarded a damaged state, and has yet to be sent anything. */
+    boolean lacksState() {
+        return predecessor.wasDamaged() && end().index() < 0;
+    }
+
+    /** Whether it does not know where its discarded log ended. A snapshot comes with a bound for that. */
+    boolean needsSnapshot() {
+        return predecessor.endIsUnknown();
+    }
+
+    /** Whether it holds all that its {@link PriorIncarnation} promised. */
+    boolean hasCaughtUp() {
+        return !lacksState() && predecessor.allows(end());
+    }
+
+    /** One that was removed owes nothing from before then, and its witnesses remember what it has acknowledged since. */
+    boolean mayLackWhatItAcknowledged() {
+        return predecessor.wasDamaged() && !hasCaughtUp();
+    }
+
+    /** Whether a peer whose log ends there is from before the group was revived, and so must not lead it. */
+    boolean isOutlived(long lastIndex) {
+        long reported = host.maps()
+                .current()
+                .group(folder.group())
+                .map(GroupPlacement::votersIndex)
+                .orElse(0L);
+        return RecoveryEpoch.of(lastIndex).number()
+                < RecoveryEpoch.of(Math.max(reported, state.applied().getIndex()))
+                        .number();
+    }
+
+    void checkNotOutlived(long lastIndex) throws Refused {
+        if (isOutlived(lastIndex)) {
+            throw new Refused("the group has been revived without that replica");
+        }
+    }
+
+    /** See {@link ElectionRacePatch#guard}. */
+    boolean guardElection() {
+        Deadline toWinQuickly = Deadline.after(AdaptiveElectionTimeout.WITHOUT_A_SLOW_DISKS_VOTE);
+        return ElectionRacePatch.guard(
+                division, new StaleConfigurationPatch(division, state), () -> patienceForVotes(toWinQuickly));
+    }
+
+    /** A candidate needs its own vote, however quick the others seem. And one that seems quick may never give its vote. */
+    private Optional<TimeDuration> patienceForVotes(Deadline toWinQuickly) {
+        boolean fallsBackOnSlowDisk = toWinQuickly.hasPassed()
+                && state.context().roster().voters().stream()
+                        .anyMatch(voter -> host.liveness().hasSlowDisk(voter)
+                                && !host.liveness().isSuspect(voter));
+        return hasSlowDisk() || needsSlowDisk() || fallsBackOnSlowDisk
+                ? Optional.of(AdaptiveElectionTimeout.time(AdaptiveElectionTimeout.FOR_A_SLOW_DISKS_VOTE))
+                : Optional.of(AdaptiveElectionTimeout.WHEN_SLOW)
+                        .filter(_ -> host.isCold().getAsBoolean());
+    }
+
+    /** Whether the group has no majority without a slow disk. */
+    boolean needsSlowDisk() {
+        return host.liveness().needsSlowDisk(state.context().roster().voters());
+    }
+
+    boolean hasSlowDisk() {
+        return host.liveness().hasSlowDisk(host.self());
+    }
+
+    /** Call it before waiting for witnesses. A slow follower must not take its own delay for its leader's silence. */
+    void allowForOwnDisk() {
+        if (hasSlowDisk()) {
+            IdleWakeUpPatch.restartElectionTimer(division, AdaptiveElectionTimeout.FOR_A_SLOW_DISKS_ANSWER);
+        }
+    }
+
+    /**
+     * Notes that its entries up to {@code index} are about to count towards a majority in {@code term}, once they are synced.
+     *
+     * @return what must be {@linkplain #awaitWitnessed witnessed} first. Empty if it has left that term
+     */
+    Optional<Progress> acknowledge(long term, long index) {
+        RaftLog entries = division.getRaftLog();
+        Deadline deadline = Deadline.after(FLUSH_TIMEOUT);
+        Duration poll = FIRST_FLUSH_POLL;
+        try {
+            // Only a leader's own entries can still be on their way to the disk, and Ratis does not say when they
+            // arrive.
+            while (Math.max(entries.getFlushIndex(), state.applied().getIndex()) < index) {
+                if (!deadline.pause(poll)) {
+                    return Optional.empty();
+                }
+                poll = poll.plus(poll.dividedBy(2));
+            }
+            TermIndex entry = index < 0 ? null : entries.getTermIndex(index);
+            Progress.Builder promise = progress().toBuilder();
+            if (promise.getTerm() != term || division.getInfo().getCurrentTerm() != term) {
+                return Optional.empty();
+            }
+            // A late copy of an earlier append takes nothing back.
+            acknowledged = acknowledged.orLater(new LogPosition(term, index));
+            promise.setAcknowledged(index);
+            if (entry != null) {
+                promise.setHeldTerm(entry.getTerm()).setHeldIndex(index);
+            }
+            return Optional.of(promise.build());
+        } catch (IllegalStateException _) {
+            return Optional.empty();
+        }
+    }
+
+    boolean awaitWitnessed(Optional<Progress> promise) {
+        return promise.isPresent() && host.witnesses().awaitWitnessed(promise.get());
+    }
+
+    /** Whether its witnesses have heard of its entries up to {@code index}. */
+    boolean awaitTold(long term, long index, Deadline deadline) {
+        return acknowledge(term, index)
+                .filter(promise -> host.witnesses().awaitTold(promise, deadline))
+                .isPresent();
+    }
+
+    /** Whether its vote in {@code term} may count now. A slow disk's round must wait for its ledger, and nobody asks twice. */
+    boolean awaitVoteWitnessed(long term) {
+        Deadline deadline = Deadline.after(AdaptiveElectionTimeout.FOR_A_SLOW_DISKS_ANSWER);
+        do {
+            Progress promise = progress();
+            if (promise.getTerm() != term || !promise.getVoted()) {
+                return false;
+            }
+            allowForOwnDisk();
+            if (awaitWitnessed(Optional.of(promise))) {
+                return true;
+            }
+        } while (waitsForOwnDisk(deadline));
+        return false;
+    }
+
+    Envelope enclose(Envelope.Kind kind, MessageLite message) throws Refused {
+        checkAllIsSaved();
+        Applied applied = state.applied();
+        return Envelope.newBuilder()
+                .setKind(kind)
+                .setBody(RatisConversions.bytes(message))
+                .setProgress(progress())
+                .setCounter(host.witnesses().counter())
+                .setGeneration(host.witnesses().generation())
+                .setDisk(host.reserve().level())
+                .setHeadroom(host.reserve().headroom())
+                .setLacksState(needsSnapshot())
+                .setApplied(applied.getIndex())
+                .setHistory(applied.getHistory())
+                .build();
+    }
+
+    void receivedFrom(NodeId peer, Envelope envelope) throws Refused {
+        host.witnesses().checkNotOutdated(peer, envelope.getGeneration());
+        host.witnesses().peers().add(peer, envelope.getCounter(), envelope.getProgress());
+    }
+
+    public Progress progress() {
+        RaftStorageMetadata vote = votes.getMetadata();
+        long flushed = division.getRaftLog().getFlushIndex();
+        // In this order, so that a leader in the same term before and after was the leader when the log was read.
+        boolean led = division.getInfo().isLeader() && division.getInfo().getCurrentTerm() == vote.getTerm();
+        LogPosition lastAcknowledged = led ? new LogPosition(vote.getTerm(), flushed) : acknowledged;
+        LogPosition end = end();
+        return Progress.newBuilder()
+                .setGroup(folder.group().value())
+                .setTerm(vote.getTerm())
+                .setVoted(!vote.getVotedFor().toString().isEmpty())
+                .setAcknowledged(lastAcknowledged.term() == vote.getTerm() ? lastAcknowledged.index() : -1)
+                .setCommitted(division.getRaftLog().getLastCommittedIndex())
+                .setLastTerm(end.term())
+                .setLastIndex(end.index())
+                .build();
+    }
+
+    /** The last entry in the log, or in the state if the log is empty or closed. */
+    public LogPosition end() {
+        TermIndex last;
+        try {
+            last = division.getRaftLog().getLastEntryTermIndex();
+        } catch (IllegalStateException _) {
+            last = null;
+        }
+        Applied applied = state.applied();
+        return last == null
+                ? new LogPosition(applied.getTerm(), applied.getIndex())
+                : new LogPosition(last.getTerm(), last.getIndex());
+    }
+
+    /** Ratis carries on with a term or an entry that it failed to save, and would promise it if it were asked again. */
+    void checkAllIsSaved() throws Refused {
+        if (applier.isOutOfRoom()) {
+            throw new Refused("the disk has refused this replica a write");
+        }
+    }
+}

@@ -1,0 +1,191 @@
+package dev.driftwood.replication.ratis.patches;
+
+import static dev.driftwood.replication.ratis.patches.RatisInternals.call;
+import static dev.driftwood.replication.ratis.patches.RatisInternals.inner;
+import static dev.driftwood.replication.ratis.patches.RatisInternals.method;
+
+import dev.driftwood.replication.map.GroupId;
+import dev.driftwood.replication.ratis.FollowerPace;
+import dev.driftwood.replication.ratis.RatisSettings;
+import dev.driftwood.replication.wire.Rest;
+import java.lang.reflect.Method;
+import java.time.Duration;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
+import org.apache.ratis.proto.RaftProtos.RaftPeerRole;
+import org.apache.ratis.server.RaftConfiguration;
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.leader.FollowerInfo;
+import org.apache.ratis.server.leader.LeaderState;
+import org.apache.ratis.server.leader.LogAppender;
+import org.apache.ratis.server.raftlog.RaftLog;
+
+/** A leader's record of one peer, and four things that Ratis 3.3.0 forgets to write in it. */
+public record FollowerProgressPatch(
+        RaftServer.Division division,
+        LeaderState leader,
+        LogAppender appender,
+        AppenderScheduler cadence,
+        FollowerPace pace,
+        AtomicInteger furthestPage,
+        AtomicLong snapshotIndex) {
+    private static final Method CATCH_UP = method(inner("FollowerInfoImpl"), "catchUp");
+    private static final long NO_SNAPSHOT = Long.MAX_VALUE;
+
+    /** A message names the entry before its own, and Ratis steps back by one more for each heartbeat that does not fit. */
+    private static final int STEPS_BACK = 16;
+
+    /** Longer than a page of a snapshot may take. */
+    private static final Duration LOG_KEPT_IN_SILENCE = Duration.ofSeconds(30);
+
+    /** Ratis's own appender, which runs when its {@link AppenderScheduler} says. */
+    public static FollowerProgressPatch of(
+            RaftServer.Division division, LeaderState leader, FollowerInfo info, AppenderScheduler.Spare spare) {
+        var cadence = new CompletableFuture<AppenderScheduler>();
+        LogAppender appender = LogAppender.newLogAppenderDefault(
+                division,
+                new AppenderLoopPatch(
+                        leader,
+                        division.getInfo().getCurrentTerm(),
+                        () -> cadence.resultNow().pause()),
+                info);
+        cadence.complete(new AppenderScheduler(appender, spare));
+        IdleWakeUpPatch.replaceSignal(appender, cadence.resultNow());
+        return new FollowerProgressPatch(
+                division,
+                leader,
+                appender,
+                cadence.resultNow(),
+                new FollowerPace(division.getRaftLog().getNextIndex() - 1),
+                new AtomicInteger(-1),
+                new AtomicLong(NO_SNAPSHOT));
+    }
+
+    public FollowerInfo info() {
+        return appender.getFollower();
+    }
+
+    /** Whether a heartbeat is near. It is not if the peer has just answered, or is silent and being retried anyway. */
+    public boolean isDueSoon() {
+        long quiet = info().getLastRpcResponseTime().elapsedTimeMs();
+        long interval = RatisSettings.SHORTEST_ELECTION_TIMEOUT.toMillis() / 2;
+        return quiet > interval / 4 && quiet < interval && appender.isRunning();
+    }
+
+    /** Where the peer stands, if it is a voter that holds the whole log and knows that all of it is committed. */
+    public Optional<Rest> rest(GroupId group) {
+        long last = division.getRaftLog().getNextIndex() - 1;
+        if (info().getMatchIndex() != last
+                || info().getCommitIndex() != last
+                || leader.isFollowerBootstrapping(info())
+                || !isVoter()) {
+            return Optional.empty();
+        }
+        return Optional.of(Rest.newBuilder()
+                .setGroup(group.value())
+                .setTerm(division.getInfo().getCurrentTerm())
+                .setIndex(last)
+                .build());
+    }
+
+    public boolean isVoter() {
+        return division.getRaftConf().getPeer(info().getId()) != null;
+    }
+
+    /** Whether it is a voter only until the change under way is done. */
+    public boolean isLeaving() {
+        RaftConfiguration latest = division.getRaftConf();
+        return latest.getPreviousPeers().contains(info().getPeer())
+                && !latest.getCurrentPeers().contains(info().getPeer());
+    }
+
+    public boolean isMember() {
+        return division.getRaftConf().getPeer(info().getId(), RaftPeerRole.FOLLOWER, RaftPeerRole.LISTENER) != null;
+    }
+
+    /** A leader that was elected while this peer was leaving would call on it for ever, and could not take it back. */
+    public boolean dismissIfGone() {
+        boolean gone = !isMember() && !leader.isFollowerBootstrapping(info());
+        if (gone) {
+            leader.restart(appender);
+        }
+        return gone;
+    }
+
+    public void answered() {
+        info().updateLastRpcResponseTime();
+    }
+
+    /** A newcomer that only takes the same pages again makes no progress, and must not keep its change of members open. */
+    public void tookPage(int number, long ofIndex) {
+        if (number > 0) {
+            snapshotIndex.set(ofIndex);
+        }
+        if (furthestPage.getAndAccumulate(number, Math::max) < number || isMember()) {
+            answered();
+        }
+    }
+
+    /** Ratis goes on from the entry that the snapshot stood for, although the state that was sent is later. */
+    public long lastUnneededAfterSnapshot() {
+        long snapshot = snapshotIndex.get();
+        return snapshot == NO_SNAPSHOT || isSilentFor(LOG_KEPT_IN_SILENCE)
+                ? Long.MAX_VALUE
+                : Math.max(snapshot, info().getMatchIndex()) - STEPS_BACK;
+    }
+
+    /** Whether the group could not count on it at once. In an idle group only its silence shows that. */
+    public boolean isBehind() {
+        notePace();
+        return pace.isBehind() || isSilentFor(FollowerPace.ALLOWED_DELAY);
+    }
+
+    private void notePace() {
+        pace.note(info().getMatchIndex(), division.getRaftLog().getLastCommittedIndex());
+    }
+
+    private boolean isSilentFor(Duration time) {
+        return info().getLastRpcResponseTime().elapsedTimeMs() > time.toMillis();
+    }
+
+    /** Ratis gives up on a silent newcomer only when it has nothing else to do, which in a busy group is never. */
+    public void checkProgressOfNewcomer() {
+        if (leader.isFollowerBootstrapping(info()) && !isMember()) {
+            leader.onFollowerSuccessAppendEntries(info());
+        }
+    }
+
+    /**
+     * The peer has confirmed that its log matches up to {@code index}. Ratis learns that only from entries, so in an idle
+     * group a peer that needs none would never count as up to date.
+     */
+    public void matched(long index) {
+        if (leader.isFollowerBootstrapping(info()) && isMember()) {
+            finishBootstrapping();
+        }
+        if (index > info().getMatchIndex()) {
+            info().updateMatchIndex(index);
+            leader.onFollowerSuccessAppendEntries(info());
+        }
+        notePace();
+    }
+
+    /** Ratis trusts that a peer's log never shrinks, and would not send one that was discarded what it once had. */
+    public void forgetMatchUnlessBefore(long nextIndex) {
+        if (nextIndex <= info().getMatchIndex()) {
+            info().setSnapshotIndex(RaftLog.INVALID_LOG_INDEX);
+        }
+    }
+
+    /**
+     * Ratis never ends a listener's bootstrapping, even once it is a voter. If a later newcomer then fails to arrive, the
+     * leader stops sending to both. The method that ends it is not public.
+     */
+    private void finishBootstrapping() {
+        synchronized (division) {
+            call(CATCH_UP, info());
+        }
+    }
+}

@@ -1,0 +1,38 @@
+package dev.driftwood.replication.ratis.patches;
+
+import java.lang.invoke.MethodHandles;
+import java.util.List;
+
+/** Every patch finds the private members that it needs when its class is initialised. */
+public final class RatisPatches {
+    static final List<Class<?>> ALL = List.of(
+            AdaptiveElectionTimeout.class,
+            AppenderLoopPatch.class,
+            AppenderScheduler.class,
+            DuplicateAppenderPatch.class,
+            ElectionRacePatch.class,
+            FollowerProgressPatch.class,
+            IdleWakeUpPatch.class,
+            LostVotePatch.class,
+            RatisInternals.class,
+            RefusedVotePatch.class,
+            RepeatedAppendPatch.class,
+            SelfElectionPatch.class,
+            StaleConfigurationPatch.class,
+            StuckClosePatch.class,
+            StuckTransferPatch.class,
+            UnsyncedSegmentPatch.class);
+
+    private RatisPatches() {}
+
+    /** Throws {@link LinkageError} unless all patches fit this Ratis, so that none fails later, amid an election. */
+    public static void verify() {
+        try {
+            for (Class<?> patch : ALL) {
+                MethodHandles.lookup().ensureInitialized(patch);
+            }
+        } catch (IllegalAccessException e) {
+            throw new LinkageError("a patch is outside its package", e);
+        }
+    }
+}

@@ -1,0 +1,143 @@
+package dev.driftwood.replication.replica;
+
+import dev.driftwood.base.ChecksummedFile;
+import dev.driftwood.base.Deadline;
+import dev.driftwood.base.FileTree;
+import dev.driftwood.base.FormatVersion;
+import dev.driftwood.base.PeriodicTask;
+import dev.driftwood.net.identity.NodeId;
+import dev.driftwood.net.transport.CallFailed;
+import dev.driftwood.replication.CommittedMembers;
+import dev.driftwood.replication.NotApplied;
+import dev.driftwood.replication.RecoveryEpoch;
+import dev.driftwood.replication.map.ClusterMap;
+import dev.driftwood.replication.map.GroupId;
+import dev.driftwood.replication.ratis.ReplicaHost;
+import dev.driftwood.replication.state.ReplicaDatabase;
+import dev.driftwood.replication.wire.Applied;
+import dev.driftwood.replication.wire.DiskLevel;
+import dev.driftwood.replication.wire.Status;
+import dev.driftwood.replication.wire.StatusRequest;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.InstantSource;
+import java.util.Arrays;
+import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Deletes the replicas that this node has set aside: damaged ones, and those of retired members. Only a revival reads
+ * them, but an operator may want to, so each is kept for a day unless the disk is short of room.
+ *
+ * <p>Why this never deletes the last copy of saved data: a copy goes only after its group, and every shard that was split
+ * off it, has answered a linearizable read, and its voters have each said that they hold a sound replica up to that
+ * point. Every saved write is in that state, with two exceptions, in which the copy is kept for good. A group that was
+ * revived may have lost writes. And a member of another cluster had groups with the same numbers but other data, so each
+ * member notes its cluster in its folder.
+ *
+ * @param clock only decides when the day is over
+ */
+public record DiscardedCopyCollector(ReplicaHost host, ReplicaMaintenance.Inquiry inquiry, InstantSource clock)
+        implements PeriodicTask.Round {
+    public static final Duration INTERVAL = Duration.ofSeconds(5);
+
+    private static final Logger log = LoggerFactory.getLogger(DiscardedCopyCollector.class);
+    private static final Duration KEPT_FOR = Duration.ofDays(1);
+    private static final Duration CALL_TIMEOUT = Duration.ofSeconds(2);
+    private static final int LEAST_SOUND_COPIES = 2;
+    private static final int FORMAT = FormatVersion.current().number();
+
+    @Override
+    public void run() throws IOException {
+        ClusterMap map = host.maps().current();
+        if (!map.isFounded()) {
+            return;
+        }
+        Path stateDir = host.identity().stateDir();
+        for (ReplicaFolder folder : ReplicaFolder.allIn(stateDir)) {
+            for (Path damaged : folder.damagedCopies()) {
+                collect(damaged, List.of(folder));
+            }
+        }
+        byte[] cluster = noteOfCluster(map);
+        for (Path retired : host.identity().retiredFolders()) {
+            List<ReplicaFolder> replicas = ReplicaFolder.allIn(retired);
+            if (replicas.isEmpty() || belongedTo(cluster, retired)) {
+                collect(retired, replicas);
+            }
+        }
+        if (!Files.exists(clusterFile(stateDir).path())) {
+            clusterFile(stateDir).replace(cluster);
+        }
+    }
+
+    private static boolean belongedTo(byte[] cluster, Path retired) {
+        try {
+            return clusterFile(retired)
+                    .read()
+                    .filter(its -> Arrays.equals(its, cluster))
+                    .isPresent();
+        } catch (IOException _) {
+            // Another release wrote it, or it cannot be read. That must not hold up the other folders.
+            return false;
+        }
+    }
+
+    private void collect(Path copy, List<ReplicaFolder> replicas) throws IOException {
+        boolean isDue = isShortOfRoom()
+                || Files.getLastModifiedTime(copy).toInstant().plus(KEPT_FOR).isBefore(clock.instant());
+        if (isDue && replicas.stream().allMatch(replica -> isWhole(replica.group()))) {
+            log.info("Deleting {}, since other replicas hold all of its data", copy);
+            // The note of its cluster goes last, so that a deletion which is cut short can be finished.
+            FileTree.delete(copy.resolve("groups"));
+            FileTree.delete(copy);
+        }
+    }
+
+    /** A majority will do on a disk that is short of room, since the copy may be what keeps its own replica out. */
+    private boolean isWhole(GroupId group) {
+        Applied state;
+        try {
+            state = inquiry.stateOf(group, Deadline.after(CALL_TIMEOUT));
+        } catch (NotApplied _) {
+            return false;
+        }
+        CommittedMembers roster = ReplicaDatabase.rosterOf(state);
+        int needed = isShortOfRoom() ? roster.majority() : roster.voters().size();
+        return RecoveryEpoch.of(state.getIndex()).number() == 0
+                && roster.voters().stream()
+                                .filter(voter -> holds(voter, group, state))
+                                .count()
+                        >= Math.max(LEAST_SOUND_COPIES, needed)
+                && state.getFamily().getChildrenList().stream()
+                        .allMatch(child -> isWhole(GroupId.of(child.getGroup())));
+    }
+
+    private boolean holds(NodeId voter, GroupId group, Applied state) {
+        var request = StatusRequest.newBuilder().setGroup(group.value()).build();
+        try {
+            Status status = host.transport().call(voter, LocalReplica.WHO_LEADS, request, Deadline.after(CALL_TIMEOUT));
+            return status.getSound()
+                    && status.getLastTerm() >= state.getTerm()
+                    && status.getLastIndex() >= state.getIndex();
+        } catch (CallFailed _) {
+            return false;
+        }
+    }
+
+    private boolean isShortOfRoom() {
+        return host.reserve().level() != DiskLevel.ROOMY;
+    }
+
+    private static byte[] noteOfCluster(ClusterMap map) {
+        return ByteBuffer.allocate(Long.BYTES).putLong(map.cluster()).array();
+    }
+
+    private static ChecksummedFile clusterFile(Path stateDir) {
+        return new ChecksummedFile(stateDir.resolve("cluster"), FORMAT);
+    }
+}

@@ -1,0 +1,259 @@
+package dev.driftwood.replication.replica;
+
+import com.google.protobuf.ByteString;
+import dev.driftwood.base.Deadline;
+import dev.driftwood.net.identity.NodeId;
+import dev.driftwood.net.transport.ParallelQuery;
+import dev.driftwood.net.transport.Rpc;
+import dev.driftwood.net.transport.TrafficClass;
+import dev.driftwood.replication.ApplyContext;
+import dev.driftwood.replication.CompletedSplit;
+import dev.driftwood.replication.MachineId;
+import dev.driftwood.replication.NotApplied;
+import dev.driftwood.replication.OutcomeUnknown;
+import dev.driftwood.replication.Replica;
+import dev.driftwood.replication.TableView;
+import dev.driftwood.replication.map.GroupId;
+import dev.driftwood.replication.ratis.LeaderOperations;
+import dev.driftwood.replication.ratis.PriorIncarnation;
+import dev.driftwood.replication.ratis.RaftReplica;
+import dev.driftwood.replication.ratis.ReplicaHost;
+import dev.driftwood.replication.state.ReplicaDatabase;
+import dev.driftwood.replication.state.SplitState;
+import dev.driftwood.replication.wire.Applied;
+import dev.driftwood.replication.wire.Batch;
+import dev.driftwood.replication.wire.Command;
+import dev.driftwood.replication.wire.Reply;
+import dev.driftwood.replication.wire.Status;
+import dev.driftwood.replication.wire.StatusRequest;
+import io.micrometer.core.instrument.DistributionSummary;
+import io.micrometer.core.instrument.Timer;
+import java.io.IOException;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BiFunction;
+import java.util.function.Consumer;
+
+/** A replica from its opening to its closing. Taking a snapshot closes it and opens another. Thread-safe. */
+public final class LocalReplica implements Replica {
+    public static final Rpc<StatusRequest, Status> STATUS =
+            Rpc.of("raft.status", TrafficClass.CONSENSUS, StatusRequest.parser(), Status.parser());
+
+    /** The same, for those outside the group. Hundreds may ask at once, so they must not get ahead of its election. */
+    public static final Rpc<StatusRequest, Status> WHO_LEADS =
+            Rpc.of("group.who-leads", TrafficClass.CONTROL, StatusRequest.parser(), Status.parser());
+
+    private final ReplicaHost host;
+    private final ReplicaFolder folder;
+    private final ReplicaDatabase state;
+    private final RaftReplica raft;
+    private final BatchingProposer proposer;
+    private final ReadBarrier barrier;
+    private final TransferPrecheck rehearsal;
+    private final LogCompaction compaction;
+    private final SnapshotReceiver snapshots;
+    private final Timer commits;
+    private final DistributionSummary batches;
+
+    /** Ratis's thread starts during the constructor, and listeners must not see half an object. */
+    private volatile boolean constructed;
+
+    LocalReplica(ReplicaHost host, ReplicaFolder folder, Collection<NodeId> founders, Consumer<Replica> onApplied)
+            throws IOException {
+        this.host = host;
+        this.folder = folder;
+        folder.prepare();
+        PriorIncarnation predecessor = folder.predecessor();
+        state = new ReplicaDatabase(folder.group(), folder.state(), host.memory());
+        try {
+            raft = new RaftReplica(host, folder.log(), state, founders, predecessor, () -> tell(onApplied));
+        } catch (IOException | RuntimeException e) {
+            state.close();
+            throw e;
+        }
+        proposer = new BatchingProposer(this::commit, host.batching()::gap);
+        barrier = new ReadBarrier(host, folder.group(), raft);
+        rehearsal = new TransferPrecheck(host, folder.group());
+        compaction = new LogCompaction(state, raft, host.reserve());
+        snapshots = new SnapshotReceiver(host, folder);
+        commits = Timer.builder("driftwood.consensus.commit")
+                .description("From appending an entry at its leader to having applied it")
+                .register(host.metrics());
+        batches = DistributionSummary.builder("driftwood.consensus.batch")
+                .description("Commands in each entry")
+                .register(host.metrics());
+        constructed = true;
+    }
+
+    @Override
+    public GroupId group() {
+        return folder.group();
+    }
+
+    @Override
+    public boolean isLeader() {
+        return raft.isLeader() && !state.isDamaged();
+    }
+
+    @Override
+    public long term() {
+        return raft.term();
+    }
+
+    @Override
+    public ApplyContext context() {
+        return state.context();
+    }
+
+    @Override
+    public <T> T read(MachineId machine, BiFunction<TableView, ApplyContext, T> reader) throws NotApplied {
+        return state.read(machine.value(), reader);
+    }
+
+    /** Whether its state is of no use, until it has been {@linkplain ReplicaRebuild replaced}. */
+    public boolean isDamaged() {
+        return state.isDamaged() || raft.lacksState();
+    }
+
+    public Optional<NodeId> leader() {
+        return raft.leader().filter(leader -> !leader.equals(host.self()) || isLeader());
+    }
+
+    public List<NodeId> votersBehind() {
+        return raft.leadership().votersBehind();
+    }
+
+    public long lag() {
+        return raft.leadership().lag();
+    }
+
+    @Override
+    public List<CompletedSplit> splits() {
+        return lineage().splits();
+    }
+
+    public SplitState lineage() {
+        return state.lineage();
+    }
+
+    public Applied applied() {
+        return state.applied();
+    }
+
+    /** Whether the group's disks have room for the command, as far as a leader knows. */
+    public boolean hasRoomFor(Command command) {
+        LeaderOperations leadership = raft.leadership();
+        return leadership.hasRoom()
+                && (leadership.mayGrow()
+                        || (command.getMachine() != SplitState.SPLIT_STEP
+                                && host.machines().get(command.getMachine()).mayUseDiskReserve(command.getBody())));
+    }
+
+    /** Asks the peers that were short of room how they stand now. Returns whether any has changed since its last heartbeat. */
+    public boolean learnsNewsOfDisks(Deadline deadline) {
+        var request = StatusRequest.newBuilder().setGroup(group().value()).build();
+        Map<NodeId, Status> answers = ParallelQuery.<NodeId, Status>of(
+                        raft.leadership().peersShortOfRoom(),
+                        peer -> host.transport().call(peer, STATUS, request, deadline))
+                .await(_ -> false, deadline);
+        boolean isNews = false;
+        for (var answer : answers.entrySet()) {
+            isNews |= raft.leadership()
+                    .noteDisk(answer.getKey(), answer.getValue().getDisk());
+        }
+        return isNews;
+    }
+
+    /**
+     * Whether the command's sender has less in this group than is left for it. So a client stops at half of the room that it
+     * found, the next at half of the rest, and there is always some for a newcomer.
+     */
+    public boolean isWithinItsShare(Command command) throws NotApplied {
+        if (command.getMachine() == SplitState.SPLIT_STEP) {
+            return true;
+        }
+        Optional<ByteString> account = host.machines().get(command.getMachine()).accountOf(command.getBody());
+        if (account.isEmpty()) {
+            return true;
+        }
+        Optional<Long> counted = state.read(command.getMachine(), (view, _) -> view.get(account.get()))
+                .map(bytes -> bytes.asReadOnlyByteBuffer().getLong());
+        // Rows are counted before they are compressed, which can make them many times smaller.
+        return counted.isEmpty() || raft.leadership().hasHeadroomFor(Math.min(counted.get(), state.bytesOfRows()));
+    }
+
+    /** Commits a command, if this replica leads. */
+    public Reply propose(Command command, Deadline deadline) throws NotApplied, OutcomeUnknown {
+        return proposer.propose(command, deadline);
+    }
+
+    /** Waits until reads here see every write that was saved before this call. Returns false if it cannot be sure. */
+    public boolean awaitFresh(Deadline deadline) {
+        return barrier.pass(deadline);
+    }
+
+    boolean handOver(NodeId successor) {
+        return proposer.betweenEntries(() -> raft.leadership().handOver(successor));
+    }
+
+    ReplicaDatabase state() {
+        return state;
+    }
+
+    RaftReplica raft() {
+        return raft;
+    }
+
+    ReplicaFolder folder() {
+        return folder;
+    }
+
+    ReadBarrier barrier() {
+        return barrier;
+    }
+
+    TransferPrecheck rehearsal() {
+        return rehearsal;
+    }
+
+    LogCompaction compaction() {
+        return compaction;
+    }
+
+    SnapshotReceiver snapshots() {
+        return snapshots;
+    }
+
+    void close() throws IOException {
+        raft.close();
+        snapshots.close();
+        state.close();
+    }
+
+    private CompletableFuture<List<Reply>> commit(Batch batch) {
+        if (state.isDamaged()) {
+            return CompletableFuture.failedFuture(new NotApplied("the leader of " + group() + " is damaged"));
+        }
+        if (!host.witnesses().isVouchedFor()) {
+            host.witnesses().reportSoon();
+            return CompletableFuture.failedFuture(
+                    new NotApplied("the leader of " + group() + " cannot reach its witnesses"));
+        }
+        long start = System.nanoTime();
+        return raft.leadership().commit(batch).thenApply(results -> {
+            commits.record(System.nanoTime() - start, TimeUnit.NANOSECONDS);
+            batches.record(batch.getCommandsCount());
+            return results;
+        });
+    }
+
+    private void tell(Consumer<Replica> listener) {
+        if (constructed && host.witnesses().isCleared(group())) {
+            listener.accept(this);
+        }
+    }
+}

@@ -1,0 +1,457 @@
+package dev.driftwood.replication.replica;
+
+import dev.driftwood.base.ChecksummedFile;
+import dev.driftwood.base.Deadline;
+import dev.driftwood.base.FatalError;
+import dev.driftwood.net.identity.NodeId;
+import dev.driftwood.net.transport.CallFailed;
+import dev.driftwood.replication.CompletedSplit;
+import dev.driftwood.replication.NotApplied;
+import dev.driftwood.replication.RecoveryEpoch;
+import dev.driftwood.replication.Replica;
+import dev.driftwood.replication.map.ClusterMap;
+import dev.driftwood.replication.map.GroupId;
+import dev.driftwood.replication.map.GroupPlacement;
+import dev.driftwood.replication.map.HashRange;
+import dev.driftwood.replication.map.KeyHash;
+import dev.driftwood.replication.map.ShardId;
+import dev.driftwood.replication.ratis.LastCopy;
+import dev.driftwood.replication.ratis.PriorIncarnation;
+import dev.driftwood.replication.ratis.RaftReplica;
+import dev.driftwood.replication.ratis.ReplicaHost;
+import dev.driftwood.replication.state.DamagedReplicaException;
+import dev.driftwood.replication.state.OutOfSpaceException;
+import dev.driftwood.replication.state.ReplicaDatabase;
+import dev.driftwood.replication.wire.Applied;
+import dev.driftwood.replication.wire.Progress;
+import dev.driftwood.replication.wire.Remains;
+import dev.driftwood.replication.witness.LogPosition;
+import dev.driftwood.replication.witness.PromiseVerifier;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Opens, reopens and removes this node's replicas, one change at a time. Look-ups never wait for a change.
+ *
+ * <p>Why an empty replica is safe: one is made only on a disk that witnesses vouch for. If the disk has no folder for
+ * the group, this member has never promised it anything. If it has, the term and the vote are still there, and the new
+ * replica does not vote until it has caught up with its {@link PriorIncarnation}.
+ */
+public final class LocalReplicas implements AutoCloseable {
+    private static final Logger log = LoggerFactory.getLogger(LocalReplicas.class);
+
+    /** Better to stop, and be started again, than to hang with the ports closed. */
+    private static final Duration CLOSING_TIMEOUT = Duration.ofMinutes(1);
+
+    private static final Duration PAUSE_WITHOUT_ROOM = Duration.ofSeconds(1);
+
+    private final ReplicaHost host;
+    private final Map<GroupId, LocalReplica> running;
+    private final Consumer<Replica> onApplied;
+
+    /** What each replica had promised that was closed to be opened again, until the disk has room for that. */
+    private final Map<GroupId, Progress> reopening = new HashMap<>();
+
+    private final CatchUpProgress headway = new CatchUpProgress();
+    private volatile Deadline waitsForRoomUntil = Deadline.after(Duration.ZERO);
+    private Deadline nextOpening = Deadline.after(Duration.ZERO);
+    private boolean closed;
+
+    /** @param running an empty, concurrent map, which this class fills and others may read */
+    public LocalReplicas(ReplicaHost host, Map<GroupId, LocalReplica> running, Consumer<Replica> onApplied)
+            throws IOException {
+        this.host = host;
+        Files.createDirectories(host.identity().stateDir().resolve("groups"));
+        ChecksummedFile.syncFolder(host.identity().stateDir());
+        this.running = running;
+        this.onApplied = onApplied;
+    }
+
+    public static List<Progress> progressOf(Collection<LocalReplica> replicas) {
+        return replicas.stream().map(replica -> replica.raft().progressAsPeer()).toList();
+    }
+
+    /** Empty until the replica has been cleared, so that nobody reads from an old copy. */
+    public Optional<LocalReplica> get(GroupId group) {
+        return host.witnesses().isCleared(group) ? Optional.ofNullable(running.get(group)) : Optional.empty();
+    }
+
+    public List<LocalReplica> all() {
+        return running.values().stream()
+                .filter(replica -> host.witnesses().isCleared(replica.group()))
+                .toList();
+    }
+
+    /** Opens what is on the disk, and returns how far each group had got here, removed ones included. It may be repeated if it fails. */
+    synchronized List<Progress> openSaved() throws IOException {
+        var found = new ArrayList<Progress>();
+        for (ReplicaFolder folder : ReplicaFolder.allIn(host.identity().stateDir())) {
+            LocalReplica opened = running.get(folder.group());
+            if (opened == null) {
+                folder.settle();
+            }
+            found.add(
+                    folder.isRemoved() ? folder.past().orElseThrow() : extent(opened == null ? open(folder) : opened));
+        }
+        return found;
+    }
+
+    synchronized void create(GroupId group) throws IOException {
+        if (mayCreate(group)) {
+            log.info("Starting a replica of {}", group);
+            open(folder(group));
+        }
+    }
+
+    /** Starts a child's replica from the frozen parent, unless this member has, or has had, some of the child's state. */
+    synchronized void seed(ShardId child, LocalReplica parent) throws IOException, NotApplied {
+        ReplicaFolder folder = folder(child);
+        if (folder.past().isPresent()) {
+            return;
+        }
+        LocalReplica early = running.get(child);
+        if (early != null && early.applied().getIndex() < 0) {
+            // The child's leader has called for it already.
+            early.snapshots().seedFrom(parent.state(), child).ifPresent(seed -> install(early, seed, seed));
+        } else if (mayCreate(child)) {
+            folder.prepare();
+            // One that has a state was closed for want of room.
+            if (!folder.hasState()
+                    && parent.state()
+                            .seed(child, folder.incoming(), host.machines())
+                            .isPresent()) {
+                folder.adoptIncoming();
+            }
+            log.info("Starting a replica of {} from {}", child, parent.group());
+            onApplied.accept(open(folder));
+        }
+    }
+
+    /**
+     * Who votes until the replica's log says otherwise, if this member is one of them and has not been removed since. With
+     * them, a founder that has slept since the group began can vote. Neither source knows of a child that is still being born.
+     */
+    List<NodeId> founders(ReplicaFolder folder) throws IOException {
+        List<NodeId> founders = host.maps()
+                .current()
+                .group(folder.group())
+                // A sole voter would lead without asking for votes.
+                .map(group -> group.hasHistory() && group.voters().size() == 1 ? List.<NodeId>of() : group.voters())
+                .or(() -> unmappedSplits()
+                        .filter(split -> split.child().equals(folder.group()))
+                        .findAny()
+                        .map(split -> List.copyOf(split.founders().voters())))
+                .orElse(List.of());
+        boolean mayUseThem = folder.past().isEmpty() || (folder.predecessor().wasDamaged() && founders.size() > 1);
+        return founders.contains(host.self()) && mayUseThem ? founders : List.of();
+    }
+
+    /** The complete splits that this node took part in, and that its map has not heard of. */
+    Stream<CompletedSplit> unmappedSplits() {
+        ClusterMap map = host.maps().current();
+        return all().stream()
+                .flatMap(replica -> replica.splits().stream())
+                .filter(split -> split.founders().names(host.self())
+                        && map.group(split.child()).isEmpty());
+    }
+
+    /** Closes a replica and opens it again. Its log is read afresh, and may turn out to have rotted. */
+    synchronized void reopen(LocalReplica replica) throws IOException {
+        if (isCurrent(replica)) {
+            replica.raft().shutOutPeersIf(() -> true);
+            reopening.put(replica.group(), replica.raft().progress());
+            close(replica);
+            if (host.reserve().isExhausted()) {
+                log.warn("The replica of {} stays closed until the disk has room", replica.group());
+            } else {
+                open(replica.folder());
+            }
+        }
+    }
+
+    /** Says that the disk has refused a write, so that no replica is opened for a moment. */
+    synchronized void noteOutOfRoom(Exception refusal) {
+        log.warn("The disk takes no writes, so a replica waits: {}", refusal.toString());
+        nextOpening = Deadline.after(PAUSE_WITHOUT_ROOM);
+        waitsForRoomUntil = Deadline.after(PAUSE_WITHOUT_ROOM.multipliedBy(3));
+    }
+
+    public boolean isWaitingForRoom() {
+        return !waitsForRoomUntil.hasPassed();
+    }
+
+    public CatchUpProgress headway() {
+        return headway;
+    }
+
+    /** Empties a replica whose state is damaged, if it still follows the leader of that term. */
+    synchronized void discard(LocalReplica replica, long term) throws IOException {
+        RaftReplica raft = replica.raft();
+        if (isCurrent(replica) && raft.shutOutPeersIf(() -> raft.term() == term)) {
+            LogPosition end = raft.end();
+            boolean coversAll = raft.hasCaughtUp() && raft.isRunning();
+            close(replica);
+            // In a later term it may have led meanwhile, and so have added to its log.
+            boolean isFinal = coversAll && raft.term() == term;
+            startOver(replica.folder(), isFinal ? end : PriorIncarnation.UNKNOWN_END, "its state is damaged");
+        }
+    }
+
+    /**
+     * Replaces a replica's log and state with the snapshot that it has received, unless it holds that much already.
+     *
+     * @param leadersEnd where the sender's log ended
+     */
+    synchronized boolean install(LocalReplica replica, LogPosition snapshot, LogPosition leadersEnd) {
+        if (!isCurrent(replica)) {
+            return false;
+        }
+        try {
+            if (replica.raft().shutOutPeersIf(() -> !replica.raft().holds(snapshot))) {
+                log.info("Replacing {} with a snapshot of entry {}", replica.group(), snapshot.index());
+                // One whose files have vanished is no better off than one that has discarded them.
+                boolean hasLostAll =
+                        replica.raft().end().index() < 0 && !host.witnesses().maySupport(replica.group(), snapshot);
+                close(replica);
+                if (hasLostAll || replica.folder().predecessor().endIsUnknown()) {
+                    replica.folder().noteDiscardedUpTo(leadersEnd);
+                }
+                replica.folder().adoptIncoming();
+                onApplied.accept(open(replica.folder()));
+            } else {
+                replica.snapshots().discard();
+            }
+            return true;
+        } catch (IOException | OutOfSpaceException e) {
+            if (OutOfSpaceException.isShownBy(e)) {
+                noteOutOfRoom(e);
+                return false;
+            }
+            throw FatalError.stop("cannot install a snapshot of " + replica.group(), e);
+        }
+    }
+
+    /**
+     * How much of a group could be revived from here, or nothing if that cannot be told now. It waits for a change that is
+     * under way, so that a replica which is being revived does not pass for none.
+     */
+    synchronized Optional<Remains> remainsOf(GroupId group) {
+        if (closed || !host.witnesses().isCleared(group) || reopening.containsKey(group)) {
+            return Optional.empty();
+        }
+        Optional<LocalReplica> sound = get(group).filter(replica -> !replica.isDamaged());
+        LogPosition end = sound.map(replica -> replica.raft().end())
+                .filter(last -> last.index() >= 0)
+                .orElse(LogPosition.NONE);
+        Remains.Builder remains = Remains.newBuilder().setLastTerm(end.term()).setLastIndex(end.index());
+        sound.ifPresent(replica -> remains.setFamily(replica.lineage().family()));
+        return Optional.of(remains.build());
+    }
+
+    /** Makes a replica the only voter of its group: see {@link Revival}. After a crash it can simply be done again. */
+    synchronized void revive(LocalReplica replica, RecoveryEpoch present, Deadline deadline)
+            throws IOException, NotApplied, CallFailed {
+        if (!isCurrent(replica) || !LastCopy.applyWholeLog(replica.raft(), deadline)) {
+            throw new NotApplied(replica.group() + " is not ready");
+        }
+        Applied last = replica.state().flush();
+        log.warn(
+                "Reviving {} from entry {}, at an operator's word. Any later write is lost",
+                replica.group(),
+                last.getIndex());
+        close(replica);
+        replica.folder().keepOnlyState();
+        try (var state = new ReplicaDatabase(replica.group(), replica.folder().state(), host.memory())) {
+            appointSelf(state, present);
+        }
+        onApplied.accept(open(replica.folder()));
+    }
+
+    /** The same for a child that is among the {@link EmptyGroups}. Its state appears in one step, and is by then in the new era. */
+    synchronized void reviveFromAncestor(ShardId child, HashRange range, LocalReplica ancestor, RecoveryEpoch present)
+            throws IOException, NotApplied {
+        GroupId from = ancestor.group();
+        if (!isCurrent(ancestor)) {
+            throw new NotApplied(from + " is not ready");
+        }
+        LocalReplica own = running.get(child);
+        if (own != null) {
+            if (!own.raft().shutOutPeersIf(() -> own.raft().end().index() < 0 || own.isDamaged())) {
+                throw new NotApplied(child + " has a state here by now");
+            }
+            close(own);
+        }
+        log.warn("Reviving {} from {}, at an operator's word. Any later write is lost", child, from);
+        ReplicaFolder folder = folder(child);
+        folder.prepareForRevival();
+        ancestor.state().copyTo(folder.incoming());
+        try (var state = new ReplicaDatabase(from, folder.incoming(), host.memory())) {
+            if (!LastCopy.applyLogTo(state, ancestor.raft(), new KeyHash(range.first()), host.machines())) {
+                throw new NotApplied(from + " has changed meanwhile");
+            }
+            state.flush();
+        }
+        try (var state = new ReplicaDatabase(child, folder.incoming(), host.memory())) {
+            state.narrowTo(range, host.machines());
+            appointSelf(state, present);
+        }
+        folder.adoptIncoming();
+        onApplied.accept(open(folder));
+    }
+
+    private void appointSelf(ReplicaDatabase state, RecoveryEpoch present) throws NotApplied {
+        long reported = host.maps()
+                .current()
+                .group(state.context().group())
+                .map(GroupPlacement::votersIndex)
+                .orElse(0L);
+        LastCopy.appointSoleVoter(state, host.self(), reported, present);
+        state.flush();
+    }
+
+    /** The same with a copy of what a retired member left. Until it is done this member is no voter, so it can be done again. */
+    synchronized void reviveFrom(ReplicaFolder retired, RecoveryEpoch present, Deadline deadline)
+            throws IOException, NotApplied, CallFailed {
+        if (closed) {
+            throw new NotApplied("this node is closing");
+        }
+        log.warn("Taking {} from {}", retired.group(), retired.path());
+        LocalReplica newcomer = running.get(retired.group());
+        if (newcomer != null) {
+            newcomer.raft().shutOutPeersIf(() -> true);
+            close(newcomer);
+        }
+        ReplicaFolder folder = folder(retired.group());
+        folder.adoptCopyOf(retired);
+        LocalReplica copy = open(folder);
+        if (copy.isDamaged()) {
+            throw new NotApplied(retired.path() + " is damaged. Move it away, and ask again");
+        }
+        revive(copy, present, deadline);
+    }
+
+    /**
+     * Deletes a replica that {@code proof}, a committed state of its group, does not name. A log that goes beyond the
+     * proof is kept, since the member may have been asked back, or have revived the group.
+     */
+    synchronized void remove(LocalReplica replica, Applied proof) throws IOException {
+        var proven = new LogPosition(proof.getTerm(), proof.getIndex());
+        if (isCurrent(replica)
+                && replica.raft()
+                        .shutOutPeersIf(() -> LogPosition.BY_AGE.compare(
+                                        proven, replica.raft().end())
+                                >= 0)) {
+            log.info("Deleting the replica of {}, which has moved away", replica.group());
+            Progress last = replica.folder().predecessor().endIsUnknown()
+                    ? replica.raft().progress()
+                    : extent(replica);
+            close(replica);
+            replica.folder()
+                    .remove(last.toBuilder()
+                            .clearVoters()
+                            .clearIsCatchingUp()
+                            .setLastTerm(proof.getTerm())
+                            .setCommitted(proof.getIndex())
+                            .setLastIndex(Math.max(last.getLastIndex(), proof.getIndex()))
+                            .build());
+        }
+    }
+
+    @Override
+    public synchronized void close() {
+        closed = true;
+        var closings = running.values().stream()
+                .map(replica -> Thread.ofPlatform().start(() -> close(replica)))
+                .toList();
+        for (Thread closing : closings) {
+            try {
+                if (!closing.join(CLOSING_TIMEOUT)) {
+                    throw FatalError.stop("a replica does not close", null);
+                }
+            } catch (InterruptedException e) {
+                throw FatalError.stop("interrupted while closing replicas", e);
+            }
+        }
+    }
+
+    private boolean mayCreate(GroupId group) {
+        return !closed
+                && !running.containsKey(group)
+                && host.witnesses().isCleared()
+                && host.witnesses().isVouchedFor()
+                && nextOpening.hasPassed()
+                && !(reopening.containsKey(group)
+                        ? host.reserve().isExhausted()
+                        : host.reserve().isFull());
+    }
+
+    private boolean isCurrent(LocalReplica replica) {
+        return !closed && replica.equals(running.get(replica.group()));
+    }
+
+    /** @throws DamagedReplicaException if it cannot be opened even without its log and its state */
+    private LocalReplica open(ReplicaFolder folder) throws IOException {
+        LocalReplica opened;
+        try {
+            opened = openAsItIs(folder);
+        } catch (DamagedReplicaException e) {
+            opened = startOver(folder, PriorIncarnation.UNKNOWN_END, String.valueOf(e.getMessage()));
+        }
+        Progress promised = reopening.get(folder.group());
+        if (promised != null && PromiseVerifier.isBroken(promised, extent(opened))) {
+            close(opened);
+            opened = startOver(folder, PriorIncarnation.UNKNOWN_END, "its log has lost entries");
+            if (PromiseVerifier.isBroken(promised, extent(opened))) {
+                throw new DamagedReplicaException(
+                        "the replica of " + folder.group() + " has lost its term or its vote");
+            }
+        }
+        reopening.remove(folder.group());
+        return opened;
+    }
+
+    private LocalReplica startOver(ReplicaFolder folder, LogPosition end, String why) throws IOException {
+        log.warn("Discarding the replica of {}, which its leader will send again: {}", folder.group(), why);
+        folder.discard(end);
+        return openAsItIs(folder);
+    }
+
+    private LocalReplica openAsItIs(ReplicaFolder folder) throws IOException {
+        var replica = new LocalReplica(host, folder, founders(folder), onApplied);
+        running.put(folder.group(), replica);
+        return replica;
+    }
+
+    private void close(LocalReplica replica) {
+        running.remove(replica.group());
+        try {
+            replica.close();
+        } catch (IOException e) {
+            throw FatalError.stop("cannot close the replica of " + replica.group(), e);
+        }
+    }
+
+    /** A replica's progress, allowing for the entries that an earlier one promised and then rightly deleted. */
+    private static Progress extent(LocalReplica replica) throws IOException {
+        Progress progress = replica.raft().progressAsPeer();
+        long deleted = replica.folder().past().map(Progress::getLastIndex).orElse(-1L);
+        return progress.toBuilder()
+                .setLastIndex(Math.max(progress.getLastIndex(), deleted))
+                .build();
+    }
+
+    private ReplicaFolder folder(GroupId group) {
+        return ReplicaFolder.in(host.identity().stateDir(), group);
+    }
+}

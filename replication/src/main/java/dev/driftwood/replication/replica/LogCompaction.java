@@ -1,0 +1,158 @@
+package dev.driftwood.replication.replica;
+
+import dev.driftwood.base.Deadline;
+import dev.driftwood.replication.NotApplied;
+import dev.driftwood.replication.ratis.RaftReplica;
+import dev.driftwood.replication.state.DiskReserve;
+import dev.driftwood.replication.state.OutOfSpaceException;
+import dev.driftwood.replication.state.ReplicaDatabase;
+import dev.driftwood.replication.state.RocksMemoryBudget;
+import dev.driftwood.replication.wire.Applied;
+import dev.driftwood.replication.wire.DiskLevel;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+
+/**
+ * Keeps a log short. Once the state is synced, the entries behind it are needed only by peers that were away, so a
+ * bounded tail is kept for them. A peer that is sent the state needs all that is written meanwhile, or it would have to
+ * be sent the state again, so a longer tail is kept for that one. While the disk is short of room it also gives back what it can: the part of that tail
+ * which no peer is likely to need, and the space of deleted rows. One thread owns it.
+ */
+final class LogCompaction {
+    /** Ratis keeps about a hundred bytes of heap for each entry on disk. */
+    private static final int KEPT_ENTRIES = 8192;
+
+    private static final long KEPT_BYTES = 16 << 20;
+
+    private static final int ENTRIES_KEPT_AFTER_A_SNAPSHOT = 16 * KEPT_ENTRIES;
+    /** Or twice the state, if that is more. A peer that falls further behind takes data more slowly than it is written. */
+    private static final long BYTES_KEPT_AFTER_A_SNAPSHOT = 16 * KEPT_BYTES;
+
+    private static final int FLUSH_AFTER_ENTRIES = KEPT_ENTRIES / 2;
+    private static final long FLUSH_AFTER_BYTES = KEPT_BYTES / 4;
+    /** So that quiet groups give their write buffers back. */
+    private static final Duration FLUSH_AFTER = Duration.ofSeconds(30);
+
+    /** How often it gives space back while the disk is short of room. */
+    private static final Duration ROUND = Duration.ofSeconds(3);
+    /** Dropping deleted rows may rewrite a whole state, so a large state does that seldom. */
+    private static final long REWRITTEN_BYTES_A_SECOND = 2 << 20;
+    /** One state at a time, since each needs room for its new files. */
+    private static final Executor REWRITER = Executors.newSingleThreadExecutor(
+            Thread.ofPlatform().name("state-rewriter").daemon().factory());
+
+    private record Flush(long index, long appliedBytes) {}
+
+    private final ReplicaDatabase state;
+    private final RaftReplica raft;
+    private final DiskReserve reserve;
+    private final Deque<Flush> flushes = new ArrayDeque<>();
+    private Deadline due = Deadline.after(FLUSH_AFTER);
+    private Deadline nextRound = Deadline.after(ROUND);
+    private Future<?> rewrite = CompletableFuture.completedFuture(null);
+    private volatile Deadline nextRewrite = Deadline.after(Duration.ZERO);
+    private long appliedAtLastRound = -1;
+    private long expendable = -1;
+    private boolean keepsLongerTail;
+
+    LogCompaction(ReplicaDatabase state, RaftReplica raft, DiskReserve reserve) {
+        this.reserve = reserve;
+        this.state = state;
+        this.raft = raft;
+        flushes.add(new Flush(state.applied().getIndex(), 0));
+    }
+
+    void runIfDue() throws NotApplied {
+        raft.dropOutdatedConfigurations();
+        long entries = state.applied().getIndex() - flushes.getLast().index;
+        long appliedBytes = raft.appliedBytes();
+        boolean grown =
+                entries >= FLUSH_AFTER_ENTRIES || appliedBytes - flushes.getLast().appliedBytes >= FLUSH_AFTER_BYTES;
+        if (entries > 0 && (grown || due.hasPassed())) {
+            flushAndTrim();
+        }
+        if (keepsLongerTail) {
+            raft.shrinkLogCache();
+        }
+        if (nextRound.hasPassed()) {
+            nextRound = Deadline.after(ROUND);
+            if (keepsLongerTail) {
+                trim();
+            }
+            if (reserve.isNear()) {
+                reclaim();
+            }
+            appliedAtLastRound = state.applied().getIndex();
+        }
+    }
+
+    /**
+     * A follower has had a whole round to fetch what was applied by the last one, and a leader knows if one has not. A
+     * flush takes room, so there is none unless it lets more of the log go.
+     */
+    private void reclaim() throws NotApplied {
+        long unneeded = Math.min(
+                appliedAtLastRound,
+                state.applied().getIndex() - raft.leadership().lag());
+        if (unneeded > expendable) {
+            expendable = unneeded;
+            flushAndTrim();
+        }
+        if (rewrite.isDone() && nextRewrite.hasPassed()) {
+            rewrite = CompletableFuture.runAsync(this::dropDeletedRows, REWRITER);
+        }
+    }
+
+    private void dropDeletedRows() {
+        try {
+            long bytes = state.bytesOnDisk();
+            if (reserve.hasRoomFor(Math.min(bytes, RocksMemoryBudget.LARGEST_COMPACTION_BYTES))
+                    && state.compactDeletions()) {
+                nextRewrite = Deadline.after(Duration.ofSeconds(bytes / REWRITTEN_BYTES_A_SECOND));
+            }
+        } catch (NotApplied | OutOfSpaceException _) {
+            // The replica has closed, or is to be replaced.
+        }
+    }
+
+    private void flushAndTrim() throws NotApplied {
+        long appliedBytes = raft.appliedBytes();
+        Applied flushed = state.flush();
+        due = Deadline.after(FLUSH_AFTER);
+        if (flushed.getIndex() > flushes.getLast().index) {
+            flushes.add(new Flush(flushed.getIndex(), appliedBytes));
+        }
+        raft.noteFlushed(flushed);
+        expendable = Math.max(expendable, lastBeforeTailOf(KEPT_ENTRIES, KEPT_BYTES));
+        trim();
+    }
+
+    private void trim() throws NotApplied {
+        long unneeded = raft.leadership().lastUnneededAfterSnapshots();
+        keepsLongerTail = unneeded < expendable && mayKeepAllAfter(unneeded);
+        long last = keepsLongerTail ? unneeded : expendable;
+        while (flushes.size() > 1 && flushes.getFirst().index < last) {
+            flushes.removeFirst();
+        }
+        raft.dropLogUpTo(Math.min(last, flushes.getLast().index));
+    }
+
+    private boolean mayKeepAllAfter(long index) throws NotApplied {
+        long bytes = Math.max(BYTES_KEPT_AFTER_A_SNAPSHOT, 2 * state.bytesOnDisk());
+        return reserve.level() == DiskLevel.ROOMY && index >= lastBeforeTailOf(ENTRIES_KEPT_AFTER_A_SNAPSHOT, bytes);
+    }
+
+    /** The last entry that must go if no more than this is to be kept behind the last flush. */
+    private long lastBeforeTailOf(int entries, long bytes) {
+        Flush latest = flushes.getLast();
+        return flushes.stream()
+                .filter(flush -> latest.appliedBytes - flush.appliedBytes > bytes)
+                .mapToLong(Flush::index)
+                .reduce(latest.index - entries, Math::max);
+    }
+}

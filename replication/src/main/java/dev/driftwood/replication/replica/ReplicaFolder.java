@@ -1,0 +1,206 @@
+package dev.driftwood.replication.replica;
+
+import dev.driftwood.base.ChecksummedFile;
+import dev.driftwood.base.FileTree;
+import dev.driftwood.replication.map.GroupId;
+import dev.driftwood.replication.ratis.PriorIncarnation;
+import dev.driftwood.replication.ratis.RaftLogFolder;
+import dev.driftwood.replication.state.DamagedReplicaException;
+import dev.driftwood.replication.wire.Progress;
+import dev.driftwood.replication.witness.LogPosition;
+import dev.driftwood.replication.witness.PromiseVerifier;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * All that this member keeps for one group. It outlives the replica, so a member that has been in a group never mistakes
+ * itself for one that has promised nothing.
+ *
+ * <pre>
+ * groups/7/UUID/...    the log, term and vote: see LogFolder
+ * groups/7/state/      the database
+ * groups/7/incoming/   a leader's state, or a splitting parent's, while it arrives
+ * groups/7/arrived/    a leader's whole state, which is to replace the log and the database
+ * groups/7/removed     there is no replica: the log and the database are rubbish
+ * groups/7/past        the Progress at which a replica was last removed or discarded: see Predecessor
+ * groups/7/damaged/    a discarded replica's files, then damaged-2 and so on: see DiscardedCopyCollector
+ * </pre>
+ *
+ * <p>Why this is safe: each change is decided by one atomic step, the appearance of {@code arrived} or {@code removed}.
+ * {@link #settle} does the rest, and starts again after a crash.
+ */
+record ReplicaFolder(GroupId group, Path path) {
+    private static final int FORMAT = 1;
+    private static final String DAMAGED = "damaged";
+
+    static ReplicaFolder in(Path stateDir, GroupId group) {
+        return new ReplicaFolder(group, stateDir.resolve("groups").resolve(Integer.toString(group.value())));
+    }
+
+    /** The folders of every group that the member with this state folder has had a replica of. */
+    static List<ReplicaFolder> allIn(Path stateDir) throws IOException {
+        Path groups = stateDir.resolve("groups");
+        if (!Files.exists(groups)) {
+            return List.of();
+        }
+        try (var paths = Files.list(groups)) {
+            return paths.filter(path -> path.getFileName().toString().matches("0|[1-9][0-9]{0,8}"))
+                    .map(path -> new ReplicaFolder(
+                            GroupId.of(Integer.parseInt(path.getFileName().toString())), path))
+                    .toList();
+        }
+    }
+
+    List<Path> damagedCopies() throws IOException {
+        try (var children = Files.list(path)) {
+            return children.filter(child -> child.getFileName().toString().matches(DAMAGED + "(-[0-9]+)?"))
+                    .toList();
+        }
+    }
+
+    RaftLogFolder log() {
+        return new RaftLogFolder(group, path);
+    }
+
+    Path state() {
+        return path.resolve("state");
+    }
+
+    Path incoming() {
+        return path.resolve("incoming");
+    }
+
+    boolean hasState() {
+        return !Files.notExists(state());
+    }
+
+    boolean isRemoved() {
+        return Files.exists(removed());
+    }
+
+    Optional<Progress> past() throws IOException {
+        Optional<byte[]> saved = pastFile().read();
+        if (saved.isEmpty() && (isRemoved() || Files.exists(pastFile().path()))) {
+            throw new DamagedReplicaException(pastFile().path() + " is unreadable");
+        }
+        return saved.isPresent() ? Optional.of(Progress.parseFrom(saved.get())) : Optional.empty();
+    }
+
+    PriorIncarnation predecessor() throws IOException {
+        return past().map(PriorIncarnation::of).orElse(PriorIncarnation.NONE);
+    }
+
+    /** Leaves a damaged replica, which must be closed, only its term, its vote and where its log ended. */
+    void discard(LogPosition end) throws IOException {
+        Path kept = FileTree.unusedName(path, DAMAGED);
+        FileTree.link(state(), kept.resolve("state"));
+        FileTree.link(log().home(), kept.resolve("log"));
+        // After a crash, this says to empty it again.
+        noteDiscardedUpTo(PriorIncarnation.UNKNOWN_END);
+        empty();
+        noteDiscardedUpTo(end);
+    }
+
+    void noteDiscardedUpTo(LogPosition end) throws IOException {
+        pastFile()
+                .replace(PromiseVerifier.none(group.value()).toBuilder()
+                        .setLastTerm(end.term())
+                        .setLastIndex(end.index())
+                        .build()
+                        .toByteArray());
+    }
+
+    private void empty() throws IOException {
+        FileTree.delete(incoming());
+        Files.createDirectory(incoming());
+        adoptIncoming();
+    }
+
+    /** The replica must be closed, and {@link #incoming} complete and synced. */
+    void adoptIncoming() throws IOException {
+        Files.move(incoming(), arrived());
+        ChecksummedFile.syncFolder(path);
+        settle();
+    }
+
+    /** The replica must be closed, and its state synced up to the end of its log. */
+    void keepOnlyState() throws IOException {
+        Files.move(state(), arrived());
+        ChecksummedFile.syncFolder(path);
+        settle();
+    }
+
+    /** Replaces the entries and the state of a closed replica with another's. The term and the vote stay this member's. */
+    void adoptCopyOf(ReplicaFolder other) throws IOException {
+        prepareForRevival();
+        FileTree.link(other.state(), incoming());
+        ChecksummedFile.syncFolder(incoming());
+        adoptIncoming();
+        log().copyEntriesOf(other.log());
+    }
+
+    /** A replica that begins a new era owes nothing to its {@link PriorIncarnation}. */
+    void prepareForRevival() throws IOException {
+        prepare();
+        if (Files.deleteIfExists(pastFile().path())) {
+            ChecksummedFile.syncFolder(path);
+        }
+    }
+
+    /** The replica must be closed. */
+    void remove(Progress past) throws IOException {
+        pastFile().replace(past.toByteArray());
+        Files.write(removed(), new byte[0]);
+        ChecksummedFile.syncFolder(path);
+        settle();
+    }
+
+    /** Makes way for a replica: the one that is here, or an empty one. */
+    void prepare() throws IOException {
+        Files.createDirectories(path);
+        settle();
+        if (!log().isFormatted()) {
+            // The vote's file comes before all else, and is never deleted.
+            if (hasState() || past().isPresent()) {
+                throw new DamagedReplicaException("the replica of " + group + " has lost its term and its vote");
+            }
+            log().format();
+        }
+        if (Files.deleteIfExists(removed())) {
+            ChecksummedFile.syncFolder(path);
+        }
+        if (predecessor().endIsUnknown()) {
+            empty();
+        }
+    }
+
+    void settle() throws IOException {
+        boolean replaced = Files.exists(arrived());
+        if (replaced || isRemoved()) {
+            log().discardEntries();
+            FileTree.delete(state());
+        }
+        if (replaced) {
+            Files.move(arrived(), state());
+            ChecksummedFile.syncFolder(path);
+        }
+        FileTree.delete(incoming());
+        // Where RocksDB builds a checkpoint.
+        FileTree.delete(path.resolve("incoming.tmp"));
+    }
+
+    private Path arrived() {
+        return path.resolve("arrived");
+    }
+
+    private Path removed() {
+        return path.resolve("removed");
+    }
+
+    private ChecksummedFile pastFile() {
+        return new ChecksummedFile(path.resolve("past"), FORMAT);
+    }
+}

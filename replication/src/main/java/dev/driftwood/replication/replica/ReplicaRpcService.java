@@ -1,0 +1,156 @@
+package dev.driftwood.replication.replica;
+
+import dev.driftwood.base.Deadline;
+import dev.driftwood.net.identity.NodeId;
+import dev.driftwood.net.transport.CallFailed;
+import dev.driftwood.net.transport.CallFailed.Refused;
+import dev.driftwood.net.transport.RpcCaller;
+import dev.driftwood.replication.CommittedMembers;
+import dev.driftwood.replication.NotApplied;
+import dev.driftwood.replication.Replica;
+import dev.driftwood.replication.map.GroupId;
+import dev.driftwood.replication.map.GroupPlacement;
+import dev.driftwood.replication.ratis.BatchedHeartbeats;
+import dev.driftwood.replication.ratis.RaftReplica;
+import dev.driftwood.replication.ratis.ReplicaHost;
+import dev.driftwood.replication.state.DamagedReplicaException;
+import dev.driftwood.replication.state.OutOfSpaceException;
+import dev.driftwood.replication.wire.Envelope;
+import dev.driftwood.replication.wire.Pulse;
+import dev.driftwood.replication.wire.SnapshotPage;
+import dev.driftwood.replication.wire.SnapshotReceipt;
+import dev.driftwood.replication.wire.Status;
+import dev.driftwood.replication.wire.StatusRequest;
+import dev.driftwood.replication.witness.LogPosition;
+import java.io.IOException;
+import java.util.Optional;
+import java.util.function.Predicate;
+
+/** Answers the calls that other replicas make to this node's. */
+public record ReplicaRpcService(
+        ReplicaHost host,
+        LocalReplicas replicas,
+        ReplicaMaintenance upkeep,
+        LeaderReclaimThrottle ambition,
+        Predicate<Replica> isReadyToVote) {
+    public void serve() {
+        host.transport().serve(RaftReplica.MESSAGE, this::message);
+        host.transport().serve(BatchedHeartbeats.RPC, this::pulse);
+        host.transport().serve(RaftReplica.SNAPSHOT, this::snapshot);
+        host.transport()
+                .serve(
+                        ReadBarrier.TERM,
+                        (request, caller) ->
+                                replica(request.getGroup()).barrier().tellTerm(caller.node(), request));
+        host.transport().serve(LocalReplica.STATUS, (request, _) -> status(request));
+        host.transport().serve(LocalReplica.WHO_LEADS, (request, _) -> status(request));
+        host.transport()
+                .serve(
+                        ReadBarrier.RPC,
+                        (request, caller) ->
+                                replica(request.getGroup()).barrier().grant(caller.node(), request));
+    }
+
+    private Envelope message(Envelope request, RpcCaller caller) throws CallFailed, IOException {
+        int group = request.getProgress().getGroup();
+        if (request.getKind() == Envelope.Kind.APPEND) {
+            upkeep.calledFor(GroupId.of(group), caller.node());
+            checkMayCatchUp(replica(group), caller);
+        }
+        return replica(group).raft().receive(caller.node(), request);
+    }
+
+    private Pulse pulse(Pulse request, RpcCaller caller) {
+        return BatchedHeartbeats.answer(host, caller.node(), request, rest -> {
+            GroupId group = GroupId.of(rest.getGroup());
+            upkeep.calledFor(group, caller.node());
+            return replicas.get(group)
+                    .filter(replica -> replica.raft().confirm(caller.node(), rest))
+                    .isPresent();
+        });
+    }
+
+    private SnapshotReceipt snapshot(SnapshotPage page, RpcCaller caller) throws CallFailed, IOException, NotApplied {
+        upkeep.calledFor(GroupId.of(page.getGroup()), caller.node());
+        LocalReplica replica = replica(page.getGroup());
+        checkMayCatchUp(replica, caller);
+        RaftReplica raft = replica.raft();
+        raft.hear(caller.node(), page.getLeaderTerm(), LogPosition.NONE);
+        SnapshotReceipt.Builder receipt = SnapshotReceipt.newBuilder().setTerm(raft.term());
+        if (receipt.getTerm() > page.getLeaderTerm()) {
+            return receipt.build();
+        }
+        var entry = new LogPosition(page.getTerm(), page.getIndex());
+        boolean isAlone = replicas.all().stream()
+                .noneMatch(other -> !other.equals(replica) && other.snapshots().isUnderWay());
+        if (page.getNumber() == 0) {
+            boolean holds = raft.holds(entry);
+            if (!holds) {
+                replica.snapshots().checkMayBegin(isAlone);
+            }
+            return receipt.setHolds(holds)
+                    .setOpening(replica.snapshots().opening())
+                    .build();
+        }
+        var leadersEnd = new LogPosition(page.getLastTerm(), page.getLastIndex());
+        try {
+            boolean isWhole = replica.snapshots().add(page, isAlone);
+            replicas.headway().note(0);
+            return receipt.setHolds(isWhole && replicas.install(replica, entry, leadersEnd))
+                    .build();
+        } catch (OutOfSpaceException _) {
+            throw new Refused("the disk is full");
+        } catch (DamagedReplicaException e) {
+            host.identity().retire(String.valueOf(e.getMessage()));
+            throw new Refused("this replica is damaged");
+        }
+    }
+
+    private void checkMayCatchUp(LocalReplica replica, RpcCaller leader) throws Refused {
+        if (new StrandedChildren(host, replicas).dependOn(replica, leader.node())) {
+            throw new Refused("this replica may be the last copy of a shard that was split off " + replica.group());
+        }
+    }
+
+    private Status status(StatusRequest request) throws Refused {
+        LocalReplica replica = replica(request.getGroup());
+        upkeep.stir();
+        boolean rehearsed = request.getRehearses()
+                && !host.transport().ownDisk().isSlow()
+                && host.witnesses().awaitLedgerRound(Deadline.after(TransferPrecheck.TIME_ALLOWED));
+        CommittedMembers roster = replica.context().roster();
+        boolean sound = host.witnesses().isVouchedFor()
+                && !replica.isDamaged()
+                && replica.raft().hasCaughtUp();
+        boolean fit = sound && !host.isUnwell() && !host.transport().ownDisk().hasBeenSlow();
+        Optional<NodeId> preferred =
+                host.maps().current().group(replica.group()).map(GroupPlacement::preferredLeader);
+        LogPosition end = replica.raft().end();
+        return Status.newBuilder()
+                .setLastTerm(end.term())
+                .setLastIndex(end.index())
+                .setTerm(replica.term())
+                .setLeader(replica.leader().map(NodeId::toString).orElse(""))
+                .setDisk(host.reserve().levelNow())
+                .setSound(sound)
+                .setRehearsed(rehearsed)
+                .setFitToLead(fit)
+                .setKeepsUp(ambition.keepsUp() && host.transport().ownDisk().isBrisk())
+                .setTakesLead(request.getOffersLead()
+                        && fit
+                        && preferred.equals(Optional.of(host.self()))
+                        && ambition.takesAnother())
+                // Copying the shard may itself have made its disk slow.
+                .setPromotable(sound
+                        && !host.isUnwell()
+                        && request.getPromotionFrom() == roster.index()
+                        && roster.listeners().contains(host.self())
+                        && isReadyToVote.test(replica))
+                .build();
+    }
+
+    private LocalReplica replica(int group) throws Refused {
+        return replicas.get(GroupId.of(group))
+                .orElseThrow(() -> new Refused("no replica of " + GroupId.of(group) + " is running here"));
+    }
+}

@@ -1,0 +1,184 @@
+package dev.driftwood.replication.replica;
+
+import dev.driftwood.base.Deadline;
+import dev.driftwood.base.FileTree;
+import dev.driftwood.net.transport.CallFailed.Refused;
+import dev.driftwood.replication.NotApplied;
+import dev.driftwood.replication.map.ShardId;
+import dev.driftwood.replication.ratis.ReplicaHost;
+import dev.driftwood.replication.state.OutOfSpaceException;
+import dev.driftwood.replication.state.ReplicaDatabase;
+import dev.driftwood.replication.wire.Applied;
+import dev.driftwood.replication.wire.SnapshotPage;
+import dev.driftwood.replication.witness.LogPosition;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Optional;
+import java.util.concurrent.ThreadLocalRandom;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Builds a leader's state beside the replica's own, which carries on meanwhile. A new transfer replaces the last.
+ *
+ * <p>Nothing but its end frees the room that a transfer takes. So one that is about to fill the disk is dropped, and begins
+ * again only when no other is under way. States that do not fit together therefore arrive one after another.
+ */
+final class SnapshotReceiver implements AutoCloseable {
+    /** Its sender has given up on the last page by then. */
+    static final Duration ABANDONED_AFTER = Duration.ofSeconds(30);
+
+    /** After a state has not fitted even by itself. It may shrink, or the disk may get room. */
+    private static final Duration REST = Duration.ofSeconds(30);
+
+    private static final Logger log = LoggerFactory.getLogger(SnapshotReceiver.class);
+
+    private final ReplicaHost host;
+    private final ReplicaFolder folder;
+    private final long opening = ThreadLocalRandom.current().nextLong();
+    private volatile @Nullable ReplicaDatabase incoming;
+    private volatile long lastPageAtNanos;
+    private volatile boolean isLoading;
+    private boolean hasLackedRoom;
+    private Deadline restEnd = Deadline.after(Duration.ZERO);
+    private long transfer;
+    private int lastPage;
+    private long loadedBytes;
+    private boolean complete;
+    private boolean closed;
+
+    SnapshotReceiver(ReplicaHost host, ReplicaFolder folder) {
+        this.host = host;
+        this.folder = folder;
+    }
+
+    /** What each page must carry. A page says where the leader's log ends, which must cover all that was promised here. */
+    long opening() {
+        return opening;
+    }
+
+    /** It never waits. */
+    boolean isUnderWay() {
+        return incoming != null;
+    }
+
+    /** @param isAlone whether no other replica on this node is being sent its state */
+    synchronized void checkMayBegin(boolean isAlone) throws Refused {
+        if (hasLackedRoom && !(isAlone && restEnd.hasPassed())) {
+            throw new Refused("this replica waits for room for a snapshot");
+        }
+    }
+
+    /** Returns whether the state is now whole and synced. It then takes no more pages, so that it stays so. */
+    synchronized boolean add(SnapshotPage page, boolean isAlone) throws Refused, IOException, NotApplied {
+        if (closed || complete) {
+            throw new Refused("this replica cannot take a snapshot now");
+        }
+        if (page.getOpening() != opening) {
+            throw new Refused("that page is from before this replica was opened");
+        }
+        isLoading = true;
+        try {
+            if (!host.reserve().isFull() && (page.getNumber() == 1 || hasRoomFor(page, isAlone))) {
+                return load(page);
+            }
+        } catch (OutOfSpaceException _) {
+            // The disk has filled since that look.
+        } finally {
+            lastPageAtNanos = System.nanoTime();
+            isLoading = false;
+        }
+        if (isUnderWay()) {
+            log.warn(
+                    "The disk has no room for the state of {} beside the old one. It will be sent again",
+                    folder.group());
+            hasLackedRoom = true;
+            restEnd = Deadline.after(isAlone ? REST : Duration.ZERO);
+            discard();
+        }
+        throw new Refused("the disk has no room for a snapshot");
+    }
+
+    /** The last of the room is only for one small state. All of it may be unwritten yet, and then be compacted. */
+    private boolean hasRoomFor(SnapshotPage page, boolean isAlone) {
+        return host.reserve().hasRoomFor(0)
+                || (isAlone && !host.reserve().wouldFill(2 * (loadedBytes + page.getSerializedSize())));
+    }
+
+    private boolean load(SnapshotPage page) throws Refused, IOException, NotApplied {
+        if (page.getNumber() == 1) {
+            discard();
+            incoming = new ReplicaDatabase(folder.group(), folder.incoming(), host.memory());
+            transfer = page.getTransfer();
+            lastPage = 0;
+            loadedBytes = 0;
+        }
+        ReplicaDatabase state = incoming;
+        if (state == null || page.getTransfer() != transfer || page.getNumber() != lastPage + 1) {
+            throw new Refused("that page is not the next of the transfer under way");
+        }
+        state.load(page.getKeysList(), page.getValuesList());
+        lastPage++;
+        loadedBytes += page.getSerializedSize();
+        if (page.getLast()) {
+            state.flush();
+            closeIncoming();
+            complete = true;
+        }
+        return complete;
+    }
+
+    /** It does not wait for a page that is being written. */
+    void discardIfIdleFor(Duration time) throws IOException {
+        if (isIdleFor(time)) {
+            synchronized (this) {
+                if (isIdleFor(time)) {
+                    discard();
+                }
+            }
+        }
+    }
+
+    private boolean isIdleFor(Duration time) {
+        return isUnderWay() && !isLoading && System.nanoTime() - lastPageAtNanos >= time.toNanos();
+    }
+
+    /** Takes the state from the frozen parent on this node instead. Returns its entry, if it is now whole and synced. */
+    synchronized Optional<LogPosition> seedFrom(ReplicaDatabase parent, ShardId child) throws IOException, NotApplied {
+        if (closed || complete || host.reserve().isFull()) {
+            return Optional.empty();
+        }
+        discard();
+        Optional<Applied> seed = parent.seed(child, folder.incoming(), host.machines());
+        complete = seed.isPresent();
+        if (!complete) {
+            discard();
+        }
+        return seed.map(entry -> new LogPosition(entry.getTerm(), entry.getIndex()));
+    }
+
+    /** Forgets the transfer, whole or not. */
+    synchronized void discard() throws IOException {
+        if (!closed) {
+            closeIncoming();
+            complete = false;
+            FileTree.delete(folder.incoming());
+        }
+    }
+
+    /** Leaves the files. */
+    @Override
+    public synchronized void close() {
+        closed = true;
+        closeIncoming();
+    }
+
+    private void closeIncoming() {
+        ReplicaDatabase state = incoming;
+        if (state != null) {
+            state.close();
+            incoming = null;
+        }
+    }
+}

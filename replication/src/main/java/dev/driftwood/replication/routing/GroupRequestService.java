@@ -1,0 +1,150 @@
+package dev.driftwood.replication.routing;
+
+import com.google.protobuf.ByteString;
+import dev.driftwood.base.Deadline;
+import dev.driftwood.net.identity.NodeId;
+import dev.driftwood.net.transport.CallFailed;
+import dev.driftwood.net.transport.CallFailed.Refused;
+import dev.driftwood.net.transport.Rpc;
+import dev.driftwood.net.transport.TrafficClass;
+import dev.driftwood.replication.NotApplied;
+import dev.driftwood.replication.OutcomeUnknown;
+import dev.driftwood.replication.ReplicatedMachine;
+import dev.driftwood.replication.map.GroupId;
+import dev.driftwood.replication.ratis.ReplicaHost;
+import dev.driftwood.replication.replica.LocalReplica;
+import dev.driftwood.replication.replica.LocalReplicas;
+import dev.driftwood.replication.wire.Command;
+import dev.driftwood.replication.wire.Reply;
+import dev.driftwood.replication.wire.Request;
+import java.time.Duration;
+import java.util.Optional;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Gives commands and queries, from other nodes or this one, to the replicas here. It forwards only the command of a node that
+ * cannot reach the leader itself, and that only once, so the sender's account of what may have been applied still holds.
+ */
+public record GroupRequestService(ReplicaHost host, LocalReplicas replicas) {
+    static final Rpc<Request, Reply> PROPOSE =
+            Rpc.of("group.propose", TrafficClass.CONTROL, Request.parser(), Reply.parser());
+    static final Rpc<Request, Reply> QUERY = Rpc.of(
+                    "group.query", TrafficClass.CONTROL, Request.parser(), Reply.parser())
+            .asQuery();
+
+    static final Rpc<Request, Reply> RELAY =
+            Rpc.of("group.relay", TrafficClass.CONTROL, Request.parser(), Reply.parser());
+
+    private static final Duration TIME_TO_CONFIRM_THE_LEADER = Duration.ofMillis(200);
+
+    private static final Logger log = LoggerFactory.getLogger(GroupRequestService.class);
+
+    public void serve() {
+        host.transport().serve(PROPOSE, (request, caller) -> propose(request, caller.deadline()));
+        host.transport().serve(QUERY, (request, caller) -> query(request, caller.deadline()));
+        host.transport().serve(RELAY, (request, caller) -> relay(request, caller.deadline()));
+    }
+
+    /** A command that went to a leader which has just died would be in doubt, so the leader must first have answered a read. */
+    private Reply relay(Request request, Deadline deadline) throws Refused {
+        LocalReplica replica = replica(request);
+        boolean isConfirmed = replica.awaitFresh(deadline.atMost(TIME_TO_CONFIRM_THE_LEADER));
+        NodeId leader = replica.leader()
+                .filter(_ -> isConfirmed)
+                .orElseThrow(() -> new Refused(host.self().name() + " does not reach its leader either"));
+        try {
+            return host.transport().call(leader, PROPOSE, request, deadline);
+        } catch (CallFailed failure) {
+            if (failure.mayHaveRun()) {
+                return Reply.newBuilder()
+                        .setUnknown("the leader did not answer: " + failure.getMessage())
+                        .build();
+            }
+            throw new Refused(String.valueOf(failure.getMessage()));
+        }
+    }
+
+    private Reply propose(Request request, Deadline deadline) throws Refused {
+        LocalReplica replica = replica(request);
+        Optional<Reply> turnedAway = replica.lineage()
+                .turnAway(request.getCommand())
+                .filter(reply -> !reply.getFrozen() || replica.isLeader());
+        if (turnedAway.isPresent()) {
+            return turnedAway.get();
+        }
+        if (!replica.isLeader()) {
+            throw new Refused(host.self().name() + " does not lead it");
+        }
+        // A command that no replica could apply would stop them all.
+        if (!host.machines().has(request.getCommand().getMachine())) {
+            return notApplied(
+                    "the leader has no machine " + request.getCommand().getMachine());
+        }
+        if (!replica.hasRoomFor(request.getCommand())) {
+            // Half of the time is left for the refusal, which would otherwise reach its sender as a doubt.
+            if (replica.learnsNewsOfDisks(Deadline.after(deadline.remaining().dividedBy(2)))
+                    || replica.hasRoomFor(request.getCommand())) {
+                throw Refused.busy("the room on the disks of " + replica.group() + " has just changed");
+            }
+            return Reply.newBuilder()
+                    .setNoRoom("the disks of " + replica.group() + " are full")
+                    .build();
+        }
+        try {
+            if (!replica.isWithinItsShare(request.getCommand())) {
+                return Reply.newBuilder()
+                        .setNoRoom("this key has used its share of the disks of " + replica.group())
+                        .build();
+            }
+            return replica.propose(request.getCommand(), deadline);
+        } catch (NotApplied e) {
+            String why = String.valueOf(e.getMessage());
+            if (replica.isLeader() && host.witnesses().isVouchedFor()) {
+                throw Refused.busy(why);
+            }
+            throw new Refused(why);
+        } catch (OutcomeUnknown e) {
+            return Reply.newBuilder().setUnknown(String.valueOf(e.getMessage())).build();
+        }
+    }
+
+    private Reply query(Request request, Deadline deadline) throws Refused {
+        LocalReplica replica = replica(request);
+        Optional<Reply> redirect = replica.lineage().redirect(request.getCommand());
+        if (redirect.isPresent()) {
+            return redirect.get();
+        }
+        if (replica.isDamaged() || !replica.awaitFresh(deadline)) {
+            throw new Refused(host.self().name() + " cannot confirm that it is up to date");
+        }
+        if (!request.hasCommand()) {
+            return Reply.newBuilder().setApplied(replica.applied()).build();
+        }
+        Command query = request.getCommand();
+        try {
+            ReplicatedMachine machine = host.machines().get(query.getMachine());
+            // A range only ever narrows, so if the hash is still the shard's own afterwards, it was in the state that
+            // answered.
+            ByteString answer =
+                    replica.read(machine.id(), (state, context) -> machine.query(query.getBody(), state, context));
+            return replica.lineage()
+                    .redirect(query)
+                    .orElseGet(() -> Reply.newBuilder().setResult(answer).build());
+        } catch (NotApplied e) {
+            throw new Refused(String.valueOf(e.getMessage()));
+        } catch (RuntimeException e) {
+            log.error("A query of {} failed", replica.group(), e);
+            return notApplied("the query failed: " + e);
+        }
+    }
+
+    private LocalReplica replica(Request request) throws Refused {
+        return replicas.get(GroupId.of(request.getGroup()))
+                .orElseThrow(() -> new Refused(host.self().name() + " has no replica running"));
+    }
+
+    private static Reply notApplied(String why) {
+        return Reply.newBuilder().setNotApplied(why).build();
+    }
+}

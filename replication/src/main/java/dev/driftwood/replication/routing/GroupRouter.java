@@ -1,0 +1,298 @@
+package dev.driftwood.replication.routing;
+
+import com.google.protobuf.ByteString;
+import dev.driftwood.base.Deadline;
+import dev.driftwood.base.TimeoutScheduler;
+import dev.driftwood.net.identity.NodeId;
+import dev.driftwood.net.transport.CallFailed;
+import dev.driftwood.net.transport.Rpc;
+import dev.driftwood.replication.CompletedSplit;
+import dev.driftwood.replication.NotApplied;
+import dev.driftwood.replication.OutcomeUnknown;
+import dev.driftwood.replication.QueryTarget;
+import dev.driftwood.replication.map.GroupId;
+import dev.driftwood.replication.map.GroupPlacement;
+import dev.driftwood.replication.map.GroupRecipient;
+import dev.driftwood.replication.map.KeyHash;
+import dev.driftwood.replication.ratis.ReplicaHost;
+import dev.driftwood.replication.replica.LocalReplica;
+import dev.driftwood.replication.replica.LocalReplicas;
+import dev.driftwood.replication.state.SplitState;
+import dev.driftwood.replication.wire.Applied;
+import dev.driftwood.replication.wire.Command;
+import dev.driftwood.replication.wire.Reply;
+import dev.driftwood.replication.wire.Request;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ThreadLocalRandom;
+
+/**
+ * Takes commands to leaders and queries to replicas.
+ *
+ * <p>Why a command is applied at most once: it is sent again only after a failure that proves that it reached no log.
+ * The first doubt ends the call, and a redirect after a split is no doubt. Queries change nothing, and are simply tried elsewhere.
+ */
+public final class GroupRouter {
+    /** By then a silent leader has been replaced, and the caller had better hear of it than wait out its deadline. */
+    private static final Duration PATIENCE_WITH_A_LEADER = Duration.ofMillis(2500);
+
+    /** See {@link #commitsSlowly}. */
+    private static final Duration PATIENCE_WITH_A_SLOW_GROUP = Duration.ofSeconds(10);
+
+    /** Doubles after every silence, so that a slow query still gets through. */
+    private static final Duration FIRST_PATIENCE_WITH_A_REPLICA = Duration.ofSeconds(1);
+
+    private static final Duration FIRST_PAUSE = Duration.ofMillis(2);
+    private static final Duration LONGEST_PAUSE = Duration.ofMillis(100);
+
+    /** A cold node asks every group at once, and would keep the others too busy to elect their leaders. */
+    private static final Duration LONGEST_PAUSE_WHILE_COLD = Duration.ofMillis(500);
+
+    /** With less time than this, a command would only be left in doubt. */
+    private static final Duration SHORTEST_USEFUL_TRY = Duration.ofMillis(5);
+
+    /** A replica here that heeds its deadline can say that a command was not applied, which is better than a doubt. */
+    private static final Duration GRACE_FOR_OWN_REPLICA = Duration.ofMillis(250);
+
+    private final ReplicaHost host;
+    private final LocalReplicas replicas;
+    private final Map<GroupId, LeaderSearch> searches = new ConcurrentHashMap<>();
+
+    public GroupRouter(ReplicaHost host, LocalReplicas replicas) {
+        this.host = host;
+        this.replicas = replicas;
+    }
+
+    public Optional<NodeId> leader(GroupId group) {
+        return replicas.get(group)
+                .flatMap(LocalReplica::leader)
+                .or(() -> search(group).lastKnown());
+    }
+
+    public Optional<NodeId> askForLeader(GroupId group, Deadline deadline) {
+        LeaderSearch search = search(group);
+        search.lastKnown().ifPresent(search::doubt);
+        Optional<NodeId> leader;
+        do {
+            leader = search.find(deadline);
+        } while (leader.isEmpty() && deadline.pause(LONGEST_PAUSE));
+        return leader;
+    }
+
+    public ByteString propose(GroupRecipient to, Command command, Deadline deadline) throws NotApplied, OutcomeUnknown {
+        Command addressed = addressed(command, to);
+        Reply reply = tell(groupOf(to), addressed, deadline);
+        while (reply.hasMoved()) {
+            reply = tell(follow(reply), addressed, deadline);
+        }
+        return resultOf(reply);
+    }
+
+    public ByteString query(GroupRecipient to, QueryTarget by, Command query, Deadline deadline) throws NotApplied {
+        GroupId group = groupOf(to);
+        Reply reply =
+                ask(group, by, request(group).setCommand(addressed(query, to)).build(), deadline);
+        while (reply.hasMoved()) {
+            group = follow(reply);
+            reply = ask(
+                    group, by, request(group).setCommand(addressed(query, to)).build(), deadline);
+        }
+        return reply.getResult();
+    }
+
+    private Reply tell(GroupId group, Command command, Deadline deadline) throws NotApplied, OutcomeUnknown {
+        Request request = request(group).setCommand(command).build();
+        String obstacle = "it has no leader that this node can reach";
+        Duration pause = FIRST_PAUSE;
+        do {
+            Optional<NodeId> leader = findLeader(group, deadline);
+            Optional<NodeId> recipient = leader.or(search(group)::relay);
+            if (recipient.isPresent() && deadline.remaining().compareTo(SHORTEST_USEFUL_TRY) >= 0) {
+                try {
+                    long sentAt = System.nanoTime();
+                    Reply reply = call(
+                            recipient.get(),
+                            leader.isPresent() ? GroupRequestService.PROPOSE : GroupRequestService.RELAY,
+                            request,
+                            deadline.atMost(
+                                    commitsSlowly(group) ? PATIENCE_WITH_A_SLOW_GROUP : PATIENCE_WITH_A_LEADER));
+                    if (reply.hasResult()) {
+                        host.liveness().slowCommits().note(group, sentAt);
+                    }
+                    if (!reply.getFrozen()) {
+                        return reply;
+                    }
+                    obstacle = "it is splitting";
+                } catch (CallFailed failure) {
+                    if (!(failure instanceof CallFailed.Refused refusal && refusal.isBusy())) {
+                        search(group).doubt(recipient.get());
+                    }
+                    obstacle = String.valueOf(failure.getMessage());
+                    if (failure.mayHaveRun()) {
+                        throw new OutcomeUnknown("The leader of " + group + " did not answer: " + obstacle);
+                    }
+                }
+            }
+            pause = longer(pause);
+        } while (deadline.pause(pause));
+        throw new NotApplied("Cannot write to " + group + ": " + obstacle);
+    }
+
+    /** Such a group may never confirm a command within the usual patience, and another copy would only add to its work. */
+    private boolean commitsSlowly(GroupId group) {
+        List<NodeId> voters = search(group).voters();
+        return host.liveness().needsSlowDisk(voters) || host.liveness().needsStarvedVoter(voters);
+    }
+
+    public Applied stateOf(GroupId group, Deadline deadline) throws NotApplied {
+        return ask(group, QueryTarget.QUICKEST, request(group).build(), deadline)
+                .getApplied();
+    }
+
+    private Reply ask(GroupId group, QueryTarget by, Request request, Deadline deadline) throws NotApplied {
+        String obstacle = "no replica is known";
+        Duration patience = FIRST_PATIENCE_WITH_A_REPLICA;
+        Duration pause = FIRST_PAUSE;
+        do {
+            for (NodeId node : readers(group, by)) {
+                try {
+                    Reply reply = call(node, GroupRequestService.QUERY, request, deadline.atMost(patience));
+                    if (reply.hasNotApplied()) {
+                        throw new NotApplied(reply.getNotApplied());
+                    }
+                    return reply;
+                } catch (CallFailed failure) {
+                    obstacle = String.valueOf(failure.getMessage());
+                    if (failure.mayHaveRun()) {
+                        patience = deadline.atMost(patience.multipliedBy(2)).remaining();
+                    } else if (failure instanceof CallFailed.Refused refusal
+                            && !refusal.isBusy()
+                            && !node.equals(host.self())) {
+                        host.maps().refreshFrom(node);
+                    }
+                }
+            }
+            pause = longer(pause);
+        } while (deadline.pause(pause));
+        throw new NotApplied("Cannot read from " + group + ": " + obstacle);
+    }
+
+    /**
+     * The replica here gets a thread of its own, as it would for any other node. A stalled disk can hold it up in many
+     * places that know no deadline, in Ratis and in RocksDB, and must not hold up the caller.
+     */
+    private Reply call(NodeId node, Rpc<Request, Reply> rpc, Request request, Deadline deadline) throws CallFailed {
+        if (!node.equals(host.self())) {
+            return host.transport().call(node, rpc, request, deadline);
+        }
+        var reply = new CompletableFuture<Reply>();
+        Thread.startVirtualThread(() -> {
+            try {
+                reply.complete(host.transport().call(node, rpc, request, deadline));
+            } catch (CallFailed failure) {
+                reply.completeExceptionally(failure);
+            }
+        });
+        try {
+            var _ = TimeoutScheduler.await(
+                    reply, Deadline.after(deadline.remaining().plus(GRACE_FOR_OWN_REPLICA)));
+        } catch (InterruptedException _) {
+            Thread.currentThread().interrupt();
+        }
+        return switch (reply.state()) {
+            case SUCCESS -> reply.resultNow();
+            case FAILED -> throw (CallFailed) reply.exceptionNow();
+            case RUNNING, CANCELLED -> throw new CallFailed.NoReply("this node's own replica did not answer in time");
+        };
+    }
+
+    /** The replica here, the leader, which need not catch up first, the others, the slow, and at worst suspects. */
+    private List<NodeId> readers(GroupId group, QueryTarget by) {
+        var others = new ArrayList<>(search(group).voters());
+        Collections.shuffle(others, ThreadLocalRandom.current());
+        var readers = new LinkedHashSet<NodeId>(by == QueryTarget.ANY_REPLICA ? others : List.of());
+        replicas.get(group).flatMap(LocalReplica::leader).ifPresent(leader -> {
+            readers.add(host.self());
+            readers.add(leader);
+        });
+        search(group)
+                .lastKnown()
+                .or(() -> host.maps()
+                        .current()
+                        .group(group)
+                        .map(GroupPlacement::preferredLeader)
+                        .filter(others::contains))
+                .ifPresent(readers::add);
+        readers.addAll(others);
+        List.copyOf(readers).stream()
+                .filter(node ->
+                        host.liveness().isSwamped(node) || host.liveness().hasSlowDisk(node))
+                .forEach(readers::addLast);
+        List<NodeId> trusted = readers.stream()
+                .filter(node -> !host.liveness().isSuspect(node))
+                .toList();
+        return trusted.isEmpty() ? List.copyOf(readers) : trusted;
+    }
+
+    private Optional<NodeId> findLeader(GroupId group, Deadline deadline) {
+        LeaderSearch search = search(group);
+        Optional<NodeId> followed = replicas.get(group).flatMap(LocalReplica::leader);
+        if (followed.isPresent()) {
+            if (followed.get().equals(host.self())) {
+                return followed;
+            }
+            search.lastKnown().filter(known -> !known.equals(followed.get())).ifPresent(search::doubt);
+        }
+        return search.find(deadline);
+    }
+
+    private GroupId groupOf(GroupRecipient to) {
+        return switch (to) {
+            case GroupId group -> group;
+            case KeyHash hash -> host.maps().current().shardFor(hash);
+        };
+    }
+
+    /** Needs no help from the map, whose group may have no majority. */
+    private GroupId follow(Reply redirect) {
+        CompletedSplit split = SplitState.splitOf(redirect.getMoved());
+        search(split.child()).foundedBy(split.founders().voters());
+        return split.child();
+    }
+
+    private static Command addressed(Command command, GroupRecipient to) {
+        return to instanceof KeyHash(long hash)
+                ? command.toBuilder().setKeyHash(hash).build()
+                : command;
+    }
+
+    private LeaderSearch search(GroupId group) {
+        return searches.computeIfAbsent(group, _ -> new LeaderSearch(host, group));
+    }
+
+    private static ByteString resultOf(Reply reply) throws NotApplied, OutcomeUnknown {
+        return switch (reply.getOutcomeCase()) {
+            case RESULT -> reply.getResult();
+            case NOT_APPLIED -> throw new NotApplied(reply.getNotApplied());
+            case NO_ROOM -> throw new NotApplied.NoRoom(reply.getNoRoom());
+            case UNKNOWN, APPLIED, MOVED, FROZEN, DEFERRED, OUTCOME_NOT_SET ->
+                throw new OutcomeUnknown(reply.getUnknown());
+        };
+    }
+
+    private static Request.Builder request(GroupId group) {
+        return Request.newBuilder().setGroup(group.value());
+    }
+
+    private Duration longer(Duration pause) {
+        Duration longest = host.isCold().getAsBoolean() ? LONGEST_PAUSE_WHILE_COLD : LONGEST_PAUSE;
+        return Collections.min(List.of(pause.multipliedBy(2), longest));
+    }
+}

@@ -1,0 +1,198 @@
+package dev.driftwood.replication.state;
+
+import dev.driftwood.base.Deadline;
+import dev.driftwood.replication.wire.DiskLevel;
+import dev.driftwood.replication.wire.Headroom;
+import java.io.FileOutputStream;
+import java.io.IOException;
+import java.io.RandomAccessFile;
+import java.nio.file.Path;
+import java.time.Duration;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Tells how much room this node's disk has, and keeps the last of it for the work that frees space.
+ *
+ * <pre>
+ * level      free space is below      a group takes
+ * ROOMY                               every command
+ * LOW        the reserve              no new data, once a majority of its voters is here
+ * CRITICAL   the reserve and 192 MiB  no new data, since its log would go on to fill this disk
+ * FULL       16 MiB                   nothing on this disk. The other voters carry on without it
+ * </pre>
+ *
+ * <p>Inodes count too: see {@link FreeSpace}.
+ *
+ * <p>So the cluster's own writes stop while there is still room to delete, to expire and to settle. A disk becomes full
+ * only if something else fills it. Even then elections go on, because a group without a leader cannot serve reads. Their
+ * room is a file of ballast, so that nothing else on the machine can take it. It is given up a little at a time, or
+ * whatever is filling the disk would take that too.
+ */
+public final class DiskReserve {
+    private static final Logger log = LoggerFactory.getLogger(DiskReserve.class);
+    private static final int MIB = 1 << 20;
+    private static final int BALLAST_BYTES = 16 * MIB;
+    private static final long FULL_BELOW_BYTES = 16 * MIB;
+    private static final long ROOMY_ABOVE_BYTES = 2 * FULL_BELOW_BYTES + BALLAST_BYTES;
+    private static final long EXHAUSTED_BELOW_BYTES = 8 * MIB;
+    private static final long SLICE_BYTES = 2 * MIB;
+    private static final Duration SLICE_INTERVAL = Duration.ofMillis(150);
+
+    /** A quota refuses the ballast though the disk has room. */
+    private static final Duration REST_AFTER_REFUSAL = Duration.ofMillis(250);
+
+    /** Enough for a new leader's first entry, which cannot wait for the next slice. */
+    private static final long CRUMB_BYTES = 256 << 10;
+
+    /** However large the reserve is set, a small disk still gives most of its room to data. */
+    private static final int MAX_SHARE_OF_DISK = 4;
+
+    /** A node's tables go on growing after its groups have stopped, by what they have yet to flush and to compact. */
+    private static final long CRITICAL_BELOW_BYTES = RocksMemoryBudget.LARGEST_COMPACTION_BYTES;
+
+    private final long reserveBytes;
+    private final long criticalBytes;
+    private volatile long lastUsableBytes;
+    private volatile int replicas = 1;
+    private final Path ballast;
+    private final Path folder;
+    private volatile boolean full;
+    private Deadline nextReplenishing = Deadline.after(Duration.ZERO);
+    private Deadline nextSlice = Deadline.after(Duration.ZERO);
+
+    public DiskReserve(Path folder, long configuredBytes) throws IOException {
+        ballast = folder.resolve("ballast");
+        this.folder = folder;
+        reserveBytes = sizeOn(folder, configuredBytes);
+        criticalBytes = Math.min(reserveBytes, CRITICAL_BELOW_BYTES);
+        lastUsableBytes = usableBytes();
+        if (ballast.toFile().length() != BALLAST_BYTES) {
+            full = true;
+            replenish();
+        }
+    }
+
+    /** The reserve that the disk under {@code folder} keeps, given the configured size. */
+    public static long sizeOn(Path folder, long configuredBytes) {
+        return Math.min(configuredBytes, folder.toFile().getTotalSpace() / MAX_SHARE_OF_DISK);
+    }
+
+    /** The level at the last call of {@link #isFull}. */
+    public DiskLevel level() {
+        return full ? DiskLevel.FULL : levelWith(lastUsableBytes);
+    }
+
+    /** The level by a look at the disk. */
+    public DiskLevel levelNow() {
+        return isFull() ? DiskLevel.FULL : levelWith(usableBytes());
+    }
+
+    private DiskLevel levelWith(long usable) {
+        return usable < criticalBytes ? DiskLevel.CRITICAL : usable < reserveBytes ? DiskLevel.LOW : DiskLevel.ROOMY;
+    }
+
+    /** As of the last call of {@link #isFull}. */
+    public Headroom headroom() {
+        return Headroom.newBuilder()
+                .setBytesUntilLow(Math.max(0, lastUsableBytes - reserveBytes) / replicas)
+                .setBytesUntilCritical(Math.max(0, lastUsableBytes - criticalBytes) / replicas)
+                .build();
+    }
+
+    public void divideAmong(int replicasHere) {
+        replicas = Math.max(1, replicasHere);
+    }
+
+    /** Whether less than twice the reserve is free. Space is given back from here on, so that work may never be refused. */
+    public boolean isNear() {
+        return lastUsableBytes < 2 * reserveBytes;
+    }
+
+    /** Whether so many bytes could be written, and still leave some slack before the disk is full. */
+    public boolean hasRoomFor(long bytes) {
+        return usableBytes() - bytes >= ROOMY_ABOVE_BYTES;
+    }
+
+    /** The same without the slack. */
+    public boolean wouldFill(long bytes) {
+        return usableBytes() - bytes < FULL_BELOW_BYTES;
+    }
+
+    /** Whether all commands must be refused. It looks at the disk, which takes a few microseconds. */
+    public boolean isFull() {
+        keepRoomForVotes();
+        return full;
+    }
+
+    /** An election may follow at once on the making of room, so this also notices that the disk is no longer full. */
+    public void keepRoomForVotes() {
+        if (full) {
+            replenish();
+        }
+        long usable = usableBytes();
+        lastUsableBytes = usable;
+        if (usable < FULL_BELOW_BYTES) {
+            makeRoom();
+        }
+    }
+
+    /** Whether a new leader could write its first entry here. */
+    public boolean hasRoomToLead() {
+        keepRoomForVotes();
+        return usableBytes() >= CRUMB_BYTES / 2;
+    }
+
+    /** What {@link #isFull} last found. */
+    public boolean wasFull() {
+        return full;
+    }
+
+    /** Whether so little is left that no entry may be taken. */
+    public boolean isExhausted() {
+        return isFull() && usableBytes() < EXHAUSTED_BELOW_BYTES;
+    }
+
+    /** Takes the reserve back, and stops being full, if there is room again. */
+    private synchronized void replenish() {
+        if (!full || !nextReplenishing.hasPassed() || usableBytes() < ROOMY_ABOVE_BYTES) {
+            return;
+        }
+        try (var out = new FileOutputStream(ballast.toFile())) {
+            byte[] block = new byte[MIB];
+            for (int written = 0; written < BALLAST_BYTES; written += MIB) {
+                out.write(block);
+            }
+            full = false;
+        } catch (IOException _) {
+            nextReplenishing = Deadline.after(REST_AFTER_REFUSAL);
+            makeRoom();
+        }
+    }
+
+    private synchronized void makeRoom() {
+        if (!full) {
+            full = true;
+            log.warn("The disk is full. This node serves reads, but takes no writes until there is room");
+        }
+        long usable = usableBytes();
+        if (usable < CRUMB_BYTES / 2) {
+            release(CRUMB_BYTES);
+        } else if (usable < EXHAUSTED_BELOW_BYTES + SLICE_BYTES && nextSlice.hasPassed()) {
+            nextSlice = Deadline.after(SLICE_INTERVAL);
+            release(SLICE_BYTES);
+        }
+    }
+
+    private void release(long bytes) {
+        try (var file = new RandomAccessFile(ballast.toFile(), "rw")) {
+            file.setLength(Math.max(0, file.length() - bytes));
+        } catch (IOException e) {
+            log.warn("Cannot shorten {}: {}", ballast, e.toString());
+        }
+    }
+
+    private long usableBytes() {
+        return FreeSpace.under(folder).room();
+    }
+}

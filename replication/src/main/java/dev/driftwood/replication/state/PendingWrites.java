@@ -1,0 +1,123 @@
+package dev.driftwood.replication.state;
+
+import static com.google.protobuf.UnsafeByteOperations.unsafeWrap;
+
+import com.google.protobuf.ByteString;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Optional;
+import java.util.TreeMap;
+import org.rocksdb.ReadOptions;
+import org.rocksdb.RocksDB;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.RocksIterator;
+import org.rocksdb.WriteBatchWithIndex;
+import org.rocksdb.WriteOptions;
+
+/**
+ * The database as one entry has changed it so far. Its commands keep coming back to the same few rows, such as counters
+ * and the head of a popular key. Each row is therefore read from RocksDB once and written to it once, unless a scan has
+ * to see it sooner. For the one thread that applies entries.
+ *
+ * <p>It counts the memory that the entry holds. The count follows from the commands and the rows alone, so all replicas find
+ * the entry full at the same point.
+ */
+final class PendingWrites implements AutoCloseable {
+    /** An entry passes this only by the step that reaches it. */
+    static final long FULL_BYTES = 4 << 20;
+
+    /** What a row costs in these maps, beside its key and its value. */
+    private static final int ROW_OVERHEAD_BYTES = 160;
+
+    private final RocksDB db;
+    private final WriteBatchWithIndex batch = new WriteBatchWithIndex(true);
+
+    /** Every row that was written, or was read before the entry was full. Empty stands for absent. */
+    private final Map<ByteString, Optional<ByteString>> known = new HashMap<>();
+
+    private final NavigableMap<byte[], Optional<ByteString>> notInBatch = new TreeMap<>(Arrays::compareUnsigned);
+
+    private long heldBytes;
+
+    PendingWrites(RocksDB db) {
+        this.db = db;
+    }
+
+    boolean isFull() {
+        return heldBytes >= FULL_BYTES;
+    }
+
+    /** Counts memory that the entry holds elsewhere. */
+    void hold(long bytes) {
+        heldBytes += bytes;
+    }
+
+    void release(long bytes) {
+        heldBytes -= bytes;
+    }
+
+    Optional<ByteString> get(byte[] key) throws RocksDBException {
+        ByteString wrapped = unsafeWrap(key);
+        Optional<ByteString> value = known.get(wrapped);
+        if (value == null) {
+            byte[] stored = db.get(key);
+            value = stored == null ? Optional.empty() : Optional.of(unsafeWrap(stored));
+            if (!isFull()) {
+                known.put(wrapped, value);
+                hold(bytesOf(key, value));
+            }
+        }
+        return value;
+    }
+
+    void set(byte[] key, Optional<ByteString> value) {
+        known.put(unsafeWrap(key), value);
+        Optional<ByteString> replaced = notInBatch.put(key, value);
+        hold(bytesOf(key, value) - (replaced == null ? 0 : bytesOf(key, replaced)));
+    }
+
+    private static long bytesOf(byte[] key, Optional<ByteString> value) {
+        return (long) ROW_OVERHEAD_BYTES
+                + key.length
+                + value.orElse(ByteString.EMPTY).size();
+    }
+
+    /** It sees only those writes that were {@link #reveal revealed} before each of its steps. */
+    RocksIterator over(RocksIterator base, ReadOptions bounds) {
+        return batch.newIteratorWithBase(base, bounds);
+    }
+
+    void reveal(byte[] from, byte[] to) {
+        if (!notInBatch.isEmpty() && Arrays.compareUnsigned(from, to) < 0) {
+            moveToBatch(notInBatch.subMap(from, to));
+        }
+    }
+
+    /** All or nothing. */
+    void commit(WriteOptions options) throws RocksDBException {
+        moveToBatch(notInBatch);
+        db.write(options, batch);
+    }
+
+    private void moveToBatch(Map<byte[], Optional<ByteString>> rows) {
+        try {
+            for (var row : rows.entrySet()) {
+                if (row.getValue().isPresent()) {
+                    batch.put(row.getKey(), row.getValue().get().toByteArray());
+                } else {
+                    batch.delete(row.getKey());
+                }
+            }
+        } catch (RocksDBException e) {
+            throw new IllegalStateException(e);
+        }
+        rows.clear();
+    }
+
+    @Override
+    public void close() {
+        batch.close();
+    }
+}

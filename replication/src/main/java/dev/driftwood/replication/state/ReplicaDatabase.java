@@ -1,0 +1,472 @@
+package dev.driftwood.replication.state;
+
+import static com.google.protobuf.UnsafeByteOperations.unsafeWrap;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import dev.driftwood.base.FatalError;
+import dev.driftwood.net.identity.NodeId;
+import dev.driftwood.replication.ApplyContext;
+import dev.driftwood.replication.CommittedMembers;
+import dev.driftwood.replication.CompletedSplit;
+import dev.driftwood.replication.NotApplied;
+import dev.driftwood.replication.ReplicatedMachine;
+import dev.driftwood.replication.TableView;
+import dev.driftwood.replication.map.GroupId;
+import dev.driftwood.replication.map.HashRange;
+import dev.driftwood.replication.map.ShardId;
+import dev.driftwood.replication.wire.Applied;
+import dev.driftwood.replication.wire.Command;
+import dev.driftwood.replication.wire.Reply;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.locks.ReentrantReadWriteLock;
+import java.util.function.BiFunction;
+import java.util.stream.Collectors;
+import org.rocksdb.Checkpoint;
+import org.rocksdb.CompactRangeOptions;
+import org.rocksdb.FlushOptions;
+import org.rocksdb.LiveFileMetaData;
+import org.rocksdb.ReadOptions;
+import org.rocksdb.RocksDB;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.RocksIterator;
+import org.rocksdb.Snapshot;
+import org.rocksdb.Status;
+import org.rocksdb.WriteBatch;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One replica's database. One thread applies entries; any thread may read.
+ *
+ * <pre>
+ * 0x00                 an Applied message, which carries the format's version
+ * machine id, key      that machine's value
+ * </pre>
+ *
+ * <p>Why this is safe: an entry's effects and its index are one atomic write, and RocksDB flushes whole writes in
+ * order. So whatever survives a crash is exactly the state after some entry, and says which.
+ */
+public final class ReplicaDatabase implements AutoCloseable {
+    private static final Logger log = LoggerFactory.getLogger(ReplicaDatabase.class);
+    private static final int FORMAT = 1;
+    private static final byte[] APPLIED_KEY = {0};
+    private static final Applied NOTHING_APPLIED = Applied.newBuilder()
+            .setFormat(FORMAT)
+            .setIndex(-1)
+            .setRosterIndex(CommittedMembers.UNKNOWN.index())
+            .build();
+
+    private static final Reply DEFERRED = Reply.newBuilder().setDeferred(true).build();
+
+    private final GroupId group;
+    private final RocksMemoryBudget memory;
+    private final RocksDB db;
+    private final ReadOptions latest = new ReadOptions();
+    private final CompactRangeOptions compacting = new CompactRangeOptions();
+
+    /** Held for reading by every user of the native handle, and for writing to free it. */
+    private final ReentrantReadWriteLock handle = new ReentrantReadWriteLock();
+
+    private boolean closed;
+    private volatile boolean damaged;
+    private volatile boolean outOfRoom;
+
+    /** Changes together with the database, under this object's monitor. */
+    private volatile Mark mark;
+
+    private record Mark(Applied applied, ApplyContext context) {
+        Mark(GroupId group, Applied applied, CommittedMembers roster) {
+            this(
+                    applied,
+                    new ApplyContext(group, applied.getIndex(), roster, new SplitState(applied.getFamily()).range()));
+        }
+
+        SplitState lineage() {
+            return new SplitState(applied.getFamily());
+        }
+    }
+
+    /** Opens the database in {@code folder}, or makes an empty one. */
+    public ReplicaDatabase(GroupId group, Path folder, RocksMemoryBudget memory) {
+        this.group = group;
+        this.memory = memory;
+        try {
+            db = memory.open(folder);
+        } catch (RocksDBException e) {
+            throw DamagedReplicaException.shownBy(e, "cannot open the state of " + group);
+        }
+        try {
+            mark = storedMark();
+        } catch (RuntimeException e) {
+            db.close();
+            throw e;
+        }
+    }
+
+    public static CommittedMembers rosterOf(Applied applied) {
+        return new CommittedMembers(
+                applied.getRosterIndex(), parse(applied.getVotersList()), parse(applied.getListenersList()));
+    }
+
+    public Applied applied() {
+        return mark.applied;
+    }
+
+    public ApplyContext context() {
+        return mark.context;
+    }
+
+    public SplitState lineage() {
+        return mark.lineage();
+    }
+
+    public boolean isDamaged() {
+        return damaged;
+    }
+
+    /** Whether the disk has refused one of its writes. It then stands still until it is opened again. */
+    public boolean isOutOfRoom() {
+        return outOfRoom;
+    }
+
+    /** From now on nothing is read from it. Returns what to tell the caller that found the damage. */
+    public NotApplied condemn(DamagedReplicaException how) {
+        damaged = true;
+        log.warn("The state of {} is damaged, and will be fetched from its leader: {}", group, how.getMessage());
+        return new NotApplied("this node's replica of " + group + " is damaged");
+    }
+
+    /**
+     * Applies an entry of commands, and returns what becomes of each, in order. A small command can touch large rows and
+     * have a large reply, so once the entry holds as much memory as it may, the rest are deferred and have no effect.
+     */
+    public List<Reply> apply(long term, long index, List<Command> commands, MachineRegistry machines) {
+        var next = new Mark(
+                group,
+                applied().toBuilder()
+                        .setTerm(term)
+                        .setIndex(index)
+                        .setHistory(AppliedLogDigest.after(
+                                applied(),
+                                term,
+                                commands.stream().map(Command::getBody).toList()))
+                        .build(),
+                context().roster());
+        var replies = new ArrayList<Reply>(commands.size());
+        try (var pending = new PendingWrites(db)) {
+            for (Command command : commands) {
+                if (pending.isFull()) {
+                    replies.add(DEFERRED);
+                } else if (command.getMachine() == SplitState.SPLIT_STEP) {
+                    Mark before = next;
+                    next = split(command, before, pending, machines);
+                    replies.add(
+                            next.equals(before)
+                                    ? Reply.newBuilder()
+                                            .setNotApplied("it is moving, splitting or has split already")
+                                            .build()
+                                    : Reply.newBuilder()
+                                            .setResult(ByteString.EMPTY)
+                                            .build());
+                } else {
+                    ApplyContext context = next.context;
+                    replies.add(
+                            next.lineage().turnAway(command).orElseGet(() -> run(command, pending, context, machines)));
+                    pending.hold(replies.getLast().getResult().size());
+                }
+            }
+            commit(pending, next);
+        }
+        return replies;
+    }
+
+    private Reply run(Command command, PendingWrites pending, ApplyContext context, MachineRegistry machines) {
+        try (var table = new RocksTable(db, latest, pending, command.getMachine())) {
+            return Reply.newBuilder()
+                    .setResult(machines.get(command.getMachine()).apply(command.getBody(), table, context))
+                    .build();
+        }
+    }
+
+    private Mark split(Command step, Mark before, PendingWrites pending, MachineRegistry machines) {
+        SplitState after = before.lineage().after(step, group, before.applied);
+        var next = new Mark(
+                group, before.applied.toBuilder().setFamily(after.family()).build(), before.context.roster());
+        if (before.lineage().isFrozen() && !after.isFrozen()) {
+            narrow(pending, next.context, machines);
+        }
+        return next;
+    }
+
+    private void narrow(PendingWrites pending, ApplyContext context, MachineRegistry machines) {
+        for (ReplicatedMachine machine : machines.all()) {
+            try (var table = new RocksTable(db, latest, pending, machine.id().value())) {
+                machine.narrow(table, context);
+            }
+        }
+    }
+
+    /**
+     * Makes a child's first state in {@code folder}, and syncs it. The two share their files, so this costs the same at any
+     * size. Returns the entry that it stands at, or nothing if this state was no longer frozen for that child.
+     */
+    public Optional<Applied> seed(ShardId child, Path folder, MachineRegistry machines) throws NotApplied {
+        copyTo(folder);
+        try (var copy = new ReplicaDatabase(child, folder, memory)) {
+            if (!copy.lineage().pending().map(CompletedSplit::child).equals(Optional.of(child))) {
+                return Optional.empty();
+            }
+            copy.beginAt(copy.applied().getFamily().getSeed(), machines);
+            return Optional.of(copy.flush());
+        } catch (DamagedReplicaException e) {
+            throw condemn(e);
+        }
+    }
+
+    /** Makes a state in {@code folder} that shares this one's files. */
+    public void copyTo(Path folder) throws NotApplied {
+        try (var _ = new Still();
+                var checkpoint = Checkpoint.create(db)) {
+            checkpoint.createCheckpoint(folder.toString());
+        } catch (RocksDBException e) {
+            throw condemn(failedWrite(e));
+        }
+    }
+
+    /** Turns a copy of an ancestor's state, which is not in use yet, into the first state of a shard with that range. */
+    public void narrowTo(HashRange range, MachineRegistry machines) {
+        beginAt(SplitState.seedOf(range, applied()), machines);
+    }
+
+    private void beginAt(Applied seed, MachineRegistry machines) {
+        var first = new Mark(group, seed, rosterOf(seed));
+        try (var pending = new PendingWrites(db)) {
+            narrow(pending, first.context, machines);
+            commit(pending, first);
+        }
+    }
+
+    /** Applies an entry that holds one of Ratis's configurations, after which {@code roster} stands. */
+    public void applyConfiguration(long term, long index, ByteString configuration, CommittedMembers roster) {
+        Applied applied = Applied.newBuilder()
+                .setFormat(FORMAT)
+                .setFamily(applied().getFamily())
+                .setTerm(term)
+                .setIndex(index)
+                .setHistory(AppliedLogDigest.after(applied(), term, List.of(configuration)))
+                .setConfiguration(configuration)
+                .setRosterIndex(roster.index())
+                .addAllVoters(print(roster.voters()))
+                .addAllListeners(print(roster.listeners()))
+                .build();
+        try (var pending = new PendingWrites(db)) {
+            commit(pending, new Mark(group, applied, roster));
+        }
+    }
+
+    public <T> T read(int machine, BiFunction<TableView, ApplyContext, T> reader) throws NotApplied {
+        try (var still = new Still();
+                var table = new RocksTable(db, still.reading, null, machine)) {
+            return reader.apply(table, still.at.context);
+        } catch (DamagedReplicaException e) {
+            throw condemn(e);
+        }
+    }
+
+    /** Every key of one consistent state, to be sent to another replica. It keeps this one from closing meanwhile. */
+    public Export export() throws NotApplied {
+        return new Export(new Still());
+    }
+
+    /** Adds keys from another replica's {@link #export} to a state that is not in use yet. */
+    public void load(List<ByteString> keys, List<ByteString> values) {
+        try (var batch = new WriteBatch()) {
+            for (int i = 0; i < keys.size(); i++) {
+                batch.put(keys.get(i).toByteArray(), values.get(i).toByteArray());
+            }
+            db.write(memory.unlogged(), batch);
+        } catch (RocksDBException e) {
+            throw failedWrite(e);
+        }
+    }
+
+    /** Syncs the state, and returns an entry that it is sure to include after a power cut. */
+    public Applied flush() throws NotApplied {
+        try (var still = new Still();
+                var waiting = new FlushOptions().setWaitForFlush(true)) {
+            db.flush(waiting);
+            return still.at.applied;
+        } catch (RocksDBException e) {
+            throw condemn(failedWrite(e));
+        }
+    }
+
+    /** What its rows take in table files, and in memory until they are flushed. It is cheap enough for every command. */
+    public long bytesOfRows() throws NotApplied {
+        try (var _ = new Still()) {
+            // A flush between the two then counts its rows twice, and does not hide them.
+            return db.getLongProperty("rocksdb.size-all-mem-tables")
+                    + db.getLongProperty("rocksdb.live-sst-files-size");
+        } catch (RocksDBException e) {
+            throw new IllegalStateException("RocksDB lacks a property", e);
+        }
+    }
+
+    /** The size of its table files. */
+    public long bytesOnDisk() throws NotApplied {
+        try (var _ = new Still()) {
+            return db.getLiveFilesMetaData().stream()
+                    .mapToLong(LiveFileMetaData::size)
+                    .sum();
+        }
+    }
+
+    /**
+     * Rewrites the table files if any of them holds a deletion, and returns whether it did. A deleted row gives its space
+     * back only when a compaction brings its deletion to it, which otherwise takes further writes. This may take minutes,
+     * so it needs a platform thread. Closing the state cuts it short.
+     */
+    public boolean compactDeletions() throws NotApplied {
+        try (var _ = new Still()) {
+            boolean hasDeletions = db.getLiveFilesMetaData().stream().anyMatch(file -> file.numDeletions() > 0);
+            if (hasDeletions) {
+                db.compactRange(null, null, null, compacting);
+            }
+            return hasDeletions;
+        } catch (RocksDBException e) {
+            if (e.getStatus() != null && e.getStatus().getCode() == Status.Code.Incomplete) {
+                throw new NotApplied("this node's replica of " + group + " is closing");
+            }
+            throw condemn(failedWrite(e));
+        }
+    }
+
+    /** Waits for readers. The applying thread must have stopped. */
+    @Override
+    public void close() {
+        if (compacting.isOwningHandle()) {
+            compacting.setCanceled(true);
+        }
+        handle.writeLock().lock();
+        try {
+            closed = true;
+            db.close();
+            latest.close();
+            compacting.close();
+        } finally {
+            handle.writeLock().unlock();
+        }
+    }
+
+    private synchronized void commit(PendingWrites pending, Mark next) {
+        try {
+            pending.set(APPLIED_KEY, Optional.of(next.applied.toByteString()));
+            pending.commit(memory.unlogged());
+            mark = next;
+        } catch (RocksDBException e) {
+            throw failedWrite(e);
+        }
+    }
+
+    /**
+     * A background compaction or flush reports what it met through the next write.
+     *
+     * @throws OutOfSpaceException if that is all that is wrong
+     */
+    private DamagedReplicaException failedWrite(RocksDBException failure) {
+        if (OutOfSpaceException.isShownBy(failure)) {
+            outOfRoom = true;
+        }
+        return DamagedReplicaException.shownBy(failure, "cannot write the state of " + group);
+    }
+
+    private Mark storedMark() {
+        try {
+            byte[] stored = db.get(APPLIED_KEY);
+            Applied applied = stored == null ? NOTHING_APPLIED : Applied.parseFrom(stored);
+            if (applied.getFormat() != FORMAT) {
+                throw FatalError.stop(group + " was saved by another release, in format " + applied.getFormat(), null);
+            }
+            return new Mark(group, applied, rosterOf(applied));
+        } catch (RocksDBException | InvalidProtocolBufferException e) {
+            throw DamagedReplicaException.shownBy(e, "cannot read the state of " + group);
+        }
+    }
+
+    private static Set<NodeId> parse(List<String> nodes) {
+        return nodes.stream().map(NodeId::parse).collect(Collectors.toSet());
+    }
+
+    private static List<String> print(Set<NodeId> nodes) {
+        return nodes.stream().sorted().map(NodeId::toString).toList();
+    }
+
+    /** A snapshot of the database, and the entry that it stands at. */
+    private final class Still implements AutoCloseable {
+        private final Snapshot snapshot;
+        private final ReadOptions reading;
+        private final Mark at;
+
+        Still() throws NotApplied {
+            handle.readLock().lock();
+            if (closed || damaged || outOfRoom) {
+                handle.readLock().unlock();
+                throw new NotApplied("this node's replica of " + group + (damaged ? " is damaged" : " is closed"));
+            }
+            synchronized (ReplicaDatabase.this) {
+                snapshot = db.getSnapshot();
+                at = mark;
+            }
+            reading = new ReadOptions().setSnapshot(snapshot);
+        }
+
+        @Override
+        public void close() {
+            reading.close();
+            db.releaseSnapshot(snapshot);
+            handle.readLock().unlock();
+        }
+    }
+
+    /** See {@link #export}. One thread owns it. */
+    public final class Export implements AutoCloseable {
+        private final Still still;
+        private final RocksIterator iterator;
+
+        private Export(Still still) {
+            this.still = still;
+            iterator = db.newIterator(still.reading.setFillCache(false));
+            iterator.seekToFirst();
+        }
+
+        public Applied applied() {
+            return still.at.applied;
+        }
+
+        public boolean hasNext() throws NotApplied {
+            try {
+                iterator.status();
+                return iterator.isValid();
+            } catch (RocksDBException e) {
+                throw condemn(DamagedReplicaException.shownBy(e, "cannot export the state of " + group));
+            }
+        }
+
+        public TableView.Entry next() {
+            var entry = new TableView.Entry(unsafeWrap(iterator.key()), unsafeWrap(iterator.value()));
+            iterator.next();
+            return entry;
+        }
+
+        @Override
+        public void close() {
+            iterator.close();
+            still.close();
+        }
+    }
+}

@@ -1,0 +1,121 @@
+package dev.driftwood.replication.state;
+
+import dev.driftwood.base.FileTree;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.rocksdb.BlockBasedTableConfig;
+import org.rocksdb.BloomFilter;
+import org.rocksdb.CompressionType;
+import org.rocksdb.IndexType;
+import org.rocksdb.InfoLogLevel;
+import org.rocksdb.LRUCache;
+import org.rocksdb.NativeLibraryLoader;
+import org.rocksdb.Options;
+import org.rocksdb.RocksDB;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.WriteBufferManager;
+import org.rocksdb.WriteOptions;
+
+/**
+ * The one budget that all of a node's databases share. Write buffers, indexes and filters are all charged to a single
+ * block cache, and indexes are partitioned, so memory does not grow with the number of keys or of replicas.
+ */
+public final class RocksMemoryBudget implements AutoCloseable {
+    /** What one compaction may write before it deletes its inputs: a table file and those below it. */
+    public static final long LARGEST_COMPACTION_BYTES = 192 << 20;
+
+    private static final long WRITE_BUFFER_BYTES = 8 << 20;
+    /** An idle database pins one of these. */
+    private static final long ARENA_BLOCK_BYTES = 64 << 10;
+
+    /** Most commands first ask for a key that is not there, to see whether they are a repeat. */
+    private static final double FILTER_SHARE_OF_WRITE_BUFFER = 1.0 / 128;
+
+    private static final long TABLE_FILE_BYTES = 16 << 20;
+    private static final long DIARY_BYTES = 256 << 10;
+    private static final long MANIFEST_BYTES = 1 << 20;
+    private static final int CACHE_SHARD_BITS = 3;
+    private static final int FILTER_BITS_PER_KEY = 10;
+    private static final int OPEN_FILES_PER_DATABASE = 256;
+
+    static {
+        loadLibraryWithoutLitter();
+    }
+
+    private final LRUCache cache;
+    private final WriteBufferManager writeBuffers;
+    private final BloomFilter filter = new BloomFilter(FILTER_BITS_PER_KEY);
+    private final Options options;
+
+    /** The group's log is the write-ahead log: what a crash takes from the state is applied again. */
+    private final WriteOptions unlogged = new WriteOptions().setDisableWAL(true);
+
+    public RocksMemoryBudget(long bytes) {
+        cache = new LRUCache(bytes, CACHE_SHARD_BITS);
+        writeBuffers = new WriteBufferManager(bytes / 2, cache);
+        var tables = new BlockBasedTableConfig()
+                .setBlockCache(cache)
+                .setFilterPolicy(filter)
+                .setCacheIndexAndFilterBlocks(true)
+                .setIndexType(IndexType.kTwoLevelIndexSearch)
+                .setPartitionFilters(true);
+        options = new Options()
+                .setCreateIfMissing(true)
+                .setTableFormatConfig(tables)
+                .setWriteBufferManager(writeBuffers)
+                .setWriteBufferSize(WRITE_BUFFER_BYTES)
+                .setMemtableWholeKeyFiltering(true)
+                .setMemtablePrefixBloomSizeRatio(FILTER_SHARE_OF_WRITE_BUFFER)
+                .setArenaBlockSize(ARENA_BLOCK_BYTES)
+                .setTargetFileSizeBase(TABLE_FILE_BYTES)
+                .setMaxBytesForLevelBase(4 * TABLE_FILE_BYTES)
+                .setMaxCompactionBytes(LARGEST_COMPACTION_BYTES)
+                .setCompressionType(CompressionType.LZ4_COMPRESSION)
+                .setMaxOpenFiles(OPEN_FILES_PER_DATABASE)
+                .setMaxFileOpeningThreads(1)
+                .setMaxManifestFileSize(MANIFEST_BYTES)
+                .setAllowFAllocate(false)
+                .setAvoidFlushDuringShutdown(true)
+                .setInfoLogLevel(InfoLogLevel.WARN_LEVEL)
+                .setMaxLogFileSize(DIARY_BYTES)
+                .setKeepLogFileNum(2)
+                .setStatsDumpPeriodSec(0)
+                .setStatsPersistPeriodSec(0);
+    }
+
+    public long usedBytes() {
+        return cache.getUsage();
+    }
+
+    RocksDB open(Path folder) throws RocksDBException {
+        return RocksDB.open(options, folder.toString());
+    }
+
+    WriteOptions unlogged() {
+        return unlogged;
+    }
+
+    /** Every database must have been closed. */
+    @Override
+    public void close() {
+        options.close();
+        unlogged.close();
+        filter.close();
+        writeBuffers.close();
+        cache.close();
+    }
+
+    /** RocksDB deletes its unpacked library only at a clean exit, and nodes are often killed. */
+    private static void loadLibraryWithoutLitter() {
+        try {
+            Path folder = Files.createTempDirectory("driftwood-rocksdb");
+            NativeLibraryLoader.getInstance().loadLibrary(folder.toString());
+            RocksDB.loadLibrary();
+            FileTree.delete(folder);
+        } catch (IOException e) {
+            throw new UncheckedIOException("Cannot unpack RocksDB's library into java.io.tmpdir", e);
+        }
+    }
+}

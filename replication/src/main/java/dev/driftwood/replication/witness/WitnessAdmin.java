@@ -1,0 +1,53 @@
+package dev.driftwood.replication.witness;
+
+import com.google.protobuf.BoolValue;
+import com.google.protobuf.Empty;
+import dev.driftwood.base.Deadline;
+import dev.driftwood.net.identity.NodeId;
+import dev.driftwood.net.transport.CallFailed;
+import dev.driftwood.net.transport.ParallelQuery;
+import dev.driftwood.net.transport.Rpc;
+import dev.driftwood.net.transport.TrafficClass;
+import dev.driftwood.net.transport.Transport;
+import dev.driftwood.replication.wire.SilentWitnesses;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Lets an operator, through any node, see which nodes wait for their witnesses and end that wait. A node is asked
+ * directly, because the map's group is often among those that wait.
+ */
+public record WitnessAdmin(Transport transport) {
+    private static final Rpc<Empty, SilentWitnesses> WAITING =
+            Rpc.of("witness.waiting", TrafficClass.CONTROL, Empty.parser(), SilentWitnesses.parser());
+    private static final Rpc<Empty, BoolValue> TRUST =
+            Rpc.of("witness.trust", TrafficClass.CONTROL, Empty.parser(), BoolValue.parser());
+
+    void serve(Witnesses own) {
+        transport.serve(
+                WAITING,
+                (_, _) -> SilentWitnesses.newBuilder()
+                        .addAllNames(
+                                own.waitingFor().map(WitnessWait::silentNames).orElse(List.of()))
+                        .build());
+        transport.serve(TRUST, (_, _) -> BoolValue.of(own.trustDisk()));
+    }
+
+    /** For each of these nodes that answers and is waiting, the names of the witnesses that it waits for. */
+    public Map<NodeId, List<String>> waitingAmong(Collection<NodeId> nodes, Deadline deadline) {
+        var waiting = new HashMap<NodeId, List<String>>();
+        ParallelQuery.<NodeId, SilentWitnesses>of(
+                        nodes, node -> transport.call(node, WAITING, Empty.getDefaultInstance(), deadline))
+                .await(_ -> false, deadline)
+                .forEach((node, silent) -> waiting.put(node, List.copyOf(silent.getNamesList())));
+        waiting.values().removeIf(List::isEmpty);
+        return waiting;
+    }
+
+    /** See {@link WitnessProtocol#trustDisk}. */
+    public boolean trustDiskOf(NodeId node, Deadline deadline) throws CallFailed {
+        return transport.call(node, TRUST, Empty.getDefaultInstance(), deadline).getValue();
+    }
+}

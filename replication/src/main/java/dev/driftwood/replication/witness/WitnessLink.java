@@ -1,0 +1,103 @@
+package dev.driftwood.replication.witness;
+
+import java.time.Duration;
+
+/**
+ * What a {@link ProgressReporter} knows of one witness, or of a node that may become one. At most one testimony is on its
+ * way by each route, so a slow witness is sent fewer and never builds up a queue. Guarded by the reporter's lock.
+ */
+final class WitnessLink {
+    /** A call that takes longer than this may have been dropped, so another route is tried meanwhile. */
+    static final Duration SLOW_AFTER = Duration.ofMillis(800);
+
+    /** A witness that has failed for this long is marked as absent, if that can be done. A shorter outage holds no restart up for long. */
+    static final Duration ABSENT_AFTER = Duration.ofSeconds(30);
+
+    /** A standby is sent the first round after this time, or after {@link #SLOW_AFTER} while it is not answering. */
+    private static final Duration STANDBY_INTERVAL = Duration.ofMillis(3800);
+
+    final Route direct = new Route();
+    final Route relayed = new Route();
+
+    /** The last round that the witness has confirmed. */
+    long confirmed;
+
+    /** Whether its last answer said that it is starved of CPU. It still counts, but is put on standby. */
+    boolean isStarved;
+
+    private long absenceCountsFrom;
+
+    /** One way to reach the witness. */
+    static final class Route {
+        private long sentRound;
+        private long sentAt;
+        private long confirmedRound;
+        private long lastDelay;
+        private boolean isBusy;
+        private boolean isFailing;
+
+        /** Returns whether to send that round now. If so, {@link #finish} must follow. */
+        boolean begin(long round, long now) {
+            if (isBusy || round <= sentRound) {
+                return false;
+            }
+            isBusy = true;
+            sentRound = round;
+            sentAt = now;
+            return true;
+        }
+
+        void finish(boolean wasConfirmed, long now) {
+            confirmedRound = wasConfirmed ? sentRound : confirmedRound;
+            lastDelay = now - sentAt;
+            isBusy = false;
+            isFailing = !wasConfirmed;
+        }
+
+        /** How long the last call took, or the present one has taken if that is longer. */
+        long delay(long now) {
+            return isBusy ? Math.max(lastDelay, now - sentAt) : lastDelay;
+        }
+
+        boolean isIdleAndSound() {
+            return !isFailing && !isBusy;
+        }
+
+        boolean isWorking(long now) {
+            return !isFailing && !(isBusy && now - sentAt > SLOW_AFTER.toNanos());
+        }
+    }
+
+    WitnessLink(long now) {
+        absenceCountsFrom = now;
+    }
+
+    void noteConfirmation(long round, long now) {
+        confirmed = Math.max(confirmed, round);
+        absenceCountsFrom = now;
+    }
+
+    /** A disk without a lease may itself be the one that is cut off. */
+    void excuseAbsenceUntil(long now) {
+        absenceCountsFrom = now;
+    }
+
+    boolean isAbsent(long now) {
+        return direct.isFailing && now - absenceCountsFrom >= ABSENT_AFTER.toNanos();
+    }
+
+    boolean isDueAsStandby(long now) {
+        Duration interval = isAnswering(now) ? STANDBY_INTERVAL : SLOW_AFTER;
+        return now - direct.sentAt >= interval.toNanos();
+    }
+
+    boolean isAnswering(long now) {
+        return confirmed > 0 && direct.isWorking(now);
+    }
+
+    /** The relay is used only while it is needed, so its last answer counts only until a later round goes without it. */
+    boolean isAnsweringByEitherRoute(long now) {
+        return isAnswering(now)
+                || (relayed.confirmedRound > 0 && relayed.confirmedRound >= direct.sentRound && relayed.isWorking(now));
+    }
+}

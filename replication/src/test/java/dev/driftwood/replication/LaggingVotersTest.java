@@ -1,0 +1,86 @@
+package dev.driftwood.replication;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.driftwood.net.identity.NodeId;
+import dev.driftwood.net.transport.Tap;
+import dev.driftwood.replication.TestCluster.Node;
+import dev.driftwood.replication.ratis.RaftReplica;
+import dev.driftwood.replication.replica.Gates;
+import java.nio.file.Path;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A group that could not do without one more voter says so, although all its nodes answer. */
+class LaggingVotersTest {
+    private TestCluster cluster;
+    private Node leader;
+    private Node poor;
+
+    @BeforeEach
+    void start(@TempDir Path folder) throws Exception {
+        cluster = new TestCluster(folder, 3);
+        leader = cluster.node(0);
+        poor = cluster.node(2);
+        cluster.settle();
+        leader.save("first");
+        cluster.runUntil(() -> !poor.localItems().isEmpty() && behind().isEmpty());
+    }
+
+    @AfterEach
+    void stop() {
+        cluster.close();
+    }
+
+    @Test
+    void aVoterThatDoesNotAnswerAnIdleLeaderIsBehind() throws Exception {
+        Gates.shut(poor.replica().orElseThrow());
+
+        cluster.runUntil(() -> behind().equals(Set.of(poor.id())));
+    }
+
+    @Test
+    void aVoterIsBehindWhileItIsSentTheStateAndNotWhileItKeepsUpWithWrites() throws Exception {
+        poor.stop();
+        for (int i = 0; i < 8; i++) {
+            leader.save("large" + " ".repeat(512 << 10));
+        }
+        Gates.compact(leader.replica().orElseThrow());
+        cluster.runUntil(() -> !TestCluster.hasFirstSegment(leader));
+        // It answers all the time, and gets nowhere.
+        var isStuck = new AtomicBoolean(true);
+        poor.start(transport -> Tap.install(
+                transport,
+                RaftReplica.SNAPSHOT,
+                (page, caller, real) -> real.handle(
+                        isStuck.get() ? page.toBuilder().setNumber(0).build() : page, caller)));
+        cluster.publish();
+
+        cluster.runUntil(() -> behind().equals(Set.of(poor.id())));
+
+        isStuck.set(false);
+        cluster.runUntil(() -> {
+            leader.save("more");
+            return leader.leads() && behind().isEmpty();
+        });
+        assertThat(Gates.progress(poor.replica().orElseThrow()).getLastIndex()).isGreaterThan(8);
+    }
+
+    @Test
+    void aVoterSaysThatItsGroupHasNoLeader() {
+        cluster.runUntil(() -> !poor.groups().holding().lacksLeader());
+        Gates.shut(leader.replica().orElseThrow());
+        Gates.shut(cluster.node(1).replica().orElseThrow());
+        Gates.shut(poor.replica().orElseThrow());
+
+        cluster.runUntil(() -> leader.groups().holding().lacksLeader());
+    }
+
+    private Set<NodeId> behind() {
+        return leader.groups().holding().followersBehind();
+    }
+}

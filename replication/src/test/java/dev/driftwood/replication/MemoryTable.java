@@ -1,0 +1,81 @@
+package dev.driftwood.replication;
+
+import com.google.protobuf.ByteString;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.stream.Stream;
+
+/** A table in memory, for tests and simulators that drive a machine without a log or a disk. */
+public final class MemoryTable implements Table {
+    private final NavigableMap<ByteString, ByteString> entries =
+            new ConcurrentSkipListMap<>(ByteString.unsignedLexicographicalComparator());
+    private final Map<MachineId, MemoryTable> others = new HashMap<>();
+
+    private boolean isEntryFull;
+
+    /** From now on each command finds its entry full, and so takes the smallest step that it can. */
+    public void fillEveryEntry() {
+        isEntryFull = true;
+    }
+
+    @Override
+    public boolean isEntryFull() {
+        return isEntryFull;
+    }
+
+    /** An independent table with the same entries, as a snapshot would give. */
+    public MemoryTable copy() {
+        var copy = new MemoryTable();
+        copy.entries.putAll(entries);
+        others.forEach((machine, table) -> copy.others.put(machine, table.copy()));
+        return copy;
+    }
+
+    public int size() {
+        return entries.size();
+    }
+
+    @Override
+    public Optional<ByteString> get(ByteString key) {
+        return Optional.ofNullable(entries.get(key));
+    }
+
+    @Override
+    public Optional<Entry> floor(ByteString key) {
+        return Optional.ofNullable(entries.floorEntry(key)).map(MemoryTable::entry);
+    }
+
+    @Override
+    public Iterable<Entry> scan(ByteString from, ByteString to) {
+        return () -> between(from, to).iterator();
+    }
+
+    @Override
+    public void put(ByteString key, ByteString value) {
+        entries.put(key, value);
+    }
+
+    @Override
+    public void delete(ByteString key) {
+        entries.remove(key);
+    }
+
+    @Override
+    public MemoryTable of(MachineId machine) {
+        return others.computeIfAbsent(machine, _ -> new MemoryTable());
+    }
+
+    private Stream<Entry> between(ByteString from, ByteString to) {
+        var order = ByteString.unsignedLexicographicalComparator();
+        return entries.tailMap(from, true).entrySet().stream()
+                .takeWhile(entry -> to.isEmpty() || order.compare(entry.getKey(), to) < 0)
+                .map(MemoryTable::entry);
+    }
+
+    private static Entry entry(Map.Entry<ByteString, ByteString> entry) {
+        return new Entry(entry.getKey(), entry.getValue());
+    }
+}

@@ -1,0 +1,298 @@
+package dev.driftwood.replication;
+
+import static dev.driftwood.replication.TestCluster.PATIENCE;
+import static dev.driftwood.replication.TestCluster.SHARD;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+
+import com.google.protobuf.ByteString;
+import dev.driftwood.base.Deadline;
+import dev.driftwood.base.FileTree;
+import dev.driftwood.net.transport.CallFailed;
+import dev.driftwood.net.transport.Rpc;
+import dev.driftwood.net.transport.TrafficClass;
+import dev.driftwood.replication.TestCluster.Node;
+import dev.driftwood.replication.map.GroupId;
+import dev.driftwood.replication.map.HashRange;
+import dev.driftwood.replication.map.KeyHash;
+import dev.driftwood.replication.map.ShardId;
+import dev.driftwood.replication.ratis.RaftReplica;
+import dev.driftwood.replication.wire.Copies;
+import dev.driftwood.replication.wire.Revive;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** All three holders of the shard retire, as they do when each is restored from a backup. */
+class RetiredCopiesTest {
+    private static final ShardId CHILD = new ShardId(2);
+    private static final String CHILDS_KEY = Stream.iterate("key", key -> key + "s")
+            .filter(key -> HashRange.ALL.upperHalf().contains(KeyHash.of(key)))
+            .findFirst()
+            .orElseThrow();
+
+    private static final Rpc<Revive, Copies> COPIES =
+            Rpc.of("group.retired-copies", TrafficClass.CONTROL, Revive.parser(), Copies.parser());
+
+    @TempDir
+    Path folder;
+
+    private TestCluster cluster;
+    private Node a;
+    private Node b;
+    private Node c;
+
+    @BeforeEach
+    void start() throws IOException, GroupFailure {
+        cluster = new TestCluster(folder, 3);
+        a = cluster.node(0);
+        b = cluster.node(1);
+        c = cluster.node(2);
+        cluster.settle();
+        raiseChildsKey(a);
+    }
+
+    @AfterEach
+    void stop() {
+        cluster.close();
+    }
+
+    @Test
+    void theShardCarriesOnFromTheNewestCopyAndOnlyOnce() throws Exception {
+        a.save("first");
+        c.stop();
+        a.save("second");
+        cluster.retire(a, b, c);
+
+        assertThat(revive()).containsExactly(SHARD);
+
+        Node heir = holderOf(SHARD);
+        heir.save("later");
+        assertThat(revive()).as("asked again, before the map has heard").isEmpty();
+        heir.stop();
+        assertThatThrownBy(() -> c.groups().revive(Set.of("n0", "n1", "n2"), Deadline.after(PATIENCE)))
+                .as("asked again while that node is down")
+                .isInstanceOf(NotApplied.class);
+        heir.start();
+        cluster.want(a, b, c);
+        cluster.settle();
+        assertThat(c.items()).containsOnly("first", "second", "later");
+    }
+
+    @Test
+    void aShardThatWasFrozenForASplitKeepsTheKeysOfAChildThatNobodyHadSeeded() throws Exception {
+        for (Node node : List.of(a, b, c)) {
+            node.tap(RaftReplica.MESSAGE, (request, caller, real) -> {
+                if (request.getProgress().getGroup() == CHILD.value()) {
+                    throw new CallFailed.Refused("cut off");
+                }
+                return real.handle(request, caller);
+            });
+        }
+        a.groups().split(SHARD, Deadline.after(PATIENCE));
+        cluster.close();
+        for (Node node : List.of(a, b, c)) {
+            FileTree.delete(node.shardFolder().resolveSibling(Integer.toString(CHILD.value())));
+        }
+        cluster.retire(a, b, c);
+
+        var revival = new FutureTask<>(this::revive);
+        Thread.startVirtualThread(revival);
+        cluster.runUntil(() -> !splits().isEmpty());
+        cluster.hearOf(splits().getFirst());
+
+        assertThat(revival.get()).containsExactly(SHARD, CHILD);
+        assertThat(raiseChildsKey(holderOf(CHILD))).isEqualTo("2");
+    }
+
+    @Test
+    void copiesFromBeforeASplitStillHaveTheChildsKeys() throws Exception {
+        cluster.runUntil(() -> c.replica()
+                .orElseThrow()
+                .context()
+                .equals(a.replica().orElseThrow().context()));
+        c.stop();
+        a.groups().split(SHARD, Deadline.after(PATIENCE));
+        cluster.runUntil(() -> !splits().isEmpty());
+        cluster.hearOf(splits().getFirst());
+        cluster.retire(a, b, c);
+        FileTree.delete(a.folder.resolve("retired"));
+        FileTree.delete(b.folder.resolve("retired"));
+
+        assertThat(revive()).containsExactly(SHARD, CHILD);
+
+        assertThat(raiseChildsKey(c)).isEqualTo("2");
+    }
+
+    @Test
+    void aNewcomerThatHasMoreThanTheRetiredCopiesKeepsIt() throws Exception {
+        a.save("first");
+        Path ofB = backUp(b);
+        Path ofC = backUp(c);
+        cluster.retire(a);
+        a.holdsItsFiles = false;
+        cluster.want(b, c, a);
+        b.save("second");
+        cluster.runUntil(() -> a.localItems().contains("second"));
+        cluster.retire(b, c);
+        putInRetired(b, ofB);
+        putInRetired(c, ofC);
+
+        assertThat(revive()).containsExactly(SHARD);
+
+        cluster.runUntil(() -> Stream.of(a, b, c).anyMatch(Node::leads));
+        assertThat(Stream.of(a, b, c)
+                        .filter(Node::leads)
+                        .findAny()
+                        .orElseThrow()
+                        .items())
+                .containsOnly("first", "second");
+    }
+
+    /** While the map's group is down, the map has no successor to wait for. Here it has given up on that one. */
+    @Test
+    void aRunningNodeThatFailsToSayWhatItHasIsNotTakenToHaveNothing() throws Exception {
+        a.save("first");
+        Path backup = backUp(c);
+        a.save("second");
+        cluster.runUntil(() -> a.localItems().contains("second"));
+        a.isDeclaredLost = true;
+        cluster.retire(a, b, c);
+        FileTree.delete(b.folder.resolve("retired"));
+        putInRetired(c, backup);
+        var fails = new AtomicBoolean(true);
+        a.tap(COPIES, (request, caller, real) -> {
+            if (fails.get() && request.getFromRetiredCount() > 0) {
+                throw new IOException("the disk is too slow");
+            }
+            return real.handle(request, caller);
+        });
+
+        assertThatThrownBy(this::revive).isInstanceOf(NotApplied.class);
+
+        fails.set(false);
+        assertThat(revive()).containsExactly(SHARD);
+        assertThat(a.items()).containsOnly("first", "second");
+    }
+
+    @Test
+    void aChildIsNotBornAgainFromAnOldParentWhileItsOwnHolderMayReturn() throws Exception {
+        a.save("first");
+        Path beforeTheSplit = backUp(c);
+        a.groups().split(SHARD, Deadline.after(PATIENCE));
+        cluster.runUntil(() -> !splits().isEmpty());
+        cluster.hearOf(splits().getFirst());
+        assertThat(raiseChildsKey(a)).isEqualTo("2");
+        cluster.runUntil(() -> Stream.of(a, b, c)
+                        .map(node -> node.replica(CHILD).map(Replica::context))
+                        .distinct()
+                        .count()
+                == 1);
+        Node d = cluster.startAnother();
+        cluster.want(b, c, d);
+        cluster.settle();
+        cluster.retire(a, b, c, d);
+        FileTree.delete(b.folder.resolve("retired"));
+        FileTree.delete(d.folder.resolve("retired"));
+        putInRetired(c, beforeTheSplit);
+        a.stop();
+        Set<String> names = Set.of("n0", "n1", "n2", "n3");
+
+        assertThatThrownBy(() -> c.groups().revive(names, Deadline.after(PATIENCE)))
+                .isInstanceOf(NotApplied.class);
+
+        a.start();
+        await().atMost(PATIENCE)
+                .ignoreExceptionsInstanceOf(CallFailed.class)
+                .untilAsserted(() -> c.call(a, COPIES, Revive.getDefaultInstance()));
+        assertThat(c.groups().revive(names, Deadline.after(PATIENCE))).containsExactly(SHARD, CHILD);
+        assertThat(raiseChildsKey(a)).isEqualTo("3");
+    }
+
+    /** A map that has been restored too may not know where the shard has moved. */
+    @Test
+    void noCopyIsTakenWhileANodeIsSilentThatNobodyHasGivenUp() throws Exception {
+        Node stranger = cluster.startAnother();
+        cluster.retire(a, b, c);
+        stranger.stop();
+
+        assertThatThrownBy(this::revive).isInstanceOf(NotApplied.class);
+
+        assertThat(c.groups().revive(Set.of("n0", "n1", "n2", "n3"), Deadline.after(PATIENCE)))
+                .containsExactly(SHARD);
+    }
+
+    @Test
+    void aCrashWhileACopyIsBeingTakenLosesNothing() throws Exception {
+        a.save("first");
+        cluster.retire(a, b, c);
+        FileTree.delete(b.folder.resolve("retired"));
+        FileTree.delete(c.folder.resolve("retired"));
+        a.stop();
+        OldDisksTest.copy(a.folder.resolve("retired/groups/" + SHARD.value()), a.shardFolder());
+        try (var files = Files.walk(a.shardFolder())) {
+            Files.delete(files.filter(file -> file.getFileName().toString().startsWith("log_inprogress_"))
+                    .findAny()
+                    .orElseThrow());
+        }
+        a.start();
+        cluster.runUntil(() -> a.replica().isPresent());
+
+        assertThat(revive()).containsExactly(SHARD);
+
+        assertThat(a.items()).containsOnly("first");
+    }
+
+    /** The copy has all that has been saved. */
+    private Path backUp(Node node) throws IOException, NotApplied {
+        List<String> saved = node.items();
+        cluster.runUntil(() -> node.localItems().containsAll(saved));
+        node.stop();
+        Path backup = OldDisksTest.copy(
+                node.shardFolder().resolveSibling(""),
+                folder.resolve("backup-" + node.id().name()));
+        node.start();
+        cluster.settle();
+        return backup;
+    }
+
+    private static void putInRetired(Node node, Path backup) throws IOException {
+        FileTree.delete(node.folder.resolve("retired/groups"));
+        Files.move(backup, node.folder.resolve("retired/groups"));
+    }
+
+    private List<GroupId> revive() throws NotApplied {
+        return c.groups().revive(Set.of("n0", "n1", "n2"), Deadline.after(PATIENCE));
+    }
+
+    private List<CompletedSplit> splits() {
+        return Stream.of(a, b, c)
+                .flatMap(node -> node.replica().stream())
+                .flatMap(replica -> replica.splits().stream())
+                .toList();
+    }
+
+    private Node holderOf(ShardId shard) {
+        return Stream.of(a, b, c)
+                .filter(node -> node.replica(shard).isPresent())
+                .findAny()
+                .orElseThrow();
+    }
+
+    private static String raiseChildsKey(Node through) throws GroupFailure {
+        ByteString key = ByteString.copyFromUtf8(CHILDS_KEY);
+        return through.groups()
+                .propose(KeyHash.of(CHILDS_KEY), Tallies.ID, key, Deadline.after(PATIENCE))
+                .toStringUtf8();
+    }
+}

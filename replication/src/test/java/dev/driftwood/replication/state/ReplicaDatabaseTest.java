@@ -1,0 +1,309 @@
+package dev.driftwood.replication.state;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
+import static org.awaitility.Awaitility.await;
+
+import com.google.protobuf.ByteString;
+import dev.driftwood.replication.ApplyContext;
+import dev.driftwood.replication.MachineId;
+import dev.driftwood.replication.MemoryTable;
+import dev.driftwood.replication.NotApplied;
+import dev.driftwood.replication.ReplicatedMachine;
+import dev.driftwood.replication.Table;
+import dev.driftwood.replication.TableView;
+import dev.driftwood.replication.map.GroupId;
+import dev.driftwood.replication.wire.Command;
+import dev.driftwood.replication.wire.Reply;
+import dev.driftwood.testing.ExpectedToFail;
+import java.io.IOException;
+import java.io.RandomAccessFile;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Random;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class ReplicaDatabaseTest {
+    private static final byte[] ALPHABET = {0, 1, (byte) 0x80, (byte) 0xff};
+
+    @TempDir
+    Path folder;
+
+    private final RocksMemoryBudget memory = new RocksMemoryBudget(8 << 20);
+    private final MachineRegistry machines = new MachineRegistry();
+
+    ReplicaDatabaseTest() {
+        for (int id : List.of(1, 2, 254)) {
+            machines.register(new Scribbler(new MachineId(id)));
+        }
+    }
+
+    @AfterEach
+    void freeMemory() {
+        memory.close();
+    }
+
+    @Test
+    void eachMachineSeesJustWhatATableOfItsOwnInMemoryWouldShow() throws Exception {
+        var random = new Random(7);
+        List<Integer> ids = List.of(1, 2, 254);
+        List<MemoryTable> models = List.of(new MemoryTable(), new MemoryTable(), new MemoryTable());
+        try (var state = new ReplicaDatabase(GroupId.MAP, folder, memory)) {
+            for (int index = 0; index < 500; index++) {
+                var commands = new ArrayList<Command>();
+                var expected = new ArrayList<ByteString>();
+                for (int i = random.nextInt(5); i >= 0; i--) {
+                    int which = random.nextInt(ids.size());
+                    commands.add(command(ids.get(which), random.nextInt()));
+                    expected.add(machines.get(ids.get(which))
+                            .apply(commands.getLast().getBody(), models.get(which), state.context()));
+                }
+                assertThat(state.apply(1, index, commands, machines))
+                        .map(Reply::getResult)
+                        .isEqualTo(expected);
+
+                int which = random.nextInt(ids.size());
+                long seed = random.nextLong();
+                String seen = state.read(ids.get(which), (view, _) -> look(view, new Random(seed)));
+                assertThat(seen).isEqualTo(look(models.get(which), new Random(seed)));
+                if (index % 100 == 50) {
+                    state.flush();
+                }
+            }
+        }
+    }
+
+    @Test
+    void whatSurvivesACrashIsTheStateAfterTheEntryThatItNames() throws Exception {
+        List<TableView.Entry> flushed;
+        try (var state = new ReplicaDatabase(GroupId.MAP, folder, memory)) {
+            state.apply(1, 0, List.of(command(1, 1), command(1, 2)), machines);
+            assertThat(state.flush().getIndex()).isZero();
+            flushed = state.read(1, (view, _) -> everything(view));
+            state.apply(1, 1, List.of(command(1, 3), command(1, 4)), machines);
+            List<TableView.Entry> later = state.read(1, (view, _) -> everything(view));
+            assertThat(later).isNotEqualTo(flushed);
+        }
+        try (var state = new ReplicaDatabase(GroupId.MAP, folder, memory)) {
+            List<TableView.Entry> found = state.read(1, (view, _) -> everything(view));
+            assertThat(state.context().index()).isZero();
+            assertThat(found).isEqualTo(flushed);
+        }
+    }
+
+    @Test
+    void aReaderDoesNotSeeEntriesThatAreAppliedWhileItRuns() throws Exception {
+        try (var state = new ReplicaDatabase(GroupId.MAP, folder, memory)) {
+            state.read(1, (view, context) -> {
+                state.apply(1, 0, List.of(command(1, 1), command(1, 2)), machines);
+                assertThat(everything(view)).isEmpty();
+                return assertThat(context.index()).isEqualTo(-1);
+            });
+        }
+    }
+
+    @Test
+    void deletedRowsGiveTheirSpaceBackWithoutFurtherWrites() throws Exception {
+        machines.register(new BulkWriter(new MachineId(3)));
+        try (var state = new ReplicaDatabase(GroupId.MAP, folder, memory)) {
+            // So many files make RocksDB move the rows below its first level, as any real state has them.
+            int index = 0;
+            while (index < 4) {
+                state.apply(1, index, List.of(command(3, index + 1)), machines);
+                index++;
+                state.flush();
+            }
+            await().atMost(Duration.ofMinutes(1)).until(() -> state.bytesOnDisk() < 2 * BulkWriter.BYTES);
+            assertThat(state.compactDeletions()).isFalse();
+
+            state.apply(1, index, List.of(command(3, 0)), machines);
+            state.flush();
+            assertThat(state.bytesOnDisk()).isGreaterThan(BulkWriter.BYTES);
+
+            assertThat(state.compactDeletions()).isTrue();
+            assertThat(state.bytesOnDisk()).isLessThan(BulkWriter.BYTES / 10);
+        }
+    }
+
+    @Test
+    void anEntryOfSmallCommandsWithLargeRepliesHoldsLittleAndDefersTheRest() throws Exception {
+        machines.register(new Counter(new MachineId(3), 1 << 20, 0));
+        try (var state = new ReplicaDatabase(GroupId.MAP, folder, memory)) {
+            List<Reply> replies = state.apply(1, 0, Collections.nCopies(100, command(3, 0)), machines);
+
+            assertThat(replies.subList(0, 4)).allMatch(Reply::hasResult);
+            assertThat(replies.subList(4, 100)).allMatch(Reply::getDeferred);
+            assertThat(state.<Integer>read(3, (view, _) -> Counter.countIn(view)))
+                    .isEqualTo(4);
+        }
+    }
+
+    @Test
+    void aReplicaThatHasRestartedDefersTheSameCommandsAsOneThatHasNot() throws Exception {
+        machines.register(new Counter(new MachineId(3), 0, 100_000));
+        List<Command> commands = Collections.nCopies(100, command(3, 0));
+        List<Reply> expected;
+        try (var state = new ReplicaDatabase(GroupId.MAP, folder, memory)) {
+            state.apply(1, 0, commands, machines);
+            state.flush();
+            expected = state.apply(1, 1, commands, machines);
+        }
+        try (var state = new ReplicaDatabase(GroupId.MAP, folder, memory)) {
+            assertThat(state.apply(1, 1, commands, machines)).isEqualTo(expected);
+        }
+        assertThat(expected)
+                .filteredOn(Reply::hasResult)
+                .hasSizeBetween(1, (int) PendingWrites.FULL_BYTES / 100_000 + 1);
+    }
+
+    @Test
+    void misuseIsAnExceptionRatherThanACrashOfTheProcess() throws Exception {
+        var state = new ReplicaDatabase(GroupId.MAP, folder, memory);
+        TableView kept = state.read(1, (view, _) -> view);
+        state.close();
+
+        assertThatThrownBy(() -> kept.get(ByteString.EMPTY)).isInstanceOf(IllegalStateException.class);
+        assertThatThrownBy(() -> state.read(1, (view, _) -> everything(view))).isInstanceOf(NotApplied.class);
+    }
+
+    @Test
+    void aFlippedByteIsNeverRead() throws Exception {
+        try (var state = new ReplicaDatabase(GroupId.MAP, folder, memory)) {
+            state.apply(1, 0, List.of(command(1, 1), command(1, 2)), machines);
+            state.flush();
+        }
+        flipABit(20);
+        assertThatThrownBy(() -> new ReplicaDatabase(GroupId.MAP, folder, memory))
+                .isInstanceOf(DamagedReplicaException.class);
+    }
+
+    @Test
+    @ExpectedToFail(issue = "Damage to rows that nobody reads goes unnoticed", with = "what a restart finds")
+    void oneAmongRowsThatNobodyReadsIsFoundToo() throws Exception {
+        machines.register(new BulkWriter(new MachineId(3)));
+        machines.register(new BulkWriter(new MachineId(4)));
+        try (var state = new ReplicaDatabase(GroupId.MAP, folder, memory)) {
+            state.apply(1, 0, List.of(command(3, 1), command(4, 2)), machines);
+            state.flush();
+        }
+        flipABit(BulkWriter.BYTES * 3 / 2);
+
+        assertThat(catchThrowable(() -> new ReplicaDatabase(GroupId.MAP, folder, memory).close()))
+                .as("what a restart finds")
+                .isInstanceOf(DamagedReplicaException.class);
+    }
+
+    private void flipABit(long position) throws IOException {
+        try (var tables = Files.newDirectoryStream(folder, "*.sst");
+                var table = new RandomAccessFile(tables.iterator().next().toFile(), "rw")) {
+            table.seek(position);
+            int original = table.read();
+            table.seek(position);
+            table.write(original ^ 1);
+        }
+    }
+
+    private static Command command(int machine, int seed) {
+        return Command.newBuilder()
+                .setMachine(machine)
+                .setBody(ByteString.copyFromUtf8(Integer.toString(seed)))
+                .build();
+    }
+
+    private static List<TableView.Entry> everything(TableView view) {
+        var entries = new ArrayList<TableView.Entry>();
+        view.scanPrefix(ByteString.EMPTY).forEach(entries::add);
+        return entries;
+    }
+
+    private static String look(TableView view, Random random) {
+        var seen = new ArrayList<Object>();
+        seen.add(view.get(key(random)).map(ByteString::toStringUtf8));
+        seen.add(view.floor(key(random)).map(entry -> entry.value().toStringUtf8()));
+        view.scan(key(random), key(random))
+                .forEach(entry -> seen.add(entry.value().toStringUtf8()));
+        view.scanPrefix(key(random)).forEach(entry -> seen.add(entry.key().size()));
+        return seen.toString();
+    }
+
+    private static ByteString key(Random random) {
+        byte[] key = new byte[random.nextInt(4)];
+        for (int i = 0; i < key.length; i++) {
+            key[i] = ALPHABET[random.nextInt(ALPHABET.length)];
+        }
+        return ByteString.copyFrom(key);
+    }
+
+    /** Counts its commands. Each has a reply and writes a new row, of these sizes. */
+    private record Counter(MachineId id, int replyBytes, int rowBytes) implements ReplicatedMachine {
+        static int countIn(TableView view) {
+            return view.get(ByteString.EMPTY)
+                    .map(count -> Integer.parseInt(count.toStringUtf8()))
+                    .orElse(0);
+        }
+
+        @Override
+        public ByteString apply(ByteString command, Table state, ApplyContext context) {
+            ByteString count = ByteString.copyFromUtf8(Integer.toString(countIn(state) + 1));
+            state.put(ByteString.EMPTY, count);
+            state.put(count, ByteString.copyFrom(new byte[rowBytes]));
+            return ByteString.copyFrom(new byte[replyBytes]);
+        }
+
+        @Override
+        public ByteString query(ByteString query, TableView state, ApplyContext context) {
+            return query;
+        }
+    }
+
+    /** Fills one row with noise from the seed in its command, or deletes that row if the seed is 0. */
+    private record BulkWriter(MachineId id) implements ReplicatedMachine {
+        static final int BYTES = 1 << 20;
+
+        @Override
+        public ByteString apply(ByteString command, Table state, ApplyContext context) {
+            int seed = Integer.parseInt(command.toStringUtf8());
+            byte[] noise = new byte[BYTES];
+            new Random(seed).nextBytes(noise);
+            if (seed == 0) {
+                state.delete(ByteString.EMPTY);
+            } else {
+                state.put(ByteString.EMPTY, ByteString.copyFrom(noise));
+            }
+            return ByteString.EMPTY;
+        }
+
+        @Override
+        public ByteString query(ByteString query, TableView state, ApplyContext context) {
+            return query;
+        }
+    }
+
+    /** Writes at random, from the seed in its command, and reports what it can then see. */
+    private record Scribbler(MachineId id) implements ReplicatedMachine {
+        @Override
+        public ByteString apply(ByteString command, Table state, ApplyContext context) {
+            var random = new Random(Integer.parseInt(command.toStringUtf8()));
+            state.delete(key(random));
+            if (random.nextInt(10) == 0) {
+                state.scanPrefix(key(random)).forEach(entry -> state.delete(entry.key()));
+            }
+            for (int i = 0; i < 3; i++) {
+                state.put(key(random), ByteString.copyFromUtf8("v" + random.nextInt()));
+            }
+            return ByteString.copyFromUtf8(look(state, random));
+        }
+
+        @Override
+        public ByteString query(ByteString query, TableView state, ApplyContext context) {
+            return query;
+        }
+    }
+}

@@ -1,0 +1,41 @@
+package dev.driftwood.replication.witness;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class DoubleBufferedFileTest {
+    @Test
+    void aFileThatAPowerCutLeftShortKeepsItsValue(@TempDir Path folder) throws Exception {
+        Path path = folder.resolve("register");
+        new DoubleBufferedFile(path).write(new byte[] {7});
+        Files.write(path, Arrays.copyOf(Files.readAllBytes(path), 40_960));
+
+        assertThat(new DoubleBufferedFile(path).value()).contains(new byte[] {7});
+    }
+
+    @Test
+    void aWriteThatIsTornAnywhereLeavesTheValueBeforeIt(@TempDir Path folder) throws Exception {
+        Path path = folder.resolve("register");
+        var doubleBufferedFile = new DoubleBufferedFile(path);
+        assertThat(doubleBufferedFile.value()).isEmpty();
+        doubleBufferedFile.write(new byte[] {1, 1, 1, 1});
+        doubleBufferedFile.write(new byte[] {2});
+        byte[] before = Files.readAllBytes(path);
+        doubleBufferedFile.write(new byte[] {3, 3});
+        byte[] after = Files.readAllBytes(path);
+
+        byte[] torn = before.clone();
+        for (int i = Arrays.mismatch(torn, after); i >= 0; i = Arrays.mismatch(torn, after)) {
+            Files.write(path, torn);
+            assertThat(new DoubleBufferedFile(path).value()).contains(new byte[] {2});
+            torn[i] = after[i];
+        }
+        Files.write(path, torn);
+        assertThat(new DoubleBufferedFile(path).value()).contains(new byte[] {3, 3});
+    }
+}

@@ -1,0 +1,84 @@
+package dev.driftwood.store.file;
+
+import static java.nio.file.StandardOpenOption.CREATE_NEW;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import dev.driftwood.base.Deadline;
+import java.io.EOFException;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.function.Supplier;
+
+/**
+ * A file in the making: its content, and then its {@link BlockChecksums}. One thread appends, and any may read. Closing it
+ * deletes it, though not what a {@link BlobStore} has sealed from it.
+ */
+public final class PartialFile implements AutoCloseable {
+    private final Path path;
+    private final DiskSpace space;
+    private final FileSyncs syncs;
+    private final FileChannel channel;
+    private long length;
+
+    PartialFile(Path path, DiskSpace space, FileSyncs syncs) throws IOException {
+        this.path = path;
+        this.space = space;
+        this.syncs = syncs;
+        this.channel = FileChannel.open(path, CREATE_NEW, WRITE);
+    }
+
+    /** Leaves the buffer's position where it is. */
+    public void append(ByteBuffer bytes) throws IOException {
+        space.write(channel, bytes.duplicate(), length);
+        length += bytes.remaining();
+    }
+
+    /**
+     * The same for a request, which must end in time even if the disk has stalled.
+     *
+     * @throws DiskTooSlowException after which this draft may only be closed
+     */
+    public void append(ByteBuffer bytes, Supplier<Deadline> patience) throws IOException {
+        ByteBuffer own = bytes.duplicate();
+        var _ = DiskWriters.run(
+                () -> {
+                    append(own);
+                    return own;
+                },
+                patience,
+                _ -> {});
+    }
+
+    /** Fills {@code into}, unchecked. It has a channel of its own, because an interrupt closes the one in use. */
+    public void read(long position, ByteBuffer into) throws IOException {
+        try (FileChannel source = FileChannel.open(path).position(position)) {
+            while (into.hasRemaining()) {
+                if (source.read(into) < 0) {
+                    throw new EOFException(path + " was cut short");
+                }
+            }
+        }
+    }
+
+    /** Call with each range that was appended, if the draft will be sealed here. */
+    public void syncIfDue(long position, int length) throws IOException {
+        syncs.syncIfDue(path, position, length);
+    }
+
+    FileSyncs syncs() {
+        return syncs;
+    }
+
+    Path path() {
+        return path;
+    }
+
+    @Override
+    public void close() throws IOException {
+        channel.close();
+        Files.deleteIfExists(path);
+    }
+}

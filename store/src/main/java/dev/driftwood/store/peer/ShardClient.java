@@ -1,0 +1,254 @@
+package dev.driftwood.store.peer;
+
+import static java.util.stream.Collectors.toSet;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.Parser;
+import dev.driftwood.base.Deadline;
+import dev.driftwood.net.identity.NodeId;
+import dev.driftwood.replication.ApplyContext;
+import dev.driftwood.replication.CommittedMembers;
+import dev.driftwood.replication.Groups;
+import dev.driftwood.replication.NotApplied;
+import dev.driftwood.replication.OutcomeUnknown;
+import dev.driftwood.replication.QueryTarget;
+import dev.driftwood.replication.RecoveryEpoch;
+import dev.driftwood.replication.Replica;
+import dev.driftwood.replication.map.ClusterMap;
+import dev.driftwood.replication.map.GroupRecipient;
+import dev.driftwood.replication.map.HashRange;
+import dev.driftwood.replication.map.KeyHash;
+import dev.driftwood.replication.map.MapCache;
+import dev.driftwood.replication.map.ShardId;
+import dev.driftwood.store.object.MultipartId;
+import dev.driftwood.store.object.StoreException;
+import dev.driftwood.store.object.WriteResult;
+import dev.driftwood.store.shard.ObjectMachine;
+import dev.driftwood.store.shard.Orphans;
+import dev.driftwood.store.shard.ShardView;
+import dev.driftwood.store.shard.WriteCommands;
+import dev.driftwood.store.shard.WriteResultCodec;
+import dev.driftwood.store.wire.Applied;
+import dev.driftwood.store.wire.BucketSighting;
+import dev.driftwood.store.wire.Command;
+import dev.driftwood.store.wire.Locate;
+import dev.driftwood.store.wire.Located;
+import dev.driftwood.store.wire.Query;
+import dev.driftwood.store.wire.Scan;
+import dev.driftwood.store.wire.Scanned;
+import dev.driftwood.store.wire.SegmentRevision;
+import dev.driftwood.store.wire.ShardStatus;
+import dev.driftwood.store.wire.StoredFile;
+import dev.driftwood.store.wire.Ticket;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.BiFunction;
+import java.util.stream.Gatherers;
+
+/** Every shard's {@link ObjectMachine}, in its own terms. Queries are linearizable, and tried until their deadline. */
+public final class ShardClient {
+    private static final Duration RETRY_PAUSE = Duration.ofMillis(50);
+    private static final int FENCES_AT_ONCE = 32;
+
+    private final Groups groups;
+    private final MapCache maps;
+    private final BucketIds buckets;
+
+    /** All three are of one state. */
+    public record Status(long clock, CommittedMembers roster, HashRange range) {}
+
+    public ShardClient(Groups groups, MapCache maps, BucketIds buckets) {
+        this.groups = groups;
+        this.maps = maps;
+        this.buckets = buckets;
+    }
+
+    /** By this node's map, which may not have heard of a split. Good for guesses and messages: calls go by the hash. */
+    public ShardId of(KeyHash key) {
+        return maps.current().shardFor(key);
+    }
+
+    public ShardId of(Ticket file) {
+        return of(new KeyHash(file.getKeyHash()));
+    }
+
+    public boolean areKnown() {
+        return maps.current().isFounded();
+    }
+
+    public HashRange rangeAround(KeyHash key) {
+        return maps.current().rangeAround(key);
+    }
+
+    public List<HashRange> ranges() {
+        ClusterMap map = maps.current();
+        return map.shards().stream()
+                .map(shard -> map.rangeAround(new KeyHash(shard.firstHash())))
+                .toList();
+    }
+
+    public Applied propose(GroupRecipient to, Command command, Deadline deadline) throws NotApplied, OutcomeUnknown {
+        return parse(groups.propose(to, ObjectMachine.ID, command.toByteString(), deadline), Applied.parser());
+    }
+
+    /** Returns once every shard refuses the writes that an earlier revision of the segment admitted. */
+    public void fence(SegmentRevision least, Deadline deadline) {
+        Command command = Command.newBuilder().setFence(least).build();
+        ranges().stream()
+                .gather(Gatherers.mapConcurrent(FENCES_AT_ONCE, range -> proposeThroughout(range, command, deadline)))
+                .forEach(_ -> {});
+    }
+
+    /** Each shard says where its keys end, so none is missed even if this node's map has not heard of a split. */
+    private HashRange proposeThroughout(HashRange range, Command command, Deadline deadline) {
+        var next = new KeyHash(range.first());
+        while (true) {
+            try {
+                long last = propose(next, command, deadline).getLastHash();
+                if (last >= range.last()) {
+                    return range;
+                }
+                next = new KeyHash(last + 1);
+            } catch (NotApplied | OutcomeUnknown failure) {
+                if (!deadline.pause(RETRY_PAUSE)) {
+                    throw unavailable(next, failure);
+                }
+            }
+        }
+    }
+
+    public Located locate(KeyHash key, Locate locate, Deadline deadline) {
+        return locate(key, QueryTarget.QUICKEST, locate, deadline);
+    }
+
+    /** Each holder gets its share of these, so each counts for all of them. */
+    public Located locateAtAnyHolder(KeyHash key, Locate locate, Deadline deadline) {
+        int callers = locate.getCallers() * maps.current().holders(of(key)).size();
+        return locate(
+                key,
+                QueryTarget.ANY_REPLICA,
+                locate.toBuilder().setCallers(callers).build(),
+                deadline);
+    }
+
+    private Located locate(KeyHash key, QueryTarget by, Locate locate, Deadline deadline) {
+        Located located = query(key, by, Query.newBuilder().setLocate(locate), Located.parser(), deadline);
+        boolean isOrphan = located.getMayBeOrphan()
+                && Orphans.isHidden(
+                        located.getVersion(), buckets.sight(BucketIds.bucketOf(locate.getName()), deadline));
+        return isOrphan ? located.toBuilder().clearVersion().clearExtents().build() : located;
+    }
+
+    public Scanned scan(KeyHash key, Scan scan, Deadline deadline) {
+        Scanned scanned = query(key, Query.newBuilder().setScan(scan), Scanned.parser(), deadline);
+        if (!scanned.getNeedsBucket()) {
+            return scanned;
+        }
+        BucketSighting bucket = buckets.sight(BucketIds.bucketOf(scan.getPrefix()), deadline);
+        return scan(key, scan.toBuilder().setBucket(bucket).build(), deadline);
+    }
+
+    /** Empty unless a version that is still kept reads from this file. */
+    public Optional<StoredFile> fileNamed(Ticket file, Deadline deadline) {
+        Query.Builder query = Query.newBuilder().setFileNamed(file);
+        return Optional.of(query(new KeyHash(file.getKeyHash()), query, StoredFile.parser(), deadline))
+                .filter(StoredFile::hasTicket);
+    }
+
+    public Optional<WriteResult> endOf(MultipartId upload, Deadline deadline) {
+        Query.Builder query = Query.newBuilder().setEndOfMultipart(WriteCommands.ticketOf(upload));
+        Applied end = query(upload.key(), query, Applied.parser(), deadline);
+        return end.hasResult() ? Optional.of(WriteResultCodec.decode(end.getResult())) : Optional.empty();
+    }
+
+    public Status status(KeyHash key, Deadline deadline) {
+        ShardStatus status = query(key, Query.newBuilder().setStatus(true), ShardStatus.parser(), deadline);
+        return new Status(
+                status.getClock(),
+                new CommittedMembers(
+                        status.getRosterIndex(), ids(status.getVotersList()), ids(status.getListenersList())),
+                new HashRange(status.getFirstHash(), status.getLastHash()));
+    }
+
+    /** The shards that have a replica running on this node. */
+    public Set<ShardId> here() {
+        return groups.replicas().stream()
+                .map(Replica::group)
+                .filter(ShardId.class::isInstance)
+                .map(ShardId.class::cast)
+                .collect(toSet());
+    }
+
+    /** How far this node's replica has applied its log, or -1. It costs no read of the table. */
+    public long appliedHere(ShardId shard) {
+        return groups.replica(shard).map(replica -> replica.context().index()).orElse(-1L);
+    }
+
+    public boolean isHere(ShardId shard) {
+        return groups.replica(shard).isPresent();
+    }
+
+    public boolean isHere(KeyHash key) {
+        return isHere(of(key));
+    }
+
+    /** See {@link Groups#noteHeadway}. */
+    public void noteHeadway(long bytesToCheck) {
+        groups.noteHeadway(bytesToCheck);
+    }
+
+    public boolean isLedHere(ShardId shard) {
+        return groups.replica(shard).map(Replica::isLeader).orElse(false);
+    }
+
+    /** Reads one state of this node's replica, which is committed but may be old. Empty if there is no replica. */
+    public <T> Optional<T> readHere(ShardId shard, BiFunction<ShardView, ApplyContext, T> reader) {
+        return groups.replica(shard).flatMap(replica -> {
+            try {
+                return Optional.of(replica.read(
+                        ObjectMachine.ID,
+                        (table, context) -> reader.apply(
+                                new ShardView(table, context.range(), RecoveryEpoch.of(context.index())), context)));
+            } catch (NotApplied _) {
+                return Optional.empty();
+            }
+        });
+    }
+
+    private <T> T query(KeyHash key, Query.Builder query, Parser<T> answers, Deadline deadline) {
+        return query(key, QueryTarget.QUICKEST, query, answers, deadline);
+    }
+
+    private <T> T query(KeyHash key, QueryTarget by, Query.Builder query, Parser<T> answers, Deadline deadline) {
+        ByteString encoded = query.build().toByteString();
+        while (true) {
+            try {
+                return parse(groups.query(key, by, ObjectMachine.ID, encoded, deadline), answers);
+            } catch (NotApplied failure) {
+                if (!deadline.pause(RETRY_PAUSE)) {
+                    throw unavailable(key, failure);
+                }
+            }
+        }
+    }
+
+    private StoreException unavailable(KeyHash key, Exception failure) {
+        return new StoreException.Unavailable(
+                "no majority of " + of(key) + " answered in time: " + failure.getMessage(), failure);
+    }
+
+    private static Set<NodeId> ids(List<String> names) {
+        return names.stream().map(NodeId::parse).collect(toSet());
+    }
+
+    private static <T> T parse(ByteString answer, Parser<T> parser) {
+        try {
+            return parser.parseFrom(answer);
+        } catch (InvalidProtocolBufferException unreadable) {
+            throw new IllegalStateException("a shard's answer is unreadable", unreadable);
+        }
+    }
+}

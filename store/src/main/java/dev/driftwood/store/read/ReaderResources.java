@@ -1,0 +1,145 @@
+package dev.driftwood.store.read;
+
+import dev.driftwood.base.load.DiskLoad;
+import dev.driftwood.replication.map.KeyHash;
+import dev.driftwood.store.copy.RemoteFiles;
+import dev.driftwood.store.file.BlobStore;
+import dev.driftwood.store.file.ChecksumVerifyingFile;
+import dev.driftwood.store.file.LostFileListener;
+import dev.driftwood.store.object.ObjectName;
+import dev.driftwood.store.object.StoreException;
+import dev.driftwood.store.peer.ChunkFetcher;
+import dev.driftwood.store.peer.HolderDiskLoads;
+import dev.driftwood.store.peer.ShardClient;
+import dev.driftwood.store.wire.Extent;
+import dev.driftwood.store.wire.StoredFile;
+import io.micrometer.core.instrument.Counter;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.LongSupplier;
+
+/**
+ * What all of a node's readers share.
+ *
+ * @param readHere counts the bytes read from this node's own files
+ */
+public record ReaderResources(
+        ShardClient shards,
+        VersionLookUp versions,
+        BlobStore shelf,
+        RemoteFiles remote,
+        ChunkFetcher puller,
+        HolderDiskLoads disks,
+        LostFileListener losses,
+        Counter readHere) {
+
+    public ObjectReader of(ObjectName name, long version, LongSupplier since) {
+        if (version <= 0) {
+            throw new StoreException.VersionGone(name, version);
+        }
+        return new VersionReader(this, new VersionLookUp.Pin(name, version), since);
+    }
+
+    public boolean hasHere(ObjectName name, long version, long offset) {
+        return shards.isHere(name.hash())
+                || versions.remembered(new VersionLookUp.Pin(name, version))
+                        .filter(layout -> layout.explains(offset))
+                        .filter(layout -> offset >= layout.size() || isCached(layout.extentAt(offset), offset))
+                        .isPresent();
+    }
+
+    public boolean isAtHand(ObjectName name, long version, long offset, int length) {
+        try {
+            ExtentLayout layout = versions.layoutHere(new VersionLookUp.Pin(name, version), offset)
+                    .orElse(null);
+            if (layout == null || offset >= layout.size()) {
+                return false;
+            }
+            Extent extent = layout.extentAt(offset);
+            long within = offset - extent.getOffset();
+            return length <= layout.remainingIn(extent, offset)
+                    && (!extent.hasFile() || isInMemory(name, extent.getFile(), within, length));
+        } catch (IOException | StoreException _) {
+            // An ordinary read meets the same failure, and knows what to do about it.
+            return false;
+        }
+    }
+
+    private boolean isInMemory(ObjectName name, StoredFile file, long offset, int length) throws IOException {
+        if (shards.isHere(name.hash())) {
+            try (ChecksumVerifyingFile bytes = shelf.open(file)) {
+                return bytes.isInPageCache(offset, length);
+            }
+        }
+        return remote.isInMemory(file, offset, length);
+    }
+
+    public boolean prefetch(
+            ObjectName name, long version, long offset, long length, long since, Optional<Duration> timeLeft) {
+        KeyHash key = name.hash();
+        if (!shards.isHere(key) || disks.isOutpacedHere(key)) {
+            return timeLeft.flatMap(left -> diskOfAPull(name, version).map(disk -> disk.admits(length, left)))
+                    .orElse(true);
+        }
+        try {
+            ExtentLayout layout = versions.layoutHere(new VersionLookUp.Pin(name, version), offset)
+                    .orElse(null);
+            if (layout == null
+                    || offset >= layout.size()
+                    || !layout.extentAt(offset).hasFile()) {
+                return true;
+            }
+            Extent extent = layout.extentAt(offset);
+            return shelf.prefetch(extent.getFile(), offset - extent.getOffset(), length, since, timeLeft);
+        } catch (IOException | StoreException _) {
+            // The read itself meets the same failure, and knows what to do about it.
+            return true;
+        }
+    }
+
+    /** Going by a disk that the pull then leaves idle would admit pulls without end. */
+    private Optional<DiskLoad> diskOfAPull(ObjectName name, long version) {
+        return remoteFilesOf(name, version).stream()
+                .findFirst()
+                .flatMap(extent -> puller.diskLoadFor(extent.getFile()))
+                .or(() -> disks.quickestOther(name.hash()));
+    }
+
+    /** Does nothing for a version that this node has neither opened nor read lately: finding it could block. */
+    public void readAhead(ObjectName name, long version, long offset, long length) {
+        for (Extent extent : remoteFilesOf(name, version)) {
+            long from = offset - extent.getOffset();
+            remote.readAhead(extent.getFile(), Math.max(0, from), from + length);
+        }
+    }
+
+    public void noteMissed(ObjectName name, long version, long offset, int length) {
+        for (Extent extent : remoteFilesOf(name, version)) {
+            long from = offset - extent.getOffset();
+            if (from >= 0 && from < extent.getFile().getSize()) {
+                remote.noteMissed(extent.getFile(), from, length);
+            }
+        }
+    }
+
+    public long bytesOnTheWay(ObjectName name, long version) {
+        return remoteFilesOf(name, version).stream()
+                .mapToLong(extent -> remote.bytesOnTheWay(extent.getFile()))
+                .sum();
+    }
+
+    private List<Extent> remoteFilesOf(ObjectName name, long version) {
+        return versions.remembered(new VersionLookUp.Pin(name, version))
+                .filter(_ -> !shards.isHere(name.hash()))
+                .map(layout -> layout.located().getExtentsList().stream()
+                        .filter(Extent::hasFile)
+                        .toList())
+                .orElse(List.of());
+    }
+
+    private boolean isCached(Extent extent, long offset) {
+        return !extent.hasFile() || remote.hasCopyAt(extent.getFile(), offset - extent.getOffset());
+    }
+}

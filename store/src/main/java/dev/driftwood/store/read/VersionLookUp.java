@@ -1,0 +1,167 @@
+package dev.driftwood.store.read;
+
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import dev.driftwood.base.Deadline;
+import dev.driftwood.base.RequestCoalescer;
+import dev.driftwood.replication.map.ShardId;
+import dev.driftwood.store.file.DiskLookUps;
+import dev.driftwood.store.heat.ObjectHeat;
+import dev.driftwood.store.object.Metadata;
+import dev.driftwood.store.object.ObjectName;
+import dev.driftwood.store.object.ObjectVersion;
+import dev.driftwood.store.object.StoreException;
+import dev.driftwood.store.peer.ReplicaLookUps;
+import dev.driftwood.store.peer.ShardClient;
+import dev.driftwood.store.wire.Locate;
+import dev.driftwood.store.wire.Located;
+import dev.driftwood.store.wire.Version;
+import java.io.IOException;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Looks versions up. Which one is current is always asked of the shard. Where a given one's bytes are never changes,
+ * so that may come from a cache or from a replica of any age, and reading a pinned version needs no consensus.
+ */
+public final class VersionLookUp {
+    /** Covers a run's reads of what it opened. Any longer would only hold memory. */
+    private static final Duration LAYOUT_MEMORY = Duration.ofSeconds(30);
+
+    private static final int ENTRY_OVERHEAD_BYTES = 1024;
+    private static final int METADATA_OVERHEAD_BYTES = 160;
+
+    private final ShardClient shards;
+    private final ReplicaLookUps replicas;
+    private final ObjectHeat heat;
+    private final Cache<Pin, ExtentLayout> layouts;
+    private final RequestCoalescer<ObjectName, Optional<ObjectVersion>> current =
+            RequestCoalescer.ofQuery(this::lookUp);
+
+    record Pin(ObjectName name, long version) {}
+
+    public VersionLookUp(ShardClient shards, ReplicaLookUps replicas, ObjectHeat heat, long cacheBytes) {
+        this.shards = shards;
+        this.replicas = replicas;
+        this.heat = heat;
+        this.layouts = Caffeine.newBuilder()
+                .maximumWeight(cacheBytes)
+                .weigher((Pin pin, ExtentLayout layout) -> ENTRY_OVERHEAD_BYTES
+                        + pin.name().key().length()
+                        + layout.located().getSerializedSize()
+                        + METADATA_OVERHEAD_BYTES
+                                * layout.located().getVersion().getUserMetadataCount())
+                .expireAfterWrite(LAYOUT_MEMORY)
+                .executor(Runnable::run)
+                .build();
+    }
+
+    public Optional<ObjectVersion> open(ObjectName name, Deadline deadline) {
+        heat.noteOpened(name.toString());
+        CompletableFuture<Optional<ObjectVersion>> found = current.call(name, deadline);
+        return switch (found.state()) {
+            case SUCCESS -> found.resultNow();
+            case FAILED -> throw (RuntimeException) found.exceptionNow();
+            case RUNNING, CANCELLED ->
+                throw new StoreException.Unavailable(
+                        "no majority of the holders of " + name + " answered in time", null);
+        };
+    }
+
+    public boolean looksReplacedHere(ObjectName name, long version) {
+        // An offset past any object's end leaves the extents out.
+        Locate head = request(new Pin(name, 0), Long.MAX_VALUE);
+        return shards.readHere(shards.of(name.hash()), (view, _) -> view.locate(head))
+                .filter(located -> !located.hasVersion() || located.getVersion().getNumber() > version)
+                .isPresent();
+    }
+
+    private Optional<ObjectVersion> lookUp(ObjectName name, int callers, Deadline deadline) {
+        Locate locate =
+                request(new Pin(name, 0), 0).toBuilder().setCallers(callers).build();
+        // A follower must first hear from its leader, which pays only when many look-ups share that.
+        Located located = heat.isHot(name.hash()) && !shards.isHere(name.hash())
+                ? shards.locateAtAnyHolder(name.hash(), locate, deadline)
+                : shards.locate(name.hash(), locate, deadline);
+        heat.noteReported(name.toString(), located.getLookUpsASecond());
+        if (!located.hasVersion()) {
+            return Optional.empty();
+        }
+        remember(new Pin(name, located.getVersion().getNumber()), located);
+        return Optional.of(describe(name, located.getVersion()));
+    }
+
+    Optional<ExtentLayout> remembered(Pin pin) {
+        return Optional.ofNullable(layouts.getIfPresent(pin));
+    }
+
+    ExtentLayout layout(Pin pin, long offset, Deadline deadline) {
+        return layoutHere(pin, offset)
+                .or(() -> layoutOfSystemObject(pin, offset, deadline))
+                .orElseGet(() -> freshLayout(pin, offset, deadline));
+    }
+
+    /** Calls on every shard need the system's own objects, such as code, so these are read even without a majority. */
+    private Optional<ExtentLayout> layoutOfSystemObject(Pin pin, long offset, Deadline deadline) {
+        return pin.name().bucket().equals(ObjectName.SYSTEM_BUCKET)
+                ? replicas.locate(pin.name().hash(), request(pin, offset), deadline)
+                        .map(located -> remember(pin, located))
+                : Optional.empty();
+    }
+
+    /** Asks no other node. It is empty too if the disk is too slow. */
+    Optional<ExtentLayout> layoutHere(Pin pin, long offset) {
+        ExtentLayout known = layouts.getIfPresent(pin);
+        if (known != null && known.explains(offset)) {
+            return Optional.of(known);
+        }
+        ShardId shard = shards.of(pin.name().hash());
+        if (!shards.isHere(shard)) {
+            return Optional.empty();
+        }
+        try {
+            return DiskLookUps.run(() -> shards.readHere(shard, (view, _) -> view.locate(request(pin, offset))))
+                    .filter(Located::hasVersion)
+                    .map(located -> remember(pin, located));
+        } catch (IOException _) {
+            return Optional.empty();
+        }
+    }
+
+    /** Only the shard can say that a version is gone: a replica that lacks it may just be behind. */
+    ExtentLayout freshLayout(Pin pin, long offset, Deadline deadline) {
+        Located located = shards.locate(pin.name().hash(), request(pin, offset), deadline);
+        if (!located.hasVersion()) {
+            layouts.invalidate(pin);
+            throw new StoreException.VersionGone(pin.name(), pin.version());
+        }
+        return remember(pin, located);
+    }
+
+    static ObjectVersion describe(ObjectName name, Version version) {
+        return new ObjectVersion(
+                name,
+                version.getNumber(),
+                version.getSize(),
+                version.getEtag(),
+                Instant.ofEpochMilli(version.getModifiedMillis()),
+                Instant.ofEpochMilli(version.getEarlierModifiedMillis()),
+                new Metadata(version.getContentType(), version.getUserMetadataMap()));
+    }
+
+    private ExtentLayout remember(Pin pin, Located located) {
+        ExtentLayout layout = new ExtentLayout(located);
+        layouts.put(pin, layout);
+        return layout;
+    }
+
+    private static Locate request(Pin pin, long offset) {
+        return Locate.newBuilder()
+                .setName(pin.name().toString())
+                .setVersion(pin.version())
+                .setOffset(offset)
+                .build();
+    }
+}

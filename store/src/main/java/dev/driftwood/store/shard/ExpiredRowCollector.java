@@ -1,0 +1,177 @@
+package dev.driftwood.store.shard;
+
+import com.google.protobuf.ByteString;
+import dev.driftwood.replication.Table;
+import dev.driftwood.replication.TableView;
+import dev.driftwood.replication.map.HashRange;
+import dev.driftwood.replication.map.KeyHash;
+import dev.driftwood.store.wire.Expiry;
+import dev.driftwood.store.wire.Extent;
+import dev.driftwood.store.wire.ShardState;
+import dev.driftwood.store.wire.Tick;
+import dev.driftwood.store.wire.Version;
+import java.time.Duration;
+import java.util.Map;
+
+/** One tick of a shard's clock: retires tickets, and collects a bounded batch of rows that have aged out. */
+final class ExpiredRowCollector {
+    /** Bounds how long a tick holds up the writes behind it. */
+    static final int MAX_ROWS_PER_TICK = 512;
+
+    /** A holder that is still cramped says so again. One that died must not keep values out of the log for ever. */
+    private static final Duration CRAMPED_NOTICE_LIFE = Duration.ofMinutes(5);
+
+    private final Table table;
+    private final ShardState.Builder state;
+    private final HashRange range;
+    private int rowsLeft = MAX_ROWS_PER_TICK;
+
+    ExpiredRowCollector(Table table, ShardState.Builder state, HashRange range) {
+        this.range = range;
+        this.table = table;
+        this.state = state;
+    }
+
+    /** @return whether more may be due */
+    boolean tick(Tick tick) {
+        // Two leaders that timed the same stretch must not count it twice.
+        if (state.getClock() == tick.getFrom()) {
+            state.setClock(tick.getFrom() + tick.getElapsedMillis());
+        }
+        long now = state.getClock();
+        state.setTicketsRetiredBefore(Math.max(state.getTicketsRetiredBefore(), now - tick.getTicketLifeMillis()));
+        Map.copyOf(state.getCrampedMap()).forEach((holder, since) -> {
+            if (now - since > CRAMPED_NOTICE_LIFE.toMillis()) {
+                state.removeCramped(holder);
+            }
+        });
+        forgetRetiredTickets();
+        forgetMultipartEnds();
+        collectSince(now - tick.getKeepReplacedMillis());
+        dropStrays();
+        return rowsLeft == 0;
+    }
+
+    /** Drops the keys that a split gave to the other half. Their bytes go with them, since a table that is
+     * rewritten no longer shares its files with that half's. */
+    private void dropStrays() {
+        if (state.getStraysFrom().isEmpty()) {
+            return;
+        }
+        for (var row : table.scan(state.getStraysFrom(), TableView.endOf(RowKeys.HEADS))) {
+            if (!dropIfStray(row)) {
+                state.setStraysFrom(row.key());
+                return;
+            }
+        }
+        state.clearStraysFrom();
+    }
+
+    /** @return false if the batch ended first */
+    private boolean dropIfStray(TableView.Entry head) {
+        ByteString name = head.key().substring(RowKeys.HEADS.size());
+        return range.contains(KeyHash.of(name.toByteArray()))
+                ? spend()
+                : dropChain(
+                                name,
+                                RowDecoder.parse(head.value(), Version.parser()).getChain())
+                        && drop(head.key());
+    }
+
+    /** Has something of a key's collected once it is old enough. */
+    static void enqueue(Table table, ShardState.Builder state, ByteString name, Expiry.Builder what) {
+        state.setLastSerial(state.getLastSerial() + 1);
+        table.put(
+                RowKeys.expiry(state.getLastSerial()),
+                what.setNameBytes(name).setSince(state.getClock()).build().toByteString());
+    }
+
+    private void forgetRetiredTickets() {
+        ByteString from = state.getForgottenThrough().isEmpty() ? RowKeys.ticket(0, 0) : state.getForgottenThrough();
+        for (var row : table.scan(from, RowKeys.ticket(state.getTicketsRetiredBefore(), 0))) {
+            if (!drop(row.key())) {
+                return;
+            }
+            state.setForgottenThrough(row.key());
+        }
+    }
+
+    private void forgetMultipartEnds() {
+        ByteString from = state.getEndsForgottenThrough().isEmpty()
+                ? RowKeys.multipartEndsFrom(0)
+                : state.getEndsForgottenThrough();
+        for (var row : table.scan(from, RowKeys.multipartEndsFrom(MultipartEndGuard.oldestLiveAt(state.getClock())))) {
+            if (!drop(row.key())) {
+                return;
+            }
+            state.setEndsForgottenThrough(row.key());
+        }
+    }
+
+    private void collectSince(long latest) {
+        for (var row : table.scan(RowKeys.expiry(state.getExpiredThrough() + 1), RowKeys.expiry(Long.MAX_VALUE))) {
+            Expiry expiry = RowDecoder.parse(row.value(), Expiry.parser());
+            if (expiry.getSince() > latest || !collect(expiry)) {
+                return;
+            }
+            table.delete(row.key());
+            state.setExpiredThrough(RowKeys.lastNumber(row.key()));
+        }
+    }
+
+    /** @return false if the batch ended first */
+    private boolean collect(Expiry expiry) {
+        ByteString name = expiry.getNameBytes();
+        return switch (expiry.getWhatCase()) {
+            case VERSION -> drop(RowKeys.replaced(name, expiry.getVersion()));
+            case CHAIN -> dropChain(name, expiry.getChain());
+            case TOMBSTONE -> dropTombstone(name, expiry.getTombstone());
+            case WHAT_NOT_SET -> throw new IllegalStateException("an expiry from a newer version");
+        };
+    }
+
+    private boolean dropChain(ByteString name, long chain) {
+        for (var row : table.scan(RowKeys.extent(name, chain, 0), RowKeys.extent(name, chain + 1, 0))) {
+            if (!drop(row.key())) {
+                return false;
+            }
+            Extent extent = RowDecoder.parse(row.value(), Extent.parser());
+            if (extent.hasFile()) {
+                ByteString file = RowKeys.file(extent.getFile().getTicket());
+                table.delete(RowKeys.arrival(RowKeys.lastNumber(table.get(file).orElseThrow())));
+                table.delete(file);
+            } else if (extent.hasShared()) {
+                DeduplicatedContent.release(table, extent.getShared());
+            }
+        }
+        return true;
+    }
+
+    private boolean dropTombstone(ByteString name, long version) {
+        Version tombstone =
+                RowDecoder.get(table, RowKeys.tombstone(name), Version.parser()).orElse(Version.getDefaultInstance());
+        if (tombstone.getNumber() != version) {
+            return spend();
+        }
+        state.setVersionFloor(Math.max(state.getVersionFloor(), version));
+        state.setForgottenModifiedMillis(
+                Math.max(state.getForgottenModifiedMillis(), VersionTimes.latestOf(tombstone)));
+        return drop(RowKeys.tombstone(name));
+    }
+
+    private boolean drop(ByteString key) {
+        boolean allowed = spend();
+        if (allowed) {
+            table.delete(key);
+        }
+        return allowed;
+    }
+
+    private boolean spend() {
+        boolean allowed = rowsLeft > 0;
+        if (allowed) {
+            rowsLeft--;
+        }
+        return allowed;
+    }
+}

@@ -1,0 +1,136 @@
+package dev.driftwood.store.shard;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
+import dev.driftwood.store.wire.Ticket;
+import java.nio.ByteBuffer;
+
+/**
+ * The rows of a shard's table, version 1. Numbers are big-endian and 8 bytes wide, so they sort; {@code len} has 2
+ * bytes and {@code step} 4.
+ *
+ * <pre>
+ * s                          ShardState
+ * h name                     Version     the current version: all that a listing reads
+ * t name                     Version     the number that deleted the key, and the times that it last had, for a while
+ * v len name version         Version     a replaced version, for a while
+ * e len name chain offset    Extent
+ * c sha256                   bytes       that extents share
+ * r sha256                   number      of extents that share them
+ * x serial                   Expiry      what to collect, oldest first
+ * a serial                   StoredFile  the files that versions name, in the order of their commits
+ * f issued nonce             serial      the same files, by name
+ * k issued nonce             Result      of the client write with this ticket
+ * u issued nonce hash        Result      that ended the multipart upload with this ticket
+ * b segment                  number      the least revision of that part of the catalog that may admit a write
+ * m writer                   number      the writer's highest mark
+ * w writer sequence step     Result      of the numbered write
+ * </pre>
+ */
+final class RowKeys {
+    static final ByteString STATE = ByteString.copyFromUtf8("s");
+    static final ByteString HEADS = ByteString.copyFromUtf8("h");
+
+    /** Sorts after any byte of UTF-8, so a name followed by this is above all names that begin with it. */
+    static final ByteString AFTER_TEXT = ByteString.copyFrom(new byte[] {(byte) 0xFF});
+
+    /** A key followed by this is the next possible key. */
+    static final ByteString LOWEST = ByteString.copyFrom(new byte[1]);
+
+    private RowKeys() {}
+
+    static ByteString head(ByteString name) {
+        return HEADS.concat(name);
+    }
+
+    static ByteString tombstone(ByteString name) {
+        return numbered('t').concat(name);
+    }
+
+    static ByteString replaced(ByteString name, long version) {
+        return named('v', name, version);
+    }
+
+    static ByteString extent(ByteString name, long chain, long offset) {
+        return named('e', name, chain, offset);
+    }
+
+    static ByteString sharedBytes(ByteString sha256) {
+        return numbered('c').concat(sha256);
+    }
+
+    static ByteString sharers(ByteString sha256) {
+        return numbered('r').concat(sha256);
+    }
+
+    static ByteString expiry(long serial) {
+        return numbered('x', serial);
+    }
+
+    static ByteString arrival(long serial) {
+        return numbered('a', serial);
+    }
+
+    static ByteString file(Ticket ticket) {
+        return numbered('f', ticket.getIssuedAt(), ticket.getNonce());
+    }
+
+    static ByteString ticket(long issuedAt, long nonce) {
+        return numbered('k', issuedAt, nonce);
+    }
+
+    static ByteString multipartEnd(Ticket upload) {
+        return numbered('u', upload.getIssuedAt(), upload.getNonce(), upload.getKeyHash());
+    }
+
+    static ByteString multipartEndsFrom(long issuedAt) {
+        return numbered('u', issuedAt);
+    }
+
+    static ByteString fence(int segment) {
+        return numbered('b', segment);
+    }
+
+    static ByteString mark(long writer) {
+        return numbered('m', writer);
+    }
+
+    static ByteString write(long writer, long sequence, int step) {
+        return numbered('w', writer, sequence)
+                .concat(wrap(ByteBuffer.allocate(Integer.BYTES).putInt(step)));
+    }
+
+    static long sequenceOfWrite(ByteString key) {
+        return lastNumber(key.substring(0, key.size() - Integer.BYTES));
+    }
+
+    static ByteString number(long value) {
+        return wrap(ByteBuffer.allocate(Long.BYTES).putLong(value));
+    }
+
+    /** The number that ends a key, or that is a whole value. */
+    static long lastNumber(ByteString bytes) {
+        return bytes.substring(bytes.size() - Long.BYTES).asReadOnlyByteBuffer().getLong();
+    }
+
+    private static ByteString numbered(char kind, long... numbers) {
+        return finish(ByteBuffer.allocate(1 + numbers.length * Long.BYTES).put((byte) kind), numbers);
+    }
+
+    private static ByteString named(char kind, ByteString name, long... numbers) {
+        ByteBuffer key = ByteBuffer.allocate(1 + Short.BYTES + name.size() + numbers.length * Long.BYTES);
+        name.copyTo(key.put((byte) kind).putShort((short) name.size()));
+        return finish(key, numbers);
+    }
+
+    private static ByteString finish(ByteBuffer key, long[] numbers) {
+        for (long number : numbers) {
+            key.putLong(number);
+        }
+        return wrap(key);
+    }
+
+    private static ByteString wrap(ByteBuffer full) {
+        return UnsafeByteOperations.unsafeWrap(full.array(), full.arrayOffset(), full.position());
+    }
+}

@@ -1,0 +1,115 @@
+package dev.driftwood.store.shard;
+
+import com.google.protobuf.ByteString;
+import dev.driftwood.store.object.Condition;
+import dev.driftwood.store.object.MultipartId;
+import dev.driftwood.store.object.Mutation;
+import dev.driftwood.store.object.ObjectName;
+import dev.driftwood.store.object.PutRequest;
+import dev.driftwood.store.object.WriteId;
+import dev.driftwood.store.object.WriteResult;
+import dev.driftwood.store.wire.Command;
+import dev.driftwood.store.wire.Content;
+import dev.driftwood.store.wire.Located;
+import dev.driftwood.store.wire.Notify;
+import dev.driftwood.store.wire.Numbered;
+import dev.driftwood.store.wire.Precondition;
+import dev.driftwood.store.wire.Settle;
+import dev.driftwood.store.wire.Ticket;
+import dev.driftwood.store.wire.Version;
+import dev.driftwood.store.wire.Write;
+import java.time.Instant;
+import java.util.List;
+import java.util.Optional;
+
+/** Writes as {@link ObjectMachine} takes them. They come without an id, and with any content still inline. */
+public final class WriteCommands {
+    private WriteCommands() {}
+
+    public static Write.Builder write(Mutation mutation, Instant now) {
+        return switch (mutation) {
+            case Mutation.Put put ->
+                put(new PutRequest(put.name(), put.metadata(), put.condition()), inline(put.bytes()), now)
+                        .mergeFrom(causedBy(put.causes()));
+            case Mutation.Append append ->
+                to(append.name(), Condition.ALWAYS, now)
+                        .setAppend(inline(append.bytes()))
+                        .mergeFrom(causedBy(append.causes()));
+            case Mutation.Delete delete ->
+                to(delete.name(), delete.condition(), now).setDelete(true);
+        };
+    }
+
+    public static Write.Builder put(PutRequest request, Content.Builder content, Instant now) {
+        Write.Builder write = to(request.name(), request.condition(), now)
+                .setPut(content)
+                .setContentType(request.metadata().contentType())
+                .putAllUserMetadata(request.metadata().user());
+        request.completion().ifPresent(completion -> write.setCompletes(ticketOf(completion.upload())));
+        return write;
+    }
+
+    public static Ticket ticketOf(MultipartId upload) {
+        return Ticket.newBuilder()
+                .setIssuedAt(upload.begunAt())
+                .setNonce(upload.nonce())
+                .setKeyHash(upload.key().value())
+                .build();
+    }
+
+    public static Command abort(MultipartId upload) {
+        return Command.newBuilder().setAbortMultipart(ticketOf(upload)).build();
+    }
+
+    public static Content.Builder inline(ByteString bytes) {
+        return Content.newBuilder().setInline(bytes).setEtag(Etag.of(bytes));
+    }
+
+    public static Numbered numbered(WriteId id, long mark) {
+        return Numbered.newBuilder()
+                .setWriter(id.writer())
+                .setSequence(id.sequence())
+                .setStep(id.step())
+                .setMark(mark)
+                .build();
+    }
+
+    public static Command settle(WriteId id, long mark) {
+        return Command.newBuilder()
+                .setSettle(Settle.newBuilder().setNumbered(numbered(id, mark)))
+                .build();
+    }
+
+    private static Write causedBy(List<Long> causes) {
+        return causes.isEmpty()
+                ? Write.getDefaultInstance()
+                : Write.newBuilder()
+                        .setNotify(Notify.newBuilder().addAllCauses(causes))
+                        .build();
+    }
+
+    private static Write.Builder to(ObjectName name, Condition condition, Instant now) {
+        Precondition.Builder wire = Precondition.newBuilder();
+        return Write.newBuilder()
+                .setName(name.toString())
+                .setModifiedMillis(now.toEpochMilli())
+                .setPrecondition(
+                        switch (condition) {
+                            case Condition.Always _ -> wire;
+                            case Condition.Absent _ -> wire.setExists(false);
+                            case Condition.Present _ -> wire.setExists(true);
+                            case Condition.VersionIs(long version) -> wire.setVersionIs(version);
+                            case Condition.EtagIs(String etag) -> wire.setEtagIs(etag);
+                            case Condition.EtagIsNot(String etag) -> wire.setEtagIsNot(etag);
+                        });
+    }
+
+    /** What a delete comes to if it would remove nothing from a key that stands so. */
+    public static Optional<WriteResult> resultOfIdleDelete(Write.Builder delete, Located key) {
+        Optional<Version> current = key.hasVersion() ? Optional.of(key.getVersion()) : Optional.empty();
+        if (!KeyChange.holds(delete.getPrecondition(), current)) {
+            return Optional.of(new WriteResult.ConditionFailed(current.isPresent()));
+        }
+        return current.isPresent() ? Optional.empty() : Optional.of(new WriteResult.Written(0, 0, ""));
+    }
+}

@@ -1,0 +1,41 @@
+package dev.driftwood.store.shard;
+
+import dev.driftwood.store.object.WriteResult;
+import dev.driftwood.store.object.WriteResult.Reason;
+import dev.driftwood.store.wire.Result;
+import dev.driftwood.store.wire.Result.Kind;
+
+/** {@link WriteResult} as it is remembered and sent. */
+public final class WriteResultCodec {
+    private WriteResultCodec() {}
+
+    static Result encode(WriteResult result) {
+        Result.Builder wire = Result.newBuilder();
+        return (switch (result) {
+                    case WriteResult.Written(long version, long size, String etag) ->
+                        wire.setKind(Kind.WRITTEN)
+                                .setVersion(version)
+                                .setSize(size)
+                                .setEtag(etag);
+                    case WriteResult.ConditionFailed(boolean keyExists) ->
+                        wire.setKind(Kind.CONDITION_FAILED).setKeyExists(keyExists);
+                    case WriteResult.Rejected(Reason reason) ->
+                        wire.setKind(reason == Reason.TOO_LARGE ? Kind.TOO_LARGE : Kind.NO_SUCH_BUCKET);
+                    case WriteResult.Barred _ -> wire.setKind(Kind.BARRED);
+                    case WriteResult.Forgotten _ -> wire.setKind(Kind.FORGOTTEN);
+                })
+                .build();
+    }
+
+    public static WriteResult decode(Result wire) {
+        return switch (wire.getKind()) {
+            case WRITTEN -> new WriteResult.Written(wire.getVersion(), wire.getSize(), wire.getEtag());
+            case CONDITION_FAILED -> new WriteResult.ConditionFailed(wire.getKeyExists());
+            case NO_SUCH_BUCKET -> new WriteResult.Rejected(Reason.NO_SUCH_BUCKET);
+            case TOO_LARGE -> new WriteResult.Rejected(Reason.TOO_LARGE);
+            case BARRED -> new WriteResult.Barred();
+            case FORGOTTEN -> new WriteResult.Forgotten();
+            case KIND_UNSPECIFIED, UNRECOGNIZED -> throw new IllegalStateException("unknown result: " + wire);
+        };
+    }
+}

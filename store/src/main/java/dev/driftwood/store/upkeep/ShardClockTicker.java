@@ -1,0 +1,114 @@
+package dev.driftwood.store.upkeep;
+
+import dev.driftwood.base.Deadline;
+import dev.driftwood.base.PeriodicTask;
+import dev.driftwood.replication.NotApplied;
+import dev.driftwood.replication.OutcomeUnknown;
+import dev.driftwood.replication.map.ShardId;
+import dev.driftwood.store.StoreSettings;
+import dev.driftwood.store.peer.ShardClient;
+import dev.driftwood.store.wire.Command;
+import dev.driftwood.store.wire.Cramped;
+import dev.driftwood.store.wire.ShardState;
+import dev.driftwood.store.wire.Tick;
+import java.time.Duration;
+import java.util.Optional;
+
+/**
+ * Tells one shard what its log cannot know: that time has passed, and that this holder's disk is nearly full.
+ *
+ * <p>The leader moves the shard's clock on by one period only after it has watched the same reading for a whole period
+ * on its monotonic clock. So the shard's clock may fall behind real time, but never runs ahead of it.
+ *
+ * <p>Its ticks keep replaced versions longer until {@link RecentOutages} are over. A holder whose disk is filling then has them
+ * collected itself, or the outage of one shard would in time stop the writes of all.
+ */
+final class ShardClockTicker implements PeriodicTask.Round {
+    private static final Duration LONGEST_PERIOD = Duration.ofMinutes(1);
+    private static final int PERIODS_PER_LIFE = 4;
+    private static final Duration PROPOSAL_PATIENCE = Duration.ofSeconds(5);
+
+    /** A shard may never return, and an overload that looks like an outage may never end. Deletes must free space even so. */
+    private static final int LIVES_IN_AN_OUTAGE = 12;
+
+    private final StoreMaintenance.Node node;
+    private final ShardClient shards;
+    private final ShardId shard;
+    private final RecentOutages outages;
+    private final Duration period;
+    private long reading = -1;
+    private Deadline nextTick = Deadline.after(Duration.ZERO);
+
+    ShardClockTicker(StoreMaintenance.Node node, ShardId shard, RecentOutages outages) {
+        this.node = node;
+        this.outages = outages;
+        this.shards = node.shards();
+        this.shard = shard;
+        this.period = periodFor(node.settings());
+    }
+
+    static Duration periodFor(StoreSettings settings) {
+        long shortestLife = Math.min(
+                settings.keepReplaced().toMillis(), settings.uploadLife().toMillis());
+        return Duration.ofMillis(Math.clamp(shortestLife / PERIODS_PER_LIFE, 1, LONGEST_PERIOD.toMillis()));
+    }
+
+    @Override
+    public void run() throws NotApplied, OutcomeUnknown {
+        Optional<ShardState> state = shards.readHere(shard, (view, _) -> view.state());
+        if (state.isPresent()) {
+            reportRoom(state.get());
+            tickIfDue(state.get());
+        }
+    }
+
+    private void tickIfDue(ShardState state) throws NotApplied, OutcomeUnknown {
+        if (state.getClock() != reading) {
+            reading = state.getClock();
+            nextTick = Deadline.after(period);
+            if (!outages.areOver() && node.shelf().space().isNearTheReserve() && isVoter()) {
+                tick(Duration.ZERO, 1);
+            }
+        }
+        // After a split, the other half's rows should be gone before this one is copied or rewritten.
+        boolean isDue = nextTick.hasPassed();
+        if ((isDue || !state.getStraysFrom().isEmpty()) && shards.isLedHere(shard)) {
+            tick(isDue ? period : Duration.ZERO, outages.areOver() ? 1 : LIVES_IN_AN_OUTAGE);
+        }
+    }
+
+    private void tick(Duration elapsed, int lives) throws NotApplied, OutcomeUnknown {
+        // Something stamped with a reading may be up to a period younger than that reading.
+        Tick.Builder tick = Tick.newBuilder()
+                .setFrom(reading)
+                .setElapsedMillis(elapsed.toMillis())
+                .setKeepReplacedMillis(node.settings()
+                        .keepReplaced()
+                        .multipliedBy(lives)
+                        .plus(period)
+                        .toMillis())
+                .setTicketLifeMillis(node.settings().uploadLife().plus(period).toMillis());
+        Command command = Command.newBuilder().setTick(tick).build();
+        // A repeat leaves the clock alone, and collects the next batch.
+        boolean more = true;
+        while (more) {
+            more = shards.propose(shard, command, Deadline.after(PROPOSAL_PATIENCE))
+                    .getMore();
+        }
+    }
+
+    private void reportRoom(ShardState state) throws NotApplied, OutcomeUnknown {
+        boolean cramped = node.shelf().space().isCramped() && isVoter();
+        if (cramped != state.containsCramped(node.self().name())) {
+            Cramped.Builder notice =
+                    Cramped.newBuilder().setHolder(node.self().name()).setCramped(cramped);
+            shards.propose(shard, Command.newBuilder().setCramped(notice).build(), Deadline.after(PROPOSAL_PATIENCE));
+        }
+    }
+
+    /** Only a voter's lack of room matters, since a newcomer without room is sent away. */
+    private boolean isVoter() {
+        return shards.readHere(shard, (_, context) -> context.roster().voters().contains(node.self()))
+                .orElse(false);
+    }
+}

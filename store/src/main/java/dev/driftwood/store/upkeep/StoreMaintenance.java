@@ -1,0 +1,208 @@
+package dev.driftwood.store.upkeep;
+
+import dev.driftwood.base.PeriodicTask;
+import dev.driftwood.net.identity.NodeId;
+import dev.driftwood.net.transport.Transport;
+import dev.driftwood.replication.Replica;
+import dev.driftwood.replication.map.ShardId;
+import dev.driftwood.store.StoreSettings;
+import dev.driftwood.store.file.BlobStore;
+import dev.driftwood.store.file.DamagedFileException;
+import dev.driftwood.store.file.DeletionFence;
+import dev.driftwood.store.file.LostFileListener;
+import dev.driftwood.store.meter.StoreCounter;
+import dev.driftwood.store.peer.BucketIds;
+import dev.driftwood.store.peer.ChunkFetcher;
+import dev.driftwood.store.peer.ShardClient;
+import dev.driftwood.store.wire.StoredFile;
+import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.Gauge;
+import io.micrometer.core.instrument.MeterRegistry;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Runs the periodic tasks: five for the node, and two for each replica as replicas come and go. Each replica repairs itself from
+ * its own shard's other holders, so a lost node's data is rebuilt by many nodes from many nodes.
+ */
+public final class StoreMaintenance implements LostFileListener, AutoCloseable {
+    private static final Logger log = LoggerFactory.getLogger(StoreMaintenance.class);
+    private static final Duration LOOK_INTERVAL = Duration.ofMillis(500);
+
+    /** A replica's periodic tasks rest for this long unless a look finds news for them, so that an idle node stays idle. */
+    private static final Duration RESTING_INTERVAL = Duration.ofSeconds(5);
+
+    private static final Duration SHORTEST_SCRUB_LOOK = Duration.ofSeconds(2);
+    private static final Duration LONGEST_SCRUB_LOOK = Duration.ofSeconds(30);
+
+    private final Node node;
+    private final FileRebuilder fetcher;
+    private final Counter damaged;
+    private final RecentOutages outages;
+    private final Map<ShardId, Crew> crews = new ConcurrentHashMap<>();
+    private final List<PeriodicTask> nodeChores;
+    private boolean wasCramped;
+
+    /** What every periodic task works with. */
+    public record Node(
+            NodeId self,
+            StoreSettings settings,
+            ShardClient shards,
+            BlobStore shelf,
+            DeletionFence custody,
+            BooleanSupplier isStarved,
+            BooleanSupplier mayAnyShardBeDown) {}
+
+    private record Crew(ReplicaFileRepair restock, PeriodicTask restocking, PeriodicTask clock, AtomicLong seenIndex) {
+        void wakeIfNeeded(long appliedIndex, boolean roomMatters) {
+            if (seenIndex.getAndSet(appliedIndex) != appliedIndex || restock.wantedFiles() > 0 || roomMatters) {
+                restocking.wake();
+                clock.wake();
+            }
+        }
+
+        void close() {
+            restocking.close();
+            clock.close();
+        }
+    }
+
+    public StoreMaintenance(
+            Node node, BucketIds buckets, Transport transport, ChunkFetcher puller, MeterRegistry meters) {
+        var offers = new LastCopyHandoff(node, transport, puller, this::noteOffer);
+        this.node = node;
+        this.fetcher = new FileRebuilder(node, puller, meters);
+        this.outages =
+                new RecentOutages(node.mayAnyShardBeDown(), node.settings().keepReplaced(), System::nanoTime);
+        this.damaged = StoreCounter.DAMAGED.in(meters);
+        Gauge.builder("driftwood.store.wanted.files", this::wantedFiles)
+                .description("Files that this node knows it lacks")
+                .register(meters);
+        this.nodeChores = List.of(
+                new PeriodicTask("store-roll-call", LOOK_INTERVAL, this::matchCrewsToReplicas),
+                new PeriodicTask("store-outages", RecentOutages.intervalFor(node.settings()), this::watchForOutages),
+                new PeriodicTask(
+                        "store-scrub",
+                        scrubLookInterval(node.settings()),
+                        unlessStarved(new Scrubber(node, this, meters))),
+                new PeriodicTask(
+                        "store-sweep",
+                        ShardClockTicker.periodFor(node.settings()),
+                        unlessStarved(new UnreferencedFileCollector(node, offers, meters))),
+                new PeriodicTask(
+                        "store-orphans",
+                        ShardClockTicker.periodFor(node.settings()),
+                        unlessStarved(new OrphanCollector(node.shards(), buckets))));
+        offers.serve();
+    }
+
+    public void start() {
+        nodeChores.forEach(PeriodicTask::start);
+    }
+
+    private void watchForOutages() {
+        if (crews.isEmpty()) {
+            outages.startOver();
+        } else {
+            outages.run();
+        }
+    }
+
+    /** Whether this newcomer has the files that it needs to be a voter. */
+    public boolean isFit(Replica replica) {
+        if (!(replica.group() instanceof ShardId shard)) {
+            return true;
+        }
+        Crew crew = crews.get(shard);
+        return crew != null && crew.restock().isFitUnder(replica.context().roster());
+    }
+
+    public boolean lacksFiles() {
+        return crews.values().stream().anyMatch(crew -> crew.restock().lacksFiles());
+    }
+
+    @Override
+    public void report(StoredFile file, IOException how) {
+        Crew crew = crews.get(node.shards().of(file.getTicket()));
+        // A file that is merely missing is everyday: it may be on its way, or collected.
+        if (crew != null && crew.restock().report(file) && how instanceof DamagedFileException) {
+            damaged.increment();
+            log.warn("{}. It will be repaired from another holder", how.getMessage());
+        }
+    }
+
+    private void noteOffer(StoredFile file, NodeId formerHolder) {
+        Crew crew = crews.get(node.shards().of(file.getTicket()));
+        if (crew != null) {
+            crew.restock().noteOffer(file, formerHolder);
+        }
+    }
+
+    private void matchCrewsToReplicas() {
+        Set<ShardId> here = node.shards().here();
+        here.forEach(shard -> crews.computeIfAbsent(shard, this::startCrew));
+        boolean cramped = node.shelf().space().isCramped();
+        boolean roomMatters = cramped || wasCramped;
+        wasCramped = cramped;
+        crews.forEach((shard, crew) -> {
+            if (here.contains(shard)) {
+                crew.wakeIfNeeded(node.shards().appliedHere(shard), roomMatters);
+            } else {
+                crews.remove(shard);
+                crew.close();
+            }
+        });
+    }
+
+    private static Duration scrubLookInterval(StoreSettings settings) {
+        return Duration.ofSeconds(Math.clamp(
+                settings.scrubPause().toSeconds() / 10,
+                SHORTEST_SCRUB_LOOK.toSeconds(),
+                LONGEST_SCRUB_LOOK.toSeconds()));
+    }
+
+    private Crew startCrew(ShardId shard) {
+        ReplicaFileRepair restock = new ReplicaFileRepair(node, fetcher, shard);
+        boolean ticksOften =
+                ShardClockTicker.periodFor(node.settings()).compareTo(RESTING_INTERVAL.multipliedBy(4)) < 0;
+        Duration clockInterval = ticksOften ? LOOK_INTERVAL : RESTING_INTERVAL;
+        Crew crew = new Crew(
+                restock,
+                new PeriodicTask("restock-" + shard, RESTING_INTERVAL, unlessStarved(restock)),
+                new PeriodicTask("clock-" + shard, clockInterval, new ShardClockTicker(node, shard, outages)),
+                new AtomicLong(-1));
+        crew.restocking().start();
+        crew.clock().start();
+        return crew;
+    }
+
+    /** Files can wait until this node has the CPU for them, or until its replicas are moved away. */
+    private PeriodicTask.Round unlessStarved(PeriodicTask.Round round) {
+        return () -> {
+            if (!node.isStarved().getAsBoolean()) {
+                round.run();
+            }
+        };
+    }
+
+    private int wantedFiles() {
+        return crews.values().stream()
+                .mapToInt(crew -> crew.restock().wantedFiles())
+                .sum();
+    }
+
+    /** Waits for the periodic tasks, since a successor may work in the same folders. */
+    @Override
+    public void close() {
+        nodeChores.forEach(PeriodicTask::close);
+        crews.values().forEach(Crew::close);
+    }
+}

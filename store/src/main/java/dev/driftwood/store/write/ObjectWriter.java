@@ -1,0 +1,221 @@
+package dev.driftwood.store.write;
+
+import static dev.driftwood.store.shard.ObjectMachine.MAX_INLINE_BYTES;
+import static dev.driftwood.store.shard.ObjectMachine.MAX_OBJECT_BYTES;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
+import dev.driftwood.base.Budget;
+import dev.driftwood.base.Deadline;
+import dev.driftwood.store.catalog.CatalogSnapshot;
+import dev.driftwood.store.object.MultipartId;
+import dev.driftwood.store.object.Mutation;
+import dev.driftwood.store.object.ObjectName;
+import dev.driftwood.store.object.PreparedWrite;
+import dev.driftwood.store.object.PutRequest;
+import dev.driftwood.store.object.StoreException;
+import dev.driftwood.store.object.WriteId;
+import dev.driftwood.store.object.WriteResult;
+import dev.driftwood.store.object.WriteResult.Reason;
+import dev.driftwood.store.outbox.Outbox;
+import dev.driftwood.store.outbox.Subscriptions;
+import dev.driftwood.store.shard.Etag;
+import dev.driftwood.store.shard.WriteCommands;
+import dev.driftwood.store.wire.Content;
+import dev.driftwood.store.wire.Ticket;
+import dev.driftwood.store.wire.Write;
+import dev.driftwood.store.write.BucketGate.Pass;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.Channels;
+import java.nio.channels.ReadableByteChannel;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.InstantSource;
+import java.util.Optional;
+import java.util.function.LongSupplier;
+import java.util.function.Supplier;
+
+/** Turns each kind of write into a {@link RetryingCommit}: small content rides in the command, and the rest in a file. */
+public final class ObjectWriter {
+    private static final WriteResult NO_SUCH_BUCKET = new WriteResult.Rejected(Reason.NO_SUCH_BUCKET);
+
+    private final UploadResources uploads;
+    private final UploadTicketIssuer tickets;
+    private final ContentDeduplicator deduplicator = new ContentDeduplicator();
+    private final BucketGate buckets;
+    private final Supplier<Optional<CatalogSnapshot>> leasedCatalog;
+    private final InstantSource medianClock;
+    private final Subscriptions subscriptions = new Subscriptions();
+
+    public ObjectWriter(
+            UploadResources uploads,
+            Duration ticketLife,
+            BucketGate buckets,
+            Supplier<Optional<CatalogSnapshot>> leasedCatalog,
+            InstantSource medianClock) {
+        this.medianClock = medianClock;
+        this.leasedCatalog = leasedCatalog;
+        this.uploads = uploads;
+        this.tickets = new UploadTicketIssuer(uploads.shards(), ticketLife);
+        this.buckets = buckets;
+    }
+
+    public WriteResult write(Mutation mutation, Deadline deadline) {
+        Optional<Pass> pass = buckets.admit(mutation.name().bucket(), deadline);
+        return pass.isPresent()
+                ? commit(
+                        mutation.name(),
+                        WriteCommands.write(mutation, Instant.now()),
+                        pass,
+                        ProgressDeadline.until(deadline))
+                : NO_SUCH_BUCKET;
+    }
+
+    public WriteResult write(Mutation mutation, WriteId id, long mark, Deadline deadline) {
+        Optional<Pass> pass = buckets.admit(mutation.name().bucket(), deadline);
+        Write.Builder write =
+                WriteCommands.write(mutation, Instant.now()).setNumbered(WriteCommands.numbered(id, mark));
+        if (pass.isEmpty()) {
+            write.setNoSuchBucket(true);
+        }
+        return commit(mutation.name(), write, pass, ProgressDeadline.until(deadline));
+    }
+
+    public Optional<PreparedWrite> prepare(Mutation.Put put, Deadline deadline) {
+        Optional<Pass> pass = buckets.admit(put.name().bucket(), deadline);
+        if (pass.isEmpty()) {
+            return Optional.empty();
+        }
+        ProgressDeadline patience = ProgressDeadline.until(deadline);
+        Write.Builder write = notifying(put.name(), WriteCommands.write(put, Instant.now()));
+        RetryingCommit commit = begin(put.name(), patience);
+        try {
+            if (put.bytes().size() > MAX_INLINE_BYTES) {
+                try (var _ = reserveMemory(patience)) {
+                    commit.upload(put.bytes());
+                    return Optional.of(commit.leaveToCaller(write, pass.get()));
+                }
+            }
+            return Optional.of(commit.leaveToCaller(write, pass.get()));
+        } catch (RuntimeException e) {
+            commit.close();
+            throw e;
+        }
+    }
+
+    public WriteResult settle(ObjectName name, WriteId id, long mark, Deadline deadline) {
+        try (RetryingCommit commit = begin(name, ProgressDeadline.until(deadline))) {
+            return commit.settle(WriteCommands.settle(id, mark));
+        }
+    }
+
+    public MultipartId beginMultipart(ObjectName name, Deadline deadline) {
+        Ticket ticket =
+                tickets.issueAt(uploads.shards().status(name.hash(), deadline).clock());
+        return new MultipartId(name.hash(), ticket.getIssuedAt(), ticket.getNonce());
+    }
+
+    public WriteResult abortMultipart(MultipartId upload, Deadline deadline) {
+        try (var commit =
+                new RetryingCommit(uploads, tickets, deduplicator, upload.key(), ProgressDeadline.until(deadline))) {
+            return commit.settle(WriteCommands.abort(upload));
+        }
+    }
+
+    public WriteResult put(
+            PutRequest request, ReadableByteChannel body, LongSupplier sendersClock, Duration standstill, Duration left)
+            throws IOException {
+        ByteString start =
+                UnsafeByteOperations.unsafeWrap(Channels.newInputStream(body).readNBytes(MAX_INLINE_BYTES + 1));
+        ProgressDeadline patience = ProgressDeadline.forStream(standstill, left);
+        Optional<Pass> pass = buckets.admit(request.name().bucket(), patience.deadline())
+                .filter(admitted ->
+                        request.completion().stream().allMatch(end -> end.bucketId() == admitted.bucketId()));
+        if (pass.isEmpty()) {
+            return NO_SUCH_BUCKET;
+        }
+        if (start.size() <= MAX_INLINE_BYTES) {
+            Content.Builder content = WriteCommands.inline(start);
+            request.etag().ifPresent(content::setEtag);
+            return commit(request.name(), WriteCommands.put(request, content, Instant.now()), pass, patience);
+        }
+        try (var _ = reserveMemory(patience);
+                RetryingCommit commit = begin(request.name(), patience)) {
+            ReplicatedUpload upload = commit.beginUpload();
+            Etag etag = new Etag();
+            ByteBuffer chunk = ByteBuffer.allocate(Math.max(start.size(), SpoolFile.stepBytes(uploads.memory())));
+            start.copyTo(chunk);
+            for (boolean more = true; more; chunk.clear()) {
+                long asked = sendersClock.getAsLong();
+                more = fill(chunk, body);
+                patience.excuse(Duration.ofNanos(sendersClock.getAsLong() - asked));
+                if (upload.size() + chunk.flip().remaining() > MAX_OBJECT_BYTES) {
+                    return new WriteResult.Rejected(Reason.TOO_LARGE);
+                }
+                etag.add(chunk);
+                upload.append(chunk);
+            }
+            upload.finish();
+            // The body may have taken longer than the lease by which the write names its subscriptions.
+            var _ = buckets.exists(request.name().bucket(), patience.deadline());
+            Content.Builder content =
+                    Content.newBuilder().setEtag(request.etag().orElseGet(etag::finish));
+            return commit.write(notifying(request.name(), WriteCommands.put(request, content, Instant.now())), pass);
+        }
+    }
+
+    private WriteResult commit(
+            ObjectName name, Write.Builder unaddressed, Optional<Pass> pass, ProgressDeadline patience) {
+        Write.Builder write = notifying(name, unaddressed);
+        ByteString bytes = RetryingCommit.inlineBytes(write);
+        try (RetryingCommit commit = begin(name, patience)) {
+            if (bytes.size() <= MAX_INLINE_BYTES) {
+                return commit.write(write, pass);
+            }
+            try (var _ = reserveMemory(patience)) {
+                commit.upload(bytes);
+                return commit.write(write, pass);
+            }
+        }
+    }
+
+    /**
+     * Names the subscriptions that get an event if the write makes a version. Checking the bucket has just renewed the lease
+     * if that was possible. Without one, the write goes ahead, and its event is matched with subscriptions later.
+     */
+    private Write.Builder notifying(ObjectName name, Write.Builder write) {
+        if (!write.hasDelete() && !name.bucket().equals(ObjectName.SYSTEM_BUCKET)) {
+            leasedCatalog
+                    .get()
+                    .ifPresentOrElse(
+                            catalog -> subscriptions
+                                    .matching(catalog, write.getName())
+                                    .forEach(id -> write.getNotifyBuilder().addSubscriptions(id)),
+                            () -> write.getNotifyBuilder()
+                                    .addSubscriptions(Outbox.UNMATCHED)
+                                    .setWrittenMillis(medianClock.millis()));
+        }
+        return write;
+    }
+
+    private RetryingCommit begin(ObjectName name, ProgressDeadline patience) {
+        return new RetryingCommit(uploads, tickets, deduplicator, name.hash(), patience);
+    }
+
+    private Budget.Lease reserveMemory(ProgressDeadline patience) {
+        return uploads.memory()
+                .take(SpoolFile.STEPS_IN_MEMORY * SpoolFile.stepBytes(uploads.memory()), patience.deadline())
+                .orElseThrow(() -> new StoreException.Unavailable("this node has too many uploads under way", null));
+    }
+
+    /** Returns false if the body ended before the chunk was full. */
+    private static boolean fill(ByteBuffer chunk, ReadableByteChannel body) throws IOException {
+        while (chunk.hasRemaining()) {
+            if (body.read(chunk) < 0) {
+                return false;
+            }
+        }
+        return true;
+    }
+}

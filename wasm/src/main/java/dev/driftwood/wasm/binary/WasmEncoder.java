@@ -1,0 +1,59 @@
+package dev.driftwood.wasm.binary;
+
+import com.google.protobuf.ByteString;
+import java.util.List;
+
+/** Writes the values of WebAssembly's binary format, one after another. */
+public final class WasmEncoder {
+    private final ByteString.Output out = ByteString.newOutput(16);
+
+    public WasmEncoder bytes(int... values) {
+        for (int value : values) {
+            out.write(value);
+        }
+        return this;
+    }
+
+    public WasmEncoder bytes(ByteString value) {
+        out.write(value.toByteArray(), 0, value.size());
+        return this;
+    }
+
+    /** An unsigned number, in LEB128. */
+    public WasmEncoder u32(int value) {
+        int rest = value;
+        for (; (rest & ~0x7F) != 0; rest >>>= 7) {
+            out.write((rest & 0x7F) | 0x80);
+        }
+        return bytes(rest);
+    }
+
+    /** A signed number, in LEB128. */
+    public WasmEncoder s32(int value) {
+        int rest = value;
+        for (; rest < -0x40 || rest >= 0x40; rest >>= 7) {
+            out.write((rest & 0x7F) | 0x80);
+        }
+        return bytes(rest & 0x7F);
+    }
+
+    /** A length, and then that many bytes. */
+    public WasmEncoder sized(ByteString value) {
+        return u32(value.size()).bytes(value);
+    }
+
+    public WasmEncoder name(String name) {
+        return sized(ByteString.copyFromUtf8(name));
+    }
+
+    /** A count, and then that many items, each of which is already encoded. */
+    public WasmEncoder vector(List<ByteString> items) {
+        u32(items.size());
+        items.forEach(this::bytes);
+        return this;
+    }
+
+    public ByteString build() {
+        return out.toByteString();
+    }
+}
