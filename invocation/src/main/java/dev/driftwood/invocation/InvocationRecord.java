@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param result what the function printed; null unless it succeeded
  * @param log what the function printed to its standard error
- * @param writes the writes that were applied; empty while it is pending
+ * @param writes one for each object that it changed; empty unless it succeeded, or failed under format V37
  * @param trace the hops of the attempt that ended it
  * @param reused whether it took over an identical invocation's work up to its first write
  * @param cpuMicros what the function's own code used in the attempt that ended it
@@ -37,7 +37,12 @@ public record InvocationRecord(
         FAILED
     }
 
-    public record Write(String key, long version) {}
+    /** @param size of the version, if an append made it */
+    public record Write(String key, long version, @Nullable Long size) {
+        public Write(String key, long version) {
+            this(key, version, null);
+        }
+    }
 
     public record Failure(String code, String message, boolean functionsFault) {}
 
@@ -71,7 +76,7 @@ public record InvocationRecord(
                 state == State.SUCCEEDED ? ending.getResult() : null,
                 ending.getLog(),
                 entry.getWritesList().stream()
-                        .map(write -> new Write(write.getKey(), write.getVersion()))
+                        .map(write -> new Write(write.getKey(), write.getVersion(), write.hasSize() ? write.getSize() : null))
                         .toList(),
                 ending.hasFault() ? new Failure(fault.getCode(), fault.getMessage(), fault.getOfFunction()) : null,
                 ending.getTraceList().stream().map(InvocationRecord::hop).toList(),

@@ -1,32 +1,32 @@
 package dev.driftwood.invocation;
 
+import dev.driftwood.invocation.commit.Coordinator;
+import dev.driftwood.invocation.home.RoundRecovery;
+import dev.driftwood.invocation.home.RoundStates;
+import java.util.concurrent.ThreadLocalRandom;
+import dev.driftwood.invocation.home.v37.V37Closing;
+import dev.driftwood.invocation.home.v37.V37HomeMachine;
 import dev.driftwood.base.Budget;
 import dev.driftwood.base.Deadline;
 import dev.driftwood.base.FatalError;
 import dev.driftwood.base.load.AdmissionController;
 import dev.driftwood.invocation.attempt.CapturedOutputs;
-import dev.driftwood.invocation.attempt.CommitProtocol;
 import dev.driftwood.invocation.attempt.DryRun;
 import dev.driftwood.invocation.attempt.EffectHandler;
 import dev.driftwood.invocation.attempt.Forks;
 import dev.driftwood.invocation.attempt.RenditionDependencies;
-import dev.driftwood.invocation.attempt.Steps;
 import dev.driftwood.invocation.attempt.StoreEffects;
 import dev.driftwood.invocation.function.EngineChoice;
 import dev.driftwood.invocation.function.FunctionService;
 import dev.driftwood.invocation.function.Functions;
-import dev.driftwood.invocation.home.AbortProtocol;
 import dev.driftwood.invocation.home.HomeClient;
-import dev.driftwood.invocation.home.HomeMachine;
 import dev.driftwood.invocation.home.InvocationRecovery;
 import dev.driftwood.invocation.home.RecordRetention;
-import dev.driftwood.invocation.home.RetryPace;
 import dev.driftwood.invocation.host.AcceptanceService;
 import dev.driftwood.invocation.host.AttemptExecutor;
 import dev.driftwood.invocation.host.AttemptHeartbeats;
 import dev.driftwood.invocation.host.BacklogLimiter;
 import dev.driftwood.invocation.host.BootTime;
-import dev.driftwood.invocation.host.BurstGate;
 import dev.driftwood.invocation.host.CompletionNotifier;
 import dev.driftwood.invocation.host.ContinuationShipper;
 import dev.driftwood.invocation.host.ForkTaskRouter;
@@ -124,7 +124,6 @@ public final class InvocationService implements AutoCloseable {
     private final ScheduledExecutorService ticker = Executors.newSingleThreadScheduledExecutor(
             Thread.ofPlatform().daemon().name("invocation-ticker").factory());
     private volatile boolean isWarm;
-    private volatile boolean hasBacklog;
 
     public InvocationService(Settings settings, Cluster cluster, MeterRegistry metrics) throws IOException {
         Transport transport = cluster.transport();
@@ -148,7 +147,7 @@ public final class InvocationService implements AutoCloseable {
                         cluster.maps(), cluster.liveness(), homes, cluster.groups()::isWaitingForWitnesses),
                 Thread::startVirtualThread,
                 System::nanoTime);
-        var abortProtocol = new AbortProtocol(homes, cluster.store());
+        cluster.store().resolveRoundsAt(new RoundStates(homes, breaker));
         var claims = new AcceptanceService(transport);
         var store = new StoreEffects(cluster.store(), breaker, memory);
         admission = new InvocationAdmission(
@@ -173,7 +172,7 @@ public final class InvocationService implements AutoCloseable {
         placement = new SwitchablePlacement(settings.placement(), peerLoadTable);
         var drafts = new RenditionDrafts(transport, memory);
         var tasks = new ForkTaskRouter(transport, memory);
-        var commits = new CommitProtocol(store, new Steps(homes, claims, abortProtocol));
+        var coordinator = new Coordinator(homes, claims, cluster.store(), breaker, () -> ThreadLocalRandom.current().nextLong());
 
         functions = new FunctionService(
                 settings,
@@ -214,7 +213,6 @@ public final class InvocationService implements AutoCloseable {
                 homes,
                 breaker,
                 host,
-                new BurstGate(admission, homes::find, Thread::startVirtualThread),
                 claims,
                 completionNotifier,
                 statistics,
@@ -234,17 +232,16 @@ public final class InvocationService implements AutoCloseable {
                 transport,
                 new InvocationRecovery.Surroundings(
                         homes,
-                        abortProtocol,
+                        new RoundRecovery(homes, cluster.store().commits()), new V37Closing(homes, cluster.store().commits()),
                         breaker,
                         host,
-                        new RetryPace(settings.cores(), System::nanoTime),
                         BootTime.read(),
                         Instant.now(),
                         announce,
                         Thread::startVirtualThread,
                         System::nanoTime));
 
-        cluster.groups().register(new HomeMachine());
+        cluster.groups().register(new V37HomeMachine());
         shipping.deliverTo(host);
         tasks.startOn(host);
         measure(metrics, memory, workers);
@@ -269,12 +266,12 @@ public final class InvocationService implements AutoCloseable {
         isWarm = true;
     }
 
-    /** Whether this node has yet to warm up, or to end the invocations that its homes had when it started. */
+    /** Whether this node has yet to warm up. */
     public boolean isCatchingUp() {
-        return !isWarm || hasBacklog;
+        return !isWarm;
     }
 
-    /** Takes no more attempts, and waits for those that are here to end or move on, so that none has to be replayed. */
+    /** Takes no more attempts, and waits for those that are here to end or move on, so that none has to be run again. */
     public void finish(Deadline deadline) {
         admission.leave();
         deadline.await(() -> attemptHeartbeats.attemptsHere() == 0);
@@ -310,7 +307,6 @@ public final class InvocationService implements AutoCloseable {
             attemptHeartbeats.send();
             breaker.tick();
             localHomes.review(isWarm);
-            hasBacklog = localHomes.hasBacklog() && slowStart.startOver();
         } catch (RuntimeException | Error e) {
             // A node that led homes and no longer watched them would leave invocations unanswered for ever.
             throw FatalError.stop("the recovery of invocations broke", e);
@@ -331,10 +327,6 @@ public final class InvocationService implements AutoCloseable {
                 .register(metrics);
         Gauge.builder("driftwood.continuations.parked", guestMemoryPool::parkedCount)
                 .description("Continuations that wait here, in memory or on disk")
-                .register(metrics);
-        Gauge.builder("driftwood.invocations.suspended", localHomes::suspendedCount)
-                .description(
-                        "Invocations that wait on disk for a shard that they write, in the homes that this node leads")
                 .register(metrics);
         Gauge.builder("driftwood.shards.unreachable", breaker::shardsDown)
                 .description("Shards that have not answered this node's probes for 5 s or more")

@@ -16,7 +16,6 @@ import dev.driftwood.invocation.home.PendingSubmission;
 import dev.driftwood.invocation.home.RequestDigests;
 import dev.driftwood.invocation.host.AcceptanceService;
 import dev.driftwood.invocation.host.AttemptExecutor;
-import dev.driftwood.invocation.host.BurstGate;
 import dev.driftwood.invocation.host.CompletionNotifier;
 import dev.driftwood.invocation.host.ResendThrottle;
 import dev.driftwood.invocation.host.SlowStart;
@@ -71,7 +70,6 @@ public final class Invocations {
     private final BlockedSends blockedSends;
     private final InvocationIdGenerator newIds;
     private final AttemptExecutor host;
-    private final BurstGate bursts;
     private final AcceptanceService claims;
     private final CompletionNotifier completionNotifier;
     private final InvocationStatistics statistics;
@@ -88,7 +86,6 @@ public final class Invocations {
             HomeClient homes,
             ShardCircuitBreaker breaker,
             AttemptExecutor host,
-            BurstGate bursts,
             AcceptanceService claims,
             CompletionNotifier completionNotifier,
             InvocationStatistics statistics,
@@ -102,7 +99,6 @@ public final class Invocations {
         blockedSends = new BlockedSends(breaker);
         newIds = new InvocationIdGenerator(breaker);
         this.host = host;
-        this.bursts = bursts;
         this.claims = claims;
         this.completionNotifier = completionNotifier;
         this.statistics = statistics;
@@ -270,7 +266,6 @@ public final class Invocations {
     }
 
     private Optional<Flow> admit(Request request) {
-        bursts.await(request);
         return host.admit(request);
     }
 

@@ -16,17 +16,14 @@ final class AttemptLiveness {
     /** The promised 30 s run from a shard's return, and its election and the probe may have used this much of them. */
     static final Duration AGE_AFTER_OUTAGE = Duration.ofSeconds(3);
 
-    /** A shard that was silent while its holders could be heard may have had its majority all along. */
-    static final Duration AGE_AFTER_SILENCE = Duration.ofSeconds(8);
 
-    /** For the same reason such a silence of the home counts, but the age runs ahead of the log by at most this. */
+    /** A home that is silent while its holders are heard may have had its majority all along. So that counts, but the age runs ahead of the log by at most this. */
     private static final long MAX_UNLOGGED_NANOS = Duration.ofSeconds(12).toNanos();
 
-    static final Duration PROMISED_TIME = Duration.ofSeconds(30);
 
     private static final long RECENT_NANOS = Duration.ofSeconds(1).toNanos();
 
-    /** An outage of the home or of a shard to be written, with the age that the log could hold at its end. */
+    /** An outage of the home, with the age that the log could hold at its end. */
     private record Outage(long endedAt, long loggedNanos) {
         /** Replicas notice its end at different moments, and an age that was proposed before it may commit after it. */
         private static final Duration SLACK = Duration.ofSeconds(3);
@@ -45,24 +42,21 @@ final class AttemptLiveness {
     boolean isBeingHandled;
     boolean isAttemptExcused;
 
-    /** See {@link Backlog#timeUsedBy}. */
+    /** Whether it is older than this node, and was still unfinished when this replica first led. */
+    boolean precedesRestart;
+
+    /** If so, it has used at least the time for which this replica has heard the other holders, however long their election took. */
     Duration usedSinceRestart = Duration.ZERO;
 
     private long seenAt;
     private long ageNanos;
     private long loggedNanos;
-    private long uncountedNanos;
-    private boolean isOutlasted;
-    private int intents = -1;
-    private long intendedAt;
     private long handledAt;
     private @Nullable Outage ofHome;
-    private @Nullable Outage ofShardToWrite;
 
     AttemptLiveness(long now) {
         heardAt = now;
         seenAt = now;
-        intendedAt = now - RECENT_NANOS;
         handledAt = now - RECENT_NANOS;
     }
 
@@ -70,16 +64,12 @@ final class AttemptLiveness {
     AttemptLiveness(AttemptLiveness parent) {
         heardAt = parent.heardAt;
         isAttemptExcused = parent.isAttemptExcused;
+        precedesRestart = parent.precedesRestart;
         seenAt = parent.seenAt;
         ageNanos = parent.ageNanos;
         loggedNanos = parent.loggedNanos;
-        uncountedNanos = parent.uncountedNanos;
-        isOutlasted = parent.isOutlasted;
-        intents = parent.intents;
-        intendedAt = parent.intendedAt;
         handledAt = parent.handledAt;
         ofHome = parent.ofHome;
-        ofShardToWrite = parent.ofShardToWrite;
     }
 
     void beginHandling() {
@@ -92,15 +82,7 @@ final class AttemptLiveness {
         return seenAt - handledAt < RECENT_NANOS;
     }
 
-    void seeIntents(int count, long now) {
-        intendedAt = intents >= 0 && count > intents ? now : intendedAt;
-        intents = count;
-    }
 
-    /** Whether its last intent is so new that the write has had no time to stall. */
-    boolean hasJustIntended() {
-        return seenAt - intendedAt < RECENT_NANOS;
-    }
 
     /**
      * A replica that was paused or cut off cannot tell whether the others carried on without it, so it assumes an outage.
@@ -109,56 +91,35 @@ final class AttemptLiveness {
     void see(Duration logged, boolean isHomeDown, long now) {
         long loggedBefore = loggedNanos;
         loggedNanos = logged.toNanos();
-        boolean isResumed = loggedNanos < loggedBefore;
+        boolean isReset = loggedNanos < loggedBefore;
         long elapsed = now - seenAt;
         seenAt = now;
         if (isHomeDown || elapsed >= ShardCircuitBreaker.OUTAGE.toNanos()) {
             ageNanos = Math.max(loggedNanos, AGE_AFTER_OUTAGE.toNanos());
             ofHome = new Outage(now, loggedBefore);
         } else {
-            long counted = isResumed ? 0 : ageNanos + elapsed;
+            long counted = isReset ? 0 : ageNanos + elapsed;
             ageNanos = Math.clamp(counted, loggedNanos, loggedNanos + MAX_UNLOGGED_NANOS);
-            uncountedNanos = isResumed ? 0 : uncountedNanos + Math.max(0, counted - ageNanos);
         }
-        if (ofHome != null && (isResumed || ofHome.isDisprovedBy(loggedNanos, now))) {
+        if (ofHome != null && (isReset || ofHome.isDisprovedBy(loggedNanos, now))) {
             ofHome = null;
-        }
-        if (ofShardToWrite != null && (isResumed || ofShardToWrite.isDisprovedBy(loggedNanos, now))) {
-            ofShardToWrite = null;
         }
     }
 
-    /**
-     * Whether the home's present silence has outlasted the promised time of an invocation that has written. It then counts as
-     * an outage even if the holders are heard, since a failure could no longer be on time and would only leave it half done.
-     */
-    boolean seeSilenceOfHome(boolean isSilent) {
-        Duration passed = timeUsed(false).plusNanos(ofHome == null ? uncountedNanos : 0);
-        isOutlasted = isSilent && intents > 0 && (isOutlasted || passed.compareTo(PROMISED_TIME) >= 0);
-        return isOutlasted;
-    }
 
     boolean hasSeenOutageOfHome() {
         return ofHome != null;
     }
 
-    void seeOutageOfShardToWrite() {
-        ofShardToWrite = new Outage(seenAt, ageNanos);
-    }
 
     /** How long it has been unfinished, leaving out its home's outages. This is what the leader logs. */
     Duration age() {
         return Duration.ofNanos(ageNanos);
     }
 
-    /**
-     * How much of the promised time it has used. That starts again after an outage that this replica saw. One of a shard to be
-     * written counts only once the invocation is unblocked, since only a suspension may wait without limit.
-     */
-    Duration timeUsed(boolean isUnblocked) {
-        long used = Math.max(usedSinceRestart.toNanos(), ofHome == null ? ageNanos : ofHome.nanosUsedSince(seenAt));
-        return Duration.ofNanos(
-                ofShardToWrite != null && isUnblocked ? Math.min(used, ofShardToWrite.nanosUsedSince(seenAt)) : used);
+    /** How much of the promised time it has used. That starts again after an outage that this replica saw. */
+    Duration timeUsed() {
+        return Duration.ofNanos(Math.max(usedSinceRestart.toNanos(), ofHome == null ? ageNanos : ofHome.nanosUsedSince(seenAt)));
     }
 
     Duration unlogged() {

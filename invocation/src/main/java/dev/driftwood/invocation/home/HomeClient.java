@@ -1,5 +1,10 @@
 package dev.driftwood.invocation.home;
 
+import dev.driftwood.invocation.wire.CommitRound;
+import dev.driftwood.store.object.ObjectName;
+import dev.driftwood.store.commit.Round;
+import static dev.driftwood.invocation.home.InvocationDeadline.CALL_PATIENCE;
+
 import com.google.protobuf.ByteString;
 import dev.driftwood.base.Budget;
 import dev.driftwood.base.Deadline;
@@ -9,9 +14,7 @@ import dev.driftwood.invocation.wire.Command;
 import dev.driftwood.invocation.wire.Ending;
 import dev.driftwood.invocation.wire.Entry;
 import dev.driftwood.invocation.wire.Fault;
-import dev.driftwood.invocation.wire.FinalWrite;
 import dev.driftwood.invocation.wire.FirstStep;
-import dev.driftwood.invocation.wire.Intent;
 import dev.driftwood.invocation.wire.ModulesInUse;
 import dev.driftwood.invocation.wire.Request;
 import dev.driftwood.invocation.wire.Stamp;
@@ -38,8 +41,6 @@ import java.util.stream.Collectors;
 
 /** Every home's {@link InvocationLedger}, from any node. */
 public final class HomeClient {
-    /** Long enough to sit out an election. */
-    private static final Duration PATIENCE = Duration.ofSeconds(6);
 
     /** Long enough for a node to restart, since among thousands of homes there is always one that lacks a majority. */
     private static final Duration CENSUS_PATIENCE = Duration.ofMinutes(1);
@@ -82,17 +83,22 @@ public final class HomeClient {
     }
 
     public Optional<Entry> find(String id) throws HomeUnreachable {
-        return find(id, PATIENCE);
+        return find(id, CALL_PATIENCE);
     }
 
     /** For a caller that may have less time. */
     public Optional<Entry> find(String id, Duration timeLeft) throws HomeUnreachable {
-        Deadline deadline = Deadline.after(timeLeft).atMost(PATIENCE);
+        Deadline deadline = Deadline.after(timeLeft).atMost(CALL_PATIENCE);
         try {
             return entryWithin(id, ask(id, InvocationLedger.SMALL_ENTRY_BYTES, deadline), deadline);
         } catch (NotApplied e) {
             throw new HomeUnreachable(false, e);
         }
+    }
+
+    /** The id may name a later invocation by now, which this does not return. */
+    public Optional<Entry> findUnfinished(String id, InvocationNumber number) throws HomeUnreachable {
+        return find(id).filter(entry -> !entry.hasEnding() && InvocationNumber.of(entry).equals(number));
     }
 
     /** If the entry was withheld, makes room for it and asks again. It may have grown by then. */
@@ -190,7 +196,7 @@ public final class HomeClient {
     /** The id is known to have been accepted, so a failure must not pass for a refusal. */
     private Verdict withItsEntry(String id, Verdict joined) throws HomeUnreachable {
         try {
-            Entry entry = entryWithin(id, joined, Deadline.after(PATIENCE))
+            Entry entry = entryWithin(id, joined, Deadline.after(CALL_PATIENCE))
                     .orElseThrow(() -> new NotApplied("its record has just expired"));
             return joined.toBuilder().clearWithheldBytes().setEntry(entry).build();
         } catch (NotApplied e) {
@@ -198,101 +204,88 @@ public final class HomeClient {
         }
     }
 
-    /** Granted if this intent is step {@code step} of the invocation's history. The verdict holds home's mark. */
-    public Verdict intend(InvocationNumber number, int step, Intent intent) throws HomeUnreachable {
-        var intend = Command.Intend.newBuilder()
-                .setSequence(number.sequence())
-                .setStep(step)
-                .setIntent(intent);
-        return commit(number, Command.newBuilder().setIntend(intend));
+    /** Sends a command that is safe to repeat. If the invocation has ended, the verdict on a step of its commit holds the entry. */
+    public Verdict propose(InvocationNumber number, Command.Builder command) throws HomeUnreachable {
+        return commit(number, command, CALL_PATIENCE);
     }
 
-    /**
-     * Returns the ended entry, whichever attempt ended it. It returns nothing if the history has left this attempt behind,
-     * if the final write could not be applied, or if home has a lock to release before the invocation fails.
-     */
-    public Optional<Entry> finish(
-            InvocationNumber number, int step, long previousWriteVersion, Ending ending, Optional<FinalWrite> write)
-            throws HomeUnreachable {
-        var finish = Command.Finish.newBuilder()
-                .setSequence(number.sequence())
-                .setStep(step)
-                .setPreviousWriteVersion(previousWriteVersion)
-                .setEnding(ending);
-        write.ifPresent(finish::setFinalWrite);
-        return entryOf(commit(number, Command.newBuilder().setFinish(finish))).filter(Entry::hasEnding);
+    /** Granted if the round is committed. */
+    public Verdict decide(Round round, Ending ending) throws HomeUnreachable {
+        var decide = Command.Decide.newBuilder().setRound(round.number()).setEnding(ending);
+        return propose(numberOf(round), Command.newBuilder().setDecide(decide));
     }
 
-    Verdict close(InvocationNumber number, Fault fault) throws HomeUnreachable {
-        var close = Command.Close.newBuilder().setSequence(number.sequence()).setFault(fault);
-        return commit(number, Command.newBuilder().setClose(close), AbortProtocol.PATIENCE);
+    /** @param isBarred must be set for a direct round, and only on the word of its key's shard */
+    public Verdict abort(Round round, boolean isBarred, Optional<ObjectName> contested) throws HomeUnreachable {
+        var abort = Command.Abort.newBuilder().setRound(round.number()).setIsBarred(isBarred);
+        contested.ifPresent(name -> abort.setContestedKey(name.toString()));
+        return propose(numberOf(round), Command.newBuilder().setAbort(abort));
     }
 
-    /** Returns the entry. It is still closing if it has a lock to release first. */
-    Optional<Entry> fail(Entry closing, Optional<WriteResult.Written> lastWrite) throws HomeUnreachable {
-        var fail = Command.Fail.newBuilder().setSequence(closing.getSequence()).setReleases(closing.getReleasesCount());
-        lastWrite.ifPresent(
-                written -> fail.setPreviousWriteVersion(written.version()).setPreviousWriteSize(written.size()));
-        return entryOf(
-                commit(InvocationNumber.of(closing), Command.newBuilder().setFail(fail), AbortProtocol.PATIENCE));
+    Verdict abortIfOpen(Round round, Deadline deadline) throws HomeUnreachable {
+        var abort = Command.Abort.newBuilder().setRound(round.number());
+        return commit(numberOf(round), Command.newBuilder().setAbort(abort), deadline.remaining());
     }
 
-    /** Granted unless the invocation has ended or is closing. The verdict holds the history to replay. */
+    RoundHomes.State stateOf(Round round, Deadline deadline) throws HomeUnreachable {
+        try {
+            return RoundHomes.State.valueOf(groups.query(round.home(), HomeMachine.ID, HomeMachine.queryFor(round), deadline).toStringUtf8());
+        } catch (NotApplied e) {
+            throw new HomeUnreachable(false, e);
+        }
+    }
+
+    /** Call it only once the round has been applied to every one of its keys. */
+    public Verdict finish(Round round, CommitRound planned, Map<ObjectName, WriteResult.Written> writes) throws HomeUnreachable {
+        var finish = Command.Finish.newBuilder().setRound(round.number());
+        for (ObjectName name : CommitLedger.namesOf(planned)) {
+            WriteResult.Written written = writes.getOrDefault(name, new WriteResult.Written(0, 0, ""));
+            finish.addVersions(written.version()).addSizes(written.size());
+        }
+        return propose(numberOf(round), Command.newBuilder().setFinish(finish));
+    }
+
+    /** It waits longer than other commands do, since one that is given up on is repeated behind all that has queued up meanwhile. */
+    Verdict giveUp(InvocationNumber number, Command.End.Builder failure) throws HomeUnreachable {
+        return commit(number, Command.newBuilder().setEnd(failure), InvocationDeadline.SLOWEST_COMMIT);
+    }
+
+    private static InvocationNumber numberOf(Round round) {
+        return new InvocationNumber(round.home(), round.series(), round.sequence());
+    }
+
+    public static Blocked blockedAt(ObjectName name) {
+        return Blocked.newBuilder().setName(name.toString()).setKeyHash(name.hash().value()).build();
+    }
+
+    /** Granted unless the invocation has ended, or has a round that may have taken effect. */
     public Verdict retry(InvocationNumber number, int attempt, int excused, Instant bootedAt) throws HomeUnreachable {
         var retry = Command.Retry.newBuilder()
                 .setSequence(number.sequence())
                 .setAttempt(attempt)
                 .setExcused(excused)
                 .setBootMillis(bootedAt.toEpochMilli());
-        return commit(number, Command.newBuilder().setRetry(retry));
+        return propose(number, Command.newBuilder().setRetry(retry));
     }
 
     /** Tells home where an attempt stopped, so that it starts no other until that shard answers. */
     public void block(InvocationNumber number, Blocked blocked) throws HomeUnreachable {
         var block = Command.Block.newBuilder().setSequence(number.sequence()).setBlocked(blocked);
-        commit(number, Command.newBuilder().setBlock(block));
+        var _ = propose(number, Command.newBuilder().setBlock(block));
     }
 
-    boolean suspend(InvocationNumber number, Command.Suspend suspend) throws HomeUnreachable {
-        return commit(number, Command.newBuilder().setSuspend(suspend)).getGranted();
-    }
 
-    void resume(ShardId home, List<Long> sequences) throws HomeUnreachable {
-        commitForAll(
-                home,
-                sequences,
-                left -> Command.newBuilder()
-                        .setResume(Command.Resume.newBuilder().addAllSequences(left)));
-    }
 
-    void age(ShardId home, Map<Long, Long> millisBySequence) throws HomeUnreachable {
-        commitForAll(
-                home,
-                millisBySequence.keySet(),
-                left -> Command.newBuilder()
-                        .setAge(Command.Age.newBuilder().putAllMillisBySequence(agesOf(left, millisBySequence::get))));
-    }
 
-    void resetAges(ShardId home, List<Long> sequences) throws HomeUnreachable {
-        commitForAll(
-                home,
-                sequences,
-                left -> Command.newBuilder()
-                        .setAge(Command.Age.newBuilder()
-                                .setIsReset(true)
-                                .putAllMillisBySequence(agesOf(left, _ -> 0L))));
-    }
 
-    private static Map<Long, Long> agesOf(List<Long> sequences, Function<Long, Long> millis) {
-        return sequences.stream().collect(Collectors.toMap(sequence -> sequence, millis));
-    }
 
     /** Home takes as many as fit into one entry of its log, the lowest first. */
-    private void commitForAll(ShardId home, Collection<Long> sequences, Function<List<Long>, Command.Builder> command)
-            throws HomeUnreachable {
-        List<Long> left = sequences.stream().sorted().toList();
+    void age(ShardId home, Map<Long, Long> millisBySequence, boolean isReset) throws HomeUnreachable {
+        List<Long> left = millisBySequence.keySet().stream().sorted().toList();
         while (!left.isEmpty()) {
-            left = left.subList(left.size() - commit(home, command.apply(left)).getLeft(), left.size());
+            var age = Command.Age.newBuilder().setIsReset(isReset);
+            left.forEach(sequence -> age.putMillisBySequence(sequence, millisBySequence.getOrDefault(sequence, 0L)));
+            left = left.subList(left.size() - commit(home, Command.newBuilder().setAge(age)).getLeft(), left.size());
         }
     }
 
@@ -302,9 +295,6 @@ public final class HomeClient {
         return commit(home, Command.newBuilder().setExpire(expire)).getGranted();
     }
 
-    private Verdict commit(InvocationNumber number, Command.Builder command) throws HomeUnreachable {
-        return commit(number, command, PATIENCE);
-    }
 
     private Verdict commit(InvocationNumber number, Command.Builder command, Duration patience) throws HomeUnreachable {
         command.getAddresseeBuilder().setSeries(number.series()).setSequence(number.sequence());
@@ -312,7 +302,7 @@ public final class HomeClient {
     }
 
     private Verdict commit(GroupRecipient home, Command.Builder command) throws HomeUnreachable {
-        return commit(home, command, PATIENCE);
+        return commit(home, command, CALL_PATIENCE);
     }
 
     private Verdict commit(GroupRecipient home, Command.Builder command, Duration patience) throws HomeUnreachable {

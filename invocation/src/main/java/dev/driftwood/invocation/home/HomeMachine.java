@@ -1,5 +1,7 @@
 package dev.driftwood.invocation.home;
 
+import dev.driftwood.invocation.wire.Entry;
+import dev.driftwood.store.commit.Round;
 import com.google.protobuf.ByteString;
 import dev.driftwood.invocation.wire.Command;
 import dev.driftwood.invocation.wire.ModulesInUse;
@@ -16,36 +18,23 @@ import java.util.Optional;
 import java.util.OptionalLong;
 
 /**
- * Runs the {@link InvocationLedger} in each shard's log. No id is like the second or the third kind of query, which are not UTF-8.
+ * Runs the {@link InvocationLedger} in each shard's log. No id is like the other kinds of query, which are not UTF-8.
  *
  * <pre>
- *   id                          its entry
- *   0xfe | bytes:4 | id         its entry, or only its size if that is more
- *   0xff                        the modules in use
+ *   id                                        its entry
+ *   0xfd | series:8 | sequence:8 | round:4    the name of that round's state
+ *   0xfe | bytes:4 | id                       its entry, or only its size if that is more
+ *   0xff                                      the modules in use
  * </pre>
  */
-public final class HomeMachine implements ReplicatedMachine {
+public class HomeMachine implements ReplicatedMachine {
     static final MachineId ID = new MachineId(3);
     static final ByteString MODULES_IN_USE = ByteString.fromHex("ff");
 
+    private static final byte ROUND = (byte) 0xfd;
+    private static final int ROUND_BYTES = 1 + 2 * Long.BYTES + Integer.BYTES;
     private static final byte LIMITED = (byte) 0xfe;
     private static final int LIMIT_BYTES = 1 + Integer.BYTES;
-
-    /** The objects of the same shard. */
-    public interface LocalObjects {
-        /** Returns the version that the write made, or nothing if it changed nothing. */
-        OptionalLong apply(ByteString preparedWrite, Table homes, ApplyContext context);
-    }
-
-    private final LocalObjects objects;
-
-    public HomeMachine() {
-        this(ObjectMachine::applyPrepared);
-    }
-
-    public HomeMachine(LocalObjects objects) {
-        this.objects = objects;
-    }
 
     @Override
     public MachineId id() {
@@ -53,15 +42,12 @@ public final class HomeMachine implements ReplicatedMachine {
     }
 
     @Override
-    public ByteString apply(ByteString command, Table state, ApplyContext context) {
-        return new InvocationLedger(
-                        context.group(),
-                        RecoveryEpoch.of(context.index()),
-                        new LedgerTable.Editor(state),
-                        write -> objects.apply(write, state, context),
-                        new TriggerDeliveries(state))
-                .apply(LedgerTable.parse(Command.parser(), command))
-                .toByteString();
+    public final ByteString apply(ByteString command, Table state, ApplyContext context) {
+        return apply(LedgerTable.parse(Command.parser(), command), state, context).toByteString();
+    }
+
+    protected Verdict apply(Command command, Table state, ApplyContext context) {
+        return new InvocationLedger(state, context).apply(command);
     }
 
     /** Every other command ends an invocation that was accepted, or forgets one. */
@@ -84,6 +70,10 @@ public final class HomeMachine implements ReplicatedMachine {
         return ByteString.copyFrom(limit.flip()).concat(ByteString.copyFromUtf8(id));
     }
 
+    static ByteString queryFor(Round round) {
+        return ByteString.copyFrom(ByteBuffer.allocate(ROUND_BYTES).put(ROUND).putLong(round.series()).putLong(round.sequence()).putInt(round.number()).flip());
+    }
+
     @Override
     public ByteString query(ByteString query, TableView state, ApplyContext context) {
         if (query.equals(MODULES_IN_USE)) {
@@ -97,6 +87,11 @@ public final class HomeMachine implements ReplicatedMachine {
                     .setLastFence(new LedgerTable(state).counters().getLastFence())
                     .build()
                     .toByteString();
+        } else if (!query.isEmpty() && query.byteAt(0) == ROUND) {
+            ByteBuffer round = query.substring(1).asReadOnlyByteBuffer();
+            long series = round.getLong();
+            Optional<Entry> entry = new LedgerTable(state).unfinished(round.getLong()).filter(found -> found.getSeries() == series);
+            return ByteString.copyFromUtf8(CommitLedger.stateOf(entry, round.getInt()).name());
         }
         boolean isLimited = !query.isEmpty() && query.byteAt(0) == LIMITED;
         int mostBytes = isLimited ? query.substring(1).asReadOnlyByteBuffer().getInt() : Integer.MAX_VALUE;
@@ -104,7 +99,7 @@ public final class HomeMachine implements ReplicatedMachine {
         Verdict.Builder verdict = Verdict.newBuilder();
         new LedgerTable(state)
                 .named(id.toStringUtf8())
-                .filter(entry -> !entry.getSuspension().getPrecedesStart())
+                .filter(entry -> !entry.getV37Suspension().getPrecedesStart())
                 .ifPresent(verdict::setEntry);
         return InvocationLedger.within(mostBytes, verdict.build()).toByteString();
     }

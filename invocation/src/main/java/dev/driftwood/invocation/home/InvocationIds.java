@@ -28,11 +28,6 @@ public final class InvocationIds {
         return unique + "@" + HexFormat.of().toHexDigits(KeyHash.of(object).value());
     }
 
-    /** For the successor with this number, from 1 on, of the invocation with this routed id. It has the same home. */
-    public static String successorOf(String id, int number) {
-        int route = id.lastIndexOf('@');
-        return id.substring(0, number == 1 ? route : id.lastIndexOf('.', route)) + "." + number + id.substring(route);
-    }
 
     public static boolean isAtHome(String id, String object) {
         return homeOf(id).equals(KeyHash.of(object));

@@ -1,5 +1,7 @@
 package dev.driftwood.invocation.home;
 
+import dev.driftwood.invocation.wire.Request;
+import dev.driftwood.store.commit.Round;
 import dev.driftwood.invocation.wire.Entry;
 import dev.driftwood.invocation.wire.WireNumber;
 import dev.driftwood.replication.RecoveryEpoch;
@@ -45,8 +47,9 @@ public record InvocationNumber(KeyHash home, long series, long sequence) {
                 .build();
     }
 
-    public WriteId write(int step) {
-        return new WriteId(series, sequence, step);
+    /** @param request its own. Of two rounds that meet, that of the later request gives way */
+    public Round round(int number, Request request) {
+        return new Round(home, series, sequence, number, request.getTimeMillis());
     }
 
     @Override

@@ -1,8 +1,8 @@
 package dev.driftwood.invocation.home;
 
+import java.util.Optional;
 import dev.driftwood.invocation.wire.Counters;
 import dev.driftwood.invocation.wire.Entry;
-import dev.driftwood.invocation.wire.Suspension;
 import dev.driftwood.invocation.wire.Verdict;
 import dev.driftwood.replication.NotApplied;
 import dev.driftwood.replication.Replica;
@@ -43,20 +43,12 @@ public final class InvocationRecovery {
     /** An attempt is quiet after this long without a report, times the number of attempts so far. */
     public static final Duration QUIET = Duration.ofMillis(1500);
 
-    private static final Set<Status> COMMITTING = Set.of(Status.ANSWERING, Status.STARVED);
 
-    private static final Duration AGE_STEP = Duration.ofSeconds(1);
+    static final Duration AGE_STEP = Duration.ofSeconds(1);
 
-    /**
-     * Ages are committed at every step, so a log that stands still for this long is in trouble. It is longer than the slack
-     * with which a {@link AttemptLiveness} finds out that only its own replica was cut off.
-     */
-    private static final Duration STALL = AGE_STEP.multipliedBy(4);
 
     private static final int MAX_IN_ONE_COMMAND = 20_000;
 
-    /** A successor's time has not begun, so thousands that wait for one shard can start a few at a time. */
-    static final int MAX_RUNNING_SUCCESSORS = 16;
 
     private static final Logger log = LoggerFactory.getLogger(InvocationRecovery.class);
 
@@ -65,8 +57,6 @@ public final class InvocationRecovery {
         /** What invocations of the module with this hash have lately computed. */
         Duration usualCpu(String code);
 
-        /** Whether this node can take any more attempts at all. */
-        boolean hasRoom();
 
         /** Whether the share for retries covers one that computes for so long. If so, it is counted as started. */
         boolean admitRetry(Duration cpu);
@@ -74,30 +64,30 @@ public final class InvocationRecovery {
         /** How long messages now wait for a thread. */
         Duration lag();
 
-        /** Starts an attempt that first replays the history in the verdict. */
+        /** Starts a fresh run of the entry in the verdict. */
         void start(Verdict granted);
+    }
+
+    /** Ends the invocations that format V37 left half done. */
+    public interface FormerInvocations {
+        /** Returns the ended entry, unless someone else is ending it. */
+        Optional<Entry> fail(InvocationNumber number) throws HomeUnreachable;
     }
 
     /** What recovery needs of its node, for all the homes there. */
     public record Surroundings(
             HomeClient homes,
-            AbortProtocol closing,
+            RoundRecovery rounds, FormerInvocations v37,
             ShardCircuitBreaker breaker,
             Runner runner,
-            RetryPace pace,
+            
             Instant bootedAt,
             Instant startedAt,
             Consumer<Entry> announce,
             Executor tasks,
             LongSupplier nanoTime) {}
 
-    /** @param suspended what each suspended invocation waits for, by its sequence number */
-    private record State(
-            long index,
-            HashRange range,
-            Counters counters,
-            List<UnfinishedInvocation> active,
-            Map<Long, Suspension> suspended) {}
+    private record State(long index, HashRange range, Counters counters, List<UnfinishedInvocation> active) {}
 
     interface Task {
         void run() throws HomeUnreachable;
@@ -106,16 +96,13 @@ public final class InvocationRecovery {
     private final ShardId home;
     private final Surroundings node;
     private final RecoveryPolicy policy;
+    private final HomeOutages outages;
 
-    private Backlog backlog;
     private Map<Long, AttemptLiveness> watches = new HashMap<>();
     private @Nullable State lastRead;
-    private long logMovedAt;
-    private boolean wereHoldersGone;
-    private boolean hasHomeAnswered;
+    private boolean hasLed;
     private long agedAt;
     private boolean isAging;
-    private boolean isResuming;
     private long period = -1;
     private long periodSeenAt;
 
@@ -123,7 +110,7 @@ public final class InvocationRecovery {
         this.home = home;
         this.node = node;
         policy = new RecoveryPolicy(home, node);
-        backlog = new Backlog(node.startedAt(), now());
+        outages = new HomeOutages(home, node.breaker(), now());
         agedAt = now();
     }
 
@@ -149,7 +136,7 @@ public final class InvocationRecovery {
                 .map(UnfinishedInvocation::sequence)
                 .toList();
         if (!sequences.isEmpty()) {
-            child.backlog = new Backlog(backlog);
+            child.outages.inheritFrom(outages);
             sequences.forEach(sequence ->
                     child.watches.put(sequence, new AttemptLiveness(Objects.requireNonNull(watches.get(sequence)))));
         }
@@ -165,7 +152,7 @@ public final class InvocationRecovery {
             watch.heardAt = now();
         }
         return watch != null
-                || lastRead.suspended().containsKey(number.sequence())
+                
                 || number.sequence() >= lastRead.counters().getNextSequence();
     }
 
@@ -187,8 +174,8 @@ public final class InvocationRecovery {
      * restarted has found its home without a leader, so the majority was lost, and the promised time starts again.
      */
     public synchronized void reviewWhileStarting(Replica replica) throws NotApplied {
-        if (replica.isLeader() && !hasHomeAnswered && !isAging) {
-            watch(stateOf(replica));
+        if (replica.isLeader() && !outages.hasAnswered() && !isAging) {
+            watch(stateOf(replica), false);
             resetAges();
         }
         review(replica);
@@ -198,171 +185,88 @@ public final class InvocationRecovery {
     private void resetAges() {
         Map<Long, AttemptLiveness> unaware = new HashMap<>(watches);
         unaware.values().removeIf(AttemptLiveness::hasSeenOutageOfHome);
-        List<Long> sequences =
-                unaware.keySet().stream().limit(MAX_IN_ONE_COMMAND).toList();
-        hasHomeAnswered = true;
-        if (!sequences.isEmpty()) {
-            isAging = true;
+        Map<Long, Long> ages = unaware.keySet().stream().limit(MAX_IN_ONE_COMMAND).collect(Collectors.toMap(sequence -> sequence, _ -> 0L));
+        outages.seeAnswer();
+        if (!ages.isEmpty()) {
+isAging = true;
             unaware.values().forEach(AttemptLiveness::beginHandling);
-            spawn(() -> node.homes().resetAges(home, sequences), () -> {
+            spawn(() -> node.homes().age(home, ages, true), () -> {
                 isAging = false;
                 unaware.values().forEach(watch -> watch.isBeingHandled = false);
             });
         }
     }
 
-    /** Whether invocations from before this node's start have yet to be run again. */
-    public synchronized boolean hasBacklog() {
-        return backlog.hasWork();
-    }
 
-    public synchronized int suspendedCount() {
-        return lastRead == null ? 0 : lastRead.suspended().size();
-    }
 
     /** Call this a few times a second. It never waits. */
     public synchronized void review(Replica replica) throws NotApplied {
-        boolean hasReplayed = replica.isLeader();
+        // A leader has replayed the whole log, so this is asked before the table is read.
+        boolean isFirstLead = !hasLed && replica.isLeader();
         State state = stateOf(replica);
-        if (hasReplayed) {
-            backlog.seeLeadAt(state.counters().getNextSequence());
-        }
-        watch(state);
+        hasLed |= isFirstLead;
+        watch(state, isFirstLead);
         countPeriods(state.counters(), replica.isLeader());
         if (replica.isLeader()) {
-            commitAges();
-            resumeThoseWhoseShardAnswers(state);
-            state.active().forEach(invocation -> consider(invocation, state.counters()));
+            commitAges(state);
+            state.active().forEach(this::consider);
         }
     }
 
-    /** The table changes only with the log, so an idle home is not read again, and nor are suspended invocations. */
+    /** The table changes only with the log, so an idle home is not read again. */
     private State stateOf(Replica replica) throws NotApplied {
         State last = lastRead;
         if (last != null && last.index() == replica.context().index()) {
             return last;
         }
-        logMovedAt = now();
+        outages.seeLogMove(now());
         lastRead = replica.read(HomeMachine.ID, (view, context) -> {
             var entries = new LedgerTable(view);
-            Counters counters = entries.counters();
-            boolean areTheSame = last != null && last.counters().getSuspendedEdits() == counters.getSuspendedEdits();
-            return new State(
-                    context.index(),
-                    context.range(),
-                    counters,
-                    entries.active(),
-                    last != null && areTheSame ? last.suspended() : entries.suspended());
+            return new State(context.index(), context.range(), entries.counters(), entries.unfinished().map(UnfinishedInvocation::of).toList());
         });
         return lastRead;
     }
 
-    private void watch(State state) {
-        boolean isHomeSilent = isHomeSilent(state);
-        if (!backlog.isOver()) {
-            // The map hears of a split late, and until then has no holders for the new half.
-            boolean areHoldersGone = state.range().equals(HashRange.ALL)
-                    ? node.breaker().holdersLookGone(home)
-                    : node.breaker().holdersLookGone(new KeyHash(state.range().first()));
-            seeWaits(state);
-            backlog.see(state.index(), state.active(), areHoldersGone, now());
-        }
+    private void watch(State state, boolean isFirstLead) {
+        boolean isHomeDown = outages.isDown(state.active().stream().findFirst().map(first -> first.number().home()), now());
+        Duration withMajority = outages.timeWithMajority(state.range(), now());
+        // Once an outcome can no longer be on time, the invocation may as well have the time to succeed.
+        boolean canBeOnTime = withMajority.compareTo(InvocationDeadline.PROMISED_ANSWER) < 0;
         Map<Long, AttemptLiveness> current = new HashMap<>();
         for (UnfinishedInvocation invocation : state.active()) {
             AttemptLiveness watch = watches.getOrDefault(invocation.sequence(), new AttemptLiveness(now()));
-            boolean isHomeDown = watch.seeSilenceOfHome(isHomeSilent) || (isHomeSilent && wereHoldersGone);
             watch.see(invocation.age(), isHomeDown, now());
-            watch.usedSinceRestart = backlog.timeUsedBy(invocation);
-            watch.seeIntents(invocation.intents(), now());
+            watch.precedesRestart |= isFirstLead && invocation.sentAt().isBefore(node.startedAt());
+            watch.usedSinceRestart = watch.precedesRestart && canBeOnTime ? withMajority : Duration.ZERO;
             current.put(invocation.sequence(), watch);
         }
         watches = current;
     }
 
-    /** An invocation is owed no time before its start, or while the holders of a shard that it writes are away. */
-    private void seeWaits(State state) {
-        ShardCircuitBreaker breaker = node.breaker();
-        state.suspended().forEach((sequence, suspension) -> {
-            if (suspension.getPrecedesStart() || breaker.holdersLookGone(new KeyHash(suspension.getKeyHash()))) {
-                backlog.seeWait(sequence, now());
-            }
-        });
-        breaker.noteGoneHolders();
-        for (UnfinishedInvocation invocation : state.active()) {
-            invocation
-                    .keysToWrite()
-                    .flatMap(key -> breaker.timeSinceHoldersWereGone(key).stream())
-                    .forEach(ago -> backlog.seeWait(invocation.sequence(), now() - ago.toNanos()));
-        }
-    }
 
-    /**
-     * Also notes whether the home has lost its majority, and is not merely slow. Mistaking the one for the other would make an
-     * outcome late. It is probed only while its log stands still, and once at first: a replica that has just started may have
-     * missed the loss of the others, and takes that to be so until the log says otherwise.
-     */
-    private boolean isHomeSilent(State state) {
-        if (state.active().isEmpty()) {
-            wereHoldersGone = false;
-            return false;
-        }
-        KeyHash key = state.active().getFirst().number().home();
-        hasHomeAnswered = hasHomeAnswered || COMMITTING.contains(node.breaker().probe(key));
-        if (now() - logMovedAt < STALL.toNanos()) {
-            wereHoldersGone = !hasHomeAnswered;
-            return false;
-        }
-        // Holders that have restarted are heard from some time before they may vote.
-        wereHoldersGone |= node.breaker().holdersLookGone(key);
-        return !COMMITTING.contains(node.breaker().probe(key));
-    }
 
-    private void consider(UnfinishedInvocation invocation, Counters counters) {
+    private void consider(UnfinishedInvocation invocation) {
         AttemptLiveness watch = Objects.requireNonNull(watches.get(invocation.sequence()));
         if (!watch.isBeingHandled && !watch.wasJustHandled()) {
-            policy.nextStep(invocation, watch, counters).ifPresent(task -> handle(watch, invocation, task));
+            policy.nextStep(invocation, watch).ifPresent(task -> handle(watch, invocation, task));
         }
     }
 
-    private void resumeThoseWhoseShardAnswers(State state) {
-        if (isResuming) {
-            return;
-        }
-        long successors = state.active().stream()
-                .filter(invocation ->
-                        invocation.isSuccessor() && invocation.blocked().isEmpty())
-                .count();
-        List<Long> sequences = Stream.concat(
-                        whoseShardAnswers(state, false),
-                        whoseShardAnswers(state, true).limit(Math.max(0, MAX_RUNNING_SUCCESSORS - successors)))
-                .limit(MAX_IN_ONE_COMMAND)
-                .toList();
-        if (!sequences.isEmpty()) {
-            isResuming = true;
-            spawn(() -> node.homes().resume(home, sequences), () -> isResuming = false);
-        }
-    }
 
-    private Stream<Long> whoseShardAnswers(State state, boolean precedesStart) {
-        return state.suspended().entrySet().stream()
-                .filter(waiting -> waiting.getValue().getPrecedesStart() == precedesStart)
-                .filter(waiting -> COMMITTING.contains(
-                        node.breaker().probe(new KeyHash(waiting.getValue().getKeyHash()))))
-                .map(Map.Entry::getKey);
-    }
 
-    private void commitAges() {
+    private void commitAges(State state) {
         Map<Long, Long> ages = new TreeMap<>();
-        watches.forEach((sequence, watch) -> {
-            if (watch.unlogged().compareTo(AGE_STEP) >= 0 && ages.size() < MAX_IN_ONE_COMMAND) {
-                ages.put(sequence, watch.age().toMillis());
+        for (UnfinishedInvocation invocation : state.active()) {
+            AttemptLiveness watch = Objects.requireNonNull(watches.get(invocation.sequence()));
+            if (watch.unlogged().compareTo(AGE_STEP) >= 0 && !invocation.isPastAgeing() && ages.size() < MAX_IN_ONE_COMMAND) {
+                ages.put(invocation.sequence(), watch.age().toMillis());
             }
-        });
+        }
         // Commands that queued up at the start of an outage would commit after it, and so make it count.
         if (!ages.isEmpty() && !isAging && now() - agedAt >= AGE_STEP.toNanos()) {
             agedAt = now();
             isAging = true;
-            spawn(() -> node.homes().age(home, ages), () -> isAging = false);
+            spawn(() -> node.homes().age(home, ages, false), () -> isAging = false);
         }
     }
 

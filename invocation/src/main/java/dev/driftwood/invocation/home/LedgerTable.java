@@ -1,12 +1,17 @@
 package dev.driftwood.invocation.home;
 
+import dev.driftwood.invocation.wire.AppliedWrite;
+import dev.driftwood.replication.ApplyContext;
+import java.util.Collection;
+import dev.driftwood.invocation.wire.Command;
+import java.util.function.Consumer;
+import dev.driftwood.invocation.wire.Ending;
+import dev.driftwood.replication.RecoveryEpoch;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Parser;
 import dev.driftwood.invocation.wire.Counters;
 import dev.driftwood.invocation.wire.Entry;
-import dev.driftwood.invocation.wire.Intent;
-import dev.driftwood.invocation.wire.Suspension;
 import dev.driftwood.replication.Table;
 import dev.driftwood.replication.TableView;
 import dev.driftwood.replication.map.HashRange;
@@ -26,19 +31,21 @@ import java.util.stream.StreamSupport;
  * <pre>
  *   'c'                          Counters
  *   'n' | id                     sequence:8
- *   'u' | sequence:8             Entry, unfinished and active
- *   's' | sequence:8             Entry, unfinished and suspended
- *   'h' | sequence:8 | step:4    Intent, until the invocation ends
+ *   'u' | sequence:8             Entry, unfinished
  *   'e' | sequence:8             Entry, ended
  *   'a' | account                bytes:8, of its ended entries, while it has any
+ *   's' | sequence:8             Entry, unfinished, that format V37 suspended
+ *   'h' | sequence:8 | step:4    V37Intent, until the invocation ends
  * </pre>
  *
  * Scans start from a counter, so that they never wade through deleted keys.
  */
-class LedgerTable {
+public class LedgerTable {
+    protected static final char V37_INTENT = 'h';
+
     private static final ByteString COUNTERS = ByteString.copyFromUtf8("c");
     private static final char ACTIVE = 'u';
-    private static final char SUSPENDED = 's';
+    private static final char V37_SUSPENDED = 's';
     private static final char ENDED = 'e';
 
     private final TableView view;
@@ -47,77 +54,86 @@ class LedgerTable {
         this.view = view;
     }
 
-    Counters counters() {
+    public Counters counters() {
         return get(COUNTERS, Counters.parser()).orElse(Counters.getDefaultInstance());
     }
 
-    Optional<Entry> named(String id) {
+    public Optional<Entry> named(String id) {
         return view.get(nameKey(id))
                 .flatMap(number -> numbered(number.asReadOnlyByteBuffer().getLong()));
     }
 
-    Optional<Entry> numbered(long sequence) {
+    public Optional<Entry> numbered(long sequence) {
         return unfinished(sequence).or(() -> get(key(ENDED, sequence), Entry.parser()));
     }
 
-    Optional<Entry> unfinished(long sequence) {
-        return get(key(ACTIVE, sequence), Entry.parser()).or(() -> get(key(SUSPENDED, sequence), Entry.parser()));
+    public Optional<Entry> unfinished(long sequence) {
+        return get(key(ACTIVE, sequence), Entry.parser()).or(() -> get(key(V37_SUSPENDED, sequence), Entry.parser()));
     }
 
     /** Reads the entries one at a time, so that their arguments are never all in memory. */
     Stream<Entry> unfinished() {
         Counters counters = counters();
-        return Stream.concat(suspendedEntries(counters), activeEntries(counters));
+        Stream<Entry> active = scan(ACTIVE, counters.getFirstActive(), counters.getNextSequence());
+        return counters.getV37SuspendedMicros() == 0 ? active
+                : Stream.concat(scan(V37_SUSPENDED, counters.getMark(), counters.getNextSequence()), active);
     }
 
-    List<UnfinishedInvocation> active() {
-        return activeEntries(counters()).map(UnfinishedInvocation::of).toList();
+    /** Whether an unfinished entry had begun to write, or to fail, under format V37. It takes part in no round. */
+    static boolean isFromV37(Entry entry) {
+        return entry.getV37Intents() > 0 || entry.hasV37Closing() || entry.hasV37Suspension();
     }
 
-    /** What each suspended invocation waits for, by its sequence number. */
-    Map<Long, Suspension> suspended() {
-        Map<Long, Suspension> awaited = new TreeMap<>();
-        suspendedEntries(counters()).forEach(entry -> awaited.put(entry.getSequence(), entry.getSuspension()));
-        return awaited;
+    /** The series that new entries get. */
+    public long seriesIn(ApplyContext context) {
+        return InvocationNumber.seriesOf(context.group(), RecoveryEpoch.of(context.index()), counters().getSplits());
     }
 
-    private Stream<Entry> activeEntries(Counters counters) {
-        return scan(ACTIVE, counters.getFirstActive(), counters.getNextSequence());
+    /** A revived home gives out the sequence numbers that it lost again, and a command for the one must not reach the other. */
+    public boolean hasLostAddresseeOf(Command command, ApplyContext context) {
+        return RecoveryEpoch.of(context.index()).number() > 0
+                && command.hasAddressee()
+                && numbered(command.getAddressee().getSequence())
+                        .filter(entry -> entry.getSeries() != command.getAddressee().getSeries())
+                        .isPresent();
     }
 
-    private Stream<Entry> suspendedEntries(Counters counters) {
-        return scan(SUSPENDED, counters.getMark(), counters.getNextSequence());
-    }
 
-    Optional<Intent> intent(long sequence, int step) {
-        return get(intentKey(sequence, step), Intent.parser());
-    }
 
-    List<Intent> intents(Entry entry) {
-        List<Intent> intents = new ArrayList<>();
-        for (int step = 0; step < entry.getIntents(); step++) {
-            intents.add(intent(entry.getSequence(), step).orElseThrow());
-        }
-        return intents;
-    }
 
-    static final class Editor extends LedgerTable {
+
+
+
+    public static class Editor extends LedgerTable {
         private static final int GETS_BEFORE_A_SCAN = 16;
         private static final int ROW_OVERHEAD_BYTES = 64;
 
         private final Table table;
 
-        Editor(Table table) {
+        public Editor(Table table) {
             super(table);
             this.table = table;
         }
 
-        boolean isLogEntryFull() {
-            return table.isEntryFull();
+        /**
+         * Goes through the unfinished entries of these numbers, from the lowest on. Each may have large arguments.
+         *
+         * @return how many did not fit into the log's entry
+         */
+        public int forEachThatFits(Collection<Long> sequences, Consumer<Entry> change) {
+            int left = sequences.size();
+            for (long sequence : sequences.stream().sorted().toList()) {
+                unfinished(sequence).ifPresent(change);
+                left--;
+                if (table.isEntryFull()) {
+                    break;
+                }
+            }
+            return left;
         }
 
         /** Gives the entry the next sequence number. */
-        Entry add(Entry.Builder entry) {
+        public Entry add(Entry.Builder entry) {
             Counters counters = counters();
             long sequence = counters.getNextSequence();
             save(counters.toBuilder().setNextSequence(sequence + 1));
@@ -125,35 +141,27 @@ class LedgerTable {
             return update(entry.setSequence(sequence));
         }
 
-        Entry update(Entry.Builder unfinished) {
+        public Entry update(Entry.Builder unfinished) {
             Entry entry = unfinished.build();
             table.put(keyOf(entry), entry.toByteString());
             return entry;
         }
 
-        void suspend(Entry active, Suspension suspension) {
-            table.delete(keyOf(active));
-            Entry entry = update(active.toBuilder().setSuspension(suspension));
-            save(withFirstActiveRaised(withSuspended(counters(), entry, 1), entry));
-        }
 
-        Entry resume(Entry.Builder suspended) {
-            Entry entry = suspended.build();
-            table.delete(keyOf(entry));
-            Counters.Builder counters = withSuspended(counters(), entry, -1);
-            save(counters.setFirstActive(Math.min(counters.getFirstActive(), entry.getSequence())));
-            return update(suspended.clearSuspension());
-        }
 
-        void putIntent(long sequence, int step, Intent intent) {
-            table.put(intentKey(sequence, step), intent.toByteString());
-        }
 
-        /** Replaces an unfinished entry, and its history, with its ended form. */
-        Entry end(Entry unfinished, Entry ended) {
-            for (int step = 0; step < unfinished.getIntents(); step++) {
-                table.delete(intentKey(unfinished.getSequence(), step));
-            }
+        /** Replaces an unfinished entry with its ended form. */
+        public Entry end(Entry unfinished, Ending ending, List<AppliedWrite> writes) {
+            Entry ended = Entry.newBuilder()
+                    .setSeries(unfinished.getSeries())
+                    .setSequence(unfinished.getSequence())
+                    .setRequest(unfinished.getRequest().toBuilder().clearArguments())
+                    .setRequestDigest(unfinished.getRequestDigest())
+                    .setAttempts(unfinished.getAttempts())
+                    .setEnding(ending)
+                    .addAllWrites(writes)
+                    .setEndedInPeriod(counters().getPeriod())
+                    .build();
             remove(unfinished);
             table.put(key(ENDED, unfinished.getSequence()), ended.toByteString());
             count(ended, 1);
@@ -181,8 +189,7 @@ class LedgerTable {
         }
 
         /**
-         * Lets go of the unfinished entries that a split gave to the other half. Their histories, which may be long, and its
-         * ended entries just expire here too.
+         * Lets go of the unfinished entries that a split gave to the other half. Its ended entries just expire here too.
          */
         void narrow(HashRange range) {
             List<Long> leaving = unfinished()
@@ -202,26 +209,26 @@ class LedgerTable {
 
         private void remove(Entry unfinished) {
             table.delete(keyOf(unfinished));
-            Counters.Builder counters = unfinished.hasSuspension()
+            Counters.Builder counters = unfinished.hasV37Suspension()
                     ? withSuspended(counters(), unfinished, -1)
                     : withFirstActiveRaised(counters().toBuilder(), unfinished);
             if (counters.getMark() == unfinished.getSequence()) {
                 counters.setMark(
-                        counters.getSuspendedMicros() == 0
+                        counters.getV37SuspendedMicros() == 0
                                 ? counters.getFirstActive()
-                                : firstOf(SUSPENDED, counters.getMark(), counters.getFirstActive()));
+                                : firstOf(V37_SUSPENDED, counters.getMark(), counters.getFirstActive()));
             }
             save(counters);
         }
 
-        private static Counters.Builder withSuspended(Counters counters, Entry entry, int sign) {
+        protected static Counters.Builder withSuspended(Counters counters, Entry entry, int sign) {
             return counters.toBuilder()
-                    .setSuspendedMicros(counters.getSuspendedMicros()
-                            + sign * entry.getSuspension().getCostMicros())
-                    .setSuspendedEdits(counters.getSuspendedEdits() + 1);
+                    .setV37SuspendedMicros(counters.getV37SuspendedMicros()
+                            + sign * entry.getV37Suspension().getCostMicros())
+                    .setV37SuspendedEdits(counters.getV37SuspendedEdits() + 1);
         }
 
-        private Counters.Builder withFirstActiveRaised(Counters.Builder counters, Entry noLongerActive) {
+        protected Counters.Builder withFirstActiveRaised(Counters.Builder counters, Entry noLongerActive) {
             return counters.getFirstActive() == noLongerActive.getSequence()
                     ? counters.setFirstActive(
                             firstOf(ACTIVE, noLongerActive.getSequence() + 1, counters.getNextSequence()))
@@ -271,8 +278,8 @@ class LedgerTable {
                     table.delete(nameKey(entry.get().getRequest().getId()));
                     count(entry.get(), -1);
                 } else {
-                    // It was unfinished at a split, and went with the other half.
-                    table.scanPrefix(key('h', sequence)).forEach(intent -> table.delete(intent.key()));
+                    // It was unfinished at a split, and went with the other half. Only its intents may have stayed.
+                    table.scanPrefix(key(V37_INTENT, sequence)).forEach(intent -> table.delete(intent.key()));
                 }
                 dropped++;
                 mayDropMore = dropped < atMost && !table.isEntryFull();
@@ -281,11 +288,11 @@ class LedgerTable {
             return !mayDropMore;
         }
 
-        private void save(Counters.Builder counters) {
+        protected void save(Counters.Builder counters) {
             assert counters.getOldest() <= counters.getMark()
                             && counters.getMark() <= counters.getFirstActive()
                             && counters.getFirstActive() <= counters.getNextSequence()
-                            && counters.getSuspendedMicros() >= 0
+                            && counters.getV37SuspendedMicros() >= 0
                     : counters;
             table.put(COUNTERS, counters.build().toByteString());
         }
@@ -304,7 +311,7 @@ class LedgerTable {
     }
 
     /** For bytes that a node of this cluster wrote, and that a checksum has vouched for. */
-    static <T> T parse(Parser<T> parser, ByteString bytes) {
+    public static <T> T parse(Parser<T> parser, ByteString bytes) {
         try {
             return parser.parseFrom(bytes);
         } catch (InvalidProtocolBufferException e) {
@@ -320,22 +327,15 @@ class LedgerTable {
         return ByteString.copyFromUtf8("n" + id);
     }
 
-    private static ByteString keyOf(Entry unfinished) {
-        return key(unfinished.hasSuspension() ? SUSPENDED : ACTIVE, unfinished.getSequence());
+    protected static ByteString keyOf(Entry unfinished) {
+        return key(unfinished.hasV37Suspension() ? V37_SUSPENDED : ACTIVE, unfinished.getSequence());
     }
 
-    private static ByteString key(char kind, long sequence) {
+    protected static ByteString key(char kind, long sequence) {
         return ByteString.copyFrom(
                 ByteBuffer.allocate(9).put((byte) kind).putLong(sequence).flip());
     }
 
-    private static ByteString intentKey(long sequence, int step) {
-        return ByteString.copyFrom(ByteBuffer.allocate(13)
-                .put((byte) 'h')
-                .putLong(sequence)
-                .putInt(step)
-                .flip());
-    }
 
     private static ByteString number(long value) {
         return ByteString.copyFrom(ByteBuffer.allocate(8).putLong(value).flip());

@@ -24,9 +24,9 @@ import java.util.function.Supplier;
  * One send of a request, at its gateway, on its way to being accepted. Thread-safe.
  *
  * <p>Its function may start first. The acceptance then waits until the attempt <em>claims</em> it, so that it can share
- * a log entry with the first intent or with the outcome.
+ * a log entry with the first step of the commit.
  *
- * <p><b>Why that is safe.</b> An attempt without a number can only read. It gets one only here, and only if home granted
+ * <p><b>Why that is safe.</b> An attempt without a number can commit nothing. It gets one only here, and only if home granted
  * this very send, so it began from the accepted record. Acceptance is proposed once, by the gateway, which replies only
  * after that. So a send that was refused, or that joined another, can never be accepted later.
  *
@@ -41,7 +41,6 @@ public final class PendingSubmission {
     /** A client that waits cannot see when it was accepted, so a longer delay would come out of its promised 30 seconds. */
     private static final Duration LATEST_PROPOSAL = Duration.ofSeconds(5);
 
-    private static final Duration LATEST_REPLY = Duration.ofSeconds(30);
 
     /** A deferral is renewed several times in this, unless the attempt has started or is lost. */
     private static final Duration DEFERRAL = Duration.ofSeconds(1);
@@ -84,11 +83,8 @@ public final class PendingSubmission {
         try {
             Verdict answer = verdict();
             if (answer.getGranted()) {
-                return Acceptance.newBuilder()
-                        .setNumber(InvocationNumber.of(answer.getEntry()).toWire())
-                        .setTookStep(carriedStep && answer.getTookStep())
-                        .setMark(answer.getMark())
-                        .build();
+                var accepted = Acceptance.newBuilder().setNumber(InvocationNumber.of(answer.getEntry()).toWire());
+                return (carriedStep && answer.hasFirstStep() ? accepted.setFirstStep(answer.getFirstStep()) : accepted).build();
             }
         } catch (HomeUnreachable _) {
             // The client is told. If the send was accepted after all, its home will start it again.
@@ -154,7 +150,7 @@ public final class PendingSubmission {
 
     /** How long to wait for its end, from now. A slow acceptance does not make the reply late. */
     public Duration timeToWait(Duration wanted) {
-        return Collections.min(List.of(wanted, LATEST_REPLY.minus(age.get())));
+        return Collections.min(List.of(wanted, InvocationDeadline.PROMISED_ANSWER.minus(age.get())));
     }
 
     /** How long home took to give its verdict. */

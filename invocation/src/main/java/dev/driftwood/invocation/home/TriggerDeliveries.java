@@ -6,10 +6,8 @@ import dev.driftwood.invocation.wire.Command;
 import dev.driftwood.invocation.wire.Entry;
 import dev.driftwood.invocation.wire.EntryOrBuilder;
 import dev.driftwood.invocation.wire.Fault;
-import dev.driftwood.invocation.wire.Inheritance;
 import dev.driftwood.invocation.wire.Origin;
 import dev.driftwood.invocation.wire.Request;
-import dev.driftwood.invocation.wire.Suspension;
 import dev.driftwood.replication.Table;
 import dev.driftwood.replication.map.KeyHash;
 import dev.driftwood.store.outbox.Outbox;
@@ -28,33 +26,26 @@ import java.util.Optional;
  *   <li><b>Acceptance consumes the event.</b> Home accepts the invocation only in a command that finds its event waiting,
  *       and marks it as running. Any other send is denied, whether it comes from a deposed leader or arrives after the
  *       invocation's record has expired. So nothing depends on how long records are kept.
- *   <li><b>The ending settles the event,</b> in the same command. It waits again only if the platform failed the invocation
- *       and the failure lists no write. The ledger makes sure that none can follow, so the next invocation repeats nothing.
- *   <li><b>An invocation that has written is not started afresh.</b> It fails in time like any other, with its last write
- *       settled. If the platform held it up, the same command hands its event and its history to a <em>successor</em>. That
- *       replays the history, and sends none of the writes that were applied. Otherwise only a person sends the event again.
+ *   <li><b>The ending settles the event,</b> in the same command. It waits again only if the platform failed the invocation. A
+ *       failure has written nothing and never will, so the next invocation repeats nothing.
  * </ol>
  *
  * The dispatcher only proposes acceptances, so it may crash, lag or have a rival.
  */
-final class TriggerDeliveries {
+public final class TriggerDeliveries {
     /** A function that kills its nodes looks like a failure of the platform, and must not do so for ever. */
     static final int MAX_RETRIES = 6;
 
-    /** A successor holds back its home's mark, and the versions that its history has read are kept only for minutes. */
-    static final int MAX_SUCCESSORS = 12;
 
-    /** An invocation that has made this many writes was not held up. Its function needs more time than an invocation has. */
-    static final int WRITES_OF_A_FULL_RUN = 256;
 
     private static final int MAX_MESSAGE_CHARACTERS = 512;
 
-    /** A failure has to fit in a shard's answer to a listing. The invocation's own record has every write. */
+    /** A failure has to fit in a shard's answer to a listing. Only one of format V37 has writes, and its record has them all. */
     private static final int MAX_WRITES_BYTES = 96 << 10;
 
     private final Table homes;
 
-    TriggerDeliveries(Table homes) {
+    public TriggerDeliveries(Table homes) {
         this.homes = homes;
     }
 
@@ -71,66 +62,18 @@ final class TriggerDeliveries {
                                         origin.getVersion()));
     }
 
-    /** The request that is to carry on from this closing invocation, whose last write is settled, if any is. */
-    static Optional<Request> successorOf(Entry closing, Command.Fail settled) {
-        Request request = closing.getRequest();
-        Inheritance before = request.getOrigin().getInheritance();
-        boolean wasHeldUp = !closing.getClosing().getOfFunction()
-                && (closing.hasBlocked() || closing.getIntents() - before.getIntents() < WRITES_OF_A_FULL_RUN);
-        if (!request.hasOrigin()
-                || closing.getIntents() == 0
-                || closing.getReleasesCount() > 0
-                || !wasHeldUp
-                || before.getPredecessors() >= MAX_SUCCESSORS) {
-            return Optional.empty();
-        }
-        int number = before.getPredecessors() + 1;
-        Request.Builder successor = request.toBuilder().setId(InvocationIds.successorOf(request.getId(), number));
-        successor
-                .getOriginBuilder()
-                .getInheritanceBuilder()
-                .setPredecessors(number)
-                .setIntents(closing.getIntents())
-                .setLastWriteVersion(settled.getPreviousWriteVersion())
-                .setLastWriteSize(settled.getPreviousWriteSize());
-        return Optional.of(successor.build());
-    }
 
-    /** A successor that made no intent of its own has not sent its last write, if a predecessor applied that. */
-    static Command.Fail withInheritedWrite(Entry closing, Command.Fail fail) {
-        Inheritance inherited = closing.getRequest().getOrigin().getInheritance();
-        return inherited.getIntents() == closing.getIntents() && inherited.getLastWriteVersion() != 0
-                ? fail.toBuilder()
-                        .setPreviousWriteVersion(inherited.getLastWriteVersion())
-                        .setPreviousWriteSize(inherited.getLastWriteSize())
-                        .build()
-                : fail;
-    }
 
-    /**
-     * A successor starts, and its time with it, once the shard that stopped its predecessor answers, if one did. It takes next
-     * to nothing from what other invocations may suspend.
-     */
-    static Suspension waitAfter(Entry predecessor) {
-        KeyHash awaited = predecessor.hasBlocked()
-                ? new KeyHash(predecessor.getBlocked().getKeyHash())
-                : InvocationIds.homeOf(predecessor.getRequest().getId());
-        return Suspension.newBuilder()
-                .setKeyHash(awaited.value())
-                .setCostMicros(1)
-                .setPrecedesStart(true)
-                .build();
-    }
 
     /** The invocation waits for a shard, so its trigger may begin another in its place. */
-    void park(Entry unfinished) {
+    public void park(Entry unfinished) {
         if (unfinished.getRequest().hasOrigin()) {
             Origin origin = unfinished.getRequest().getOrigin();
             Outbox.beside(homes).park(origin.getSubscription(), origin.getSerial());
         }
     }
 
-    void end(Entry unfinished, EntryOrBuilder ended) {
+    public void end(Entry unfinished, Entry ended) {
         if (!unfinished.getRequest().hasOrigin()) {
             return;
         }
@@ -147,11 +90,19 @@ final class TriggerDeliveries {
         if (!ended.getEnding().getFault().getOfFunction() && ended.getWritesCount() == 0 && retries <= MAX_RETRIES) {
             outbox.retry(subscription, serial, retries);
         } else {
-            outbox.fail(subscription, serial, failureOf(ended));
+            fail(ended);
         }
     }
 
-    private static DeliveryFailure failureOf(EntryOrBuilder ended) {
+    /** Lists its event, if it has one, among those that only a person sends again. */
+    public void fail(Entry ended) {
+        if (ended.getRequest().hasOrigin()) {
+            Origin origin = ended.getRequest().getOrigin();
+            Outbox.beside(homes).fail(origin.getSubscription(), origin.getSerial(), failureOf(ended));
+        }
+    }
+
+    private static DeliveryFailure failureOf(Entry ended) {
         Fault fault = ended.getEnding().getFault();
         DeliveryFailure.Builder failure = DeliveryFailure.newBuilder()
                 .setCode(shortened(fault.getCode()))

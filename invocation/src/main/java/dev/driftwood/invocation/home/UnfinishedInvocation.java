@@ -1,81 +1,68 @@
 package dev.driftwood.invocation.home;
 
 import dev.driftwood.invocation.wire.Blocked;
-import dev.driftwood.invocation.wire.Entry;
-import dev.driftwood.invocation.wire.Fault;
-import dev.driftwood.replication.map.KeyHash;
 import java.time.Duration;
+import dev.driftwood.invocation.wire.Entry;
 import java.time.Instant;
+import dev.driftwood.replication.map.KeyHash;
+import java.util.List;
 import java.util.Optional;
+import dev.driftwood.invocation.wire.PlannedKey;
+import dev.driftwood.invocation.wire.Request;
 import java.util.stream.Stream;
-
 /**
- * What {@link InvocationRecovery} keeps in memory of an unfinished invocation. The arguments and the history stay on disk.
+ * What {@link InvocationRecovery} keeps in memory of an unfinished invocation. The arguments and the outcome stay on disk.
  *
  * @param code the hash of its function's module
  * @param bootsSeenUntil a machine that booted later went down while it was unfinished, and no attempt has been excused for that
- * @param lastWrite the key of its last intent, which may be unsettled
+ * @param boundTo the keys whose shards have to answer before it can end or be run again
+ * @param isFromV37 whether it had begun to write, or to fail, under that format
  */
 record UnfinishedInvocation(
         InvocationNumber number,
         String id,
         String code,
-        boolean isTriggered,
-        boolean isSuccessor,
         int attempts,
         int excused,
         Instant sentAt,
         Instant bootsSeenUntil,
-        int intents,
         Duration age,
-        Optional<KeyHash> lastWrite,
+        boolean isBound,
+        List<KeyHash> boundTo,
         Optional<Blocked> blocked,
-        Optional<Fault> closing) {
-
+        String contestedKey,
+        boolean isFromV37) {
     static UnfinishedInvocation of(Entry entry) {
+        Request request = entry.getRequest();
         return new UnfinishedInvocation(
                 InvocationNumber.of(entry),
-                entry.getRequest().getId(),
-                entry.getRequest().getCode().getHash(),
-                entry.getRequest().hasOrigin(),
-                entry.getRequest().getOrigin().hasInheritance(),
+                request.getId(),
+                request.getCode().getHash(),
                 entry.getAttempts(),
                 entry.getExcused(),
-                Instant.ofEpochMilli(entry.getRequest().getTimeMillis()),
-                Instant.ofEpochMilli(Math.max(entry.getRequest().getTimeMillis(), entry.getLastBootMillis())),
-                entry.getIntents(),
+                Instant.ofEpochMilli(request.getTimeMillis()),
+                Instant.ofEpochMilli(Math.max(request.getTimeMillis(), entry.getLastBootMillis())),
                 Duration.ofMillis(entry.getAgeMillis()),
-                entry.getIntents() > 0 ? Optional.of(KeyHash.of(entry.getOpenKey())) : Optional.empty(),
+                CommitLedger.isBound(entry),
+                namesThatBind(entry).map(KeyHash::of).toList(),
                 entry.hasBlocked() ? Optional.of(entry.getBlocked()) : Optional.empty(),
-                entry.hasClosing() ? Optional.of(entry.getClosing()) : Optional.empty());
+                entry.getContestedKey(),
+                LedgerTable.isFromV37(entry));
+    }
+
+    private static Stream<String> namesThatBind(Entry entry) {
+        if (CommitLedger.isBound(entry)) {
+            return entry.getRound().getKeysList().stream().map(PlannedKey::getName);
+        }
+        return entry.getV37Intents() > 0 ? Stream.of(entry.getV37OpenKey()) : Stream.empty();
     }
 
     long sequence() {
         return number.sequence();
     }
 
-    /** The key at which its last attempt stopped. */
-    Optional<KeyHash> blockedAt() {
-        return blocked.map(at -> new KeyHash(at.getKeyHash()));
-    }
-
-    /** What it had computed when it was blocked, and would compute again. */
-    Duration replayCpu() {
-        return Duration.ofNanos(blocked.map(Blocked::getCpuMicros).orElse(0L) * 1000);
-    }
-
-    /** Whether any of its intents may have applied. */
-    boolean mayHaveWritten() {
-        return intents > blocked.map(Blocked::getFailedConditions).orElse(0);
-    }
-
-    /** The keys of the writes that it is known to have to settle or make. */
-    Stream<KeyHash> keysToWrite() {
-        return Stream.concat(lastWrite.stream(), blockedAt().filter(_ -> isBlockedAtWrite()).stream());
-    }
-
-    /** Whether it has a write to make at {@link #blockedAt}. */
-    boolean isBlockedAtWrite() {
-        return blocked.filter(Blocked::getIsWrite).isPresent();
+    /** Whether it may have to wait for a shard without limit, so that there is no point in logging its age any more. */
+    boolean isPastAgeing() {
+        return isFromV37 || (isBound && age.compareTo(InvocationDeadline.GIVE_UP_AFTER) >= 0);
     }
 }

@@ -1,7 +1,7 @@
 package dev.driftwood.invocation.host;
 
 import dev.driftwood.base.Deadline;
-import dev.driftwood.invocation.attempt.WaitingGateways;
+import dev.driftwood.invocation.commit.WaitingGateways;
 import dev.driftwood.invocation.home.PendingSubmission;
 import dev.driftwood.invocation.wire.Acceptance;
 import dev.driftwood.invocation.wire.Claim;

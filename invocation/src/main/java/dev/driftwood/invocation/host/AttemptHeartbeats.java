@@ -3,7 +3,7 @@ package dev.driftwood.invocation.host;
 import dev.driftwood.base.Deadline;
 import dev.driftwood.invocation.attempt.Attempt;
 import dev.driftwood.invocation.attempt.TaskRunner;
-import dev.driftwood.invocation.attempt.WaitingGateways;
+import dev.driftwood.invocation.commit.WaitingGateways;
 import dev.driftwood.invocation.home.InvocationNumber;
 import dev.driftwood.invocation.home.InvocationRecovery;
 import dev.driftwood.invocation.wire.FirstStep;

@@ -26,9 +26,6 @@ import java.util.function.Supplier;
  *
  * <p>A cold node that lags far can finish only a few calls a second, of all flows together, and its forecasts do not show that.
  * So it has only a few unfinished in all.
- *
- * <p>A function that writes many times is bounded always. Its invocations all advance together, one write at a time, so none
- * of too large a burst would end, and the first sign of that would come after all had been accepted.
  */
 public final class BacklogLimiter {
     /** A flow may have as much unfinished as it gets through in this time, plus twice its usual CPU time. */
@@ -40,15 +37,9 @@ public final class BacklogLimiter {
     /** One core has the time for so many, even if each uses all the CPU time that a function may. */
     private static final int CALLS_THAT_ALWAYS_FIT = 2;
 
-    private static final int MANY_WRITES = 16;
 
-    /** A flow of such a function may have this many writes to make, or more if it has lately been getting through them. */
-    private static final int LEAST_BACKLOG_OF_WRITES = 1000;
 
-    /** What is allowed for a call whose writes may be many, until one has ended. */
-    static final int GUESSED_WRITES = 100;
 
-    private static final int UNPROVEN_CALLS = LEAST_BACKLOG_OF_WRITES / GUESSED_WRITES;
 
     private static final Duration CONGESTED_LAG = Duration.ofMillis(10);
     private static final int STEEPNESS = 4;
@@ -101,37 +92,12 @@ public final class BacklogLimiter {
         sampledAt = nanoTime.getAsLong() - LAG_HALF_LIFE.toNanos();
     }
 
-    /** Whether the flow already has as many writes to make as can be expected to end in time. */
-    synchronized boolean isFullOfWrites(Flow flow, double usualWrites) {
-        if (usualWrites < MANY_WRITES) {
-            return false;
-        }
-        Backlog backlog = backlogOf(flow, nanoTime.getAsLong());
-        return backlog.admittedAt.size() >= Math.max(LEAST_BACKLOG_OF_WRITES / usualWrites, 2 * backlog.recentEndings);
-    }
 
     /** Whether the flow has more unfinished than would surely end in time, whatever they turn out to cost. */
     synchronized boolean isInBurst(Flow flow) {
         return backlogOf(flow, nanoTime.getAsLong()).admittedAt.size() > CALLS_THAT_ALWAYS_FIT;
     }
 
-    /**
-     * The oldest of the flow's new sends, if they are more than its endings account for. Older ones are left out, since
-     * they may only be stuck at a shard.
-     */
-    synchronized Optional<SendId> firstOfUnprovenBurst(Flow flow) {
-        long now = nanoTime.getAsLong();
-        Backlog backlog = backlogOf(flow, now);
-        double proven = UNPROVEN_CALLS + 2 * backlog.recentEndings;
-        if (backlog.admittedAt.size() < proven) {
-            return Optional.empty();
-        }
-        List<SendId> young = backlog.admittedAt.entrySet().stream()
-                .filter(send -> now - send.getValue() < DRAIN_TIME.toNanos())
-                .map(Map.Entry::getKey)
-                .toList();
-        return young.size() < proven ? Optional.empty() : Optional.of(young.getFirst());
-    }
 
     /** If this returns true, the send is counted until {@link #remove}. */
     synchronized boolean tryAdd(Flow flow, SendId send, Duration usualCpu) {

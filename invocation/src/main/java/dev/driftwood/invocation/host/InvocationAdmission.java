@@ -29,14 +29,7 @@ public final class InvocationAdmission {
     /** With this much computing ahead of it, a node takes nothing more from anyone. */
     private static final Duration FULL_QUEUE = Duration.ofSeconds(5);
 
-    /**
-     * A delay that is harmless to most functions would use up all the time of one that writes a hundred times. A write
-     * waits for a thread six times, so this lets a function's writes wait for 6 s in all.
-     */
-    private static final Duration MOST_DELAY_OVER_WRITES = Duration.ofSeconds(1);
 
-    /** A call that has written this often, and has not ended, is taken to write very often. */
-    private static final int TELLING_WRITES = 4;
 
     private static final int MAX_FUNCTIONS = 10_000;
 
@@ -108,26 +101,13 @@ public final class InvocationAdmission {
      * @param isShared whether it will take over another invocation's computing, and so read and compute nothing
      */
     public CompletableFuture<Optional<Flow>> admit(Request request, boolean isShared) {
-        return admit(request, isShared, usualCostOf(request.getCode().getHash()));
-    }
-
-    /** The same for a call whose writes have been {@linkplain WriteTrials counted}. */
-    CompletableFuture<Optional<Flow>> admitWriting(Request request, boolean isShared, long writes) {
-        double cpuMicros = usualCostOf(request.getCode().getHash()).cpuMicros();
-        return admit(request, isShared, new UsualCost((double) writes, cpuMicros));
-    }
-
-    private CompletableFuture<Optional<Flow>> admit(Request request, boolean isShared, UsualCost usual) {
         if (!hasRoom()) {
             return CompletableFuture.completedFuture(refuse(hasMemory.getAsBoolean() ? "workers" : "memory"));
         }
         String code = request.getCode().getHash();
-        if (usual.writes() >= (double) writeLimit()) {
-            return CompletableFuture.completedFuture(refuse("share"));
-        }
+        UsualCost usual = usualCostOf(code);
         Flow flow = isShared ? Flow.ofInvocations("shared " + code) : flowOf(request);
-        if (backlogs.isFullOfWrites(flow, usual.writes())
-                || !backlogs.tryAdd(flow, SendId.of(request), usual.ofFunction())) {
+        if ( !backlogs.tryAdd(flow, SendId.of(request), usual.ofFunction())) {
             return CompletableFuture.completedFuture(refuse("backlog"));
         }
         boolean isShort = new LegForecast(0, usual.ofFunction().toNanos()).isShort();
@@ -147,25 +127,13 @@ public final class InvocationAdmission {
                 });
     }
 
-    /** The number of writes from which a call is now refused, if the module with this hash usually makes as many. */
-    OptionalLong limitThatUsualWritesReach(String code) {
-        long limit = writeLimit();
-        return usualCostOf(code).writes() >= (double) limit ? OptionalLong.of(limit) : OptionalLong.empty();
-    }
 
-    private long writeLimit() {
-        return Math.ceilDiv(
-                MOST_DELAY_OVER_WRITES.toNanos(), Math.max(1, schedulingDelay().toNanos()));
-    }
 
     /** Whether so many of the flow's calls are unfinished that one more should show its cost before it is accepted. */
     public boolean isInBurst(Flow flow) {
         return backlogs.isInBurst(flow);
     }
 
-    Optional<SendId> firstOfUnprovenBurst(Request request) {
-        return backlogs.firstOfUnprovenBurst(flowOf(request));
-    }
 
     /** For a send that was admitted, and has left nothing running. */
     public void forget(Request request) {
@@ -219,26 +187,8 @@ public final class InvocationAdmission {
         usualCosts.asMap().merge(ended.getRequest().getCode().getHash(), last, UsualCost::after);
     }
 
-    /** The guess may be far too high. The next endings correct it. */
-    void learnFromUnfinished(Entry entry) {
-        if (!entry.hasEnding() && entry.getIntents() >= TELLING_WRITES) {
-            expectAtLeast(entry.getRequest().getCode().getHash(), BacklogLimiter.GUESSED_WRITES);
-        }
-    }
 
-    /** A call that failed its trial has no ending, so the cheap ones beside it must not make the function look cheap. */
-    void learnOfWritesBeyond(String code, long limit) {
-        expectAtLeast(code, 2.0 * (double) limit);
-    }
 
-    private void expectAtLeast(String code, double writes) {
-        usualCosts
-                .asMap()
-                .merge(
-                        code,
-                        new UsualCost(writes, 0),
-                        (usual, _) -> new UsualCost(Math.max(usual.writes(), writes), usual.cpuMicros()));
-    }
 
     /** What recent invocations of the module with this hash computed, or zero if this node has seen none end. */
     public Duration usualCpu(String code) {

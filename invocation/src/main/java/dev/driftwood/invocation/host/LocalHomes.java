@@ -57,18 +57,7 @@ public final class LocalHomes {
         recoveries = current;
     }
 
-    /** See {@link InvocationRecovery#hasBacklog}. */
-    public boolean hasBacklog() {
-        return recoveries.values().stream().anyMatch(InvocationRecovery::hasBacklog);
-    }
 
-    public int suspendedCount() {
-        return groups.replicas().stream()
-                .filter(Replica::isLeader)
-                .map(replica -> recoveries.get(replica.group()))
-                .mapToInt(recovery -> recovery == null ? 0 : recovery.suspendedCount())
-                .sum();
-    }
 
     private Numbers hear(Numbers report) {
         Numbers.Builder over = Numbers.newBuilder();

@@ -24,7 +24,6 @@ public final class SlowStart {
     private final LongSupplier nanoTime;
     private final AtomicInteger openCalls = new AtomicInteger();
     private volatile long beginsAt;
-    private volatile OptionalLong readyAt = OptionalLong.empty();
 
     /** A node that never becomes ready may still be of use as a gateway, so its limit begins to rise after a while. */
     public SlowStart(int cores, LongSupplier nanoTime) {
@@ -35,34 +34,16 @@ public final class SlowStart {
 
     /** Begins to raise the limit, unless that has begun already. */
     public void begin() {
-        readyAt = OptionalLong.of(nanoTime.getAsLong());
         if (progress() == 0) {
             beginsAt = nanoTime.getAsLong();
         }
     }
 
-    /**
-     * Takes a new node's limit back to one call for each core, so that new calls leave the cores to those that were accepted before.
-     *
-     * @return whether the node is new, and so is still catching up
-     */
-    public boolean startOver() {
-        boolean isNew = isNew();
-        if (progress() > 0 && isNew) {
-            beginsAt = nanoTime.getAsLong() - 1;
-        }
-        return isNew;
-    }
 
     public void skip() {
         beginsAt = nanoTime.getAsLong() - TIME_TO_WARM.toNanos();
-        readyAt = OptionalLong.of(beginsAt);
     }
 
-    /** Whether this node has not yet been ready for long enough to have warmed up under load. */
-    private boolean isNew() {
-        return readyAt.stream().allMatch(since -> nanoTime.getAsLong() - since < TIME_TO_WARM.toNanos());
-    }
 
     /** Whether this node is still too slow for its own forecasts. That lasts longer than the limit does. */
     public boolean isCold() {

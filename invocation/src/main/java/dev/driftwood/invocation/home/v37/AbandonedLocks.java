@@ -1,8 +1,7 @@
-package dev.driftwood.invocation.home;
+package dev.driftwood.invocation.home.v37;
 
-import dev.driftwood.continuation.Effect;
 import dev.driftwood.invocation.wire.AppliedWrite;
-import dev.driftwood.invocation.wire.Intent;
+import dev.driftwood.invocation.wire.V37Intent;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -31,7 +30,7 @@ import org.jspecify.annotations.Nullable;
  * <p>No write of the function's can follow, since the invocation is closing. Only the version that the invocation made is deleted,
  * so never a later holder's lock. Any other lock stays, because it is the only sign that the data may be half written.
  */
-public final class AbandonedLocks {
+final class AbandonedLocks {
     /** More than SQLite can attach. With more than this none is released, since each would delay the failure. */
     private static final int MAX_LOCKS = 16;
 
@@ -54,7 +53,7 @@ public final class AbandonedLocks {
             this.isSqlite = isSqlite;
         }
 
-        void note(AppliedWrite later, Intent intent) {
+        void note(AppliedWrite later, V37Intent intent) {
             if (later.getKey().equals(file)) {
                 isFileWhole = intent.getIsSqlite();
                 isSqlite |= isFileWhole;
@@ -76,17 +75,10 @@ public final class AbandonedLocks {
     /** A database has been saved since a super-journal was, and that is still there. */
     private boolean isHalfCommitted;
 
-    AbandonedLocks() {}
 
-    /** Adds to an intent what this needs to know of its write. */
-    public static Intent.Builder describe(Effect.Mutation mutation, Intent.Builder intent) {
-        return intent.setTakesLock(mutation instanceof Effect.Write write && write.takesLock())
-                .setIsSqlite(mutation instanceof Effect.Write write && write.isSqlite())
-                .setDeletes(mutation instanceof Effect.Delete);
-    }
 
     /** Call it for each write that was applied, in order. */
-    void note(AppliedWrite write, Intent intent) {
+    void note(AppliedWrite write, V37Intent intent) {
         String key = write.getKey();
         if (intent.getTakesLock()) {
             held.put(key, new Lock(write, intent.getIsSqlite()));

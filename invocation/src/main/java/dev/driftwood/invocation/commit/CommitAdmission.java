@@ -1,0 +1,49 @@
+package dev.driftwood.invocation.commit;
+
+import dev.driftwood.invocation.home.InvocationDeadline;
+import java.util.Optional;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+/**
+ * Lets one node's large commits begin a few at a time, in the order of their arrival. If a whole burst advanced together, each
+ * round would stay open until nearly all had been staged. A commit's cost is known exactly before it is planned, so this needs
+ * no estimate. Thread-safe.
+ */
+final class CommitAdmission {
+    /** Costs are in commands to shards. One that carries so many keys counts twice. */
+    private static final int KEYS_FOR_A_COMMAND = 16;
+
+    /** A commit of at most this cost never waits, so no burst of large ones delays it. */
+    private static final int SMALL_COST = 8;
+
+    static final int MAX_RUNNING_COST = 256;
+    static final int MAX_WAITING_COST = 16 * MAX_RUNNING_COST;
+
+    interface Permit extends AutoCloseable {
+        @Override
+        void close();
+    }
+
+    private final Semaphore running = new Semaphore(MAX_RUNNING_COST, true);
+    private final Semaphore waiting = new Semaphore(MAX_WAITING_COST);
+
+    /** Waits for the commit's turn. Returns nothing if too much is waiting already, or if its turn has come too late. */
+    Optional<Permit> admit(int shards, int keys) {
+        int cost = Math.min(shards + keys / KEYS_FOR_A_COMMAND, MAX_RUNNING_COST);
+        if (cost <= SMALL_COST) {
+            return Optional.of(() -> {});
+        } else if (!waiting.tryAcquire(cost)) {
+            return Optional.empty();
+        }
+        try {
+            return running.tryAcquire(cost, InvocationDeadline.GIVE_UP_AFTER.toNanos(), TimeUnit.NANOSECONDS)
+                    ? Optional.of(() -> running.release(cost))
+                    : Optional.empty();
+        } catch (InterruptedException _) {
+            Thread.currentThread().interrupt();
+            return Optional.empty();
+        } finally {
+            waiting.release(cost);
+        }
+    }
+}

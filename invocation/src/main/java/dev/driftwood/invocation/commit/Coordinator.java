@@ -1,0 +1,154 @@
+package dev.driftwood.invocation.commit;
+
+import dev.driftwood.invocation.wire.Blocked;
+import dev.driftwood.store.commit.Change;
+import dev.driftwood.invocation.wire.Command;
+import dev.driftwood.base.Deadline;
+import java.time.Duration;
+import dev.driftwood.store.commit.Edit;
+import dev.driftwood.invocation.wire.Ending;
+import dev.driftwood.invocation.wire.Entry;
+import dev.driftwood.invocation.wire.Fault;
+import dev.driftwood.invocation.home.HomeClient;
+import dev.driftwood.invocation.home.HomeUnreachable;
+import dev.driftwood.invocation.home.InvocationDeadline;
+import java.util.List;
+import java.util.function.LongSupplier;
+import dev.driftwood.store.ObjectCalls;
+import java.util.Optional;
+import dev.driftwood.store.commit.Piece;
+import dev.driftwood.invocation.wire.Request;
+import dev.driftwood.replication.liveness.ShardCircuitBreaker;
+import dev.driftwood.store.object.StoreException;
+import java.util.stream.Stream;
+import static java.nio.charset.StandardCharsets.UTF_8;
+/**
+ * Ends an invocation for one of its attempts: with all of the run's changes, or with none. Thread-safe.
+ *
+ * <p>It keeps nothing that home's ledger lacks, so an attempt may stop at any point, and home's leader carries on from there.
+ */
+public final class Coordinator {
+    /** The names of the keys that a commit changes have to fit in one entry of home's log. */
+    static final int MAX_NAMES_BYTES = 768 << 10;
+
+    /** A commit that has to upload is given more time, as if it could be this slow. */
+    private static final long SLOWEST_BYTES_A_SECOND = 4 << 20;
+
+    private final HomeSteps steps;
+    private final ObjectCalls store;
+    private final ShardCircuitBreaker breaker;
+    private final LongSupplier nonces;
+    private final CommitAdmission admission = new CommitAdmission();
+
+    /** @param nonces gives random numbers */
+    public Coordinator(
+            HomeClient homes,
+            WaitingGateways gateways,
+            ObjectCalls store,
+            ShardCircuitBreaker breaker,
+            LongSupplier nonces) {
+        steps = new HomeSteps(homes, gateways);
+        this.store = store;
+        this.breaker = breaker;
+        this.nonces = nonces;
+    }
+
+    /**
+     * @param changes must be empty if the ending is a failure
+     * @throws StoreException if a shard did not answer. The attempt should stop, and home finds out what became of the commit
+     */
+    public Decision commit(Participant attempt, Ending ending, ChangeSet changes) throws HomeUnreachable {
+        if (changes.changes().isEmpty()) {
+            return end(attempt, ending);
+        } else if (ending.hasFault()) {
+            throw new IllegalArgumentException("a failure has no changes");
+        } else if (namesBytesOf(changes) > MAX_NAMES_BYTES) {
+            String why = "the names of the objects that it writes exceed " + MAX_NAMES_BYTES / 1024
+                    + " KiB; split the work over several invocations";
+            return end(attempt, Commit.failed(ending, "history_limit", why, true));
+        }
+        Optional<Blocked> obstacle = unavailableShardOf(changes);
+        if (obstacle.isPresent()) {
+            return stop(attempt, obstacle.get());
+        }
+        List<Runnable> ifUnanswered = changes.changes().stream()
+                .map(change -> breaker.watchCall(change.name().hash()))
+                .toList();
+        try {
+            return prepareAndCommit(attempt, ending, changes);
+        } catch (StoreException.DiskFull full) {
+            return end(attempt, Commit.failed(ending, "disk_full", String.valueOf(full.getMessage()), false));
+        } catch (StoreException.Unavailable | StoreException.OutcomeUnknown silence) {
+            ifUnanswered.forEach(Runnable::run);
+            return stop(attempt, unavailableShardOf(changes).orElseThrow(() -> silence));
+        }
+    }
+
+    public Decision fail(Participant attempt, Fault fault) throws HomeUnreachable {
+        return end(attempt, Ending.newBuilder().setFault(fault).build());
+    }
+
+    /** Has the send refused if it is not accepted yet. Otherwise home waits for the shard before it tries again. */
+    public void block(Participant attempt, Blocked at) throws HomeUnreachable {
+        steps.block(attempt, at);
+    }
+
+    /** The request with its arguments, which an attempt leaves behind when it moves. It is empty if the attempt should stop. */
+    public Optional<Request> requestOf(Participant attempt) throws HomeUnreachable {
+        return steps.unfinishedEntryOf(attempt).map(Entry::getRequest);
+    }
+
+    private Decision prepareAndCommit(Participant attempt, Ending ending, ChangeSet changes) throws HomeUnreachable {
+        Duration patience = InvocationDeadline.CALL_PATIENCE.plusSeconds(bytesOf(changes) / SLOWEST_BYTES_A_SECOND);
+        PreparedChanges prepared = store.commits().prepare(changes, Deadline.after(patience));
+        Optional<CommitAdmission.Permit> permit =
+                admission.admit(prepared.shards(), changes.changes().size());
+        if (permit.isEmpty()) {
+            return stop(
+                    attempt,
+                    Blocked.newBuilder().setIsOverloaded(true).setWasHeldBack(true).build());
+        }
+        try (var _ = permit.get()) {
+            return new Commit(steps, store, nonces, attempt, ending, changes, prepared, patience).run();
+        }
+    }
+
+    private Decision end(Participant attempt, Ending ending) throws HomeUnreachable {
+        return HomeSteps.conclusionOf(
+                steps.end(attempt, Command.End.newBuilder().setEnding(ending).build()));
+    }
+
+    private Decision stop(Participant attempt, Blocked at) throws HomeUnreachable {
+        steps.block(attempt, at);
+        return new Decision.Stopped(
+                at.getIsOverloaded()
+                        ? "too many large commits are waiting on this node"
+                        : "the shard of " + at.getName() + " is unavailable");
+    }
+
+    private Optional<Blocked> unavailableShardOf(ChangeSet changes) {
+        return changes.changes().stream()
+                .map(Change::name)
+                .filter(name -> breaker.isOpen(name.hash()))
+                .findFirst()
+                .map(HomeClient::blockedAt);
+    }
+
+    private static long namesBytesOf(ChangeSet changes) {
+        return changes.changes().stream()
+                .filter(change -> !(change.edit() instanceof Edit.None))
+                .mapToLong(change -> change.name().toString().getBytes(UTF_8).length)
+                .sum();
+    }
+
+    private static long bytesOf(ChangeSet changes) {
+        return changes.changes().stream()
+                .flatMap(change -> switch (change.edit()) {
+                    case Edit.Put put -> put.pieces().stream();
+                    case Edit.Append append -> append.pieces().stream();
+                    case Edit.Delete _, Edit.None _ -> Stream.<Piece>empty();
+                })
+                .mapToLong(Piece::size)
+                .sum();
+    }
+}

@@ -1,0 +1,71 @@
+package dev.driftwood.invocation.commit;
+
+import dev.driftwood.invocation.wire.Acceptance;
+import dev.driftwood.invocation.wire.Blocked;
+import dev.driftwood.invocation.wire.Command;
+import dev.driftwood.invocation.wire.Entry;
+import dev.driftwood.invocation.wire.FirstStep;
+import dev.driftwood.invocation.home.HomeClient;
+import dev.driftwood.invocation.home.HomeUnreachable;
+import dev.driftwood.invocation.home.InvocationNumber;
+import java.util.Optional;
+import dev.driftwood.invocation.wire.Verdict;
+/** Commits an attempt's steps at its home. If it started early, the first goes by its gateway, with the acceptance. */
+record HomeSteps(HomeClient homes, WaitingGateways gateways) {
+    /** Every resend of an id runs early, and its claim is copied at the gateway and at the home, though only one is accepted. */
+    private static final int MAX_CLAIMED_BYTES = 136 << 10;
+
+    Verdict end(Participant attempt, Command.End end) throws HomeUnreachable {
+        return take(attempt, FirstStep.newBuilder().setEnd(end), Command.newBuilder().setEnd(end));
+    }
+
+    Verdict plan(Participant attempt, Command.Plan plan) throws HomeUnreachable {
+        return take(attempt, FirstStep.newBuilder().setPlan(plan), Command.newBuilder().setPlan(plan));
+    }
+
+    /** Has the send refused if it is not accepted yet. Otherwise home waits for the shard before it tries again. */
+    void block(Participant attempt, Blocked blocked) throws HomeUnreachable {
+        var _ = claim(attempt, FirstStep.newBuilder().setBlocked(blocked).build());
+        if (attempt.isAccepted() && !blocked.getIsOverloaded()) {
+            homes.block(attempt.number(), blocked);
+        }
+    }
+
+    Optional<Entry> unfinishedEntryOf(Participant attempt) throws HomeUnreachable {
+        var _ = claim(attempt, FirstStep.getDefaultInstance());
+        return attempt.isAccepted()
+                ? homes.findUnfinished(attempt.request().getId(), attempt.number())
+                : Optional.empty();
+    }
+
+    /** For a verdict after which the attempt has nothing left to do. */
+    static Decision conclusionOf(Verdict verdict) {
+        if (verdict.getEntry().hasEnding()) {
+            return new Decision.Ended(Optional.of(verdict.getEntry()));
+        }
+        // The gateway keeps the entry of an ending that came with the acceptance.
+        return verdict.getGranted()
+                ? new Decision.Ended(Optional.empty())
+                : new Decision.Stopped("its send was not accepted, or another attempt is committing");
+    }
+
+    private Verdict take(Participant attempt, FirstStep.Builder asFirst, Command.Builder asCommand)
+            throws HomeUnreachable {
+        FirstStep step = asFirst.build();
+        Optional<Verdict> claimed =
+                claim(attempt, step.getSerializedSize() <= MAX_CLAIMED_BYTES ? step : FirstStep.getDefaultInstance());
+        return claimed.isPresent() || !attempt.isAccepted()
+                ? claimed.orElseGet(Verdict::getDefaultInstance)
+                : homes.propose(attempt.number(), asCommand);
+    }
+
+    /** Returns home's verdict on the step, if the acceptance was still due and has carried it. */
+    private Optional<Verdict> claim(Participant attempt, FirstStep step) {
+        if (attempt.isAccepted()) {
+            return Optional.empty();
+        }
+        Optional<Acceptance> acceptance = gateways.claim(attempt.request(), step).filter(Acceptance::hasNumber);
+        acceptance.ifPresent(accepted -> attempt.acceptedAs(InvocationNumber.of(accepted.getNumber())));
+        return acceptance.filter(Acceptance::hasFirstStep).map(Acceptance::getFirstStep);
+    }
+}

@@ -1,0 +1,198 @@
+package dev.driftwood.invocation.home;
+
+import dev.driftwood.invocation.wire.AppliedWrite;
+import dev.driftwood.replication.ApplyContext;
+import dev.driftwood.invocation.wire.Command;
+import dev.driftwood.invocation.wire.CommitRound;
+import dev.driftwood.invocation.wire.Ending;
+import dev.driftwood.invocation.wire.Entry;
+import java.util.stream.IntStream;
+import java.util.List;
+import dev.driftwood.store.object.ObjectName;
+import java.util.Optional;
+import dev.driftwood.invocation.wire.CommitRound.Phase;
+import dev.driftwood.invocation.wire.PlannedKey;
+import dev.driftwood.store.commit.Round;
+import java.util.stream.Stream;
+import dev.driftwood.replication.Table;
+import dev.driftwood.invocation.wire.Verdict;
+/**
+ * The rules by which a home ends an invocation: with all the changes of one run, or with none. They take one of three paths.
+ *
+ * <pre>
+ *   no key, or one at home    End
+ *   one key elsewhere         Plan --> write ----------------------> Finish     a direct round
+ *   several keys              Plan --> stage --> Decide --> apply --> Finish     a staged round
+ *                                 \________\___ Abort
+ * </pre>
+ *
+ * The steps with a capital are home's commands, and the first may share its entry with the acceptance. The others go to all the
+ * keys' shards at once. A key that is at home is staged by Plan and applied by Decide.
+ *
+ * <h2>Why one run's changes apply once, and no other's at all</h2>
+ *
+ * Any number of attempts may run at the same time, for nobody can tell a dead one from a slow one.
+ *
+ * <ol>
+ *   <li><b>An invocation has one round at a time.</b> Plan is granted only if every earlier round was aborted, and to one sender.
+ *       Nothing is sent to a shard before that, and all that is sent bears the round's number, which is never used again.
+ *   <li><b>A staged round takes effect in Decide.</b> Until then its rows are invisible, and anybody may abort it. Each row has
+ *       passed every check that could refuse it, and keeps other writers from its key, so from then on nothing can fail. Whoever
+ *       meets a row asks {@link #stateOf}, and applies it first if the round is committed. So no read can miss it.
+ *   <li><b>Finish follows the last apply.</b> A row of a round that home no longer knows is therefore one that was aborted, or a
+ *       late copy of one that was applied, and may be dropped. Until Finish, each shard remembers what it has applied.
+ *   <li><b>A direct round takes effect in its key's shard,</b> which applies its number once, or bars it for ever. Home aborts it
+ *       only on the word that it is barred, and holds its ending meanwhile, so anybody can finish it.
+ *   <li><b>End</b> applies its change in the command that ends the entry, or does neither. It is denied while a round may have
+ *       taken effect, and a repeat finds the entry ended. Every failure is an End without a change, so it has written nothing.
+ *   <li><b>The mark</b> is the lowest unfinished sequence number. Every round below it is over, so shards forget those rounds and
+ *       refuse them. Sequence numbers are never reused, not even when an id is.
+ * </ol>
+ *
+ * No clock is part of this argument.
+ */
+final class CommitLedger {
+    private static final Verdict DENIED = Verdict.getDefaultInstance();
+
+    private final LedgerTable.Editor entries;
+    private final Table table;
+    private final ApplyContext context;
+
+    CommitLedger(Table table, ApplyContext context) {
+        entries = new LedgerTable.Editor(table);
+        this.table = table;
+        this.context = context;
+    }
+
+    static RoundHomes.State stateOf(Optional<Entry> unfinished, int round) {
+        return unfinished
+                .filter(entry -> isAt(entry, round))
+                .map(entry -> entry.getRound().getPhase() == Phase.COMMITTED
+                        ? RoundHomes.State.COMMITTED
+                        : RoundHomes.State.OPEN)
+                .orElse(RoundHomes.State.OVER);
+    }
+
+    /** Whether its round has taken effect, or may have. Only an answer from the round's shards can then end it. */
+    static boolean isBound(Entry entry) {
+        return entry.hasRound() && entry.getRound().getPhase() != Phase.OPEN;
+    }
+
+    Verdict end(Entry entry, Command.End end) {
+        if (isBound(entry) && !(end.hasBarredRound() && isAt(entry, end.getBarredRound(), Phase.DIRECT))) {
+            return DENIED;
+        } else if (!end.hasKey()) {
+            return conclude(entry, end.getEnding(), List.of());
+        } else if (!InvocationIds.isAtHome(entry.getRequest().getId(), end.getKey().getName())) {
+            return DENIED;
+        }
+        LocalChanges.Answer answer = LocalChanges.commit(end.getChange(), table, context);
+        Verdict.Builder verdict = Verdict.newBuilder().setStoreAnswer(answer.encoded());
+        if (!answer.isDone()) {
+            entries.update(entry.toBuilder().setContestedKey(end.getKey().getName()));
+            return verdict.build();
+        }
+        List<AppliedWrite> writes = answer.writes().values().stream()
+                .flatMap(written -> reported(end.getKey(), written.version(), written.size()))
+                .toList();
+        return verdict.mergeFrom(conclude(entry, end.getEnding(), writes)).build();
+    }
+
+    Verdict plan(Entry entry, Command.Plan plan) {
+        boolean isRepeat = entry.getRounds() > 0 && entry.getLastPlan() == plan.getNonce();
+        if (!isRepeat && entry.hasRound()) {
+            return DENIED;
+        }
+        Entry planned = isRepeat
+                ? entry
+                : entries.update(entry.toBuilder()
+                        .clearBlocked()
+                        .setRounds(entry.getRounds() + 1)
+                        .setLastPlan(plan.getNonce())
+                        .setRound(plan.getRound()));
+        if (!planned.hasRound()) {
+            return DENIED;
+        }
+        // After a split, the counters are those of a new series.
+        long mark = entry.getSeries() == entries.seriesIn(context) ? entries.counters().getMark() : 0;
+        Verdict.Builder verdict = Verdict.newBuilder()
+                .setGranted(true)
+                .setRound(planned.getRounds() - 1)
+                .setMark(mark);
+        if (!plan.getChange().isEmpty() && !isBound(planned)) {
+            verdict.setStoreAnswer(LocalChanges.stage(lastRoundOf(planned), mark, plan.getChange(), table, context)
+                    .encoded());
+        }
+        return verdict.build();
+    }
+
+    Verdict decide(Entry entry, Command.Decide decide) {
+        if (isAt(entry, decide.getRound(), Phase.OPEN)) {
+            entries.update(entry.toBuilder()
+                    .setRound(entry.getRound().toBuilder().setPhase(Phase.COMMITTED).setEnding(decide.getEnding())));
+        } else if (!isAt(entry, decide.getRound(), Phase.COMMITTED)) {
+            return DENIED;
+        }
+        Verdict.Builder verdict = Verdict.newBuilder().setGranted(true);
+        LocalChanges.apply(lastRoundOf(entry), namesOf(entry.getRound()), table, context)
+                .forEach((name, written) -> verdict.addAppliedBuilder()
+                        .setKey(name.toString())
+                        .setVersion(written.version())
+                        .setSize(written.size()));
+        return verdict.build();
+    }
+
+    Verdict abort(Entry entry, Command.Abort abort) {
+        if (isAt(entry, abort.getRound(), abort.getIsBarred() ? Phase.DIRECT : Phase.OPEN)) {
+            Entry.Builder aborted = entry.toBuilder().clearRound();
+            entries.update(abort.getContestedKey().isEmpty() ? aborted : aborted.setContestedKey(abort.getContestedKey()));
+        }
+        return Verdict.newBuilder()
+                .setIsCommitted(isAt(entry, abort.getRound(), Phase.COMMITTED))
+                .build();
+    }
+
+    Verdict finish(Entry entry, Command.Finish finish) {
+        if (!isAt(entry, finish.getRound()) || !isBound(entry)) {
+            return DENIED;
+        }
+        CommitRound round = entry.getRound();
+        List<AppliedWrite> writes = IntStream.range(0, round.getKeysCount())
+                .boxed()
+                .flatMap(i -> reported(round.getKeys(i), finish.getVersions(i), finish.getSizes(i)))
+                .toList();
+        return conclude(entry, round.getEnding(), writes);
+    }
+
+    static Round lastRoundOf(Entry entry) {
+        return InvocationNumber.of(entry).round(entry.getRounds() - 1, entry.getRequest());
+    }
+
+    static List<ObjectName> namesOf(CommitRound round) {
+        return round.getKeysList().stream()
+                .map(key -> ObjectName.parse(key.getName()))
+                .toList();
+    }
+
+    /** A key has no version if a revival has lost its row. */
+    private static Stream<AppliedWrite> reported(PlannedKey key, long version, long size) {
+        var write = AppliedWrite.newBuilder().setKey(key.getName()).setVersion(version);
+        return version == 0 || key.getReport() == PlannedKey.Report.NOTHING
+                ? Stream.empty()
+                : Stream.of((key.getReport() == PlannedKey.Report.VERSION ? write : write.setSize(size)).build());
+    }
+
+    private Verdict conclude(Entry entry, Ending ending, List<AppliedWrite> writes) {
+        Entry ended = entries.end(entry, ending, writes);
+        new TriggerDeliveries(table).end(entry, ended);
+        return Verdict.newBuilder().setGranted(true).setEntry(ended).build();
+    }
+
+    private static boolean isAt(Entry entry, int round) {
+        return entry.hasRound() && entry.getRounds() - 1 == round;
+    }
+
+    private static boolean isAt(Entry entry, int round, Phase phase) {
+        return isAt(entry, round) && entry.getRound().getPhase() == phase;
+    }
+}

@@ -1,0 +1,71 @@
+package dev.driftwood.invocation.home;
+
+import dev.driftwood.invocation.wire.Command;
+import dev.driftwood.invocation.wire.CommitRound;
+import dev.driftwood.base.Deadline;
+import dev.driftwood.invocation.wire.Ending;
+import dev.driftwood.invocation.wire.Entry;
+import dev.driftwood.invocation.wire.Fault;
+import dev.driftwood.replication.map.KeyHash;
+import java.util.List;
+import java.util.Map;
+import dev.driftwood.store.object.ObjectName;
+import java.util.Optional;
+import java.util.function.Predicate;
+import dev.driftwood.store.commit.Round;
+import dev.driftwood.invocation.wire.Verdict;
+import dev.driftwood.store.object.WriteResult;
+/** Carries on from where a coordinator has stopped. Anyone may do this, or do it again, also beside a coordinator that lives. */
+public record RoundRecovery(HomeClient homes, Commits commits) {
+    /** Finishes the invocation if its round has taken effect, and otherwise aborts that round. Returns the entry if it has ended. */
+    Optional<Entry> resolve(UnfinishedInvocation invocation) throws HomeUnreachable {
+        return resolve(invocation, Optional.empty());
+    }
+
+    /** Returns the ended entry, unless a new round is in the way. It has succeeded if a round had taken effect. */
+    Optional<Entry> giveUp(UnfinishedInvocation invocation, Fault fault) throws HomeUnreachable {
+        var end = Command.End.newBuilder().setEnding(Ending.newBuilder().setFault(fault));
+        return invocation.isBound()
+                ? resolve(invocation, Optional.of(end))
+                : endedIn(homes.giveUp(invocation.number(), end));
+    }
+
+    /** Records which of its round's keys it waits for. Its trigger, if it has one, may then begin another event in its place. */
+    void noteBlocked(UnfinishedInvocation invocation, Predicate<KeyHash> isUnavailable) throws HomeUnreachable {
+        Optional<ObjectName> awaited = homes.findUnfinished(invocation.id(), invocation.number()).stream()
+                .flatMap(entry -> CommitLedger.namesOf(entry.getRound()).stream())
+                .filter(name -> isUnavailable.test(name.hash()))
+                .findFirst();
+        if (awaited.isPresent()) {
+            homes.block(invocation.number(), HomeClient.blockedAt(awaited.get()));
+        }
+    }
+
+    private Optional<Entry> resolve(UnfinishedInvocation invocation, Optional<Command.End.Builder> ifBarred)
+            throws HomeUnreachable {
+        Optional<Entry> bound =
+                homes.findUnfinished(invocation.id(), invocation.number()).filter(CommitLedger::isBound);
+        if (bound.isEmpty()) {
+            return Optional.empty();
+        }
+        CommitRound planned = bound.get().getRound();
+        Round round = CommitLedger.lastRoundOf(bound.get());
+        List<ObjectName> names = CommitLedger.namesOf(planned);
+        Deadline deadline = Deadline.after(InvocationDeadline.SLOWEST_COMMIT);
+        if (planned.getPhase() == CommitRound.Phase.COMMITTED) {
+            return endedIn(homes.finish(round, planned, commits.apply(round, names, deadline)));
+        }
+        Optional<WriteResult.Written> written = commits.settle(round, names.getFirst(), 0, deadline);
+        if (written.isPresent()) {
+            return endedIn(homes.finish(round, planned, Map.of(names.getFirst(), written.get())));
+        }
+        return endedIn(
+                ifBarred.isPresent()
+                        ? homes.giveUp(invocation.number(), ifBarred.get().setBarredRound(round.number()))
+                        : homes.abort(round, true, Optional.empty()));
+    }
+
+    private static Optional<Entry> endedIn(Verdict verdict) {
+        return Optional.of(verdict.getEntry()).filter(Entry::hasEnding);
+    }
+}
