@@ -3,18 +3,28 @@ package dev.driftwood.base;
 import java.time.Duration;
 import java.util.function.BooleanSupplier;
 
-/** A moment on this process's monotonic clock after which a caller stops waiting. Between nodes, send what remains. */
-public record Deadline(long nanoTime) {
+/** A moment on a clock after which a caller stops waiting. Between nodes, send what remains. */
+public record Deadline(MonotonicClock clock, long nanoTime) {
     private static final Duration POLLING_INTERVAL = Duration.ofMillis(20);
 
+    public static Deadline after(MonotonicClock clock, Duration wait) {
+        return new Deadline(clock, clock.nanos() + wait.toNanos());
+    }
+
+    /** On the real clock, which no simulation can move. {@code ArchitectureTest} lists the classes of a node that use it. */
     public static Deadline after(Duration wait) {
-        return new Deadline(System.nanoTime() + wait.toNanos());
+        return after(MonotonicClock.SYSTEM, wait);
+    }
+
+    /** At a reading of the real clock. */
+    public static Deadline at(long nanoTime) {
+        return new Deadline(MonotonicClock.SYSTEM, nanoTime);
     }
 
     /** So that all periodic work wakes an idle node together, and not piece by piece. */
     public static Deadline atNextMultipleOf(Duration interval) {
-        long now = System.nanoTime();
-        return new Deadline(now + interval.toNanos() - Math.floorMod(now, interval.toNanos()));
+        long now = MonotonicClock.SYSTEM.nanos();
+        return at(now + interval.toNanos() - Math.floorMod(now, interval.toNanos()));
     }
 
     /** The time that is left, never negative. */
@@ -23,7 +33,7 @@ public record Deadline(long nanoTime) {
     }
 
     public long remainingNanos() {
-        return Math.max(0, nanoTime - System.nanoTime());
+        return Math.max(0, nanoTime - clock.nanos());
     }
 
     public boolean hasPassed() {
@@ -32,7 +42,7 @@ public record Deadline(long nanoTime) {
 
     /** This deadline, or {@code wait} from now if that comes first: for one try among several. */
     public Deadline atMost(Duration wait) {
-        return wait.toNanos() < remainingNanos() ? after(wait) : this;
+        return wait.toNanos() < remainingNanos() ? after(clock, wait) : this;
     }
 
     /**
@@ -42,7 +52,7 @@ public record Deadline(long nanoTime) {
      */
     public boolean pause(Duration wait) {
         try {
-            Thread.sleep(atMost(wait).remaining());
+            clock.sleep(atMost(wait).remaining());
         } catch (InterruptedException _) {
             Thread.currentThread().interrupt();
             return false;

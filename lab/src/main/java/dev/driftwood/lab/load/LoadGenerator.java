@@ -77,7 +77,7 @@ public final class LoadGenerator {
             if (accepted == null || !accepted.state().equals("pending")) {
                 return submitted;
             }
-            new Deadline(dueNanos + lookAfter.toNanos()).pause(lookAfter);
+            Deadline.at(dueNanos + lookAfter.toNanos()).pause(lookAfter);
             Send found = send(call, dueNanos, _ -> nextNode().find(accepted.id()));
             // A look-up that is refused says nothing of the call, which stays pending.
             return found.state().equals("refused")
@@ -96,7 +96,7 @@ public final class LoadGenerator {
         start = System.nanoTime();
         try (var threads = Executors.newVirtualThreadPerTaskExecutor()) {
             for (Arrival arrival : schedule) {
-                var due = new Deadline(start + arrival.afterNanos());
+                var due = Deadline.at(start + arrival.afterNanos());
                 while (!due.hasPassed()) {
                     LockSupport.parkNanos(due.remainingNanos());
                 }

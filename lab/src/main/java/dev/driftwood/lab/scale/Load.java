@@ -118,7 +118,7 @@ public final class Load {
             String id = plan.start().getEpochSecond() + "-" + plan.part().index() + "-" + sent++;
             Errand errand = plan.catalogue().errand(id, popularity.draw(random), random);
             boolean isRecorded = random.nextDouble() < plan.traffic().recorded();
-            var due = new Deadline(fromNanos + (long) at);
+            var due = Deadline.at(fromNanos + (long) at);
             while (!due.hasPassed()) {
                 LockSupport.parkNanos(due.remainingNanos());
             }

@@ -1,5 +1,6 @@
 package dev.driftwood.store.catalog;
 
+import dev.driftwood.base.MonotonicClock;
 import com.google.protobuf.MessageLite;
 import dev.driftwood.base.Deadline;
 import dev.driftwood.replication.GroupCalls;
@@ -54,14 +55,14 @@ public final class Catalog {
 
     private final CatalogReplication replication;
     private final ReadLease lease;
-    private final LeaseClock clock;
+    private final MonotonicClock clock;
     private final InstantSource wallClock;
 
     /** Changes that have lost a conflict go on one at a time. Together they would slow each winner down until it is in doubt. */
     private final Semaphore turn = new Semaphore(1, true);
 
     public Catalog(GroupCalls groups, MeterRegistry meters) {
-        this(groups, LeaseClock.SYSTEM, InstantSource.system());
+        this(groups, MonotonicClock.SYSTEM, InstantSource.system());
         Gauge.builder("driftwood.catalog.size", () -> lastKnown().bytes())
                 .description("This node's copy of the catalog, which holds at most 8 MiB")
                 .baseUnit("bytes")
@@ -71,7 +72,7 @@ public final class Catalog {
                 .register(meters);
     }
 
-    Catalog(GroupCalls groups, LeaseClock clock, InstantSource wallClock) {
+    Catalog(GroupCalls groups, MonotonicClock clock, InstantSource wallClock) {
         this.replication = new CatalogReplication(groups);
         this.lease = new ReadLease(replication, clock);
         this.clock = clock;

@@ -1,5 +1,6 @@
 package dev.driftwood.store.catalog;
 
+import dev.driftwood.base.MonotonicClock;
 import dev.driftwood.base.Deadline;
 import dev.driftwood.base.RequestCoalescer;
 import dev.driftwood.replication.NotApplied;
@@ -32,7 +33,7 @@ final class ReadLease {
     private static final Duration SHORTEST_INTERVAL = Duration.ofMillis(50);
 
     private final CatalogReplication replication;
-    private final LeaseClock clock;
+    private final MonotonicClock clock;
     private final RequestCoalescer<ReadLease, Optional<Boolean>> renewals =
             RequestCoalescer.ofQuery((_, _, _) -> renewOnce());
     private final AtomicBoolean isRenewingInBackground = new AtomicBoolean();
@@ -43,7 +44,7 @@ final class ReadLease {
     private volatile boolean isFailing;
     private volatile Set<GroupRecipient> likelyQuorum = Set.of(CatalogQuorums.PRIMARY);
 
-    ReadLease(CatalogReplication replication, LeaseClock clock) {
+    ReadLease(CatalogReplication replication, MonotonicClock clock) {
         this.replication = replication;
         this.clock = clock;
         expiresAtNanos = clock.nanos();

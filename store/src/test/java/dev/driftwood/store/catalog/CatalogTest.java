@@ -1,5 +1,6 @@
 package dev.driftwood.store.catalog;
 
+import dev.driftwood.base.MonotonicClock;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -50,7 +51,7 @@ class CatalogTest {
     private volatile long logIndex;
 
     /** A node, whose calls reach only the groups that the test allows. Sleeping moves every node's clock. */
-    private final class Node implements GroupCalls, LeaseClock {
+    private final class Node implements GroupCalls, MonotonicClock {
         final Catalog catalog = new Catalog(this, this, InstantSource.system());
         final AtomicBoolean losesNextReply = new AtomicBoolean();
         volatile Set<GroupRecipient> reachable = Set.copyOf(CatalogQuorums.ALL);

@@ -19,7 +19,7 @@ record Timeline(LoadRun run) {
 
     /** Waits until so long after {@code start}, which is a reading of {@link System#nanoTime}. */
     static void waitUntil(long start, Duration after) {
-        new Deadline(start + after.toNanos()).pause(after);
+        Deadline.at(start + after.toNanos()).pause(after);
     }
 
     static List<String> labels(int seconds) {

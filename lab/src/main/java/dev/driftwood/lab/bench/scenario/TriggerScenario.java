@@ -132,7 +132,7 @@ public final class TriggerScenario {
         long start = System.nanoTime();
         try (var threads = Executors.newVirtualThreadPerTaskExecutor()) {
             for (double second = 0; second < length.toSeconds(); second += random.nextExponential() / perSecond) {
-                var due = new Deadline(start + (long) (second * 1e9));
+                var due = Deadline.at(start + (long) (second * 1e9));
                 due.pause(length);
                 MediaObject photo = draw(random);
                 uploads.add(threads.submit(() -> upload(photo, due.nanoTime())));

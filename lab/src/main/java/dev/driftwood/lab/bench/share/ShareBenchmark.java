@@ -127,7 +127,7 @@ public record ShareBenchmark(ClusterSpec spec, Holdings holdings, Duration soak,
         long start = System.nanoTime();
         Parallel.forEach(Collections.nCopies(CLIENTS, holder), _ -> {
             for (long turn; (turn = sent.getAndIncrement()) < length.toSeconds() * INVOCATIONS_PER_SECOND; ) {
-                var due = new Deadline(start + turn * 1_000_000_000 / INVOCATIONS_PER_SECOND);
+                var due = Deadline.at(start + turn * 1_000_000_000 / INVOCATIONS_PER_SECOND);
                 due.pause(due.remaining());
                 if (holder.invoke()) {
                     micros.recordValue(Math.max(0, System.nanoTime() - due.nanoTime()) / 1000);

@@ -215,7 +215,7 @@ public final class Outages {
                 .findFirst()
                 .ifPresent(this::restartUnseen);
         for (int i = 1; i <= MEMORY_SAMPLES; i++) {
-            new Deadline(start + plan.length().toNanos() / MEMORY_SAMPLES * i).pause(plan.length());
+            Deadline.at(start + plan.length().toNanos() / MEMORY_SAMPLES * i).pause(plan.length());
             if (plan.length().compareTo(SAMPLED_FROM) >= 0) {
                 stage.unimpaired().forEach(this::sampleMemory);
             }

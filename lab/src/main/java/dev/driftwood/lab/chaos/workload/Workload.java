@@ -132,7 +132,7 @@ public final class Workload {
         for (int number = 0; !over.getAsBoolean(); number++) {
             boolean burst = new SplittableRandom(seed + (long) second).nextInt(BURST_EVERY) == 0;
             second += random.nextExponential() / (burst ? BURST_SIZE * calmRate : calmRate);
-            var due = new Deadline(start + (long) (second * 1e9));
+            var due = Deadline.at(start + (long) (second * 1e9));
             due.pause(GENERATION);
             Keys current = keys.ofGeneration((int) (second / GENERATION.toSeconds()));
             keys = current;

@@ -1,10 +1,10 @@
-package dev.driftwood.store.catalog;
+package dev.driftwood.base;
 
 import java.time.Duration;
 
-/** The monotonic clock by which leases run out. It must keep running while the process is paused. */
-interface LeaseClock {
-    LeaseClock SYSTEM = new LeaseClock() {
+/** Time that never goes back, and that keeps running while the process is paused. A test passes in one that it moves itself. */
+public interface MonotonicClock {
+    MonotonicClock SYSTEM = new MonotonicClock() {
         @Override
         public long nanos() {
             return System.nanoTime();
@@ -16,6 +16,7 @@ interface LeaseClock {
         }
     };
 
+    /** Only differences between two readings mean anything. */
     long nanos();
 
     void sleep(Duration time) throws InterruptedException;
