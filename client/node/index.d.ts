@@ -4,7 +4,8 @@ export interface Invocation {
   state: "succeeded" | "failed" | "pending";
   result: string | null;
   log: string | null;
-  writes: { key: string; version: number }[];
+  /** One for each object that it changed. Only an append has a size, which is that of the version that it made. */
+  writes: { key: string; version: number; size?: number }[];
   error: { code: string; message: string } | null;
   trace: { effect: string; key: string; node: string; placement: "local" | "ship" | "pull"; continuation_bytes: number }[];
 }

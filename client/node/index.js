@@ -50,7 +50,7 @@ export class DriftwoodClient {
   }
 
   /** A new id. Its home is in the shard of the arguments' output, so that one log entry can commit the whole call. */
-  newId({ output } = {}) {
+  newId({ renditions, output = renditions?.[0]?.output } = {}) {
     // Calls that keep naming one output are spread out, or a day of their records would pile up in its shard.
     if (typeof output !== "string" || this.#recentOutputs.has(output)) return randomUUID();
     if (this.#recentOutputs.size === OUTPUTS_REMEMBERED) this.#recentOutputs.clear();

@@ -1,5 +1,6 @@
 package dev.driftwood.client;
 
+import java.util.OptionalLong;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.util.List;
 import java.util.Locale;
@@ -15,12 +16,17 @@ public record Invocation(JsonNode json) {
     public enum State {
         /** It is committed, and every write is saved. */
         SUCCEEDED,
-        /** This is final. Only the listed writes happened, and no other ever will. */
+        /** This is final. It wrote nothing, and never will. */
         FAILED,
         PENDING
     }
 
-    public record Write(String key, long version) {}
+    /** @param size of the version, if an append made it */
+    public record Write(String key, long version, OptionalLong size) {
+        public Write(String key, long version) {
+            this(key, version, OptionalLong.empty());
+        }
+    }
 
     public record Failure(String code, String message) {}
 
@@ -44,7 +50,7 @@ public record Invocation(JsonNode json) {
     public List<Write> writes() {
         return StreamSupport.stream(json.path("writes").spliterator(), false)
                 .map(write -> new Write(
-                        write.path("key").asText(), write.path("version").asLong()))
+                        write.path("key").asText(), write.path("version").asLong(), write.has("size") ? OptionalLong.of(write.path("size").asLong()) : OptionalLong.empty()))
                 .toList();
     }
 

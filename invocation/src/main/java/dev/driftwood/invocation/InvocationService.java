@@ -1,5 +1,7 @@
 package dev.driftwood.invocation;
 
+import dev.driftwood.base.MonotonicClock;
+import dev.driftwood.invocation.host.ResendThrottle;
 import dev.driftwood.invocation.commit.Coordinator;
 import dev.driftwood.invocation.home.RoundRecovery;
 import dev.driftwood.invocation.home.RoundStates;
@@ -127,6 +129,7 @@ public final class InvocationService implements AutoCloseable {
 
     public InvocationService(Settings settings, Cluster cluster, MeterRegistry metrics) throws IOException {
         Transport transport = cluster.transport();
+        MonotonicClock clock = MonotonicClock.SYSTEM;
         long reuseBytes = settings.memoryBytes() / MEMORY_OVER_REUSE;
         var memory = new Budget("functions", settings.memoryBytes() - reuseBytes);
         var workers = new WorkerPool(settings.cores());
@@ -172,7 +175,7 @@ public final class InvocationService implements AutoCloseable {
         placement = new SwitchablePlacement(settings.placement(), peerLoadTable);
         var drafts = new RenditionDrafts(transport, memory);
         var tasks = new ForkTaskRouter(transport, memory);
-        var coordinator = new Coordinator(homes, claims, cluster.store(), breaker, () -> ThreadLocalRandom.current().nextLong());
+        var coordinator = new Coordinator(homes, claims, cluster.store(), breaker, clock, () -> ThreadLocalRandom.current().nextLong());
 
         functions = new FunctionService(
                 settings,
@@ -208,17 +211,13 @@ public final class InvocationService implements AutoCloseable {
                 attemptHeartbeats,
                 announce);
         invocations = new Invocations(
-                transport.self(),
-                functions.functions(),
-                homes,
-                breaker,
-                host,
-                claims,
-                completionNotifier,
-                statistics,
-                memory,
-                tracing,
-                slowStart);
+                new SendAdmission(transport.self(), functions.functions(), breaker, host, memory, tracing, slowStart, clock),
+                new Submitter(homes, breaker, host, claims, completionNotifier, statistics, tracing, new SpeculationBudget(), clock),
+                new ResendThrottle(
+                        slowStart::isCold,
+                        memory.part("held refusals", memory.capacityBytes() / 16),
+                        clock::nanos,
+                        time -> Deadline.after(clock, time).pause(time)));
         renditions = new Renditions(
                 settings.renditions(),
                 cluster,
@@ -232,7 +231,7 @@ public final class InvocationService implements AutoCloseable {
                 transport,
                 new InvocationRecovery.Surroundings(
                         homes,
-                        new RoundRecovery(homes, cluster.store().commits()), new V37Closing(homes, cluster.store().commits()),
+                        new RoundRecovery(homes, cluster.store().commits(), clock), new V37Closing(homes, cluster.store().commits(), clock),
                         breaker,
                         host,
                         BootTime.read(),

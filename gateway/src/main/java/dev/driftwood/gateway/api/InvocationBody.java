@@ -1,9 +1,9 @@
 package dev.driftwood.gateway.api;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.driftwood.gateway.api.Json.Problem;
 import dev.driftwood.invocation.InvocationRecord;
 import dev.driftwood.invocation.InvocationRecord.Hop;
-import dev.driftwood.invocation.InvocationRecord.Write;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -30,6 +30,9 @@ record InvocationBody(
         UNKNOWN
     }
 
+    @JsonInclude(JsonInclude.Include.NON_NULL)
+    record Write(String key, long version, @Nullable Long size) {}
+
     /** @param id as the caller knows it, without the prefix of its key */
     static InvocationBody of(String id, InvocationRecord record) {
         State state = switch (record.state()) {
@@ -42,7 +45,7 @@ record InvocationBody(
                 id,
                 state,
                 record.result(),
-                record.writes(),
+                record.writes().stream().map(write -> new Write(write.key(), write.version(), write.size())).toList(),
                 failure == null ? null : new Problem(failure.code(), failure.message()),
                 record.trace(),
                 record.function(),

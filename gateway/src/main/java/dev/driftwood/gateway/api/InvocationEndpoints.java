@@ -1,5 +1,6 @@
 package dev.driftwood.gateway.api;
 
+import dev.driftwood.invocation.home.InvocationDeadline;
 import dev.driftwood.base.load.Flow;
 import dev.driftwood.gateway.api.Endpoint.Audience;
 import dev.driftwood.gateway.api.InvocationBody.State;
@@ -35,7 +36,7 @@ public final class InvocationEndpoints {
     private static final Logger log = LoggerFactory.getLogger(InvocationEndpoints.class);
 
     /** An accepted invocation ends within this time if it has its majorities. After it, the reply is "pending". */
-    private static final Duration MAX_WAIT = Duration.ofSeconds(30);
+    private static final Duration MAX_WAIT = InvocationDeadline.PROMISED_ANSWER;
 
     /** The bytes, their text, and the tree that proves it to be JSON. */
     private static final int MEMORY_PER_BYTE = 8;

@@ -97,7 +97,8 @@ public final class Json {
     /** The object that well-formed arguments name as their {@code output}, which by convention is written last. */
     static Optional<String> outputOf(String arguments) {
         try {
-            return Optional.ofNullable(MAPPER.readTree(arguments).path("output").textValue());
+            JsonNode json = MAPPER.readTree(arguments);
+            return Optional.ofNullable(json.at(json.has("output") ? "/output" : "/renditions/0/output").textValue());
         } catch (JsonProcessingException e) {
             throw new IllegalArgumentException("the arguments were not checked", e);
         }

@@ -644,7 +644,7 @@ components:
             properties:
               error: {$ref: "#/components/schemas/Problem"}
     Failed:
-      description: Final. Only the listed writes happened, and no other ever will
+      description: Final. It wrote nothing, and never will. Only a record from format V37 may list writes
       content:
         application/json:
           schema: {$ref: "#/components/schemas/Invocation", properties: {state: {const: failed}, error: {type: object}}}
@@ -755,7 +755,7 @@ components:
         written: {type: string, format: date-time}
         error: {$ref: "#/components/schemas/Problem"}
         invocation: {type: [string, "null"], description: "Its id, or null if the function was not invoked"}
-        writes: {type: array, items: {type: string}, description: "The object of each write that it made before it failed, as far as they fit in 96 KiB"}
+        writes: {type: array, items: {type: string}, description: "Empty, unless it failed under format V37. Then the object of each write that it had made, as far as they fit in 96 KiB"}
         unlisted_writes: {type: integer, description: "How many did not fit. The invocation's record has them all"}
     Invocation:
       type: object
@@ -774,6 +774,7 @@ components:
             properties:
               key: {type: string}
               version: {type: integer}
+              size: {type: integer, description: "Of that version, if an append made it"}
         error:
           oneOf: [{$ref: "#/components/schemas/Problem"}, {type: "null"}]
         trace: {type: array, items: {$ref: "#/components/schemas/Hop"}}

@@ -1,5 +1,6 @@
 package dev.driftwood.invocation.commit;
 
+import dev.driftwood.base.MonotonicClock;
 import dev.driftwood.invocation.wire.AppliedWrite;
 import com.google.protobuf.ByteString;
 import dev.driftwood.store.commit.Change;
@@ -35,7 +36,7 @@ import dev.driftwood.store.object.WriteResult;
 record Commit(
         HomeSteps steps,
         ObjectCalls store,
-        LongSupplier nonces,
+        MonotonicClock clock, LongSupplier nonces,
         Participant attempt,
         Ending ending,
         ChangeSet changes,
@@ -179,7 +180,7 @@ record Commit(
 
     private void drop(Round round) {
         try {
-            store.commits().drop(round, prepared.names(), Deadline.after(DROP_PATIENCE));
+            store.commits().drop(round, prepared.names(), Deadline.after(clock, DROP_PATIENCE));
         } catch (StoreException _) {
             // Each shard's leader asks home about the rows that stay.
         }
@@ -249,6 +250,6 @@ record Commit(
     }
 
     private Deadline deadline() {
-        return Deadline.after(patience);
+        return Deadline.after(clock, patience);
     }
 }

@@ -1,5 +1,6 @@
 package dev.driftwood.invocation.commit;
 
+import dev.driftwood.base.MonotonicClock;
 import dev.driftwood.invocation.wire.Blocked;
 import dev.driftwood.store.commit.Change;
 import dev.driftwood.invocation.wire.Command;
@@ -37,6 +38,7 @@ public final class Coordinator {
     private final HomeSteps steps;
     private final ObjectCalls store;
     private final ShardCircuitBreaker breaker;
+    private final MonotonicClock clock;
     private final LongSupplier nonces;
     private final CommitAdmission admission = new CommitAdmission();
 
@@ -46,11 +48,12 @@ public final class Coordinator {
             WaitingGateways gateways,
             ObjectCalls store,
             ShardCircuitBreaker breaker,
-            LongSupplier nonces) {
+            MonotonicClock clock, LongSupplier nonces) {
         steps = new HomeSteps(homes, gateways);
         this.store = store;
         this.breaker = breaker;
-        this.nonces = nonces;
+        this.clock = clock;
+this.nonces = nonces;
     }
 
     /**
@@ -100,7 +103,7 @@ public final class Coordinator {
 
     private Decision prepareAndCommit(Participant attempt, Ending ending, ChangeSet changes) throws HomeUnreachable {
         Duration patience = InvocationDeadline.CALL_PATIENCE.plusSeconds(bytesOf(changes) / SLOWEST_BYTES_A_SECOND);
-        PreparedChanges prepared = store.commits().prepare(changes, Deadline.after(patience));
+        PreparedChanges prepared = store.commits().prepare(changes, Deadline.after(clock, patience));
         Optional<CommitAdmission.Permit> permit =
                 admission.admit(prepared.shards(), changes.changes().size());
         if (permit.isEmpty()) {
@@ -109,7 +112,7 @@ public final class Coordinator {
                     Blocked.newBuilder().setIsOverloaded(true).setWasHeldBack(true).build());
         }
         try (var _ = permit.get()) {
-            return new Commit(steps, store, nonces, attempt, ending, changes, prepared, patience).run();
+            return new Commit(steps, store, clock, nonces, attempt, ending, changes, prepared, patience).run();
         }
     }
 

@@ -1,5 +1,6 @@
 package dev.driftwood.invocation.home;
 
+import dev.driftwood.base.MonotonicClock;
 import dev.driftwood.invocation.wire.Command;
 import dev.driftwood.invocation.wire.CommitRound;
 import dev.driftwood.base.Deadline;
@@ -16,7 +17,7 @@ import dev.driftwood.store.commit.Round;
 import dev.driftwood.invocation.wire.Verdict;
 import dev.driftwood.store.object.WriteResult;
 /** Carries on from where a coordinator has stopped. Anyone may do this, or do it again, also beside a coordinator that lives. */
-public record RoundRecovery(HomeClient homes, Commits commits) {
+public record RoundRecovery(HomeClient homes, Commits commits, MonotonicClock clock) {
     /** Finishes the invocation if its round has taken effect, and otherwise aborts that round. Returns the entry if it has ended. */
     Optional<Entry> resolve(UnfinishedInvocation invocation) throws HomeUnreachable {
         return resolve(invocation, Optional.empty());
@@ -51,7 +52,7 @@ public record RoundRecovery(HomeClient homes, Commits commits) {
         CommitRound planned = bound.get().getRound();
         Round round = CommitLedger.lastRoundOf(bound.get());
         List<ObjectName> names = CommitLedger.namesOf(planned);
-        Deadline deadline = Deadline.after(InvocationDeadline.SLOWEST_COMMIT);
+        Deadline deadline = Deadline.after(clock, InvocationDeadline.SLOWEST_COMMIT);
         if (planned.getPhase() == CommitRound.Phase.COMMITTED) {
             return endedIn(homes.finish(round, planned, commits.apply(round, names, deadline)));
         }

@@ -1,5 +1,6 @@
 package dev.driftwood.invocation.home.v37;
 
+import dev.driftwood.base.MonotonicClock;
 import dev.driftwood.store.commit.Change;
 import dev.driftwood.invocation.wire.Command;
 import dev.driftwood.base.Deadline;
@@ -24,7 +25,7 @@ import dev.driftwood.store.object.WriteResult;
  * So its last write is confirmed or barred, its safe locks are released, and the failure lists all that it wrote. Anyone may do
  * this, or do it again.
  */
-public record V37Closing(HomeClient homes, Commits commits) implements InvocationRecovery.FormerInvocations {
+public record V37Closing(HomeClient homes, Commits commits, MonotonicClock clock) implements InvocationRecovery.FormerInvocations {
     private static final Fault INTERRUPTED = Fault.newBuilder()
             .setCode("timed_out")
             .setMessage("it had begun to write when the cluster was stopped for an upgrade, so it cannot be run again")
@@ -51,7 +52,7 @@ public record V37Closing(HomeClient homes, Commits commits) implements Invocatio
     private Optional<WriteResult.Written> settleLastWrite(InvocationNumber number, Entry closing) {
         var name = ObjectName.parse(closing.getV37OpenKey());
         Round write = number.round(closing.getV37Intents() - 1, closing.getRequest());
-        Deadline deadline = Deadline.after(InvocationDeadline.CALL_PATIENCE);
+        Deadline deadline = Deadline.after(clock, InvocationDeadline.CALL_PATIENCE);
         if (closing.getV37ReleasesCount() > 0) {
             var held = new dev.driftwood.store.commit.Stamp(closing.getV37ReleasesList().getLast().getVersion(), true);
             var release = new Change(name, Optional.of(held), new Edit.Delete(), 0);

@@ -1,0 +1,192 @@
+package dev.driftwood.invocation;
+
+import java.time.InstantSource;
+import dev.driftwood.base.MonotonicClock;
+import dev.driftwood.base.Budget;
+import dev.driftwood.base.Deadline;
+import dev.driftwood.base.load.Flow;
+import dev.driftwood.continuation.RunSupervisor;
+import dev.driftwood.invocation.InvocationReply.Reason;
+import dev.driftwood.invocation.function.Functions;
+import dev.driftwood.invocation.function.Grants;
+import dev.driftwood.invocation.home.BlockedSends;
+import dev.driftwood.invocation.home.HomeClient;
+import dev.driftwood.invocation.home.HomeUnreachable;
+import dev.driftwood.invocation.home.InvocationIds;
+import dev.driftwood.invocation.home.InvocationNumber;
+import dev.driftwood.invocation.home.PendingSubmission;
+import dev.driftwood.invocation.home.RequestDigests;
+import dev.driftwood.invocation.host.AcceptanceService;
+import dev.driftwood.invocation.host.AttemptExecutor;
+import dev.driftwood.invocation.host.CompletionNotifier;
+import dev.driftwood.invocation.host.ResendThrottle;
+import dev.driftwood.invocation.host.SlowStart;
+import dev.driftwood.invocation.statistics.InvocationStatistics;
+import dev.driftwood.invocation.tracing.Tracing;
+import dev.driftwood.invocation.wire.Blocked;
+import dev.driftwood.invocation.wire.Code;
+import dev.driftwood.invocation.wire.Entry;
+import dev.driftwood.invocation.wire.Origin;
+import dev.driftwood.invocation.wire.RenditionOrder;
+import dev.driftwood.invocation.wire.Request;
+import dev.driftwood.invocation.wire.Verdict;
+import dev.driftwood.net.identity.NodeId;
+import dev.driftwood.replication.liveness.ShardCircuitBreaker;
+import dev.driftwood.replication.map.KeyHash;
+import dev.driftwood.store.object.StoreException;
+import java.security.SecureRandom;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
+import java.util.Optional;
+
+/** Decides whether this node takes a send, and makes its request. Nothing has been proposed to a home when it says no. */
+final class SendAdmission {
+    /** What a waiting client costs, beyond its arguments. */
+    private static final int WAITER_BYTES = 8 * 1024;
+
+    /** Arguments wait on the heap, as text, in the request, and in the record that home sends back. */
+    private static final long ARGUMENT_WEIGHT = 4L * RunSupervisor.HEAP_WEIGHT;
+
+
+    sealed interface Answer {}
+
+    record Admitted(Permit permit) implements Answer {}
+
+    record Rejected(Reason reason, String message) implements Answer {}
+
+    /** Its function may have been deleted, or the catalog be out of reach, and a resend must still get its answer. */
+    record WithoutFunction(Reason reason, String message, Place place) implements Answer {}
+
+    /** A call's place among those that are open at this node. */
+    interface Place extends AutoCloseable {
+        @Override
+        void close();
+    }
+
+    /**
+     * @param flow empty if it is not new work
+     * @param knownObstacle what stopped the same send before. If that is present, the send may only join its id's invocation
+     */
+    record Permit(Request request, long arrivedAtNanos, Optional<Flow> flow, Optional<Blocked> knownObstacle, Place place)
+            implements AutoCloseable {
+        @Override
+        public void close() {
+            place.close();
+        }
+    }
+
+    static final Rejected OVERLOADED = new Rejected(
+            Reason.OVERLOADED, "this node has all the work that it can finish in time; try again, or try another");
+
+    private final NodeId self;
+    private final Functions functions;
+    private final ShardCircuitBreaker breaker;
+    private final BlockedSends blockedSends;
+    private final AttemptExecutor host;
+    private final Budget memory;
+    private final Tracing tracing;
+    private final SlowStart slowStart;
+    private final MonotonicClock clock;
+    private final SecureRandom seeds = new SecureRandom();
+
+    SendAdmission(NodeId self, Functions functions, ShardCircuitBreaker breaker, AttemptExecutor host, Budget memory,
+            Tracing tracing, SlowStart slowStart, MonotonicClock clock) {
+        this.self = self;
+        this.functions = functions;
+        this.breaker = breaker;
+        blockedSends = new BlockedSends(breaker);
+        this.host = host;
+        this.memory = memory;
+        this.tracing = tracing;
+        this.slowStart = slowStart;
+        this.clock = clock;
+    }
+
+    /** It may wait for the flow's turn. The caller must close the permit or the place in the answer. */
+    Answer admit(InvocationRequest request, Optional<Origin> origin) {
+        if (!slowStart.tryOpen()) {
+            return new Rejected(Reason.OVERLOADED, "this node has just started, and takes load gradually; try again, or try another");
+        }
+        Optional<Budget.Lease> lease = memory.tryTake(bytesToWait(request));
+        Place place = () -> {
+            lease.ifPresent(Budget.Lease::close);
+            slowStart.close();
+        };
+        Answer answer = OVERLOADED;
+        try {
+            if (breaker.isOpen(InvocationIds.homeOf(request.id()))) {
+                answer = new Rejected(Reason.UNAVAILABLE, "the home shard of this id is unavailable; try again later");
+            } else if (lease.isPresent()) {
+                answer = resolveAndAdmit(request, origin, place);
+            }
+            return answer;
+        } finally {
+            if (answer instanceof Rejected) {
+                place.close();
+            }
+        }
+    }
+
+    /** Whether an invocation of the function that nobody waits for may be sent now. If so it is counted. It never blocks. */
+    boolean admitBackground(String function) {
+        return host.admitBackground(
+                functions.lastKnown(function).map(Code::getHash).orElse(""));
+    }
+
+
+    /** For a send that was admitted, and whose function met the obstacle before it was accepted. */
+    Rejected rejectFor(Request request, Blocked obstacle) {
+        if (obstacle.getWasHeldBack()) {
+            return OVERLOADED;
+        } else if (obstacle.getIsOverloaded()) {
+            return new Rejected(Reason.OVERLOADED, "the disks that hold " + obstacle.getName() + " are too busy; try again later");
+        }
+        blockedSends.remember(request, obstacle);
+        // Another node may have found the shard down. This one has to learn it too, to spare the next send.
+        var _ = breaker.probe(new KeyHash(obstacle.getKeyHash()));
+        return new Rejected(Reason.UNAVAILABLE, "the shard of " + obstacle.getName() + " is unavailable; try again later");
+    }
+
+    static long bytesToWait(InvocationRequest request) {
+        return WAITER_BYTES + ARGUMENT_WEIGHT * request.arguments().length();
+    }
+
+
+    private Answer resolveAndAdmit(InvocationRequest request, Optional<Origin> origin, Place place) {
+        long arrivedAtNanos = clock.nanos();
+        Optional<Code> code;
+        try {
+            code = request.rendition().map(RenditionOrder::getCode).or(() -> functions.resolve(request.function()));
+        } catch (StoreException e) {
+            return new WithoutFunction(Reason.UNAVAILABLE, "cannot look the function up: " + e.getMessage(), place);
+        }
+        if (code.isEmpty()) {
+            return new WithoutFunction(Reason.UNKNOWN_FUNCTION, "no function is named '" + request.function() + "'; deploy it first", place);
+        }
+        Request described = describe(request, origin, code.get());
+        Optional<Blocked> knownObstacle = blockedSends.obstacleOf(described);
+        // Triggers have been admitted already, as background work.
+        boolean isNewWork = knownObstacle.isEmpty() && origin.isEmpty();
+        Optional<Flow> flow = isNewWork ? host.admit(described) : Optional.empty();
+        boolean isAdmitted = isNewWork ? flow.isPresent() : knownObstacle.isEmpty() || host.admitQuestion();
+        return isAdmitted ? new Admitted(new Permit(described, arrivedAtNanos, flow, knownObstacle, place)) : OVERLOADED;
+    }
+
+    private Request describe(InvocationRequest request, Optional<Origin> origin, Code code) {
+        Request.Builder described = Request.newBuilder();
+        origin.ifPresent(described::setOrigin);
+        request.rendition().map(RenditionOrder::getCapture).ifPresent(described::setCapture);
+        return described
+                .setId(request.id())
+                .setCode(Grants.of(code).within(request.callersGrants()).applyTo(code))
+                .setArguments(request.arguments())
+                .setAccount(request.account())
+                .setSeed(seeds.nextLong())
+                .setTimeMillis(InstantSource.system().millis())
+                .setGateway(self.toString())
+                .setTraceparent(tracing.isOn() ? request.traceparent() : "")
+                .build();
+    }
+
+}

@@ -1,0 +1,198 @@
+package dev.driftwood.invocation;
+
+import dev.driftwood.base.MonotonicClock;
+import dev.driftwood.base.Budget;
+import dev.driftwood.base.Deadline;
+import dev.driftwood.base.load.Flow;
+import dev.driftwood.continuation.RunSupervisor;
+import dev.driftwood.invocation.InvocationReply.Reason;
+import dev.driftwood.invocation.function.Functions;
+import dev.driftwood.invocation.function.Grants;
+import dev.driftwood.invocation.home.BlockedSends;
+import dev.driftwood.invocation.home.HomeClient;
+import dev.driftwood.invocation.home.HomeUnreachable;
+import dev.driftwood.invocation.home.InvocationIds;
+import dev.driftwood.invocation.home.InvocationNumber;
+import dev.driftwood.invocation.home.PendingSubmission;
+import dev.driftwood.invocation.home.RequestDigests;
+import dev.driftwood.invocation.host.AcceptanceService;
+import dev.driftwood.invocation.host.AttemptExecutor;
+import dev.driftwood.invocation.host.CompletionNotifier;
+import dev.driftwood.invocation.host.ResendThrottle;
+import dev.driftwood.invocation.host.SlowStart;
+import dev.driftwood.invocation.statistics.InvocationStatistics;
+import dev.driftwood.invocation.tracing.Tracing;
+import dev.driftwood.invocation.wire.Blocked;
+import dev.driftwood.invocation.wire.Code;
+import dev.driftwood.invocation.wire.Entry;
+import dev.driftwood.invocation.wire.Origin;
+import dev.driftwood.invocation.wire.RenditionOrder;
+import dev.driftwood.invocation.wire.Request;
+import dev.driftwood.invocation.wire.Verdict;
+import dev.driftwood.net.identity.NodeId;
+import dev.driftwood.replication.liveness.ShardCircuitBreaker;
+import dev.driftwood.replication.map.KeyHash;
+import dev.driftwood.store.object.StoreException;
+import java.security.SecureRandom;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
+import java.util.Optional;
+
+/** Sees one admitted send through: starts it here, has its home accept it, and waits for its end. Thread-safe. */
+record Submitter(HomeClient homes, ShardCircuitBreaker breaker, AttemptExecutor host, AcceptanceService claims,
+        CompletionNotifier endings, InvocationStatistics statistics, Tracing tracing, SpeculationBudget speculation, MonotonicClock clock) {
+    /** Only the send that was accepted is told of the ending. One that joined it has to ask, so it asks sooner. */
+    private static final Duration FIRST_ASK_WHEN_JOINED = Duration.ofMillis(10);
+
+    private static final Duration ASK_INTERVAL = Duration.ofSeconds(1);
+
+    /**
+     * An early attempt has claimed its acceptance by this time, because its first report is due. One that has not ended by
+     * then is slow or lost, and a hedge may still be on time.
+     */
+    private static final Duration CLAIM_PATIENCE = Duration.ofMillis(600);
+
+    /** A node that lags hears claims late. Second attempts at work that is only slow would make it lag more. */
+    private static final int LAGS_IN_PATIENCE = 8;
+
+    /** Home is asked once more when the wait is over. */
+    private static final Duration LAST_ASK_PATIENCE = Duration.ofMillis(500);
+
+
+    sealed interface Result {
+        /** @param entry that of the send's id, which another send may have made */
+        record Recorded(Entry entry) implements Result {}
+
+        record Withdrawn(Blocked obstacle) implements Result {}
+
+        record Denied(String why) implements Result {}
+    }
+
+    Result submit(SendAdmission.Permit permit, Duration wait) throws HomeUnreachable {
+        Request request = permit.request();
+        var send = new PendingSubmission(homes, request, () -> Duration.ofNanos(clock.nanos() - permit.arrivedAtNanos()));
+        Deadline overdueAt = Deadline.after(clock, CLAIM_PATIENCE.plus(host.lag().multipliedBy(LAGS_IN_PATIENCE)));
+        try (CompletionNotifier.Waiter waiter = endings.expect(request);
+                var _ = claims.expect(send)) {
+            Verdict verdict = startAndAccept(permit, send, wait, overdueAt);
+            if (!verdict.hasEntry()) {
+                return send.obstacle().<Result>map(Result.Withdrawn::new).orElseGet(() -> new Result.Denied("its event is not waiting"));
+            }
+            permit.flow().ifPresent(flow -> host.observeCommit(flow, send.commitLatency()));
+            var digest = RequestDigests.ofRequest(request.getCode().getFunction(), request.getArguments());
+            if (!verdict.getEntry().getRequestDigest().equals(digest)) {
+                return new Result.Denied("this id already names a request with another function or other arguments");
+            }
+            Deadline deadline = Deadline.after(clock, send.timeToWait(wait));
+            if (PendingSubmission.isRunnable(verdict) && overdueAt.remaining().compareTo(wait) < 0 && !waiter.hasEndedBy(overdueAt)) {
+                hedge(request);
+            }
+            Entry entry = await(verdict, waiter, deadline);
+            learnFrom(verdict, entry);
+            return new Result.Recorded(entry);
+        } finally {
+            if (!send.mayBeRunning()) {
+                host.forget(request);
+            }
+        }
+    }
+
+    private Verdict startAndAccept(SendAdmission.Permit permit, PendingSubmission send, Duration wait, Deadline overdueAt)
+            throws HomeUnreachable {
+        if (permit.knownObstacle().isPresent()) {
+            send.withdraw(permit.knownObstacle().get());
+        } else if ((isWorthStartingEarly(permit.flow(), wait) && speculation.mayStartEarly()) || mayHaveToBeRefused(permit.request())) {
+            startThenAccept(send, overdueAt);
+        } else {
+            send.acceptFirst().ifPresent(host::start);
+        }
+        return send.verdict();
+    }
+
+    private void learnFrom(Verdict accepted, Entry entry) {
+        if (!accepted.getGranted()) {
+            speculation.sawRepeat(Duration.ofNanos(entry.getEnding().getCpuMicros() * 1000));
+            return;
+        }
+        speculation.sawNew();
+        if (entry.hasEnding()) {
+            // Its announcement may have been lost.
+            statistics.countEnded(entry);
+        }
+        if (accepted.getEntry().hasEnding()) {
+            // No announcement follows an ending that came with the acceptance.
+            host.learnFrom(entry);
+            tracing.export(entry);
+        }
+    }
+
+    /** It delays the reply to a client that does not wait, but a burst that was all accepted at once might never be finished. */
+    private boolean isWorthStartingEarly(Optional<Flow> flow, Duration wait) {
+        return wait.compareTo(CLAIM_PATIENCE) > 0
+                || flow.filter(host::isInBurst).isPresent();
+    }
+
+    /**
+     * Only running a function shows whether it needs an unavailable shard, or is held back, and only until acceptance can it be
+     * refused.
+     */
+    private boolean mayHaveToBeRefused(Request request) throws HomeUnreachable {
+        return (breaker.isAnyOpen() || host.isCrowdedBy(request.getCode().getHash()))
+                && homes.find(request.getId()).isEmpty();
+    }
+
+    private void startThenAccept(PendingSubmission send, Deadline overdueAt) throws HomeUnreachable {
+        host.startEarly(send.request());
+        while (!send.awaitClaim(overdueAt)) {
+            boolean isHeldBack = host.isCrowdedBy(send.request().getCode().getHash());
+            if (!isHeldBack || Thread.currentThread().isInterrupted() || !send.deferOrRefuse()) {
+                var _ = send.acceptFirst();
+                return;
+            }
+        }
+    }
+
+    /**
+     * Starts a rival to an attempt that is overdue, in case that is lost, or is stuck on a slow node or disk. Home lets only
+     * one of them commit, as with any two attempts. A hedge is background work: when the cluster is busy,
+     * attempts are slow because they queue, and doubling them would only lengthen the queue.
+     */
+    private void hedge(Request request) {
+        String code = request.getCode().getHash();
+        Duration cpu = host.usualCpu(code);
+        if (cpu.isPositive() && host.admitBackground(code) && speculation.tryHedge(cpu)) {
+            host.startHedge(request);
+        }
+    }
+
+    private Entry await(Verdict accepted, CompletionNotifier.Waiter waiter, Deadline deadline) {
+        Entry entry = accepted.getEntry();
+        Duration interval = accepted.getGranted() ? ASK_INTERVAL : FIRST_ASK_WHEN_JOINED;
+        try {
+            while (!entry.hasEnding() && !deadline.hasPassed()) {
+                Entry known = entry;
+                entry = waiter.await(deadline.atMost(interval)).orElseGet(() -> askHome(known, deadline));
+                interval = Collections.min(List.of(interval.multipliedBy(3).dividedBy(2), ASK_INTERVAL));
+            }
+        } catch (InterruptedException _) {
+            Thread.currentThread().interrupt();
+        }
+        return entry;
+    }
+
+    /** After a long pause of this node the record may have expired, and its id may name another invocation. */
+    private Entry askHome(Entry known, Deadline deadline) {
+        try {
+            String id = known.getRequest().getId();
+            return breaker.mayAnswer(InvocationIds.homeOf(id)) && host.admitQuestion()
+                    ? homes.find(id, deadline.remaining().plus(LAST_ASK_PATIENCE))
+                            .filter(found -> InvocationNumber.of(found).equals(InvocationNumber.of(known)))
+                            .orElse(known)
+                    : known;
+        } catch (HomeUnreachable _) {
+            return known;
+        }
+    }
+
+}
