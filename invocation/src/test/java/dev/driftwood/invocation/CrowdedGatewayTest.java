@@ -13,7 +13,6 @@ import dev.driftwood.invocation.host.AcceptanceService;
 import dev.driftwood.invocation.host.AttemptExecutor;
 import dev.driftwood.invocation.host.AttemptHeartbeats;
 import dev.driftwood.invocation.host.BacklogLimiter;
-import dev.driftwood.invocation.host.BurstGate;
 import dev.driftwood.invocation.host.CompletionNotifier;
 import dev.driftwood.invocation.host.InvocationAdmission;
 import dev.driftwood.invocation.host.SlowStart;
@@ -111,18 +110,12 @@ class CrowdedGatewayTest {
         var nanos = new AtomicLong();
         var slowStart = new SlowStart(1, nanos::get);
         nanos.set(Duration.ofDays(1).toNanos());
+        ShardCircuitBreaker breaker = LookUps.breakerOfOneHealthyShard();
+        var memory = new Budget("waiters", 1 << 20);
+        MonotonicClock clock = MonotonicClock.SYSTEM;
         return new Invocations(
-                LoneTransport.SELF,
-                null,
-                homes,
-                LookUps.breakerOfOneHealthyShard(),
-                host,
-                new BurstGate(admission, homes::find, Runnable::run),
-                claims,
-                new CompletionNotifier(transport, _ -> {}),
-                null,
-                new Budget("waiters", 1 << 20),
-                Tracing.OFF,
-                slowStart);
+                new SendAdmission(LoneTransport.SELF, null, breaker, host, memory, Tracing.OFF, slowStart, clock),
+                new Submitter(homes, breaker, host, claims, new CompletionNotifier(transport, _ -> {}), null, Tracing.OFF, new SpeculationBudget(), clock),
+                new ResendThrottle(slowStart::isCold, memory, clock::nanos, _ -> {}));
     }
 }

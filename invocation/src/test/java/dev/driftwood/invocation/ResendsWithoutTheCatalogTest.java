@@ -71,19 +71,14 @@ class ResendsWithoutTheCatalogTest implements GroupCalls {
         var nanos = new AtomicLong();
         var slowStart = new SlowStart(1, nanos::get);
         nanos.set(Duration.ofDays(1).toNanos());
+        ShardCircuitBreaker breaker = LookUps.breakerOfOneHealthyShard();
+        var memory = new Budget("waiters", 1 << 20);
+        MonotonicClock clock = MonotonicClock.SYSTEM;
+        var functions = CatalogOnly.functionsIn(new Catalog(this, new SimpleMeterRegistry()));
         var invocations = new Invocations(
-                new NodeId("gateway", 1),
-                CatalogOnly.functionsIn(new Catalog(this, new SimpleMeterRegistry())),
-                homes,
-                LookUps.breakerOfOneHealthyShard(),
-                null,
-                null,
-                null,
-                null,
-                null,
-                new Budget("waiters", 1 << 20),
-                null,
-                slowStart);
+                new SendAdmission(new NodeId("gateway", 1), functions, breaker, null, memory, null, slowStart, clock),
+                new Submitter(homes, breaker, null, null, null, null, null, new SpeculationBudget(), clock),
+                new ResendThrottle(slowStart::isCold, memory, clock::nanos, _ -> {}));
         return invocations.invoke(
                 new InvocationRequest(id, "count", "{}", Grants.of(Code.getDefaultInstance())), Duration.ZERO);
     }

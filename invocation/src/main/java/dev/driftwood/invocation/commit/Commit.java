@@ -66,10 +66,10 @@ record Commit(
 
     private Optional<Command.End> inOneEntry() {
         return prepared.forOneEntryAt(home())
-                .filter(_ -> changes.changes().size() == 1)
+                
                 .map(change -> Command.End.newBuilder()
                         .setEnding(ending)
-                        .setKey(planned(changes.changes().getFirst()))
+                        .addAllKeys(changes.changes().stream().map(Commit::planned).toList())
                         .setChange(change)
                         .build())
                 .filter(end -> end.getSerializedSize() <= MAX_STEP_BYTES);

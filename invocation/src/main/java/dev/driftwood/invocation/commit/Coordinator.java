@@ -146,11 +146,7 @@ this.nonces = nonces;
 
     private static long bytesOf(ChangeSet changes) {
         return changes.changes().stream()
-                .flatMap(change -> switch (change.edit()) {
-                    case Edit.Put put -> put.pieces().stream();
-                    case Edit.Append append -> append.pieces().stream();
-                    case Edit.Delete _, Edit.None _ -> Stream.<Piece>empty();
-                })
+                .flatMap(change -> change.pieces().stream())
                 .mapToLong(Piece::size)
                 .sum();
     }

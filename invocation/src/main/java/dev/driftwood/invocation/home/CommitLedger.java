@@ -20,14 +20,14 @@ import dev.driftwood.invocation.wire.Verdict;
  * The rules by which a home ends an invocation: with all the changes of one run, or with none. They take one of three paths.
  *
  * <pre>
- *   no key, or one at home    End
+ *   all keys at home          End
  *   one key elsewhere         Plan --> write ----------------------> Finish     a direct round
  *   several keys              Plan --> stage --> Decide --> apply --> Finish     a staged round
  *                                 \________\___ Abort
  * </pre>
  *
  * The steps with a capital are home's commands, and the first may share its entry with the acceptance. The others go to all the
- * keys' shards at once. A key that is at home is staged by Plan and applied by Decide.
+ * keys' shards at once. Keys that are at home, in its own shard, are staged by Plan and applied by Decide.
  *
  * <h2>Why one run's changes apply once, and no other's at all</h2>
  *
@@ -43,8 +43,8 @@ import dev.driftwood.invocation.wire.Verdict;
  *       late copy of one that was applied, and may be dropped. Until Finish, each shard remembers what it has applied.
  *   <li><b>A direct round takes effect in its key's shard,</b> which applies its number once, or bars it for ever. Home aborts it
  *       only on the word that it is barred, and holds its ending meanwhile, so anybody can finish it.
- *   <li><b>End</b> applies its change in the command that ends the entry, or does neither. It is denied while a round may have
- *       taken effect, and a repeat finds the entry ended. Every failure is an End without a change, so it has written nothing.
+ *   <li><b>End</b> applies its changes in the command that ends the entry, or does neither. It is denied while a round may have
+ *       taken effect, and a repeat finds the entry ended. Every failure is an End without changes, so it has written nothing.
  *   <li><b>The mark</b> is the lowest unfinished sequence number. Every round below it is over, so shards forget those rounds and
  *       refuse them. Sequence numbers are never reused, not even when an id is.
  * </ol>
@@ -81,19 +81,18 @@ final class CommitLedger {
     Verdict end(Entry entry, Command.End end) {
         if (isBound(entry) && !(end.hasBarredRound() && isAt(entry, end.getBarredRound(), Phase.DIRECT))) {
             return DENIED;
-        } else if (!end.hasKey()) {
+        } else if (end.getKeysCount() == 0) {
             return conclude(entry, end.getEnding(), List.of());
-        } else if (!InvocationIds.isAtHome(entry.getRequest().getId(), end.getKey().getName())) {
-            return DENIED;
         }
         LocalChanges.Answer answer = LocalChanges.commit(end.getChange(), table, context);
         Verdict.Builder verdict = Verdict.newBuilder().setStoreAnswer(answer.encoded());
         if (!answer.isDone()) {
-            entries.update(entry.toBuilder().setContestedKey(end.getKey().getName()));
+            answer.contested().ifPresent(name -> entries.update(entry.toBuilder().setContestedKey(name.toString())));
             return verdict.build();
         }
-        List<AppliedWrite> writes = answer.writes().values().stream()
-                .flatMap(written -> reported(end.getKey(), written.version(), written.size()))
+        List<AppliedWrite> writes = end.getKeysList().stream()
+                .flatMap(key -> Stream.ofNullable(answer.writes().get(ObjectName.parse(key.getName())))
+                        .flatMap(written -> reported(key, written.version(), written.size())))
                 .toList();
         return verdict.mergeFrom(conclude(entry, end.getEnding(), writes)).build();
     }

@@ -16,26 +16,26 @@ class AttemptLivenessTest {
         for (int election = 0; election < 4; election++) {
             pass(5, ofSeconds(5L * election), false);
         }
-        assertThat(attemptLiveness.timeUsed(true)).isEqualTo(ofSeconds(20));
+        assertThat(attemptLiveness.timeUsed()).isEqualTo(ofSeconds(20));
     }
 
     @Test
     void aLongElectionCountsInFull() {
         pass(12, Duration.ZERO, false);
-        assertThat(attemptLiveness.timeUsed(true)).isEqualTo(ofSeconds(12));
+        assertThat(attemptLiveness.timeUsed()).isEqualTo(ofSeconds(12));
     }
 
     @Test
     void aLongSilenceOfHoldersThatLookWellLeavesTimeToFinish() {
         pass(600, Duration.ZERO, false);
-        assertThat(attemptLiveness.timeUsed(true)).isLessThanOrEqualTo(RecoveryPolicy.TIME_LIMIT.minus(Limits.MAX_CPU));
+        assertThat(attemptLiveness.timeUsed()).isLessThanOrEqualTo(InvocationDeadline.GIVE_UP_AFTER.minus(Limits.MAX_CPU));
     }
 
     @Test
     void aLongLossOfTheMajorityLeavesTimeToFinish() {
         pass(7, ofSeconds(2), false);
         pass(600, ofSeconds(2), true);
-        assertThat(attemptLiveness.timeUsed(true)).isLessThan(RecoveryPolicy.TIME_LIMIT.minus(Limits.MAX_CPU));
+        assertThat(attemptLiveness.timeUsed()).isLessThan(InvocationDeadline.GIVE_UP_AFTER.minus(Limits.MAX_CPU));
     }
 
     @Test
@@ -46,7 +46,7 @@ class AttemptLivenessTest {
             pass(5, logged, true);
             pass(1, logged, false);
         }
-        assertThat(attemptLiveness.timeUsed(true)).isLessThan(RecoveryPolicy.TIME_LIMIT.minus(Limits.MAX_CPU));
+        assertThat(attemptLiveness.timeUsed()).isLessThan(InvocationDeadline.GIVE_UP_AFTER.minus(Limits.MAX_CPU));
     }
 
     @Test
@@ -54,25 +54,10 @@ class AttemptLivenessTest {
         pass(7, ofSeconds(15), false);
         pass(5, ofSeconds(15), true);
         pass(2, ofSeconds(17), false);
-        assertThat(attemptLiveness.timeUsed(true)).isEqualTo(AttemptLiveness.AGE_AFTER_OUTAGE.plusSeconds(2));
+        assertThat(attemptLiveness.timeUsed()).isEqualTo(AttemptLiveness.AGE_AFTER_OUTAGE.plusSeconds(2));
     }
 
-    @Test
-    void theTimeStartsAgainEvenIfAnotherShardHasYetToAnswer() {
-        pass(7, ofSeconds(20), false);
-        pass(5, ofSeconds(20), true);
-        pass(1, ofSeconds(21), false);
-        assertThat(attemptLiveness.timeUsed(false)).isEqualTo(AttemptLiveness.AGE_AFTER_OUTAGE.plusSeconds(1));
-    }
 
-    @Test
-    void theTimeStartsAgainOnlyOnceTheShardToWriteIsBack() {
-        pass(1, ofSeconds(20), false);
-        attemptLiveness.seeOutageOfShardToWrite();
-        pass(1, ofSeconds(20), false);
-        assertThat(attemptLiveness.timeUsed(false)).isEqualTo(ofSeconds(21));
-        assertThat(attemptLiveness.timeUsed(true)).isEqualTo(AttemptLiveness.AGE_AFTER_OUTAGE.plusSeconds(1));
-    }
 
     @Test
     void aReplicaThatWasOnlyCutOffGivesNoNewTime() {
@@ -81,26 +66,26 @@ class AttemptLivenessTest {
         for (int logged = 12; logged <= 22; logged += 2) {
             pass(1, ofSeconds(logged), false);
         }
-        assertThat(attemptLiveness.timeUsed(true)).isEqualTo(ofSeconds(22));
+        assertThat(attemptLiveness.timeUsed()).isEqualTo(ofSeconds(22));
     }
 
     @Test
     void aReplicaThatWasPausedAssumesAnOutageUntilTheLogSaysOtherwise() {
         second = 600;
         pass(1, Duration.ZERO, false);
-        assertThat(attemptLiveness.timeUsed(true)).isLessThan(RecoveryPolicy.TIME_LIMIT.minus(Limits.MAX_CPU));
+        assertThat(attemptLiveness.timeUsed()).isLessThan(InvocationDeadline.GIVE_UP_AFTER.minus(Limits.MAX_CPU));
 
         pass(1, ofSeconds(21), false);
-        assertThat(attemptLiveness.timeUsed(true)).isEqualTo(ofSeconds(21));
+        assertThat(attemptLiveness.timeUsed()).isEqualTo(ofSeconds(21));
     }
 
     @Test
-    void aRestartedReplicaCarriesOnFromTheLogAndResumingSetsTheAgeBack() {
+    void aRestartedReplicaCarriesOnFromTheLogAndAResetSetsTheAgeBack() {
         pass(1, ofSeconds(21), false);
-        assertThat(attemptLiveness.timeUsed(true)).isEqualTo(ofSeconds(21));
+        assertThat(attemptLiveness.timeUsed()).isEqualTo(ofSeconds(21));
 
         pass(1, Duration.ZERO, false);
-        assertThat(attemptLiveness.timeUsed(true)).isZero();
+        assertThat(attemptLiveness.timeUsed()).isZero();
     }
 
     private void pass(int seconds, Duration logged, boolean isHomeDown) {

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.driftwood.invocation.wire.Command;
 import dev.driftwood.invocation.wire.Ending;
 import dev.driftwood.invocation.wire.Entry;
-import dev.driftwood.invocation.wire.Intent;
 import dev.driftwood.invocation.wire.Request;
 import dev.driftwood.invocation.wire.Verdict;
 import dev.driftwood.replication.MemoryTable;
@@ -22,27 +21,26 @@ class InvocationLedgerTest {
     private static final long PERIODS_KEPT = RecordRetention.DEFAULT.periodsKept();
 
     private final MemoryTable table = new MemoryTable();
-    private final InvocationLedger ledger = new InvocationLedger(
-            new ShardId(1),
-            RecoveryEpoch.of(0),
-            new LedgerTable.Editor(table),
-            _ -> OptionalLong.empty(),
-            new TriggerDeliveries(table));
+    private final InvocationLedger ledger = new InvocationLedger(table, new ApplyContext(new ShardId(1), 0, CommittedMembers.UNKNOWN, HashRange.ALL));
 
     @Test
     void theMarkWaitsForTheOldestUnfinishedInvocation() {
         long first = accept("first", 1).getEntry().getSequence();
         long second = accept("second", 2).getEntry().getSequence();
 
-        assertThat(finish(second, 0).getMark()).isEqualTo(first);
-        assertThat(finish(first, 0).getMark()).isEqualTo(second + 1);
+        long third = accept("third", 3).getEntry().getSequence();
+
+        finish(second);
+        assertThat(plan(third).getMark()).isEqualTo(first);
+        finish(first);
+        assertThat(plan(third).getMark()).isEqualTo(third);
     }
 
     @Test
     void anIdIsRememberedForADayAndIsThenANewInvocation() {
         long sequence = accept("id", 1).getEntry().getSequence();
         expire(5);
-        finish(sequence, 0);
+        finish(sequence);
 
         expire(5 + 24 * 6 + 1);
         assertThat(accept("id", 2).getGranted()).isFalse();
@@ -51,7 +49,7 @@ class InvocationLedgerTest {
         Verdict again = accept("id", 3);
         assertThat(again.getGranted()).isTrue();
         assertThat(again.getEntry().getSequence()).isGreaterThan(sequence);
-        assertThat(intend(sequence).getGranted()).as("an attempt from before").isFalse();
+        assertThat(plan(sequence).getGranted()).as("an attempt from before").isFalse();
     }
 
     @Test
@@ -59,15 +57,15 @@ class InvocationLedgerTest {
         long sequence = accept("id", 1).getEntry().getSequence();
         expire(10L * PERIODS_KEPT);
 
-        assertThat(intend(sequence).getGranted()).isTrue();
+        assertThat(plan(sequence).getGranted()).isTrue();
     }
 
     @Test
     void expiryLeavesNothingButTheCounters() {
         for (int i = 0; i < 2500; i++) {
             long sequence = accept("id-" + i, i).getEntry().getSequence();
-            intend(sequence);
-            finish(sequence, 1);
+            plan(sequence);
+            finish(sequence);
         }
 
         assertThat(expire(PERIODS_KEPT)).isTrue();
@@ -81,31 +79,20 @@ class InvocationLedgerTest {
         List<Entry> accepted = IntStream.range(0, 20)
                 .mapToObj(i -> accept("id-" + i, i).getEntry())
                 .toList();
-        accepted.stream().limit(10).forEach(entry -> finish(entry.getSequence(), 0));
+        accepted.stream().limit(10).forEach(entry -> finish(entry.getSequence()));
 
         new LedgerTable.Editor(table).narrow(HashRange.ALL.lowerHalf());
         for (Entry entry : accepted.subList(10, 20)) {
             boolean stayed = HashRange.ALL
                     .lowerHalf()
                     .contains(InvocationNumber.of(entry).home());
-            assertThat(finish(entry.getSequence(), 0).getGranted()).isEqualTo(stayed);
+            assertThat(finish(entry.getSequence()).getGranted()).isEqualTo(stayed);
         }
         expire(PERIODS_KEPT);
 
         assertThat(table.size()).isOne();
     }
 
-    @Test
-    void theHistoriesOfThoseThatWentWithTheOtherHalfExpireToo() {
-        IntStream.range(0, 20)
-                .forEach(i -> intend(accept("id-" + i, i).getEntry().getSequence()));
-
-        new LedgerTable.Editor(table).narrow(HashRange.ALL.lowerHalf());
-        IntStream.range(0, 20).forEach(sequence -> finish(sequence, 1));
-        expire(PERIODS_KEPT);
-
-        assertThat(table.size()).isOne();
-    }
 
     @Test
     void aRetryThatIsRepeatedExcusesAnEvictedAttemptOnce() {
@@ -128,16 +115,17 @@ class InvocationLedgerTest {
                 : verdict;
     }
 
-    private Verdict intend(long sequence) {
-        var intent = Intent.newBuilder().setKey("bucket/key");
-        return apply(Command.newBuilder()
-                .setIntend(Command.Intend.newBuilder().setSequence(sequence).setIntent(intent)));
+    private Verdict plan(long sequence) {
+        return apply(to(sequence).setPlan(Command.Plan.getDefaultInstance()));
     }
 
-    private Verdict finish(long sequence, int step) {
-        var finish =
-                Command.Finish.newBuilder().setSequence(sequence).setStep(step).setEnding(Ending.getDefaultInstance());
-        return apply(Command.newBuilder().setFinish(finish));
+    private Verdict finish(long sequence) {
+        return apply(to(sequence).setEnd(Command.End.getDefaultInstance()));
+    }
+
+    private static Command.Builder to(long sequence) {
+        long series = InvocationNumber.seriesOf(new ShardId(1), RecoveryEpoch.of(0), 0);
+        return Command.newBuilder().setAddressee(Command.Addressee.newBuilder().setSeries(series).setSequence(sequence));
     }
 
     private boolean expire(long period) {

@@ -38,7 +38,7 @@ class LargeRecordsTest implements GroupCalls {
     private static final int ARGUMENT_BYTES = 64 << 10;
 
     private static final FirstStep LARGE_ENDING = FirstStep.newBuilder()
-            .setEnding(Ending.newBuilder().setResult("x".repeat(RESULT_BYTES)))
+            .setEnd(dev.driftwood.invocation.wire.Command.End.newBuilder().setEnding(Ending.newBuilder().setResult("x".repeat(RESULT_BYTES))))
             .build();
 
     private final HomeMachine machine = new HomeMachine();
@@ -144,7 +144,7 @@ class LargeRecordsTest implements GroupCalls {
                     1000L + i);
         }
 
-        homes.age(HOME, ages);
+        homes.age(HOME, ages, false);
 
         assertThat(log.size() - records).isGreaterThanOrEqualTo(records * ARGUMENT_BYTES / MOST_HELD_BYTES);
         for (int i = 0; i < records; i++) {

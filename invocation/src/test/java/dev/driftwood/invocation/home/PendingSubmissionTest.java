@@ -7,7 +7,6 @@ import com.google.protobuf.ByteString;
 import dev.driftwood.base.Deadline;
 import dev.driftwood.invocation.wire.Command;
 import dev.driftwood.invocation.wire.Ending;
-import dev.driftwood.invocation.wire.FinalWrite;
 import dev.driftwood.invocation.wire.FirstStep;
 import dev.driftwood.invocation.wire.Request;
 import dev.driftwood.replication.ApplyContext;
@@ -31,13 +30,14 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Sends whose commands outlive their records. Each of them carries its function's only write. */
+/** Sends whose commands outlive their records. Each of them carries its function's only write, which is an append. */
 class PendingSubmissionTest {
     private static final String OUTPUT = "test/output";
     private static final long NOON = 1_800_000_000_000L;
     private static final FirstStep WHOLE_CALL = FirstStep.newBuilder()
-            .setEnding(Ending.getDefaultInstance())
-            .setFinalWrite(FinalWrite.newBuilder().setKey(OUTPUT))
+            .setEnd(Command.End.newBuilder()
+                    .addKeys(PlannedKey.newBuilder().setName(OUTPUT))
+                    .setChange(InlineEncoder.commandFor(InlineEncoder.append(OUTPUT, "x"))))
             .build();
     private static final FirstStep HELD_BACK =
             FirstStep.newBuilder().setHeldBack(true).build();
@@ -45,7 +45,6 @@ class PendingSubmissionTest {
     private final Home home = new Home();
     private final HomeClient homes = new HomeClient(home);
     private Duration now = Duration.ZERO;
-    private int writes;
 
     @Test
     void aCommandThatArrivesAgainAfterItsRecordHasExpiredWritesNothing() {
@@ -54,7 +53,7 @@ class PendingSubmissionTest {
 
         home.repeatEveryProposal();
 
-        assertThat(writes).isOne();
+        assertThat(home.writes()).isOne();
     }
 
     @Test
@@ -74,7 +73,7 @@ class PendingSubmissionTest {
 
         send.claim(WHOLE_CALL);
 
-        assertThat(writes).isOne();
+        assertThat(home.writes()).isOne();
         assertThatThrownBy(send::verdict)
                 .isInstanceOfSatisfying(
                         HomeUnreachable.class, e -> assertThat(e.mayApply()).isTrue());
@@ -88,7 +87,7 @@ class PendingSubmissionTest {
 
         heldUp.claim(WHOLE_CALL);
 
-        assertThat(writes).isOne();
+        assertThat(home.writes()).isOne();
     }
 
     @ParameterizedTest
@@ -102,7 +101,7 @@ class PendingSubmissionTest {
 
         home.repeatEveryProposal();
 
-        assertThat(writes).isOne();
+        assertThat(home.writes()).isOne();
     }
 
     @Test
@@ -112,7 +111,7 @@ class PendingSubmissionTest {
             // Other calls keep the gateway's stamp fresh.
             send("other-" + second, NOON + 1000 * second)
                     .claim(FirstStep.newBuilder()
-                            .setEnding(Ending.getDefaultInstance())
+                            .setEnd(Command.End.getDefaultInstance())
                             .build());
             if (second == 1 || second == 1 + retention.length().toSeconds()) {
                 home.holdsUpCommands = second > 1;
@@ -123,7 +122,7 @@ class PendingSubmissionTest {
             home.repeatEveryProposal();
         }
 
-        assertThat(writes).isOne();
+        assertThat(home.writes()).isOne();
     }
 
     @ParameterizedTest
@@ -141,7 +140,7 @@ class PendingSubmissionTest {
 
         resend.claim(WHOLE_CALL);
 
-        assertThat(writes).isOne();
+        assertThat(home.writes()).isOne();
     }
 
     @Test
@@ -158,7 +157,7 @@ class PendingSubmissionTest {
                 .isTrue();
         send("id", NOON + 1).claim(WHOLE_CALL);
 
-        assertThat(writes).as("writes").isOne();
+        assertThat(home.writes()).as("writes").isOne();
     }
 
     @Test
@@ -168,7 +167,7 @@ class PendingSubmissionTest {
         send("first", NOON).claim(WHOLE_CALL);
         home.proposals.clear();
 
-        assertThat(send("second", NOON).claim(WHOLE_CALL).getTookStep()).isTrue();
+        assertThat(send("second", NOON).claim(WHOLE_CALL).getFirstStep().getGranted()).isTrue();
 
         assertThat(home.proposals).hasSize(1);
     }
@@ -180,7 +179,7 @@ class PendingSubmissionTest {
 
         send.claim(WHOLE_CALL);
 
-        assertThat(writes).isZero();
+        assertThat(home.writes()).isZero();
         assertThat(send.mayBeRunning()).isFalse();
     }
 
@@ -215,11 +214,11 @@ class PendingSubmissionTest {
         send("early", NOON + Duration.ofDays(365).toMillis()).claim(WHOLE_CALL);
         home.forgetWhatHasEnded();
 
-        assertThat(send("id", NOON).claim(WHOLE_CALL).getTookStep()).isTrue();
+        assertThat(send("id", NOON).claim(WHOLE_CALL).getFirstStep().getGranted()).isTrue();
         home.forgetWhatHasEnded();
         home.repeatEveryProposal();
 
-        assertThat(writes).isEqualTo(2);
+        assertThat(home.writes()).isEqualTo(2);
     }
 
     private PendingSubmission send(String unique, long timeMillis) {
@@ -233,19 +232,27 @@ class PendingSubmissionTest {
     }
 
     private final class Home implements GroupCalls {
-        private final HomeMachine machine = new HomeMachine((_, _, _) -> OptionalLong.of(++writes));
+        private final HomeMachine machine = new HomeMachine();
         private MemoryTable table = new MemoryTable();
-        private ApplyContext context = new ApplyContext(new ShardId(1), 0, CommittedMembers.UNKNOWN, HashRange.ALL);
+        private ApplyContext context = new ApplyContext(new ShardId(1), 0, SimulatedShards.ROSTER, HashRange.ALL);
         private final List<ByteString> proposals = new ArrayList<>();
         private long period;
+        private long lostWrites;
         boolean pausesTheGatewayOnce;
         boolean holdsUpCommands;
         Runnable beforeTheNextCommand = () -> {};
 
+        long writes() {
+            var head = Query.newBuilder().setLocate(Locate.newBuilder().setName(OUTPUT)).build();
+            ByteString located = new ObjectMachine(new ObjectHeat(() -> 0)).query(head.toByteString(), table.of(ObjectMachine.ID), context);
+            return lostWrites + LedgerTable.parse(Located.parser(), located).getVersion().getSize();
+        }
+
         void reviveFromAReplicaThatSawNothing() {
+            lostWrites = writes();
             table = new MemoryTable();
             context = new ApplyContext(
-                    new ShardId(1), new RecoveryEpoch(1).firstIndex(), CommittedMembers.UNKNOWN, HashRange.ALL);
+                    new ShardId(1), new RecoveryEpoch(1).firstIndex(), SimulatedShards.ROSTER, HashRange.ALL);
         }
 
         void forgetWhatHasEnded() {

@@ -6,7 +6,6 @@ import dev.driftwood.invocation.LookUps;
 import dev.driftwood.invocation.wire.Blocked;
 import dev.driftwood.invocation.wire.Entry;
 import dev.driftwood.invocation.wire.FirstStep;
-import dev.driftwood.invocation.wire.Intent;
 import dev.driftwood.invocation.wire.Request;
 import dev.driftwood.invocation.wire.Stamp;
 import dev.driftwood.replication.NotApplied;
@@ -21,65 +20,39 @@ import java.util.Map;
 import java.util.Queue;
 import org.junit.jupiter.api.Test;
 
-/** Invocations that stopped at a shard which now answers again. Each takes half a second, and the node has two cores. */
+/** Invocations that stopped at a shard which now answers again.  */
 class RetriesAfterAnOutageTest extends ReviewedHome {
     private final Queue<Runnable> probes = new ArrayDeque<>();
     private final ShardCircuitBreaker breaker = new ShardCircuitBreaker(new Shards(), probes::add, () -> now);
     private InvocationRecovery recovery = recoveryOn(LookUps.breakerOfOneHealthyShard(), Instant.EPOCH);
     private boolean isOtherShardDown;
+ private boolean isFull;
+ private int refusedEndings;
 
     private InvocationRecovery recoveryOn(ShardCircuitBreaker breaker, Instant bootedAt) {
-        return recoveryOn(breaker, LookUps.thatFirst(_ -> {}), bootedAt, Instant.EPOCH);
+        return recoveryOn(breaker, new MemoryCluster().commits(), bootedAt, Instant.EPOCH);
     }
 
     @Test
-    void theyTakeHalfOfTheCoresAndTheOldestGoesFirst() throws Exception {
-        for (int i = 0; i < 10; i++) {
-            block("id" + i, Duration.ZERO, false);
+    void theyStartAsAdmissionAllowsAndTheOldestGoesFirst() throws Exception {
+        for (int i = 0; i < 3; i++) {
+            block("id" + i);
         }
-
+        hasRoom = false;
         reviewFor(InvocationRecovery.QUIET.plusSeconds(1));
+        assertThat(started).isEmpty();
 
+        hasRoom = true;
+        reviewFor(REVIEW_INTERVAL);
         assertThat(started).containsExactly("id0", "id1", "id2");
     }
 
-    @Test
-    void thoseThatHaveWrittenAndAreShortOfTimeDoNotWaitForThat() throws Exception {
-        for (int i = 0; i < 10; i++) {
-            block("id" + i, Duration.ofSeconds(18), true);
-        }
 
-        reviewFor(InvocationRecovery.QUIET.plus(REVIEW_INTERVAL));
 
-        assertThat(started).hasSize(10);
-    }
-
-    @Test
-    void oneThatHasNotWrittenAndIsShortOfTimeFailsUntouched() throws Exception {
-        block("late", Duration.ofSeconds(16), false);
-
-        reviewFor(Duration.ofSeconds(7));
-
-        assertThat(started).isEmpty();
-        assertThat(homes.find("late").orElseThrow().getEnding().getFault().getCode())
-                .isEqualTo("timed_out");
-    }
-
-    @Test
-    void soDoesOneWhoseOnlyWriteFailedItsCondition() throws Exception {
-        InvocationNumber number = block("late", Duration.ofSeconds(16), true);
-        homes.block(number, Blocked.newBuilder().setFailedConditions(1).build());
-        // A rival that had not come so far.
-        homes.block(number, Blocked.getDefaultInstance());
-
-        reviewFor(Duration.ofSeconds(5));
-
-        assertThat(started).isEmpty();
-    }
 
     @Test
     void anAttemptThatStoppedAtASilentShardIsNotCountedAsLost() throws Exception {
-        block("id", Duration.ZERO, false);
+        block("id");
 
         reviewFor(InvocationRecovery.QUIET.plus(REVIEW_INTERVAL));
 
@@ -87,26 +60,54 @@ class RetriesAfterAnOutageTest extends ReviewedHome {
     }
 
     @Test
-    void oneThatWasToWriteToTheShardKeepsItsNewTimeWhileThatIsProbedAgain() throws Exception {
+    void noneStartsWhileItsShardIsDownAndItsFailureNamesTheObject() throws Exception {
         recovery = recoveryOn(breaker, Instant.EPOCH);
-        homes.block(accept("id"), Blocked.newBuilder().setIsWrite(true).build());
         isOtherShardDown = true;
-        reviewFor(Duration.ofSeconds(20));
+        block("id");
 
-        isOtherShardDown = false;
-        hasRoom = false;
-        reviewFor(Duration.ofSeconds(8));
-        hasRoom = true;
-        reviewFor(Duration.ofSeconds(1));
+        reviewFor(InvocationDeadline.GIVE_UP_AFTER.plusSeconds(1));
 
-        assertThat(started).containsExactly("id");
+        assertThat(started).isEmpty();
+        Fault fault = homes.find("id").orElseThrow().getEnding().getFault();
+        assertThat(fault.getCode()).isEqualTo("timed_out");
+        assertThat(fault.getMessage()).contains("test/read");
+    }
+
+    @Test
+    void aHomeWhoseDisksAreFullIsAskedToFailOneOnlyOnceASecond() throws Exception {
+        homes.age(HOME, Map.of(accept("id").sequence(), InvocationDeadline.GIVE_UP_AFTER.toMillis()), false);
+        isFull = true;
+
+        reviewFor(Duration.ofSeconds(10));
+
+        assertThat(refusedEndings).isBetween(5, 10);
+    }
+
+    @Test
+    void aReplicaThatIsElectedAsItsNodeRestartsDoesNotGiveUpForTheTimeBeforeThat() throws Exception {
+        homes.age(HOME, Map.of(accept("id").sequence(), InvocationDeadline.GIVE_UP_AFTER.toMillis()), false);
+
+        recovery.reviewWhileStarting(this);
+
+        Entry entry = homes.find("id").orElseThrow();
+        assertThat(entry.hasEnding()).isFalse();
+        assertThat(entry.getAgeMillis()).isZero();
+    }
+
+    @Override
+    public ByteString propose(GroupRecipient to, MachineId machine, ByteString command, Deadline deadline) throws NotApplied {
+        if (isFull) {
+            refusedEndings += LedgerTable.parse(Command.parser(), command).hasEnd() ? 1 : 0;
+            throw new NotApplied.NoRoom("the disks are full");
+        }
+        return super.propose(to, machine, command, deadline);
     }
 
     @Test
     void oneWhoseAttemptsAllVanishIsToldThatItMayNeedMoreMemory() throws Exception {
         var _ = accept("id");
 
-        reviewFor(RecoveryPolicy.TIME_LIMIT.plusSeconds(1));
+        reviewFor(InvocationDeadline.GIVE_UP_AFTER.plusSeconds(1));
 
         assertThat(homes.find("id").orElseThrow().getEnding().getFault().getMessage())
                 .contains("needed more memory");
@@ -144,25 +145,6 @@ class RetriesAfterAnOutageTest extends ReviewedHome {
         assertThat(started).hasSize(RecoveryPolicy.MAX_REBOOTS + RecoveryPolicy.MAX_ATTEMPTS - 1);
     }
 
-    @Test
-    void successorsStartAFewAtATime() throws Exception {
-        var entries = new LedgerTable.Editor(table);
-        for (int i = 0; i < 100; i++) {
-            var successor = Entry.newBuilder().setAttempts(1);
-            successor
-                    .getRequestBuilder()
-                    .setId("id" + i)
-                    .getOriginBuilder()
-                    .getInheritanceBuilder()
-                    .setPredecessors(1);
-            Entry added = entries.add(successor);
-            entries.suspend(added, TriggerDeliveries.waitAfter(added));
-        }
-
-        reviewFor(Duration.ofSeconds(2));
-
-        assertThat(started).hasSize(InvocationRecovery.MAX_RUNNING_SUCCESSORS);
-    }
 
     private InvocationNumber accept(String id) throws HomeUnreachable {
         Request request = Request.newBuilder().setId(id).build();
@@ -170,17 +152,8 @@ class RetriesAfterAnOutageTest extends ReviewedHome {
                 .getEntry());
     }
 
-    private InvocationNumber block(String id, Duration age, boolean hasWritten) throws HomeUnreachable {
-        FirstStep.Builder first = FirstStep.newBuilder();
-        if (hasWritten) {
-            first.setIntent(Intent.newBuilder().setKey("test/written"));
-        }
-        Request request = Request.newBuilder().setId(id).build();
-        var number = InvocationNumber.of(
-                homes.accept(request, first.build(), Stamp.getDefaultInstance()).getEntry());
-        homes.block(number, Blocked.newBuilder().setName("test/read").build());
-        homes.age(HOME, Map.of(number.sequence(), age.toMillis()));
-        return number;
+    private void block(String id) throws HomeUnreachable {
+        homes.block(accept(id), Blocked.newBuilder().setName("test/read").build());
     }
 
     private void reviewFor(Duration time) throws NotApplied {

@@ -35,20 +35,20 @@ abstract class ReviewedHome implements GroupCalls, Replica, InvocationRecovery.R
     boolean hasRoom = true;
     private long index;
 
-    InvocationRecovery recoveryOn(ShardCircuitBreaker breaker, ObjectCalls store, Instant bootedAt, Instant startedAt) {
+    InvocationRecovery recoveryOn(ShardCircuitBreaker breaker, Commits store, Instant bootedAt, Instant startedAt) {
         return recoveryOf(HOME, breaker, store, bootedAt, startedAt);
     }
 
     InvocationRecovery recoveryOf(
-            ShardId home, ShardCircuitBreaker breaker, ObjectCalls store, Instant bootedAt, Instant startedAt) {
+            ShardId home, ShardCircuitBreaker breaker, Commits store, Instant bootedAt, Instant startedAt) {
         return new InvocationRecovery(
                 home,
                 new InvocationRecovery.Surroundings(
                         homes,
-                        new AbortProtocol(homes, store),
+                        new RoundRecovery(homes, store, MonotonicClock.SYSTEM), new V37Closing(homes, store, MonotonicClock.SYSTEM),
                         breaker,
                         this,
-                        new RetryPace(2, () -> now),
+                        
                         bootedAt,
                         startedAt,
                         _ -> {},
@@ -61,10 +61,6 @@ abstract class ReviewedHome implements GroupCalls, Replica, InvocationRecovery.R
         return Duration.ofMillis(500);
     }
 
-    @Override
-    public boolean hasRoom() {
-        return hasRoom;
-    }
 
     @Override
     public boolean admitRetry(Duration cpu) {
@@ -82,7 +78,7 @@ abstract class ReviewedHome implements GroupCalls, Replica, InvocationRecovery.R
     }
 
     @Override
-    public ByteString propose(GroupRecipient to, MachineId machine, ByteString command, Deadline deadline) {
+    public ByteString propose(GroupRecipient to, MachineId machine, ByteString command, Deadline deadline) throws NotApplied {
         index++;
         return new HomeMachine().apply(command, table, context());
     }

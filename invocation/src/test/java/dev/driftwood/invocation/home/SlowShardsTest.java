@@ -8,7 +8,6 @@ import dev.driftwood.invocation.wire.Blocked;
 import dev.driftwood.invocation.wire.Command;
 import dev.driftwood.invocation.wire.Entry;
 import dev.driftwood.invocation.wire.FirstStep;
-import dev.driftwood.invocation.wire.Intent;
 import dev.driftwood.invocation.wire.Request;
 import dev.driftwood.invocation.wire.Stamp;
 import dev.driftwood.replication.MachineId;
@@ -28,29 +27,27 @@ import java.time.Instant;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
-/** An invocation that has written, and whose attempts never end. Its shards are slow, and all their holders are heard. */
+/** An invocation that has planned its one write, and whose attempts never end. Its shards are slow, and all their holders are heard. */
 class SlowShardsTest extends ReviewedHome implements ShardCircuitBreaker.Shards {
     private static final ShardId WRITTEN = new ShardId(2);
     private static final ShardId CHILD = new ShardId(3);
-    private static final String TRIGGERED_ID = InvocationIds.routed("event", "id");
     private static final Instant STARTED_AT = Instant.ofEpochSecond(1000);
 
     private boolean isSilent;
     private boolean isStarting;
     private boolean isElecting;
     private boolean areHoldersGone;
-    private boolean areHoldersOfWrittenGone;
     private Instant sentAt = STARTED_AT;
     private boolean isStarved;
     private Duration stepOfAnEnding = Duration.ZERO;
     private final ShardCircuitBreaker breaker = new ShardCircuitBreaker(this, Runnable::run, () -> now);
-    private final ObjectCalls store = (ObjectCalls) Proxy.newProxyInstance(
-            getClass().getClassLoader(), new Class<?>[] {ObjectCalls.class}, (_, _, arguments) -> {
+    private final Commits store = (Commits) Proxy.newProxyInstance(
+            getClass().getClassLoader(), new Class<?>[] {Commits.class}, (_, _, arguments) -> {
                 now += stepOfAnEnding.toNanos();
                 if (((Deadline) arguments[arguments.length - 1]).remaining().compareTo(stepOfAnEnding) < 0) {
                     throw new StoreException.OutcomeUnknown("the caller did not wait for it", null);
                 }
-                return new WriteResult.Written(1, 0, "");
+                return Optional.empty();
             });
     private InvocationRecovery recovery = recoveryOn(breaker, store, Instant.EPOCH, STARTED_AT);
 
@@ -66,14 +63,18 @@ class SlowShardsTest extends ReviewedHome implements ShardCircuitBreaker.Shards 
         assertThat(entry().hasEnding()).as("it has ended").isTrue();
     }
 
+
     @Test
-    void oneThatOutlastsThePromiseIsAnOutageAfterAll() throws Exception {
+    void oneWhoseWriteMayHaveAppliedWaitsForItsShardAndThenLogsNothing() throws Exception {
         acceptAndBlock();
-
         isSilent = true;
-        reviewUntil(Duration.ofSeconds(31));
+        reviewUntil(Duration.ofSeconds(30));
+        long index = context().index();
 
-        assertThat(entry().hasSuspension()).isTrue();
+        reviewUntil(Duration.ofMinutes(10));
+
+        assertThat(entry().hasEnding()).as("it has ended").isFalse();
+        assertThat(context().index()).isEqualTo(index);
     }
 
     @Test
@@ -121,20 +122,6 @@ class SlowShardsTest extends ReviewedHome implements ShardCircuitBreaker.Shards 
         assertThat(entry().hasEnding()).as("it has ended").isFalse();
     }
 
-    @Test
-    void norWhileTheHoldersOfTheShardThatItWritesHadYetToStart() throws Exception {
-        sentAt = STARTED_AT.minusSeconds(5);
-        areHoldersOfWrittenGone = true;
-        electAfter(Duration.ofSeconds(15));
-        areHoldersOfWrittenGone = false;
-        electAfter(Duration.ofSeconds(18));
-        acceptAndBlock();
-
-        reviewUntil(Duration.ofSeconds(34));
-        assertThat(entry().hasEnding()).as("it has ended").isFalse();
-        reviewUntil(Duration.ofSeconds(38));
-        assertThat(entry().hasEnding()).as("it has ended").isTrue();
-    }
 
     @Test
     void aHalfThatIsSplitOffAfterARestartCountsFromThatRestart() throws Exception {
@@ -190,49 +177,11 @@ class SlowShardsTest extends ReviewedHome implements ShardCircuitBreaker.Shards 
         assertThat(entry().hasEnding()).as("it has ended").isTrue();
     }
 
-    @Test
-    void oneThatWaitedForAShardsHoldersUntilJustAfterTheElectionHasItsTimeFromTheirReturn() throws Exception {
-        areHoldersOfWrittenGone = true;
-        restartWithOneSuspendedAndElectAfter(Duration.ofSeconds(18));
-        areHoldersOfWrittenGone = false;
-        reviewUntil(Duration.ofSeconds(36));
 
-        assertThat(entry().hasEnding()).as("it has ended").isFalse();
-        assertThat(started).isNotEmpty();
-    }
+
+
 
     @Test
-    void butNotIfThoseHoldersStartedWithThisNode() throws Exception {
-        restartWithOneSuspendedAndElectAfter(Duration.ofSeconds(18));
-        reviewUntil(Duration.ofSeconds(23));
-
-        assertThat(entry().hasEnding()).as("it has ended").isTrue();
-    }
-
-    @Test
-    void newCallsAreHeldBackUntilThoseFromBeforeTheStartHaveEnded() throws Exception {
-        sentAt = STARTED_AT.minusSeconds(5);
-        electAfter(Duration.ofSeconds(2));
-        accept();
-        reviewUntil(Duration.ofSeconds(10));
-        assertThat(recovery.hasBacklog()).isTrue();
-
-        reviewUntil(Duration.ofSeconds(23));
-        assertThat(recovery.hasBacklog()).isFalse();
-    }
-
-    @Test
-    @ExpectedToFail(
-            issue = "After a restart on busy cores, outcomes can be late or half done",
-            with = "a second attempt")
-    void oneThatHasWrittenIsRunAgainHoweverLongTheElectionTakes() throws Exception {
-        restartAndElectAfter(Duration.ofSeconds(23));
-
-        assertThat(entry().getAttempts()).as("a second attempt").isGreaterThan(1);
-    }
-
-    @Test
-    @ExpectedToFail(issue = "On starved nodes, outcomes can take over 30 s", with = "the time to its outcome")
     void itEndsInTimeOnNodesThatTakeEightSecondsForACommit() throws Exception {
         isStarved = true;
 
@@ -250,17 +199,12 @@ class SlowShardsTest extends ReviewedHome implements ShardCircuitBreaker.Shards 
     }
 
     @Test
-    @ExpectedToFail(
-            issue = "Two slow disks under heavy writes can delay outcomes past 30 s",
-            with = "the time to its outcome")
     void andOnThoseThatTakeEightSeconds() throws Exception {
         assertThatItEndsInTimeWithCommitsOf(Duration.ofSeconds(8));
     }
 
     @Test
-    @ExpectedToFail(
-            issue = "Two slow disks under heavy writes can delay outcomes past 30 s",
-            with = "the time to its outcome")
+    @ExpectedToFail(issue = "Two slow disks under heavy writes can delay outcomes past 30 s", with = "the time to its outcome")
     void andAfterAnElectionThatSlowDisksDrewOut() throws Exception {
         acceptAndBlock();
         reviewUntil(Duration.ofSeconds(3));
@@ -279,41 +223,14 @@ class SlowShardsTest extends ReviewedHome implements ShardCircuitBreaker.Shards 
     }
 
     @Test
-    @ExpectedToFail(issue = "An invocation that has written can fail on saturated disks", with = "a second attempt")
     void evenIfThatTakesTenSeconds() throws Exception {
         blockWhileCommitsAreSlowFor(Duration.ofSeconds(10));
 
         assertThat(entry().getAttempts()).as("a second attempt").isGreaterThan(1);
     }
 
-    @Test
-    @ExpectedToFail(
-            issue = "Two slow disks under heavy writes can delay outcomes past 30 s",
-            with = "attempts to finish the trigger's work")
-    void aTriggersWorkGoesOnWithinThePromisedTimeWhileCommitsStaySlow() throws Exception {
-        leaveATriggersWorkHalfDoneOnSlowDisks();
 
-        assertThat(started).as("attempts to finish the trigger's work").isNotEmpty();
-    }
 
-    @Test
-    void itDoesGoOnOnceTheyAreQuick() throws Exception {
-        leaveATriggersWorkHalfDoneOnSlowDisks();
-        stepOfAnEnding = Duration.ZERO;
-        reviewUntil(AttemptLiveness.PROMISED_TIME.multipliedBy(2));
-
-        assertThat(started).isNotEmpty();
-    }
-
-    private void leaveATriggersWorkHalfDoneOnSlowDisks() throws HomeUnreachable, NotApplied {
-        InvocationNumber number = accept(TRIGGERED_ID);
-        Entry.Builder triggered = homes.find(TRIGGERED_ID).orElseThrow().toBuilder();
-        triggered.getRequestBuilder().getOriginBuilder().setSubscription(1);
-        new LedgerTable.Editor(table).update(triggered);
-        homes.block(number, Blocked.newBuilder().setName("test/written").build());
-        stepOfAnEnding = Duration.ofSeconds(3);
-        reviewUntil(AttemptLiveness.PROMISED_TIME);
-    }
 
     private void blockWhileCommitsAreSlowFor(Duration time) throws HomeUnreachable, NotApplied {
         acceptAndBlock();
@@ -341,11 +258,11 @@ class SlowShardsTest extends ReviewedHome implements ShardCircuitBreaker.Shards 
 
     private void assertThatItNowEndsInTimeWithCommitsOf(Duration each) throws HomeUnreachable, NotApplied {
         stepOfAnEnding = each;
-        while (!entry().hasEnding() && now < AttemptLiveness.PROMISED_TIME.toNanos()) {
+        while (!entry().hasEnding() && now < InvocationDeadline.PROMISED_ANSWER.toNanos()) {
             reviewUntil(Duration.ofNanos(now + 1));
         }
 
-        assertThat(Duration.ofNanos(now)).as("the time to its outcome").isLessThan(AttemptLiveness.PROMISED_TIME);
+        assertThat(Duration.ofNanos(now)).as("the time to its outcome").isLessThan(InvocationDeadline.PROMISED_ANSWER);
     }
 
     /** It runs until the promised time is over, which began when the holders could hear each other. */
@@ -353,21 +270,9 @@ class SlowShardsTest extends ReviewedHome implements ShardCircuitBreaker.Shards 
         sentAt = STARTED_AT.minusSeconds(5);
         acceptAndBlock();
         electAfter(time);
-        reviewUntil(AttemptLiveness.PROMISED_TIME);
+        reviewUntil(InvocationDeadline.PROMISED_ANSWER);
     }
 
-    private void restartWithOneSuspendedAndElectAfter(Duration time) throws HomeUnreachable, NotApplied {
-        sentAt = STARTED_AT.minusSeconds(60);
-        InvocationNumber number = accept();
-        var suspend = Command.Suspend.newBuilder()
-                .setSequence(number.sequence())
-                .setAttempts(1)
-                .setIntents(1)
-                .setKeyHash(KeyHash.of("test/written").value())
-                .setAgeMillis(AttemptLiveness.AGE_AFTER_OUTAGE.toMillis());
-        assertThat(homes.suspend(number, suspend.build())).isTrue();
-        electAfter(time);
-    }
 
     /** From here on the table is that of a half which the map has not heard of. */
     private void splitOff() throws NotApplied {
@@ -394,7 +299,8 @@ class SlowShardsTest extends ReviewedHome implements ShardCircuitBreaker.Shards 
     }
 
     private InvocationNumber accept(String id) throws HomeUnreachable {
-        var first = FirstStep.newBuilder().setIntent(Intent.newBuilder().setKey("test/written"));
+        var direct = CommitRound.newBuilder().setPhase(CommitRound.Phase.DIRECT).addKeys(PlannedKey.newBuilder().setName("test/written"));
+        var first = FirstStep.newBuilder().setPlan(Command.Plan.newBuilder().setRound(direct));
         Request request = Request.newBuilder()
                 .setId(id)
                 .setTimeMillis(sentAt.toEpochMilli())
@@ -430,7 +336,7 @@ class SlowShardsTest extends ReviewedHome implements ShardCircuitBreaker.Shards 
 
     @Override
     public boolean looksDown(ShardId shard) {
-        return areHoldersGone || shard.equals(CHILD) || (areHoldersOfWrittenGone && shard.equals(WRITTEN));
+        return areHoldersGone || shard.equals(CHILD) ;
     }
 
     @Override
@@ -454,9 +360,9 @@ class SlowShardsTest extends ReviewedHome implements ShardCircuitBreaker.Shards 
     }
 
     @Override
-    public ByteString propose(GroupRecipient to, MachineId machine, ByteString command, Deadline deadline) {
+    public ByteString propose(GroupRecipient to, MachineId machine, ByteString command, Deadline deadline) throws NotApplied {
         Command parsed = LedgerTable.parse(Command.parser(), command);
-        now += parsed.hasClose() || parsed.hasFail() ? stepOfAnEnding.toNanos() : 0;
+        now += parsed.hasEnd() || parsed.hasAbort() ? stepOfAnEnding.toNanos() : 0;
         return super.propose(to, machine, command, deadline);
     }
 

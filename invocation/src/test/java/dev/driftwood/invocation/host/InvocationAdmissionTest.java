@@ -26,7 +26,6 @@ import org.junit.jupiter.api.Test;
 class InvocationAdmissionTest {
     private static final String CODE = "thumbnail";
     private static final Duration CPU = Duration.ofMillis(40);
-    private static final Duration DRY_RUN = Duration.ofMillis(100);
 
     private long now;
     private Duration schedulingDelay = Duration.ZERO;
@@ -40,81 +39,13 @@ class InvocationAdmissionTest {
             () -> true,
             new HotObjects(heat),
             new SimpleMeterRegistry());
-    private final WriteTrials trials = new WriteTrials(admission, (_, limit) -> countWrites(limit), () -> now);
-    private int writesOfTheCall;
-    private int dryRuns;
 
-    @Test
-    void aFunctionThatWritesOftenIsRefusedAtADelayThatOthersBear() {
-        schedulingDelay = Duration.ofMillis(15);
-        assertThat(admits("photos/any")).isTrue();
 
-        learn(100);
-        assertThat(admits("photos/any")).isFalse();
-        schedulingDelay = Duration.ofMillis(5);
-        assertThat(admits("photos/any")).isTrue();
-    }
 
-    @Test
-    void oneCallWithThousandsOfWritesGetsNoCheapCallRefusedAndIsSoonForgotten() {
-        schedulingDelay = Duration.ofMillis(2);
-        learn(3000);
 
-        assertThat(IntStream.range(0, 100).filter(_ -> runsAfterATrial(2)))
-                .as("cheap calls that ran")
-                .hasSize(100);
-        assertThat(dryRuns).isBetween(1, 20);
-    }
 
-    @Test
-    void noCallThatWritesOftenGetsInAmongTheCheapOnes() {
-        schedulingDelay = Duration.ofMillis(2);
-        learn(3000);
 
-        for (int round = 0; round < 100; round++) {
-            assertThat(runsAfterATrial(2)).isTrue();
-            assertThat(runsAfterATrial(3000)).isFalse();
-        }
-    }
 
-    @Test
-    void trialsThatFailTakeAFifthOfTheTimeAtMost() {
-        schedulingDelay = Duration.ofMillis(2);
-        learn(3000);
-        writesOfTheCall = 3000;
-
-        while (now < DRY_RUN.multipliedBy(100).toNanos()) {
-            now += Duration.ofMillis(1).toNanos();
-            assertThat(trials.admit(request("photos/any"), false).join()).isEmpty();
-        }
-
-        assertThat(dryRuns).isBetween(19, 20);
-    }
-
-    private boolean runsAfterATrial(int writes) {
-        now += Duration.ofSeconds(1).toNanos();
-        writesOfTheCall = writes;
-        boolean isAdmitted = trials.admit(request("photos/any"), false)
-                .getNow(Optional.empty())
-                .isPresent();
-        if (isAdmitted) {
-            learn(writes);
-        }
-        return isAdmitted;
-    }
-
-    private OptionalLong countWrites(long limit) {
-        dryRuns++;
-        now += DRY_RUN.toNanos();
-        return writesOfTheCall < limit ? OptionalLong.of(writesOfTheCall) : OptionalLong.empty();
-    }
-
-    @Test
-    void aFloodOfAFunctionThatWritesOftenIsBoundedBeforeAnyDelayShows() {
-        learn(100);
-
-        assertThat(admittedOfAHundred(Duration.ofMillis(80))).isBetween(10L, 20L);
-    }
 
     /**
      * Each call will turn out to compute for 3 s, so the two cores finish 14 in an invocation's time. An async one that is
@@ -137,66 +68,17 @@ class InvocationAdmissionTest {
                 .hasSizeBetween(1, 14);
     }
 
-    @Test
-    void aBurstOfCallsThatTurnOutToWriteOftenIsRefusedThoughItsFunctionUsuallyWritesLittle() {
-        learn(0);
-
-        assertThat(admittedOfABurstWhoseFirstHasWritten(12)).isBetween(10L, 20L);
-    }
 
     @Test
     void aBurstOfCallsThatAreOnlySlowIsAdmitted() {
         learn(0);
 
-        assertThat(admittedOfABurstWhoseFirstHasWritten(1)).isEqualTo(100);
+        assertThat(admittedOfAHundred(Duration.ofMillis(2))).isEqualTo(100);
     }
 
-    /** Each call will read for a second, and then write 100 times. */
-    @Test
-    @ExpectedToFail(issue = "A burst of calls that begin to write late is accepted", with = "calls admitted")
-    void aBurstOfCallsThatWriteOftenIsRefusedHoweverLateTheyBegin() {
-        learn(0);
 
-        assertThat(admittedOfABurstWhoseFirstHasWritten(0)).as("calls admitted").isLessThanOrEqualTo(20);
-    }
 
-    /** Each of seven gateways gets four calls of 200 writes. A cluster that makes 170 writes a second finishes 18 in time. */
-    @Test
-    @ExpectedToFail(
-            issue = "A few dozen calls that write very often can all be left half done",
-            with = "calls admitted")
-    void aBurstOfCallsThatWriteOftenIsRefusedThoughEachGatewaySeesFew() {
-        learn(0);
 
-        assertThat(7 * admittedOfABurst(4, 12)).as("calls admitted").isLessThanOrEqualTo(18);
-    }
-
-    private long admittedOfABurstWhoseFirstHasWritten(int writes) {
-        return admittedOfABurst(100, writes);
-    }
-
-    private long admittedOfABurst(int calls, int writesOfTheFirst) {
-        Entry first = Entry.newBuilder()
-                .setRequest(request("photos/any"))
-                .setIntents(writesOfTheFirst)
-                .build();
-        var gate = new BurstGate(admission, _ -> Optional.of(first), Runnable::run);
-        List<Request> sends = IntStream.range(0, calls)
-                .mapToObj(
-                        seed -> request("photos/any").toBuilder().setSeed(seed).build())
-                .toList();
-        var hasWaited = new AtomicBoolean();
-        return sends.stream()
-                .filter(send -> {
-                    now += Duration.ofMillis(2).toNanos();
-                    // The rest would wait beside this one.
-                    if (admission.firstOfUnprovenBurst(send).isPresent() && !hasWaited.getAndSet(true)) {
-                        gate.await(send);
-                    }
-                    return admission.admit(send, false).getNow(Optional.empty()).isPresent();
-                })
-                .count();
-    }
 
     private long admittedOfAHundred(Duration apart) {
         return IntStream.range(0, 100)

@@ -35,39 +35,8 @@ class SlowStartTest {
         assertThat(mostOpenAtOnce()).isEqualTo(FLOOD);
     }
 
-    @Test
-    void theLimitDoesNotRiseWhileOlderInvocationsWait() {
-        slowStart.startOver();
-        assertThat(mostOpenAtOnce()).isZero();
 
-        pass(Duration.ofSeconds(35));
-        slowStart.startOver();
-        assertThat(mostOpenAtOnce()).isEqualTo(2);
-        pass(Duration.ofSeconds(5));
-        assertThat(mostOpenAtOnce()).isEqualTo(8);
-    }
 
-    /** A node that started during a shard's outage sees them only when that ends, which may be hours later. */
-    @Test
-    void butTheyDoNotSetBackANodeThatHasLongBeenServing() {
-        slowStart.begin();
-        pass(Duration.ofMinutes(10));
-
-        assertThat(slowStart.startOver()).as("it is catching up").isFalse();
-
-        assertThat(mostOpenAtOnce()).isEqualTo(FLOOD);
-    }
-
-    @Test
-    void aNodeThatHasLongWaitedToBecomeReadyIsSetBack() {
-        pass(Duration.ofMinutes(10));
-        slowStart.begin();
-        pass(Duration.ofSeconds(5));
-
-        assertThat(slowStart.startOver()).as("it is catching up").isTrue();
-
-        assertThat(mostOpenAtOnce()).isEqualTo(2);
-    }
 
     /** Calls that take turns at a lock, for a second each while the nodes are cold. They wait for no core, so no queue shows. */
     @Test

@@ -11,8 +11,6 @@ import dev.driftwood.invocation.wire.Blocked;
 import dev.driftwood.invocation.wire.Command;
 import dev.driftwood.invocation.wire.Entry;
 import dev.driftwood.invocation.wire.Fault;
-import dev.driftwood.invocation.wire.Inheritance;
-import dev.driftwood.invocation.wire.Intent;
 import dev.driftwood.invocation.wire.Origin;
 import dev.driftwood.invocation.wire.Request;
 import dev.driftwood.invocation.wire.Verdict;
@@ -33,7 +31,7 @@ import java.util.stream.LongStream;
 
 /**
  * Runs accepted invocations one command at a time, through lost and rival attempts, and sometimes gives up on them. Each
- * appends to two objects, whose names are its arguments and a step's number.
+ * appends to two objects in one round. Their names are its arguments and a number.
  */
 final class SimulatedInvocations {
     static final int WRITES = 2;
@@ -46,23 +44,23 @@ final class SimulatedInvocations {
     }
 
     private final SimulatedShards shards;
+    private final MemoryCluster store;
     private final Scheduler scheduler;
     private final RandomGenerator random;
     private final Map<InvocationNumber, Entry> unfinished = new LinkedHashMap<>();
-    private final Set<String> successors = new LinkedHashSet<>();
     private final Map<String, Request> lastByObject = new HashMap<>();
-    private long entriesMade;
     private double lossRate;
     private boolean meetsOutages;
 
     SimulatedInvocations(SimulatedShards shards, Scheduler scheduler, RandomGenerator random) {
         this.shards = shards;
+store = new MemoryCluster(shards);
         this.scheduler = scheduler;
         this.random = random;
         this.lossRate = random.nextDouble(0.5);
     }
 
-    /** From now on invocations are also blocked and suspended, which parks their events. */
+    /** From now on invocations are also blocked, which parks their events. */
     void meetOutages() {
         meetsOutages = true;
     }
@@ -77,13 +75,13 @@ final class SimulatedInvocations {
         if (verdict.getIsStale()) {
             verdict = commit(home, Command.newBuilder().setAccept(accept.setStamp(verdict.getStamp())));
         }
-        entriesMade += verdict.getGranted() ? 1 : 0;
+        
         if (verdict.getGranted() && !verdict.getEntry().hasEnding() && request.hasOrigin()) {
             checkNoneOverlaps(request);
         }
         if (verdict.getGranted() && !verdict.getEntry().hasEnding()) {
             unfinished.put(InvocationNumber.of(verdict.getEntry()), verdict.getEntry());
-            attempt(verdict.getEntry(), 0, 0);
+            attempt(verdict.getEntry());
         }
         return verdict;
     }
@@ -103,128 +101,94 @@ final class SimulatedInvocations {
 
     /** What home's leader does for each unfinished invocation, whether or not its attempt is still alive. */
     void recover() {
-        startSuccessors();
+        
         for (Entry entry : List.copyOf(unfinished.values())) {
             InvocationNumber number = InvocationNumber.of(entry);
-            var resume = Command.Resume.newBuilder().addSequences(number.sequence());
-            commit(number.home(), Command.newBuilder().setResume(resume));
             Entry now = shards.of(number.home())
                     .query(HOMES, entry.getRequest().getIdBytes(), Verdict.parser())
                     .getEntry();
             if (now.hasEnding() || now.getSequence() != entry.getSequence() || !now.hasRequest()) {
                 unfinished.remove(number);
-            } else if (now.hasClosing() || random.nextDouble() < 2 * lossRate) {
+            } else if (now.getRound().getPhase() == CommitRound.Phase.COMMITTED) {
+ applyAndFinish(now, now.getRounds() - 1);
+} else if (random.nextDouble() < 2 * lossRate) {
                 giveUp(number);
             } else if (meetsOutages && random.nextDouble() < 2 * lossRate) {
                 waitForAShard(now);
             } else {
-                replay(entry);
+                retry(now);
             }
         }
     }
 
     private void waitForAShard(Entry entry) {
-        var block =
-                Command.Block.newBuilder().setSequence(entry.getSequence()).setBlocked(Blocked.getDefaultInstance());
-        var suspend = Command.Suspend.newBuilder()
-                .setSequence(entry.getSequence())
-                .setAttempts(entry.getAttempts())
-                .setIntents(entry.getIntents());
-        Command.Builder command = random.nextBoolean()
-                ? Command.newBuilder().setBlock(block)
-                : Command.newBuilder().setSuspend(suspend);
-        scheduler.soon(() -> commit(InvocationNumber.of(entry).home(), command));
+        var block = Command.Block.newBuilder().setSequence(entry.getSequence()).setBlocked(Blocked.getDefaultInstance());
+        scheduler.soon(() -> commit(InvocationNumber.of(entry), Command.newBuilder().setBlock(block)));
     }
 
-    private void startSuccessors() {
-        for (String id : List.copyOf(successors)) {
-            KeyHash home = InvocationIds.homeOf(id);
-            var resume = Command.Resume.newBuilder()
-                    .addAllSequences(LongStream.range(0, entriesMade).boxed().toList());
-            commit(home, Command.newBuilder().setResume(resume));
-            Verdict found = shards.of(home).query(HOMES, ByteString.copyFromUtf8(id), Verdict.parser());
-            if (found.hasEntry()) {
-                unfinished.put(InvocationNumber.of(found.getEntry()), found.getEntry());
-            }
-        }
-        successors.clear();
-    }
-
-    private void replay(Entry entry) {
-        Inheritance inherited = entry.getRequest().getOrigin().getInheritance();
-        int step = inherited.getIntents();
-        if (step == 0 || inherited.getLastWriteVersion() != 0) {
-            attempt(entry, step, inherited.getLastWriteVersion());
-        } else {
-            unlessLost(() -> write(entry, entry.getRequest().getArguments() + "/" + (step - 1), step - 1, 0));
+    private void retry(Entry entry) {
+        var retry = Command.Retry.newBuilder().setSequence(entry.getSequence()).setAttempt(entry.getAttempts() + 1);
+        if (commit(InvocationNumber.of(entry), Command.newBuilder().setRetry(retry)).getGranted()) {
+            attempt(entry);
         }
     }
 
-    private void attempt(Entry entry, int step, long previousVersion) {
+
+
+    private void attempt(Entry entry) {
         InvocationNumber number = InvocationNumber.of(entry);
+        var plan = Command.Plan.newBuilder().setNonce(random.nextLong());
+        keysOf(entry).forEach(key -> plan.getRoundBuilder().addKeysBuilder().setName(key));
         unlessLost(() -> {
-            if (step == WRITES) {
-                var finish = Command.Finish.newBuilder()
-                        .setSequence(number.sequence())
-                        .setStep(step)
-                        .setPreviousWriteVersion(previousVersion);
-                finish.getEndingBuilder().setResult("done");
-                commit(number.home(), Command.newBuilder().setFinish(finish));
-                return;
-            }
-            String key = entry.getRequest().getArguments() + "/" + step;
-            var intend = Command.Intend.newBuilder()
-                    .setSequence(number.sequence())
-                    .setStep(step)
-                    .setIntent(Intent.newBuilder().setKey(key).setPreviousWriteVersion(previousVersion));
-            Verdict granted = commit(number.home(), Command.newBuilder().setIntend(intend));
-            if (granted.getGranted()) {
-                unlessLost(() -> write(entry, key, step, granted.getMark()));
+            Verdict planned = commit(number, Command.newBuilder().setPlan(plan));
+            if (planned.getGranted()) {
+                unlessLost(() -> stageAndDecide(entry, planned));
             }
         });
     }
 
-    private void write(Entry entry, String key, int step, long mark) {
-        var write = WriteCommands.write(
-                        new Mutation.Append(ObjectName.parse(key), ByteString.copyFromUtf8("x")), Instant.EPOCH)
-                .setNumbered(WriteCommands.numbered(InvocationNumber.of(entry).write(step), mark));
-        long version = versionOf(
-                key,
-                dev.driftwood.store.wire.Command.newBuilder().setWrite(write).build());
-        if (version > 0) {
-            attempt(entry, step + 1, version);
-        }
+    /** Blind appends share their keys, so the rows of earlier rounds are in no later one's way. */
+    private void stageAndDecide(Entry entry, Verdict planned) {
+        InvocationNumber number = InvocationNumber.of(entry);
+        Round round = number.round(planned.getRound(), entry.getRequest());
+        List<Change> appends = keysOf(entry).stream().map(key -> InlineEncoder.append(key, "x")).toList();
+        CommitResult staged = store.commits()
+                .prepare(new ChangeSet(appends, Map.of(), List.of(), 0), store.deadline())
+                .stage(round, planned.getMark(), Optional.empty(), store.deadline());
+        var decide = Command.Decide.newBuilder().setRound(round.number());
+        unlessLost(() -> {
+            if (staged instanceof CommitResult.Staged && commit(number, Command.newBuilder().setDecide(decide)).getGranted()) {
+                applyAndFinish(entry, round.number());
+            }
+        });
     }
+
+    private void applyAndFinish(Entry entry, int round) {
+        InvocationNumber number = InvocationNumber.of(entry);
+        List<ObjectName> names = keysOf(entry).stream().map(ObjectName::parse).toList();
+        unlessLost(() -> {
+            var writes = store.commits().apply(number.round(round, entry.getRequest()), names, store.deadline());
+            var finish = Command.Finish.newBuilder().setRound(round);
+            names.forEach(name -> finish.addVersions(writes.getOrDefault(name, new WriteResult.Written(0, 0, "")).version()).addSizes(0));
+            unlessLost(() -> commit(number, Command.newBuilder().setFinish(finish)));
+        });
+    }
+
+    private static List<String> keysOf(Entry entry) {
+        return IntStream.range(0, WRITES).mapToObj(i -> entry.getRequest().getArguments() + "/" + i).toList();
+    }
+
 
     private void giveUp(InvocationNumber number) {
-        var close = Command.Close.newBuilder().setSequence(number.sequence()).setFault(TIMED_OUT);
-        Verdict closed = commit(number.home(), Command.newBuilder().setClose(close));
-        Entry entry = closed.getEntry();
-        if (entry.hasClosing()) {
-            unlessLost(() -> {
-                long version = entry.getIntents() == 0
-                        ? 0
-                        : versionOf(
-                                entry.getOpenKey(),
-                                WriteCommands.settle(number.write(entry.getIntents() - 1), closed.getMark()));
-                var fail =
-                        Command.Fail.newBuilder().setSequence(number.sequence()).setPreviousWriteVersion(version);
-                if (commit(number.home(), Command.newBuilder().setFail(fail)).getGranted()) {
-                    Request failed = entry.getRequest();
-                    entriesMade++;
-                    successors.add(InvocationIds.successorOf(
-                            failed.getId(), failed.getOrigin().getInheritance().getPredecessors() + 1));
-                }
-            });
-        }
+        var end = Command.End.newBuilder().setEnding(Ending.newBuilder().setFault(TIMED_OUT));
+        unlessLost(() -> commit(number, Command.newBuilder().setEnd(end)));
     }
 
-    private long versionOf(String key, dev.driftwood.store.wire.Command command) {
-        return shards.of(KeyHash.of(key))
-                .apply(OBJECTS, command, Applied.parser())
-                .getResult()
-                .getVersion();
+    private Verdict commit(InvocationNumber number, Command.Builder command) {
+        command.getAddresseeBuilder().setSeries(number.series()).setSequence(number.sequence());
+        return commit(number.home(), command);
     }
+
 
     private Verdict commit(KeyHash home, Command.Builder command) {
         return shards.of(home).apply(HOMES, command.build(), Verdict.parser());

@@ -29,13 +29,13 @@ import java.util.Set;
 import java.util.function.BiFunction;
 
 /** The real machines of the store, the outbox and the home, with tables in memory standing for each shard's log. */
-final class SimulatedShards {
-    static final ReplicatedMachine OBJECTS = new ObjectMachine(new ObjectHeat(() -> 0));
+public final class SimulatedShards {
+    public static final ReplicatedMachine OBJECTS = new ObjectMachine(new ObjectHeat(() -> 0));
     static final ReplicatedMachine OUTBOX = new OutboxMachine();
-    static final ReplicatedMachine HOMES = new HomeMachine();
-    private static final CommittedMembers ROSTER = new CommittedMembers(0, Set.of(new NodeId("s0", 1)), Set.of());
+    public static final ReplicatedMachine HOMES = new V37HomeMachine();
+    public static final CommittedMembers ROSTER = new CommittedMembers(0, Set.of(new NodeId("s0", 1)), Set.of());
 
-    static final class Shard implements Replica {
+    public static final class Shard implements Replica {
         private final ShardId id;
         private final MemoryTable tables;
         private HashRange range;
@@ -52,13 +52,13 @@ final class SimulatedShards {
             return new Shard(id, tables.copy(), range);
         }
 
-        <T> T apply(ReplicatedMachine machine, MessageLite command, Parser<T> result) {
+        public <T> T apply(ReplicatedMachine machine, MessageLite command, Parser<T> result) {
             index++;
             return parse(
                     result, machine.apply(command.toByteString(), new MachineTable(tables, machine.id()), context()));
         }
 
-        <T> T query(ReplicatedMachine machine, ByteString query, Parser<T> result) {
+        public <T> T query(ReplicatedMachine machine, ByteString query, Parser<T> result) {
             return parse(result, machine.query(query, tables.of(machine.id()), context()));
         }
 
@@ -129,18 +129,18 @@ final class SimulatedShards {
     private final List<Shard> shards =
             new ArrayList<>(List.of(new Shard(new ShardId(1), new MemoryTable(), HashRange.ALL)));
 
-    List<Shard> all() {
+    public List<Shard> all() {
         return List.copyOf(shards);
     }
 
-    Shard of(GroupRecipient to) {
+    public Shard of(GroupRecipient to) {
         return shards.stream()
                 .filter(shard -> to instanceof KeyHash key ? shard.range.contains(key) : shard.id.equals(to))
                 .findAny()
                 .orElseThrow();
     }
 
-    void split(Shard parent) {
+    public void split(Shard parent) {
         var child = new Shard(new ShardId(shards.size() + 1), parent.tables.copy(), parent.range.upperHalf());
         parent.range = parent.range.lowerHalf();
         shards.add(child);

@@ -13,7 +13,6 @@ import dev.driftwood.invocation.wire.Command;
 import dev.driftwood.invocation.wire.Ending;
 import dev.driftwood.invocation.wire.Entry;
 import dev.driftwood.invocation.wire.Fault;
-import dev.driftwood.invocation.wire.Intent;
 import dev.driftwood.invocation.wire.Request;
 import dev.driftwood.invocation.wire.Verdict;
 import dev.driftwood.replication.map.KeyHash;
@@ -133,7 +132,7 @@ class TriggerDispatcherTest {
     }
 
     @Test
-    void norDoInvocationsThatHaveWrittenAndWaitForAShardHoldUpOtherObjects() {
+    void norDoInvocationsThatWaitForAShardHoldUpOtherObjects() {
         IntStream.range(0, QueueCursor.MAX_RUNNING).forEach(key -> write("box/midway" + key, 1));
         write("box/fine", 1);
         onSend = (subscription, event) -> {
@@ -141,8 +140,7 @@ class TriggerDispatcherTest {
             if (event.getObject().equals("box/fine")) {
                 return succeed(entry);
             }
-            intend(entry.getSequence(), List.of("out/log"));
-            return giveUp(entry);
+            return block(entry, new ArrayList<>());
         };
         runFor(Duration.ofSeconds(10));
 
@@ -169,10 +167,7 @@ class TriggerDispatcherTest {
                 .as("a rival dispatcher's send is accepted")
                 .isFalse();
 
-        blocked.forEach(entry -> commit(Command.newBuilder()
-                .setFinish(Command.Finish.newBuilder()
-                        .setSequence(entry.getSequence())
-                        .setStep(1))));
+        blocked.forEach(this::succeed);
         onSend = (subscription, event) -> succeed(accept(subscription, event));
         runFor(Duration.ofSeconds(10));
 
@@ -190,7 +185,7 @@ class TriggerDispatcherTest {
     }
 
     private Result block(Entry entry, List<Entry> blocked) {
-        intend(entry.getSequence(), List.of("out/log"));
+        
         commit(Command.newBuilder().setBlock(Command.Block.newBuilder().setSequence(entry.getSequence())));
         blocked.add(entry);
         return Result.TAKEN;
@@ -243,7 +238,7 @@ class TriggerDispatcherTest {
     }
 
     @Test
-    void aFailureListsEveryWrite() {
+    void aFailureOfFormatV37ListsEveryWrite() {
         List<String> keys = IntStream.range(0, 2000).mapToObj(n -> "out/" + n).toList();
 
         DeliveryFailure failure = failureAfterWriting(keys);
@@ -253,7 +248,7 @@ class TriggerDispatcherTest {
     }
 
     @Test
-    void aFailureCountsTheWritesThatDoNotFitInAListing() {
+    void itCountsTheWritesThatDoNotFitInAListing() {
         DeliveryFailure failure = failureAfterWriting(Collections.nCopies(700, "out/" + "x".repeat(1000)));
 
         assertThat(failure.getUnlistedWrites()).isPositive().isEqualTo(700 - failure.getWritesCount());
@@ -265,8 +260,7 @@ class TriggerDispatcherTest {
             long sequence = accept(subscription, event).getSequence();
             intend(sequence, keys);
             commit(Command.newBuilder()
-                    .setFinish(Command.Finish.newBuilder()
-                            .setSequence(sequence)
+                    .setV37Finish(V37Finish.newBuilder().setSequence(sequence)
                             .setStep(keys.size())
                             .setPreviousWriteVersion(keys.size())
                             .setEnding(Ending.newBuilder()
@@ -289,72 +283,21 @@ class TriggerDispatcherTest {
         assertThat(backlog(1).getFailed()).isOne();
     }
 
-    @Test
-    void anInvocationThatHasWrittenFailsInTimeAndIsCarriedOnButNotForEver() {
-        Entry entry = acceptAndWrite(1);
-        assertThat(close(entry).hasClosing()).as("it is given no more time").isTrue();
 
-        int successors = 0;
-        for (long settled = 7; successors < 100 && backlog(1).getRunning() == 1; settled = 0) {
-            close(entry);
-            Entry failed = fail(entry, settled);
-            assertThat(failed.getEnding().getFault()).isEqualTo(TIMED_OUT);
-            assertThat(failed.getWritesList())
-                    .extracting(AppliedWrite::getVersion)
-                    .containsExactly(7L);
 
-            String next = InvocationIds.successorOf(entry.getRequest().getId(), successors + 1);
-            assertThat(find(next).hasEntry())
-                    .as("a successor that has not started")
-                    .isFalse();
-            commit(Command.newBuilder().setResume(Command.Resume.newBuilder().addSequences(entry.getSequence() + 1)));
-            entry = find(next).getEntry();
-            successors += entry.hasRequest() ? 1 : 0;
-        }
-        assertThat(successors).isEqualTo(12);
-        assertThat(report().getFailures(0).getFailure().getWritesList()).containsExactly("out/log");
-    }
-
-    @Test
-    void anInvocationThatSpentItsTimeOnWritesIsListedLikeAnyFailure() {
-        Entry entry = acceptAndWrite(300);
-        close(entry);
-        fail(entry, 300);
-
-        assertThat(backlog(1).getRunning()).isZero();
-        assertThat(report().getFailures(0).getFailure().getWritesCount()).isEqualTo(300);
-    }
-
-    private Entry acceptAndWrite(int writes) {
-        write("box/a", 1);
-        Entry entry = accept(
-                1,
-                Event.newBuilder().setSerial(1).setObject("box/a").setVersion(1).build());
-        intend(entry.getSequence(), Collections.nCopies(writes, "out/log"));
-        return entry;
-    }
 
     private void intend(long sequence, List<String> keys) {
         for (int step = 0; step < keys.size(); step++) {
-            var intent = Intent.newBuilder().setKey(keys.get(step)).setPreviousWriteVersion(step);
+            var intent = V37Intent.newBuilder().setKey(keys.get(step)).setPreviousWriteVersion(step);
             commit(Command.newBuilder()
-                    .setIntend(Command.Intend.newBuilder()
+                    .setV37Intend(V37Intend.newBuilder()
                             .setSequence(sequence)
                             .setStep(step)
                             .setIntent(intent)));
         }
     }
 
-    private Entry fail(Entry closing, long lastWriteVersion) {
-        return commit(Command.newBuilder()
-                .setFail(Command.Fail.newBuilder()
-                        .setSequence(closing.getSequence())
-                        .setPreviousWriteVersion(lastWriteVersion)));
-    }
 
-    private Verdict find(String id) {
-        return shard.query(HOMES, ByteString.copyFromUtf8(id), Verdict.parser());
-    }
 
     @Test
     void onlyTheNewestFailuresAreKeptAndTheRestAreCounted() {
@@ -414,22 +357,19 @@ class TriggerDispatcherTest {
     }
 
     private Result succeed(Entry entry) {
-        commit(Command.newBuilder().setFinish(Command.Finish.newBuilder().setSequence(entry.getSequence())));
-        return Result.TAKEN;
+        return end(entry, Ending.newBuilder());
     }
 
     private Result giveUp(Entry entry) {
-        close(entry);
-        commit(Command.newBuilder().setFail(Command.Fail.newBuilder().setSequence(entry.getSequence())));
+        return end(entry, Ending.newBuilder().setFault(TIMED_OUT));
+    }
+
+    private Result end(Entry entry, Ending.Builder ending) {
+        var addressee = Command.Addressee.newBuilder().setSeries(entry.getSeries()).setSequence(entry.getSequence());
+        commit(Command.newBuilder().setAddressee(addressee).setEnd(Command.End.newBuilder().setEnding(ending)));
         return Result.TAKEN;
     }
 
-    private Entry close(Entry entry) {
-        return commit(Command.newBuilder()
-                .setClose(Command.Close.newBuilder()
-                        .setSequence(entry.getSequence())
-                        .setFault(TIMED_OUT)));
-    }
 
     private Entry commit(Command.Builder command) {
         return shard.apply(HOMES, command.build(), Verdict.parser()).getEntry();

@@ -238,7 +238,7 @@ final class TriggerSimulation {
         }
     }
 
-    /** No write is made twice, and each version's writes are all made, unless it is listed as failed with those that were. */
+    /** No write is made twice, and each version's writes are all made, unless it is listed as failed and none was. */
     private void check() {
         for (Made made : triggers) {
             var query = OutboxQuery.newBuilder()
@@ -252,7 +252,7 @@ final class TriggerSimulation {
                     if (!failed.getFailure().getCode().isEmpty() && owed.remove(delivery)) {
                         assertThat(timesWritten(delivery, 0) + timesWritten(delivery, 1))
                                 .as("writes of the failed %s", delivery)
-                                .isEqualTo(failed.getFailure().getWritesCount());
+                                .isZero();
                     }
                 }
             }

@@ -1,0 +1,36 @@
+package dev.driftwood.invocation;
+
+/** Encodes changes for a store that has no buckets and no files. */
+public final class InlineEncoder implements WriteEncoder {
+    public static Change append(String key, String text) {
+        return new Change(ObjectName.parse(key), Optional.empty(), new Edit.Append(piecesOf(text)), 0);
+    }
+
+    public static List<Piece> piecesOf(String text) {
+        return List.of(new Piece.Bytes(ByteString.copyFromUtf8(text)));
+    }
+
+    /** For the entry that ends an invocation. */
+    public static ByteString commandFor(Change change) {
+        return Changes.newBuilder()
+                .addWrites(WriteCommands.change(change, List.of(), Instant.EPOCH))
+                .build()
+                .toByteString();
+    }
+
+    @Override
+    public Encoded encode(Change change, List<Long> causes, Deadline deadline) {
+        Write.Builder write = WriteCommands.change(change, causes, Instant.EPOCH);
+        return new Encoded() {
+            @Override
+            public Write.Builder write() {
+                return write;
+            }
+
+            @Override
+            public void adaptTo(Applied refusal, Deadline later) {
+                throw new StoreException.DiskFull("refused as " + refusal.getRefusal());
+            }
+        };
+    }
+}

@@ -1,0 +1,114 @@
+package dev.driftwood.invocation;
+
+import dev.driftwood.invocation.trigger.SimulatedShards.Shard;
+
+/** The real homes and the real store, on tables in memory and on one thread. Every command is applied at once. */
+public final class MemoryCluster implements GroupCalls, ShardPort {
+    public final VirtualClock clock = new VirtualClock(0);
+    public final HomeClient homes = new HomeClient(this, RecordRetention.DEFAULT, this::shardOf);
+
+    private final SimulatedShards shards;
+    private final RoundStates rounds = new RoundStates(homes, LookUps.breakerOfOneHealthyShard());
+    private IntConsumer beforeEachEntry = _ -> {};
+    private int entries;
+
+    public MemoryCluster() {
+        this(new SimulatedShards());
+    }
+
+    public MemoryCluster(SimulatedShards shards) {
+        this.shards = shards;
+    }
+
+    public Commits commits() {
+        return new Committer(this, new InlineEncoder(), rounds);
+    }
+
+    public Deadline deadline() {
+        return Deadline.after(clock, Duration.ofSeconds(10));
+    }
+
+    /** As a client reads it. It has no version if it is absent. */
+    public Version read(String key) {
+        return new RowResolver(this, rounds).look(ObjectName.parse(key), deadline()).getVersion();
+    }
+
+    /** Has each shard's leader review its invocations. Returns how many attempts they started, none of which runs. */
+    public int recoverFor(Duration time, Consumer<InvocationRecovery> beforeEachReview) {
+        var started = new AtomicInteger();
+        var runner = (InvocationRecovery.Runner) Proxy.newProxyInstance(
+                getClass().getClassLoader(), new Class<?>[] {InvocationRecovery.Runner.class}, (_, method, _) -> {
+                    started.addAndGet(method.getName().equals("start") ? 1 : 0);
+                    return method.getName().equals("admitRetry") ? true : Duration.ZERO;
+                });
+        var node = new InvocationRecovery.Surroundings(homes, new RoundRecovery(homes, commits(), clock), new V37Closing(homes, commits(), clock),
+                LookUps.breakerOfOneHealthyShard(), runner, Instant.EPOCH, Instant.EPOCH, _ -> {}, Runnable::run, clock::nanos);
+        Map<Shard, InvocationRecovery> leaders = new LinkedHashMap<>();
+        shards.all().forEach(shard -> leaders.put(shard, new InvocationRecovery((ShardId) shard.group(), node)));
+        for (Deadline end = Deadline.after(clock, time); end.pause(Duration.ofMillis(200)); ) {
+            leaders.forEach((shard, recovery) -> {
+                beforeEachReview.accept(recovery);
+                try {
+                    recovery.review(shard);
+                } catch (NotApplied e) {
+                    throw new AssertionError(e);
+                }
+            });
+        }
+        return started.get();
+    }
+
+    /** How many log entries all shards have had. */
+    public int entries() {
+        return entries;
+    }
+
+    /** The hook is told how many entries came before. Those that it causes itself do not call it. */
+    public void beforeEachEntry(IntConsumer hook) {
+        beforeEachEntry = hook;
+    }
+
+    @Override
+    public ByteString propose(GroupRecipient to, MachineId machine, ByteString command, Deadline deadline) {
+        var parsed = LedgerTable.parse(dev.driftwood.invocation.wire.Command.parser(), command);
+        countEntry();
+        return shards.of(to).apply(SimulatedShards.HOMES, parsed, Verdict.parser()).toByteString();
+    }
+
+    @Override
+    public ByteString query(GroupRecipient to, MachineId machine, ByteString query, Deadline deadline) {
+        return shards.of(to).read(machine, (view, context) -> SimulatedShards.HOMES.query(query, view, context));
+    }
+
+    @Override
+    public ShardId shardOf(KeyHash key) {
+        return (ShardId) shards.of(key).group();
+    }
+
+    @Override
+    public Applied propose(KeyHash key, dev.driftwood.store.wire.Command command, Deadline deadline) {
+        countEntry();
+        return shards.of(key).apply(SimulatedShards.OBJECTS, command, Applied.parser());
+    }
+
+    @Override
+    public Located locate(KeyHash key, Locate locate, Deadline deadline) {
+        return shards.of(key).query(SimulatedShards.OBJECTS, Query.newBuilder().setLocate(locate).build().toByteString(), Located.parser());
+    }
+
+    @Override
+    public <T, R> List<R> inParallel(List<T> items, Function<T, R> work) {
+        return items.stream().map(work).toList();
+    }
+
+    private void countEntry() {
+        IntConsumer hook = beforeEachEntry;
+        beforeEachEntry = _ -> {};
+        try {
+            hook.accept(entries);
+        } finally {
+            beforeEachEntry = hook;
+        }
+        entries++;
+    }
+}

@@ -1,0 +1,39 @@
+package dev.driftwood.invocation.commit;
+
+@Timeout(60)
+class CommitAdmissionTest {
+    private static final int SHARDS = CommitAdmission.MAX_RUNNING_COST;
+
+    private final CommitAdmission admission = new CommitAdmission();
+
+    @Test
+    void ofABurstOfLargeCommitsOneRunsSomeWaitInOrderAndTheRestAreRefused() throws InterruptedException {
+        CommitAdmission.Permit running = admission.admit(SHARDS, 0).orElseThrow();
+        Queue<Integer> began = new ConcurrentLinkedQueue<>();
+        List<Thread> waiting = IntStream.range(0, CommitAdmission.MAX_WAITING_COST / SHARDS)
+                .mapToObj(i -> startWaiting(() -> began.add(i)))
+                .toList();
+
+        assertThat(admission.admit(SHARDS, 0)).isEmpty();
+        assertThat(admission.admit(4, 4)).as("a small commit").isPresent();
+        assertThat(began).isEmpty();
+
+        running.close();
+        for (Thread thread : waiting) {
+            thread.join();
+        }
+        assertThat(List.copyOf(began)).hasSameSizeAs(waiting).isSorted();
+    }
+
+    private Thread startWaiting(Runnable commit) {
+        Thread thread = Thread.ofPlatform().daemon().start(() -> {
+            try (var _ = admission.admit(SHARDS, 0).orElseThrow()) {
+                commit.run();
+            }
+        });
+        while (thread.isAlive() && thread.getState() != Thread.State.TIMED_WAITING) {
+            Thread.onSpinWait();
+        }
+        return thread;
+    }
+}
