@@ -74,7 +74,7 @@ NATIVE(list) {
   return page;
 }
 
-// write(name, bytes, contentType, condition). Without a condition it gives nothing, so that it can share a commit.
+// write(name, bytes, contentType, condition). Without a condition it gives nothing, so that it needs no look-up.
 NATIVE(write_object) {
   const char *name = text_of(js, given[0]);
   dw_bytes data = bytes_of(js, given[1]);
@@ -100,6 +100,14 @@ NATIVE(append) {
   dw_info written = dw_append(name, data.bytes, data.length);
   JS_FreeCString(js, name);
   return info_of(js, written);
+}
+
+NATIVE(append_blind) {
+  const char *name = text_of(js, given[0]);
+  dw_bytes data = bytes_of(js, given[1]);
+  dw_append_blind(name, data.bytes, data.length);
+  JS_FreeCString(js, name);
+  return JS_UNDEFINED;
 }
 
 // delete(name, condition)
@@ -137,7 +145,16 @@ NATIVE(fork_tasks) {
 }
 
 const native OBJECT_NATIVES[] = {
-    {"open", open_object, 1}, {"describe", describe, 1},    {"read", read_range, 3},    {"close", close_object, 1},
-    {"stat", stat_object, 1}, {"list", list, 3},            {"write", write_object, 4}, {"append", append, 2},
-    {"fork", fork_tasks, 2},  {"delete", delete_object, 2}, {0},
+    {"open", open_object, 1},
+    {"describe", describe, 1},
+    {"read", read_range, 3},
+    {"close", close_object, 1},
+    {"stat", stat_object, 1},
+    {"list", list, 3},
+    {"write", write_object, 4},
+    {"append", append, 2},
+    {"appendBlind", append_blind, 2},
+    {"delete", delete_object, 2},
+    {"fork", fork_tasks, 2},
+    {0},
 };

@@ -66,7 +66,7 @@ DW_IMPORT(close) void dw_host_close(int descriptor);
 DW_IMPORT(list)
 size_t dw_host_list(const char *prefix, size_t prefix_length, const char *after, size_t after_length,
                     dw_entry *entries, size_t limit);
-/* These five return zero, DW_HOST_MISSING or DW_HOST_CONDITION_FAILED. */
+/* These five return zero, DW_HOST_MISSING or DW_HOST_CONDITION_FAILED. A write's `info` may be NULL. */
 DW_IMPORT(stat) int dw_host_stat(const char *key, size_t key_length, dw_info *info);
 DW_IMPORT(write)
 int dw_host_write(const char *key, size_t key_length, const void *bytes, size_t length, int64_t condition,
@@ -176,7 +176,10 @@ static inline size_t dw_list(const char *prefix, const char *after, dw_entry *en
   return dw_host_list(prefix, strlen(prefix), after, after ? strlen(after) : 0, entries, limit);
 }
 
-/* ---- Writing. Each call returns once the change is saved, and applies exactly once. ---- */
+/*
+ * ---- Writing. The function sees its own writes at once. Others see them all together once it has succeeded, and never
+ * if it fails. A version or a size that a call returns is true: if another writer comes first, the function is run again. ----
+ */
 
 /* Writes only if the condition holds. `written` may be NULL. */
 static inline bool dw_write_if(const char *key, const void *bytes, size_t length, int64_t condition, dw_info *written) {
@@ -208,9 +211,8 @@ static inline dw_info dw_write_typed(const char *key, const void *bytes, size_t 
 }
 
 /*
- * The cheapest way to write a result. It tells the function nothing, so the platform can save the object and end the
- * invocation in one commit. The write is saved before any later effect, and before the client hears the outcome.
- * `content_type` may be NULL.
+ * The cheapest way to write a result. It tells the function nothing, so it needs no look-up and never waits for another
+ * writer. The new version is in the invocation's record. `content_type` may be NULL.
  */
 static inline void dw_put(const char *key, const void *bytes, size_t length, const char *content_type) {
   if (content_type == NULL) {
@@ -220,7 +222,12 @@ static inline void dw_put(const char *key, const void *bytes, size_t length, con
   }
 }
 
-/* Creates the object if it is missing. */
+/* The same for an append, which creates the object if it is missing. Use it for a log that many write at once. */
+static inline void dw_append_blind(const char *key, const void *bytes, size_t length) {
+  dw_host_append(key, strlen(key), bytes, length, NULL);
+}
+
+/* Returns the new version and size, so the callers that append to one object take turns from here to their ends. */
 static inline dw_info dw_append(const char *key, const void *bytes, size_t length) {
   dw_info written;
   dw_host_append(key, strlen(key), bytes, length, &written);

@@ -14,8 +14,8 @@ int main(void) {
   buffer line = {0};
   buffer_append(&line, text, strlen(text));
   buffer_append(&line, "\n", 1);
-  dw_info written = dw_append(key, line.bytes, line.length);
+  dw_append_blind(key, line.bytes, line.length);
 
   dw_live_state_check(live);
-  printf("{\"version\": %lld, \"size\": %lld}", (long long)written.version, (long long)written.size);
+  printf("{\"appended\": %zu}", line.length);
 }

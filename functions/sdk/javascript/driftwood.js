@@ -140,6 +140,7 @@ export const driftwood = {
   list,
   write,
   append: (name, data) => storeOf(name).append(name, bytesOf(data)),
+  appendBlind: (name, data) => storeOf(name).appendBlind(name, bytesOf(data)),
   delete: (name, options) => storeOf(name).delete(name, conditionOf(requireOptions(options, "ifVersion").ifVersion)),
   fork,
   fail: (code, message = "") => host.fail(requireName(code, "the code"), requireString(message, "the message")),

@@ -43,6 +43,9 @@ export const scratch = {
     joined.set(bytes, before.length);
     return save(name, joined);
   },
+  appendBlind(name, bytes) {
+    scratch.append(name, bytes);
+  },
   delete(name, condition) {
     if (!meets(name, condition)) return false;
     files.delete(name);

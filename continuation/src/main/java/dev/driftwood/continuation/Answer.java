@@ -29,14 +29,15 @@ public sealed interface Answer {
             this(borrowed.byteSize(), (offset, into) -> into.copyFrom(borrowed.asSlice(offset, into.byteSize())));
         }
 
-        public Bytes followedBy(MemorySegment borrowed) {
-            return new Bytes(length + borrowed.byteSize(), (offset, into) -> {
+        public Bytes followedBy(Bytes next) {
+            return new Bytes(length + next.length, (offset, into) -> {
                 long fromFirst = Math.clamp(length - offset, 0, into.byteSize());
                 if (fromFirst > 0) {
                     source.copy(offset, into.asSlice(0, fromFirst));
                 }
-                MemorySegment rest = into.asSlice(fromFirst);
-                rest.copyFrom(borrowed.asSlice(Math.max(0, offset - length), rest.byteSize()));
+                if (fromFirst < into.byteSize()) {
+                    next.source.copy(Math.max(0, offset - length), into.asSlice(fromFirst));
+                }
             });
         }
 
@@ -63,7 +64,7 @@ public sealed interface Answer {
         public record Entry(String key, long version, long size) {}
     }
 
-    /** The version that the change made, and the object's whole size after it. */
+    /** The version that the change made, and the object's whole size after it. Both may be zero if it is blind. */
     record Written(long version, long size) implements Answer {}
 
     record ConditionFailed() implements Answer {}

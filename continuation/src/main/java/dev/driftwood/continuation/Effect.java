@@ -28,8 +28,8 @@ public sealed interface Effect {
     record Read(String key, long version, long offset, int length, long objectBytes) implements Effect {}
 
     /**
-     * Asks again for bytes that the function had already read, and that were left behind when it moved. This is no
-     * part of the function's history: answer it like its read, without recording it and without moving first.
+     * Asks again for bytes that the function had already read, and that were left behind when it moved. Answer it
+     * like its read, without moving first.
      */
     record Refetch(Read read) implements Effect {
         @Override
@@ -40,8 +40,8 @@ public sealed interface Effect {
 
     /**
      * The function is about to see something new of its inputs, so this is the last state that it has in common with runs
-     * that would see something else. Only a run that was {@linkplain Inputs#pausesAtLooks asked to} yields this, and it is
-     * no part of the function's history. Answer: {@link Answer.Proceed}.
+     * that would see something else. Only a run that was {@linkplain Inputs#pausesAtLooks asked to} yields this.
+     * Answer: {@link Answer.Proceed}.
      */
     record Look(InputQuery look) implements Effect {
         @Override
@@ -96,56 +96,45 @@ public sealed interface Effect {
     /** An effect that changes an object. Answer: written, or condition failed if it has a condition. */
     sealed interface Mutation extends Effect {
         /** What it writes, which for a delete is nothing. */
-        ByteString bytes();
+        default ByteString bytes() {
+            return ByteString.EMPTY;
+        }
+
+        default Condition condition() {
+            return new Condition.Always();
+        }
+
+        /**
+         * Whether the function will learn no number from the answer: none is returned to it, and no open file is pinned to the
+         * new version. So any {@link Answer.Written} will do.
+         */
+        default boolean isBlind() {
+            return true;
+        }
+
+        /** Whether the function may yet read what this replaces, as through a file that was unlinked while it was open. */
+        default boolean keepsReplaced() {
+            return false;
+        }
     }
 
-    /**
-     * @param contentType the media type that readers are told, or empty to have the key's extension decide
-     * @param isBlind whether the function will learn nothing from the answer but that the write was saved. It has no
-     *     condition, its version is not returned, and no open file is pinned to it. So any {@link Answer.Written} will do
-     * @param isSqlite whether it makes the lock of a SQLite database, or saves such a database between two transactions
-     */
+    /** @param contentType the media type that readers are told, or empty to have the key's extension decide */
     record Write(
             String key,
             ByteString bytes,
             Condition condition,
             Optional<String> contentType,
             boolean isBlind,
-            boolean isSqlite)
+            boolean keepsReplaced)
             implements Mutation {
-        public Write {
-            assert !isBlind || condition instanceof Condition.Always : "a condition's result is always seen";
-        }
-
-        /** SQLite locks a file by making the folder whose key is the file's and this. */
-        public static final String LOCK_SUFFIX = ".lock/";
-
-        public Write(String key, ByteString bytes, Condition condition, Optional<String> contentType, boolean isBlind) {
-            this(key, bytes, condition, contentType, isBlind, false);
-        }
-
         public Write(String key, ByteString bytes, Condition condition) {
-            this(key, bytes, condition, Optional.empty(), false);
-        }
-
-        public Write bySqlite(boolean isSo) {
-            return new Write(key, bytes, condition, contentType, isBlind, isSo);
-        }
-
-        /** Whether it is what {@code mkdir} writes for a folder that is named as SQLite names its locks. */
-        public boolean takesLock() {
-            return key.endsWith(LOCK_SUFFIX) && bytes.isEmpty() && condition instanceof Condition.IfAbsent;
+            this(key, bytes, condition, Optional.empty(), false, false);
         }
     }
 
     /** Creates the object if it is missing. */
-    record Append(String key, ByteString bytes) implements Mutation {}
+    record Append(String key, ByteString bytes, boolean isBlind) implements Mutation {}
 
-    /** Deleting what is missing is a write like any other, as it is in S3. */
-    record Delete(String key, Condition condition) implements Mutation {
-        @Override
-        public ByteString bytes() {
-            return ByteString.EMPTY;
-        }
-    }
+    /** Deleting what is missing succeeds, as it does in S3. */
+    record Delete(String key, Condition condition, boolean keepsReplaced) implements Mutation {}
 }

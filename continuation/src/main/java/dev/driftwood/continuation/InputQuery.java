@@ -34,7 +34,9 @@ public record InputQuery(Kind kind, String pointer) {
     /** What a run with these inputs would be told. */
     public Optional<ByteString> answerFor(Inputs inputs) {
         return kind == Kind.ENTROPY
-                ? Optional.of(ByteString.copyFromUtf8(inputs.seed() + " " + inputs.time()))
+                ? Optional.of(inputs.seed()
+                        .bytes()
+                        .concat(ByteString.copyFromUtf8(inputs.time().toString())))
                 : ArgumentQueries.answer(this, ByteString.copyFromUtf8(inputs.arguments()));
     }
 

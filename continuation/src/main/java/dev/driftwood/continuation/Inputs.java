@@ -10,8 +10,9 @@ import java.time.Instant;
  * @param time what its clock shows at the start
  * @param pausesAtLooks whether the run yields {@link Effect.Look}, which the function cannot notice
  */
-public record Inputs(String arguments, long seed, Instant time, boolean pausesAtLooks) {
+public record Inputs(String arguments, Seed seed, Instant time, boolean pausesAtLooks) {
+    /** For a run whose random bytes need not be secret. */
     public Inputs(String arguments, long seed, Instant time) {
-        this(arguments, seed, time, false);
+        this(arguments, Seed.predictable(seed), time, false);
     }
 }

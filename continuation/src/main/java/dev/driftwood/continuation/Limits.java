@@ -10,7 +10,7 @@ import java.time.Duration;
  */
 public record Limits(long memoryBytes, Duration cpu, int outputBytes, int writtenBytes, int effects) {
     public static final long MAX_MEMORY_BYTES = 512L << 20;
-    /** Short enough that a replay still ends within the time that is promised for an answer. */
+    /** Short enough that a second attempt still ends within the time that is promised for an answer. */
     public static final Duration MAX_CPU = Duration.ofSeconds(10);
 
     public static final int MAX_OUTPUT_BYTES = 16 << 20;

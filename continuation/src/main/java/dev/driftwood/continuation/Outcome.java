@@ -11,10 +11,9 @@ public sealed interface Outcome {
     /**
      * How one task of a {@linkplain Effect.Fork fork} succeeds.
      *
-     * @param reads which versions it has read, in a form that only its parent's run understands
      * @param stdout is not decoded, since another task may print the rest of its last character
      */
-    record Returned(ByteString result, ByteString reads, ByteString stdout, String stderr) implements Outcome {}
+    record Returned(ByteString result, ByteString stdout, String stderr) implements Outcome {}
 
     /**
      * The function's own fault: running it again with the same answers would fail again.
@@ -29,7 +28,7 @@ public sealed interface Outcome {
         /** One of its effects was answered with {@link Answer.Rejected}. */
         public static final String REJECTED = "rejected";
 
-        /** Someone else changed an object between its reading and its saving, or created it first. A new call may succeed. */
+        /** An object changed between its reading and its saving. A new call may succeed. */
         public static final String CONFLICT = "conflict";
 
         public static final String BAD_ARGUMENTS = "bad_arguments";

@@ -1,5 +1,6 @@
 package dev.driftwood.cli.author;
 
+import dev.driftwood.continuation.Seed;
 import dev.driftwood.continuation.Effect;
 import dev.driftwood.continuation.Inputs;
 import dev.driftwood.continuation.Limits;
@@ -58,9 +59,11 @@ public final class RunCommand implements Callable<Integer> {
             throw new LabException("the arguments must be a JSON object");
         }
         var files = new ObjectFolder(folder);
-        var inputs = new Inputs(arguments, ThreadLocalRandom.current().nextLong(), Instant.now());
+        var inputs = new Inputs(arguments, Seed.random(), Instant.now(), false);
         LocalRunner.Result result = LocalRunner.moving(load(), files.objects()).run(inputs, Limits.DEFAULT);
-        files.save(result.effects());
+        if (result.outcome() instanceof Outcome.Succeeded) {
+files.save(result.effects());
+}
         for (int i = 0; trace && i < result.effects().size(); i++) {
             System.err.printf(
                     "%,11d bytes  %s%n",

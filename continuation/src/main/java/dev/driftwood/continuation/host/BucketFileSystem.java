@@ -30,9 +30,6 @@ final class BucketFileSystem implements FileSystem {
     /** Far deeper than any tree that a program removes from the leaves up. */
     private static final int MAX_EMPTIED_FOLDERS = 64;
 
-    /** A file that is written without pause must still be removable, so after so many tries it goes in any version. */
-    private static final int MAX_CONDITIONAL_UNLINKS = 8;
-
     private final HostState environment;
 
     /** Folders that this run has removed something from. They go on existing for it, even if no key is left in them. */
@@ -99,25 +96,18 @@ final class BucketFileSystem implements FileSystem {
         if (!isKey(name)) {
             throw new Errno.Raised(isFolder(name) ? Errno.IS_DIRECTORY : Errno.NO_ENTRY);
         }
-        environment.locks.beforeRelease(name);
         Inode unsaved = environment.inodes.unsavedAt(name);
-        // It may be a lock that has not been created yet. Files that were closed under it need it to be.
-        environment.writeBehind.beforeEffect(unsaved);
-        // Nothing of a file that was created exclusively has reached the store, and what is there is not this file.
-        ObjectStatus object = unsaved != null && unsaved.isExclusive ? null : environment.lookUps.stat(name, unsaved);
-        if (object != null && !object.isSurelyMissing()) {
-            if (!tryDelete(name, object.ifPermitted())) {
-                environment.lookUps.noteOvertaken();
-                unlink(name);
-                return;
-            }
+        // A lock that has not been created yet must be, so that what was read under it is checked.
+        environment.writeBehind.beforeEffect(unsaved != null && unsaved.isExclusive ? null : unsaved);
+        ObjectStatus object = environment.lookUps.stat(name, unsaved);
+        if (!object.isSurelyMissing()) {
+            environment.effects.perform(environment.deletion(name, new Condition.Always()));
         } else if (unsaved == null) {
             // The C library's remove() goes on to rmdir only after this error, so it is worth a listing.
             throw new Errno.Raised(isFolder(name) ? Errno.IS_DIRECTORY : Errno.NO_ENTRY);
         }
-        unlinkFilesAt(name, object == null ? null : object.ifPermitted());
+        unlinkFilesAt(name, object.ifPermitted());
         keepParentOf(name);
-        environment.locks.noteDeleted(name);
     }
 
     @Override
@@ -129,10 +119,8 @@ final class BucketFileSystem implements FileSystem {
         // Some libraries make the deepest folder first, and go on to its parents only on this error.
         Errno.require(environment.lookUps.isBucket(name.substring(0, name.indexOf('/'))), Errno.NO_ENTRY);
         Errno.require(environment.lookUps.stat(name, null).ifPermitted() == null && !isFolder(name), Errno.EXISTS);
-        var marker = new Effect.Write(name + "/", ByteString.EMPTY, new Condition.IfAbsent())
-                .bySqlite(environment.locks.isOfDatabase(name + "/"));
-        Errno.require(environment.claims.create(marker.key(), 0, () -> marker) instanceof Answer.Written, Errno.EXISTS);
-        environment.locks.take(marker.key());
+        var marker = new Effect.Write(name + "/", ByteString.EMPTY, new Condition.IfAbsent());
+        Errno.require(environment.effects.perform(marker) instanceof Answer.Written, Errno.EXISTS);
     }
 
     @Override
@@ -143,8 +131,7 @@ final class BucketFileSystem implements FileSystem {
         FolderStatus folder = environment.lookUps.folder(name);
         Errno.require(!folder.hasEntries() && localNamesIn(name).isEmpty(), Errno.NOT_EMPTY);
         if (folder.markerVersion() > 0) {
-            environment.locks.beforeRelease(name + "/");
-            var delete = new Effect.Delete(name + "/", new Condition.IfVersion(folder.markerVersion()));
+            var delete = environment.deletion(name + "/", new Condition.IfVersion(folder.markerVersion()));
             Errno.require(environment.effects.perform(delete) instanceof Answer.Written, Errno.NO_ENTRY);
         } else if (!emptiedFolders.contains(name)) {
             // One that exists with neither a marker nor entries is a grant of the function's.
@@ -153,7 +140,6 @@ final class BucketFileSystem implements FileSystem {
         }
         emptiedFolders.remove(name);
         keepParentOf(name);
-        environment.locks.noteDeleted(name + "/");
     }
 
     /** A file that is in the store already is copied, and then deleted. Programs do that for a folder themselves. */
@@ -178,7 +164,6 @@ final class BucketFileSystem implements FileSystem {
         Errno.require(isKey(target.name()), Errno.IS_DIRECTORY);
         if (!name.equals(target.name())) {
             Errno.require(!isMadeFolder(target.name(), unsaved), Errno.IS_DIRECTORY);
-            environment.locks.beforeRelease(name);
             move(name, unsaved, old, target.name());
         }
     }
@@ -213,37 +198,17 @@ final class BucketFileSystem implements FileSystem {
     /** The key has been deleted or replaced. Descriptors that are open on it keep what they had. */
     void unlinkFilesAt(String key, Answer.@Nullable Found last) {
         environment.inodes.storedAt(key).forEach(inode -> environment.inodes.unlink(inode, last));
-        environment.descriptors.unlinkObjectsAt(key);
-        environment.reads.forget(key);
-    }
-
-    /** Only the version that was found is deleted, so of several programs that unlink one file, only one succeeds. */
-    private boolean tryDelete(String key, Answer.@Nullable Found found) {
-        environment.locks.beforeDeleting(key);
-        Optional<PinnedVersion> read = environment.reads.readUnderLock(key);
-        Condition condition = read.map(PinnedVersion::isCurrent)
-                .orElseGet(() -> found == null || environment.lookUps.timesOvertaken() >= MAX_CONDITIONAL_UNLINKS
-                        ? new Condition.Always()
-                        : new Condition.IfVersion(found.version()));
-        boolean isDeleted = environment.effects.perform(new Effect.Delete(key, condition)) instanceof Answer.Written;
-        if (!isDeleted && read.isPresent()) {
-            throw WriteBehind.conflict(key, "changed");
-        }
-        return isDeleted;
     }
 
     private void move(String name, @Nullable Inode unsaved, Answer.@Nullable Found old, String newKey) {
         pinFilesAt(newKey);
-        PinnedVersion oldObject = old == null ? null : new PinnedVersion(name, old.version(), old.size());
         Inode moved = unsaved != null ? unsaved : load(name, Objects.requireNonNull(old));
-        place(moved, newKey, oldObject);
+        place(moved, newKey, old == null ? null : name);
         // They were opened on versions that others have replaced. What they write from now on must still be saved.
         environment.descriptors.files().stream()
                 .filter(file ->
                         file.isWritable && environment.inodes.storedAt(name).contains(file.inode))
                 .forEach(file -> file.moveTo(moved));
-        environment.reads.rename(name, newKey);
-        environment.locks.release(name);
         unlinkFilesAt(name, old);
         keepParentOf(name);
     }
@@ -261,17 +226,15 @@ final class BucketFileSystem implements FileSystem {
         Answer.Bytes contents = found.size() == 0
                 ? new Answer.Bytes(MemorySegment.NULL)
                 : environment.effects.read(new PinnedVersion(key, found.version(), found.size()).read(0, found.size()));
-        environment.reads.noteCopied(new PinnedVersion(key, found.version(), found.size()));
         Inode inode = openVersion(key, found);
         inode.load(contents);
         return inode;
     }
 
-    private void place(Inode inode, String key, @Nullable PinnedVersion oldObject) {
-        PinnedVersion required = environment.reads.readUnderLock(key).orElse(null);
+    private void place(Inode inode, String key, @Nullable String oldKey) {
         unlinkFilesAt(key, null);
-        environment.inodes.renameIntoStore(inode, key, required);
-        environment.writeBehind.makeDueAfterRename(inode, oldObject);
+        environment.inodes.renameIntoStore(inode, key);
+        environment.writeBehind.makeDueAfterRename(inode, oldKey);
     }
 
     /** Modes "w" and "a" do not depend on what is there, so opening in them is no effect. */
@@ -285,9 +248,7 @@ final class BucketFileSystem implements FileSystem {
         if (mode.exclusive()) {
             Errno.require(environment.lookUps.stat(key, null).ifPermitted() == null, Errno.EXISTS);
             Errno.require(!isMadeFolder(key, null), Errno.EXISTS);
-            Inode created = create(key, Change.CREATED, mode);
-            environment.locks.take(key);
-            return created;
+            return create(key, Change.CREATED, mode);
         }
         ObjectStatus object =
                 mode.truncate() ? environment.lookUps.stat(key, null) : environment.lookUps.open(key, null);
@@ -315,15 +276,12 @@ final class BucketFileSystem implements FileSystem {
 
     private Inode create(String key, Change change, OpenMode mode) {
         environment.writeBehind.requireMayWrite();
-        if (change == Change.CREATED) {
-            environment.reads.forget(key);
-        }
+
         var now = environment.entropy.stamp();
         return environment.inodes.add(InodeState.newBuilder()
                 .setName(key)
                 .setChange(change)
                 .setExclusive(mode.exclusive())
-                .setLocksAtChange(environment.locks.taken())
                 .setPinned(change == Change.CREATED)
                 .setModified(now)
                 .setAccessed(now)

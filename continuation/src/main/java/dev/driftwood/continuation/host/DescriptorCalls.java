@@ -108,7 +108,6 @@ final class DescriptorCalls {
         Descriptor descriptor = environment.descriptors.get(call.i32(0));
         if (descriptor instanceof OpenFile file) {
             environment.writeBehind.makeDue(file.inode);
-            file.inode.isSettled = true;
         }
         return descriptor instanceof Stream ? Errno.INVALID : Errno.SUCCESS;
     }

@@ -5,12 +5,10 @@ import dev.driftwood.continuation.host.Descriptor.Stream;
 import dev.driftwood.continuation.wire.DirectoryState;
 import dev.driftwood.continuation.wire.ObjectRange;
 import dev.driftwood.continuation.wire.OpenDescriptor;
-import dev.driftwood.continuation.wire.OpenDescriptor.Since;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
-import java.util.function.UnaryOperator;
 
 /** A function's open descriptors, by number. */
 final class Descriptors {
@@ -49,7 +47,7 @@ final class Descriptors {
                                     environment.inodes.atIndex(
                                             descriptor.getFile().getInode()),
                                     descriptor.getFile());
-                        case OBJECT -> object(descriptor.getObject(), descriptor.getSince());
+                        case OBJECT -> object(descriptor.getObject());
                         case DIRECTORY -> new Directory(descriptor.getDirectory(), environment.reservation);
                         case STREAM, KIND_NOT_SET -> stream(descriptor.getStream());
                     });
@@ -81,7 +79,7 @@ final class Descriptors {
         return open.get(number) instanceof OpenObject object ? Optional.of(object) : Optional.empty();
     }
 
-    List<OpenObject> objects() {
+    private List<OpenObject> objects() {
         return open.values().stream()
                 .filter(OpenObject.class::isInstance)
                 .map(OpenObject.class::cast)
@@ -97,22 +95,10 @@ final class Descriptors {
     }
 
     void repinObjects(PinnedVersion written) {
-        replaceObjects(object -> object.pin().key().equals(written.key()) ? new OpenObject(written) : object);
-    }
-
-    void unlinkObjectsAt(String key) {
-        replaceObjects(
-                object -> object.pin().key().equals(key) ? new OpenObject(object.pin(), Since.UNLINKED) : object);
-    }
-
-    void noteLockTaken() {
-        files().forEach(OpenFile::settlePosition);
-        replaceObjects(
-                object -> object.since() == Since.NOTHING ? new OpenObject(object.pin(), Since.LOCK_TAKEN) : object);
-    }
-
-    private void replaceObjects(UnaryOperator<OpenObject> change) {
-        open.replaceAll((_, descriptor) -> descriptor instanceof OpenObject object ? change.apply(object) : descriptor);
+        open.replaceAll((_, descriptor) ->
+                descriptor instanceof OpenObject(var pin) && pin.key().equals(written.key())
+                        ? new OpenObject(written)
+                        : descriptor);
     }
 
     boolean mayWrite(Inode inode) {
@@ -197,10 +183,9 @@ final class Descriptors {
             case OpenFile file ->
                 wire.setFile(file.toWire().setInode(environment.inodes.indexOf(file.inode)))
                         .build();
-            case OpenObject(var pin, var since) ->
-                wire.setObject(PinnedVersion.toWire(pin.read(0, 0)))
-                        .setSince(since)
-                        .build();
+            case OpenObject(var pin) ->
+                wire.setObject(PinnedVersion.toWire(pin.read(0, 0))).build();
+
             case Directory directory -> wire.setDirectory(directory.toWire()).build();
             case Stream stream -> streamToWire(stream);
         };
@@ -210,9 +195,9 @@ final class Descriptors {
         return OpenDescriptor.newBuilder().setStream(STREAMS.indexOf(stream)).build();
     }
 
-    private static OpenObject object(ObjectRange wire, Since since) {
-        HostState.requireSound(wire.getObjectBytes() >= 0 && since != Since.UNRECOGNIZED, "an open object");
-        return new OpenObject(new PinnedVersion(wire.getKey(), wire.getVersion(), wire.getObjectBytes()), since);
+    private static OpenObject object(ObjectRange wire) {
+        HostState.requireSound(wire.getObjectBytes() >= 0, "an open object");
+        return new OpenObject(new PinnedVersion(wire.getKey(), wire.getVersion(), wire.getObjectBytes()));
     }
 
     private static Stream stream(int number) {

@@ -31,8 +31,6 @@ final class ForkCalls {
         }
         Struct lengths = environment.memory.struct(call.u32(1), call.u32(0) * Integer.BYTES);
         environment.writeBehind.beforeEffect(null);
-        environment.inodes.stored().forEach(inode -> inode.suspectIfPinnedBeforeLock(environment));
-        environment.descriptors.objects().forEach(object -> object.suspectIfPinnedBeforeLock(environment));
         environment.joined.free();
         Answer answer = environment.effects.perform(new Effect.Fork(call.i32(0)));
         if (answer instanceof Answer.Task task) {
@@ -51,9 +49,6 @@ final class ForkCalls {
             lengths.put32(at, join(environment, task));
             at += Integer.BYTES;
         }
-        environment.reads.addThoseOfTasks(tasks.stream()
-                .map(task -> ((Outcome.Returned) task.outcome()).reads())
-                .toList());
         return IN_THE_PARENT;
     }
 
@@ -62,7 +57,7 @@ final class ForkCalls {
         environment.effects.countTasks(task.usage().effects());
         task.usage().looks().forEach(environment.looks::note);
         return switch (task.outcome()) {
-            case Outcome.Returned(var result, var _, var stdout, var _) -> {
+            case Outcome.Returned(var result, var stdout, var _) -> {
                 if (result.size() > Effect.Fork.MAX_BYTES_OF_ALL_RESULTS - environment.joined.size()) {
                     throw tooLarge("its tasks return", Effect.Fork.MAX_BYTES_OF_ALL_RESULTS);
                 }

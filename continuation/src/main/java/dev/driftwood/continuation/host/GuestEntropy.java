@@ -1,12 +1,17 @@
 package dev.driftwood.continuation.host;
 
-import static java.lang.foreign.ValueLayout.JAVA_LONG_UNALIGNED;
-
+import com.google.protobuf.ByteString;
 import dev.driftwood.continuation.InputQuery;
+import dev.driftwood.continuation.Seed;
 import dev.driftwood.continuation.wire.FileTime;
 import dev.driftwood.continuation.wire.OwnedValues;
 import java.lang.foreign.MemorySegment;
+import java.nio.ByteBuffer;
+import java.security.GeneralSecurityException;
 import java.time.Duration;
+import javax.crypto.Cipher;
+import javax.crypto.spec.ChaCha20ParameterSpec;
+import javax.crypto.spec.SecretKeySpec;
 
 /** A function's time and randomness, which follow from its inputs and from how often it has asked. */
 final class GuestEntropy {
@@ -16,21 +21,27 @@ final class GuestEntropy {
     /** Sleeping moves the clock no further than this, so that it never wraps around. */
     private static final long MAX_ELAPSED_NANOS = Duration.ofDays(36_500).toNanos();
 
+    private static final int NONCE_BYTES = 12;
+    private static final int CHUNK_BYTES = 4096;
+
     private final InputAccessLog looks;
-    private long randomState;
+    private Seed seed;
+    private long draws;
     private long clockNanos;
     private long elapsedNanos;
 
     GuestEntropy(OwnedValues owned, InputAccessLog looks) {
         this.looks = looks;
-        randomState = owned.getRandomState();
+        seed = new Seed(owned.getSeed());
+        draws = owned.getDraws();
         clockNanos = owned.getClockNanos();
         elapsedNanos = owned.getElapsedNanos();
     }
 
     OwnedValues.Builder toWire() {
         return OwnedValues.newBuilder()
-                .setRandomState(randomState)
+                .setSeed(seed.bytes())
+                .setDraws(draws)
                 .setClockNanos(clockNanos)
                 .setElapsedNanos(elapsedNanos);
     }
@@ -39,10 +50,10 @@ final class GuestEntropy {
      * Each task of each fork draws its own numbers. The parent's state stays as it is, because a parent that has drawn
      * nothing may be given another seed.
      *
-     * @param fork which of the parent's effects the fork is
+     * @param fork which of the parent's effects the fork is, counting from 1
      */
     void branch(int fork, int task) {
-        randomState = mix(randomState ^ mix((long) fork << Integer.SIZE | task));
+        seed = new Seed(ByteString.copyFrom(keystream(fork, task).update(new byte[Seed.BYTES])));
     }
 
     long now() {
@@ -77,25 +88,26 @@ final class GuestEntropy {
 
     void fill(MemorySegment target) {
         looks.note(InputQuery.ENTROPY);
-        long wholeWords = target.byteSize() / Long.BYTES;
-        for (long i = 0; i < wholeWords; i++) {
-            target.setAtIndex(JAVA_LONG_UNALIGNED, i, nextWord());
-        }
-        MemorySegment rest = target.asSlice(wholeWords * Long.BYTES);
-        if (rest.byteSize() > 0) {
-            rest.copyFrom(MemorySegment.ofArray(new long[] {nextWord()}).asSlice(0, rest.byteSize()));
+        Cipher stream = keystream(0, draws++);
+        for (long at = 0; at < target.byteSize(); at += CHUNK_BYTES) {
+            var zeros = new byte[(int) Math.min(CHUNK_BYTES, target.byteSize() - at)];
+            target.asSlice(at).copyFrom(MemorySegment.ofArray(stream.update(zeros)));
         }
     }
 
-    /** SplitMix64, written out because its state must travel and its output must never change with the JDK. */
-    private long nextWord() {
-        randomState += 0x9E37_79B9_7F4A_7C15L;
-        return mix(randomState);
-    }
-
-    private static long mix(long state) {
-        long word = (state ^ (state >>> 30)) * 0xBF58_476D_1CE4_E5B9L;
-        word = (word ^ (word >>> 27)) * 0x94D0_49BB_1331_11EBL;
-        return word ^ (word >>> 31);
+    /** ChaCha20 under the seed. Each draw and each task has a nonce of its own, so no stream says anything about another. */
+    private Cipher keystream(int fork, long number) {
+        byte[] nonce =
+                ByteBuffer.allocate(NONCE_BYTES).putInt(fork).putLong(number).array();
+        try {
+            Cipher cipher = Cipher.getInstance("ChaCha20");
+            cipher.init(
+                    Cipher.ENCRYPT_MODE,
+                    new SecretKeySpec(seed.bytes().toByteArray(), "ChaCha20"),
+                    new ChaCha20ParameterSpec(nonce, 0));
+            return cipher;
+        } catch (GeneralSecurityException e) {
+            throw new AssertionError("every JDK has ChaCha20", e);
+        }
     }
 }

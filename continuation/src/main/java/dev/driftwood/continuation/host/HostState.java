@@ -2,6 +2,7 @@ package dev.driftwood.continuation.host;
 
 import com.google.protobuf.ByteString;
 import dev.driftwood.continuation.Answer;
+import dev.driftwood.continuation.Condition;
 import dev.driftwood.continuation.Effect;
 import dev.driftwood.continuation.InputQuery;
 import dev.driftwood.continuation.Inputs;
@@ -12,14 +13,12 @@ import dev.driftwood.continuation.ResourceUsage;
 import dev.driftwood.continuation.host.HostCallInterruption.Failure;
 import dev.driftwood.continuation.memory.GuestMemorySlot;
 import dev.driftwood.continuation.memory.MemoryReservation;
-import dev.driftwood.continuation.wire.FailureState;
 import dev.driftwood.continuation.wire.OwnedValues;
 import dev.driftwood.continuation.wire.ViewReference;
 import java.lang.foreign.MemorySegment;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /** The values that one run owns outside its memory: all that its host calls can see or change. */
 public final class HostState {
@@ -27,18 +26,12 @@ public final class HostState {
     /** These belong to the image, and do not travel. */
     final List<EmbeddedResource> resources;
 
-    final SqliteCode sqlite;
-
     final MemoryReservation reservation;
     final GuestMemory memory;
     final EffectSuspender effects;
     final Inodes inodes;
     final Descriptors descriptors;
     final WriteBehind writeBehind;
-    final Claims claims;
-    final Locks locks;
-    final ReadSet reads;
-    final StaleReads staleReads;
     final NameLookUps lookUps;
     final PathResolver namespace;
     final ProcessInputs process;
@@ -52,14 +45,11 @@ public final class HostState {
     private final OutputBuffer stdout;
     private final OutputBuffer stderr;
 
-    private @Nullable FailureState failure;
-
     /** Throws {@link IllegalArgumentException} for values that no run could have had. */
     public HostState(
             OwnedValues owned,
             List<ViewReference> views,
             List<EmbeddedResource> resources,
-            SqliteCode sqlite,
             Limits limits,
             GuestMemorySlot slot,
             MemoryReservation reservation) {
@@ -71,7 +61,6 @@ public final class HostState {
         reservation.takeOnHeap(owned.getArguments().size());
         this.arguments = owned.getArguments();
         this.resources = resources;
-        this.sqlite = sqlite;
         this.reservation = reservation;
         this.effects = new EffectSuspender(
                 limits, reservation, owned.getEffects(), owned.getWrittenBytes(), owned.getIsTask());
@@ -80,16 +69,11 @@ public final class HostState {
         this.inodes = new Inodes(this, owned.getInodesList());
         this.descriptors = new Descriptors(this, owned.getDescriptorsMap());
         this.writeBehind = new WriteBehind(this, owned.getWriteBehind());
-        this.claims = new Claims(effects, owned.getClaim());
-        this.locks = new Locks(this, owned.getLocks());
-        this.reads = new ReadSet(this, owned.getReadsList());
-        this.staleReads = new StaleReads(this, owned.getStaleReads());
         this.lookUps = new NameLookUps(this, owned.getLookUpsList());
         this.namespace = new PathResolver(this, owned.getNamespace());
         this.process = new ProcessInputs(arguments, looks, owned.getStdinPosition());
-        this.failure = owned.hasFailure() ? owned.getFailure() : null;
         this.readAhead = new ReadAhead(effects, reservation, slot, owned.getWindowsList());
-        this.views = new MappedObjectViews(slot, effects, reservation, views);
+        this.views = new MappedObjectViews(slot, effects, reservation, views, owned.getMayHaveMappedAWrite());
         this.memory = new GuestMemory(slot, this.views);
         this.entropy = new GuestEntropy(owned, looks);
         this.stdout = new OutputBuffer(reservation, owned.getStdout());
@@ -111,29 +95,24 @@ public final class HostState {
     /** Replaces all that the values hold of a run's inputs. The run must not have drawn a random byte. */
     public static void setInputs(OwnedValues.Builder owned, Inputs inputs) {
         owned.setArguments(ByteString.copyFromUtf8(inputs.arguments()))
-                .setRandomState(inputs.seed())
+                .setSeed(inputs.seed().bytes())
                 .setClockNanos(Instant.EPOCH.until(inputs.time()).toNanos() + owned.getElapsedNanos());
     }
 
     public OwnedValues capture() {
         OwnedValues.Builder owned = looks.addTo(entropy.toWire());
-        if (failure != null) {
-            owned.setFailure(failure);
-        }
+
         return owned.setArguments(arguments)
                 .setStdinPosition(process.inputPosition())
                 .addAllInodes(inodes.toWire())
                 .setWriteBehind(writeBehind.toWire())
-                .setClaim(claims.toWire())
-                .setLocks(locks.toWire())
-                .addAllReads(reads.toWire())
-                .setStaleReads(staleReads.toWire())
                 .setNamespace(namespace.toWire())
                 .addAllLookUps(lookUps.toWire())
                 .setStdout(stdout.copy())
                 .setStderr(stderr.copy())
                 .putAllDescriptors(descriptors.toWire())
                 .addAllWindows(readAhead.toWire())
+                .setMayHaveMappedAWrite(views.mayHaveMappedAWrite())
                 .setIsTask(effects.isTask())
                 .setJoined(joined.copy())
                 .setEffects(effects.performed())
@@ -187,58 +166,37 @@ public final class HostState {
         effects.requireAnswerTaken();
     }
 
-    /** The function has failed. The guest's stack will be shown after what it logged. */
-    public void recordFailure(Failure why, String guestStack) {
-        failure = FailureState.newBuilder()
-                .setCode(why.code())
-                .setMessage(String.valueOf(why.getMessage()))
-                .setGuestStack(guestStack)
-                .build();
+    /** Nothing is saved after a failure. The guest's stack is shown after what it logged. */
+    public Outcome fail(Failure why, String guestStack) {
+        String logged = stderr.text();
+        boolean midLine = !guestStack.isEmpty() && !logged.isEmpty() && !logged.endsWith("\n");
+        return new Failed(why.code(), String.valueOf(why.getMessage()), logged + (midLine ? "\n" : "") + guestStack);
     }
 
-    /**
-     * Saves what must be saved now that the function has ended, and suspends like a host call to do so. After a success
-     * that is every file, as for any process. After a failure it is only a file that had been closed or synced.
-     */
+    /** Saves every file, as the end of any process would, and suspends like a host call to do so. */
     public Outcome finish() {
-        if (effects.isTask() && failure == null) {
-            recordFailure(new Failure(Failed.EXIT, "a task exited instead of returning its result"), "");
+        if (effects.isTask()) {
+            return fail(new Failure(Failed.EXIT, "a task exited instead of returning its result"), "");
         }
         try {
             writeBehind.continueFlush();
-            if (failure == null) {
-                writeBehind.saveEverything();
-            } else {
-                writeBehind.beforeRead();
-            }
+            writeBehind.saveEverything();
         } catch (Failure unsaved) {
-            // The save comes before the function's own failure in program order, so it is the one to report.
-            recordFailure(unsaved, "");
+            return fail(unsaved, "");
         }
-        return outcome();
+        return new Outcome.Succeeded(stdout.text(), stderr.text());
     }
 
     /** What a task prints is added to what its parent has printed already. */
     void becomeTask(int index) {
         entropy.branch(effects.performed(), index);
         effects.becomeTask();
-        reads.becomeTask();
         stdout.free();
         stderr.free();
     }
 
     Outcome.Returned returning(ByteString result) {
-        return new Outcome.Returned(result, reads.forTheParent(), stdout.copy(), stderr.text());
-    }
-
-    private Outcome outcome() {
-        String logged = stderr.text();
-        if (failure == null) {
-            return new Outcome.Succeeded(stdout.text(), logged);
-        }
-        String stack = failure.getGuestStack();
-        boolean midLine = !stack.isEmpty() && !logged.isEmpty() && !logged.endsWith("\n");
-        return new Failed(failure.getCode(), failure.getMessage(), logged + (midLine ? "\n" : "") + stack);
+        return new Outcome.Returned(result, stdout.copy(), stderr.text());
     }
 
     /** Its memory and its scratch files share one limit. */
@@ -266,6 +224,16 @@ public final class HostState {
     /** Whether anything would be pinned to a new version of the key, and so let the function see which that is. */
     boolean hasOpen(String key) {
         return descriptors.hasObjectOpen(key) || !inodes.storedAt(key).isEmpty();
+    }
+
+    /** Whether the function could still read the key's present version once a write has moved its open files on. */
+    boolean keepsVersionOf(String key) {
+        return views.mayHaveMappedAWrite() || inodes.hasUnlinkedAt(key);
+    }
+
+    /** Files that are open on the key keep what they had. */
+    Effect.Delete deletion(String key, Condition condition) {
+        return new Effect.Delete(key, condition, hasOpen(key) || keepsVersionOf(key));
     }
 
     void print(MemorySegment bytes) {

@@ -1,6 +1,5 @@
 package dev.driftwood.continuation.host;
 
-import com.google.protobuf.ByteString;
 import dev.driftwood.continuation.Answer;
 import dev.driftwood.continuation.Condition;
 import dev.driftwood.continuation.Effect;
@@ -34,18 +33,6 @@ final class Inode {
     /** It was created with {@code O_EXCL}, and the store does not know yet. */
     boolean isExclusive;
 
-    /** How many locks the run had {@linkplain Locks#taken taken} when it last changed this. */
-    int locksAtChange;
-
-    /** The run has seen SQLite's header in it, or SQLite has looked for one while it was empty. */
-    boolean isDatabase;
-
-    /** Since its last change it has been synced, or its own lock is being released. SQLite does neither in mid-transaction. */
-    boolean isSettled;
-
-    /** It is an edit of a missing object, and saving it has shown that there is one now. */
-    boolean wasCreatedMeanwhile;
-
     FileTime modified;
     FileTime accessed;
 
@@ -55,14 +42,8 @@ final class Inode {
     /** Null if the object must be looked up before it is used. */
     private @Nullable PinnedVersion pin;
 
-    /** A lock has been taken since it was pinned, so its version may be older than what the lock protects. */
-    private boolean wasPinnedBeforeLock;
-
     /** The object's size when this file was first pinned, not counting what had been appended here by then. */
     private long firstSize;
-
-    /** The version that the run had read when it began to replace the file, or zero. */
-    private long replacedVersion;
 
     Inode(InodeState state, MemoryReservation reservation) {
         scratchNumber = state.getScratchNumber();
@@ -74,12 +55,6 @@ final class Inode {
         accessed = state.getAccessed();
         change = state.getChange();
         firstSize = state.getFirstSize();
-        isDatabase = state.getDatabase();
-        isSettled = state.getSettled();
-        wasCreatedMeanwhile = state.getCreatedMeanwhile();
-        locksAtChange = state.getLocksAtChange();
-        replacedVersion = state.getReplacedVersion();
-        wasPinnedBeforeLock = state.getPinnedBeforeLock();
         pin = state.getPinned() ? new PinnedVersion(name, state.getVersion(), state.getSize()) : null;
         HostState.requireSound(
                 state.getSize() >= 0
@@ -104,12 +79,6 @@ final class Inode {
                 .setAccessed(accessed)
                 .setChange(change)
                 .setFirstSize(firstSize)
-                .setDatabase(isDatabase)
-                .setSettled(isSettled)
-                .setCreatedMeanwhile(wasCreatedMeanwhile)
-                .setLocksAtChange(locksAtChange)
-                .setReplacedVersion(replacedVersion)
-                .setPinnedBeforeLock(wasPinnedBeforeLock)
                 .setDraft(draft.copy());
         if (pin != null) {
             state.setPinned(true).setVersion(pin.version()).setSize(pin.size());
@@ -145,28 +114,6 @@ final class Inode {
         return pin == null && change == Change.APPENDED;
     }
 
-    /** Whether it will be saved only if nobody else has written it. */
-    boolean isEdited() {
-        return change == Change.EDITED;
-    }
-
-    boolean isEditOfAnObject() {
-        return isEdited() && Objects.requireNonNull(pin).version() > 0;
-    }
-
-    boolean isEditOfNothing() {
-        return isEdited() && !isExclusive && !isEditOfAnObject();
-    }
-
-    /** It was an edit of nothing, and becomes one of that version, which is empty. */
-    void editEmpty(long version) {
-        pin = new PinnedVersion(name, version, 0);
-    }
-
-    boolean isAppending() {
-        return change == Change.APPENDED;
-    }
-
     long firstSize() {
         return firstSize;
     }
@@ -189,9 +136,7 @@ final class Inode {
     }
 
     long size(HostState environment) {
-        long storedBytes = isWhole() ? 0 : pin(environment).size();
-        noteRead(environment, 0, 0);
-        return storedBytes + draft.size();
+        return (isWhole() ? 0 : pin(environment).size()) + draft.size();
     }
 
     /** The bytes, fewer only at the end. Copy them before the next call. */
@@ -200,15 +145,12 @@ final class Inode {
         long from = Math.clamp(offset - draftStart, 0, draft.size());
         long storedBytes = Math.clamp(draftStart - offset, 0, length);
         MemorySegment drafted = draft.contents().asSlice(from, Math.min(length - storedBytes, draft.size() - from));
-        noteRead(environment, offset, length);
         if (storedBytes == 0) {
-            isDatabase |= draftStart + draft.size() == 0 && environment.sqlite.opensByReading(offset, length);
             return new Answer.Bytes(drafted);
         }
         environment.writeBehind.beforeRead();
         Answer.Bytes stored = environment.readAhead.read(pin(environment), offset, storedBytes);
-        isDatabase |= offset == 0 && SqliteHeader.begins(stored);
-        return drafted.byteSize() == 0 ? stored : stored.followedBy(drafted);
+        return drafted.byteSize() == 0 ? stored : stored.followedBy(new Answer.Bytes(drafted));
     }
 
     void write(HostState environment, long offset, List<MemorySegment> pieces, long length) {
@@ -235,7 +177,7 @@ final class Inode {
     void resize(HostState environment, long size) {
         beginEditing(environment, size, size);
         draft.resize(size);
-        noteChange(environment);
+        modified = environment.entropy.stamp();
     }
 
     /** As {@code O_TRUNC} does. */
@@ -243,27 +185,9 @@ final class Inode {
         if (isAppendingBlindly() && draft.size() > 0) {
             pin(environment);
         }
-        Optional<PinnedVersion> required = isScratch() ? Optional.empty() : environment.reads.readUnderLock(name);
         draft.free();
-        if (required.isPresent()) {
-            change = Change.EDITED;
-            pin = required.get();
-            wasPinnedBeforeLock = false;
-        } else {
-            replacedVersion = change == Change.REPLACED ? replacedVersion : environment.reads.versionRead(name);
-            change = Change.REPLACED;
-            environment.reads.forget(name);
-        }
-        noteChange(environment);
-    }
-
-    /** If the run had read the file that this replaces, the save becomes conditional on that version. */
-    void replaceOnlyWhatWasRead() {
-        if (change == Change.REPLACED && replacedVersion > 0) {
-            change = Change.EDITED;
-            pin = new PinnedVersion(name, replacedVersion, 0);
-            wasPinnedBeforeLock = false;
-        }
+        change = Change.REPLACED;
+        modified = environment.entropy.stamp();
     }
 
     /** Makes the draft these bytes, which are all of the version that it reads. */
@@ -274,23 +198,13 @@ final class Inode {
         change = Change.EDITED;
     }
 
-    /** The draft must be all that it holds. It replaces the required version, or else any. */
-    void moveToStore(String key, @Nullable PinnedVersion required) {
+    /** The draft must be all that it holds. */
+    void moveToStore(String key) {
         scratchNumber = 0;
         name = key;
-        change = required == null ? Change.REPLACED : Change.EDITED;
+        change = Change.REPLACED;
         isExclusive = false;
-        pin = required;
-        replacedVersion = 0;
-        wasPinnedBeforeLock = false;
-    }
-
-    /** If it is open for writing and reads from the store, its next use looks the object up again. */
-    void noteLockTaken(boolean isWritable) {
-        if (isWritable && !isExclusive && !isWhole()) {
-            pin = null;
-        }
-        wasPinnedBeforeLock = pin != null && !isExclusive && !isWhole();
+        pin = null;
     }
 
     void pinTo(Answer.Found found) {
@@ -317,25 +231,23 @@ final class Inode {
     void repin(PinnedVersion written) {
         if (change != Change.EDITED) {
             setPin(written);
-            replacedVersion = 0;
             change = onlyNeedsToExist() ? Change.NONE : change;
         }
     }
 
-    /** The effect that saves it. Building it copies the draft. It is unseen if nothing will be pinned to its result. */
-    Effect.Mutation mutation(boolean isUnseen, boolean mayOnlyCreate) {
-        ByteString bytes = draft.copy();
-        if (isExclusive || mayOnlyCreate || change == Change.CREATED) {
-            return new Effect.Write(name, bytes, new Condition.IfAbsent());
+    /** The effect that saves it. Building it copies the draft. It is blind if nothing will be pinned to its result. */
+    Effect.Mutation mutation(boolean isBlind, boolean keepsReplaced) {
+        assert change != Change.NONE : name + " has nothing to save";
+        if (change == Change.APPENDED && !isExclusive) {
+            return new Effect.Append(name, draft.copy(), isBlind);
         }
-        return switch (change) {
-            case APPENDED -> new Effect.Append(name, bytes);
-            case EDITED ->
-                new Effect.Write(name, bytes, Objects.requireNonNull(pin).isCurrent())
-                        .bySqlite(isSettled && SqliteHeader.isWholeDatabase(bytes));
-            case REPLACED -> new Effect.Write(name, bytes, new Condition.Always(), Optional.empty(), isUnseen);
-            case NONE, CREATED, UNRECOGNIZED -> throw new IllegalStateException(name + " has nothing to save");
-        };
+        Condition condition = isExclusive
+                ? new Condition.IfAbsent()
+                : change == Change.REPLACED
+                        ? new Condition.Always()
+                        : Objects.requireNonNullElse(pin, PinnedVersion.none(name))
+                                .isCurrent();
+        return new Effect.Write(name, draft.copy(), condition, Optional.empty(), isBlind, keepsReplaced);
     }
 
     /** Whether all that it asks of the store is that the object exists, whoever made it. */
@@ -344,7 +256,6 @@ final class Inode {
     }
 
     void saved(Answer.Written written) {
-        isDatabase |= isWhole() && SqliteHeader.begins(new Answer.Bytes(draft.contents()));
         if (isAppendingBlindly()) {
             firstSize = Math.max(0, written.size() - draft.size());
         }
@@ -371,31 +282,6 @@ final class Inode {
             firstSize = known.size();
         }
         pin = known;
-        wasPinnedBeforeLock = false;
-    }
-
-    /** The run has read it, or is about to let its tasks do so. */
-    void suspectIfPinnedBeforeLock(HostState environment) {
-        if (pin != null
-                && isLinked
-                && change != Change.REPLACED
-                && wasPinnedBeforeLock
-                && environment.locks.holdsAny()) {
-            environment.staleReads.suspect(pin);
-        }
-    }
-
-    private void noteRead(HostState environment, long offset, long length) {
-        if (pin != null && isLinked && change != Change.REPLACED) {
-            environment.reads.note(pin, offset, length, wasPinnedBeforeLock);
-        }
-        suspectIfPinnedBeforeLock(environment);
-    }
-
-    private void noteChange(HostState environment) {
-        modified = environment.entropy.stamp();
-        locksAtChange = environment.locks.taken();
-        isSettled = false;
     }
 
     private PinnedVersion pin(HostState environment) {
@@ -422,9 +308,7 @@ final class Inode {
             return;
         }
         PinnedVersion base = pin(environment);
-        if (isLinked) {
-            environment.reads.requireCurrent(base);
-        }
+
         long storedBytes = Math.min(base.size(), keptBytes);
         environment.inodes.requireRoom(this, Math.max(storedBytes + draft.size(), leastSize));
         if (storedBytes > 0) {
@@ -444,6 +328,6 @@ final class Inode {
             draft.write(at, piece);
             at += piece.byteSize();
         }
-        noteChange(environment);
+        modified = environment.entropy.stamp();
     }
 }

@@ -103,15 +103,19 @@ final class Inodes {
                 .orElse(null);
     }
 
+    boolean hasUnlinkedAt(String key) {
+        return all.stream().anyMatch(inode -> !inode.isLinked && inode.name.equals(key));
+    }
+
     void renameInScratch(Inode inode, String name) {
         rename(inode, name);
         inode.name = name;
         scratchByName.put(name, inode);
     }
 
-    void renameIntoStore(Inode inode, String key, @Nullable PinnedVersion required) {
+    void renameIntoStore(Inode inode, String key) {
         rename(inode, key);
-        inode.moveToStore(key, required);
+        inode.moveToStore(key);
     }
 
     /** For a stored file, {@code last} is the version that its key had. */

@@ -61,12 +61,15 @@ final class MappedObjectViews {
     private final List<View> present = new ArrayList<>();
     private final List<Reference> leftBehind = new ArrayList<>();
     private boolean isRefetching;
+    private boolean mayHaveMappedAWrite;
 
     MappedObjectViews(
             GuestMemorySlot slot,
             EffectSuspender effects,
             MemoryReservation reservation,
-            List<ViewReference> references) {
+            List<ViewReference> references,
+            boolean mayHaveMappedAWrite) {
+        this.mayHaveMappedAWrite = mayHaveMappedAWrite;
         this.slot = slot;
         this.effects = effects;
         this.reservation = reservation;
@@ -83,8 +86,18 @@ final class MappedObjectViews {
         }
     }
 
-    /** Notes that the read's bytes were just copied to this page. */
-    void add(long address, Read read) {
+    /** Notes a new view, whose bytes were just copied to this page. */
+    void map(long address, Read read) {
+        mayHaveMappedAWrite |= effects.writtenBytes() > 0;
+        add(address, read);
+    }
+
+    /** Whether a move might need to fetch what the run itself has written. Unlike the views, this does not depend on its moves. */
+    boolean mayHaveMappedAWrite() {
+        return mayHaveMappedAWrite;
+    }
+
+    private void add(long address, Read read) {
         var written = new AddressRange(address, address + read.length());
         forget(view -> view.overlaps(written));
         var pages = new AddressRange(address, written.end() & -PAGE_BYTES);

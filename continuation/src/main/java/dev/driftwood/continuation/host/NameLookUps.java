@@ -69,18 +69,6 @@ final class NameLookUps {
         remembered.clear();
     }
 
-    /** Another has written the key since it was looked up, so the call starts again. */
-    void noteOvertaken() {
-        remembered.removeIf(lookUp -> lookUp.getKind() != Kind.OVERTAKEN);
-        remembered.add(LookUp.newBuilder().setKind(Kind.OVERTAKEN).build());
-    }
-
-    long timesOvertaken() {
-        return remembered.stream()
-                .filter(lookUp -> lookUp.getKind() == Kind.OVERTAKEN)
-                .count();
-    }
-
     /** The file is the one that the look-up concerns, if any, and is not saved first. */
     ObjectStatus open(String key, @Nullable Inode concerned) {
         environment.writeBehind.beforeEffect(concerned);

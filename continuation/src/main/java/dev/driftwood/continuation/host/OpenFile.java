@@ -48,15 +48,10 @@ final class OpenFile implements Descriptor {
 
     /** Its file has been renamed, and the other inode stands for it now. Its own has no unsaved changes. */
     void moveTo(Inode renamed) {
-        settlePosition();
-        inode = renamed;
-    }
-
-    /** Stops counting from the start of its blind appends, if that is known, since there may be others. */
-    void settlePosition() {
         if (position < 0 && !inode.isAppendingBlindly()) {
             position = inode.firstSize() - position;
         }
+        inode = renamed;
     }
 
     void seek(long newPosition) {

@@ -13,7 +13,7 @@ record PinnedVersion(String key, long version, long size) {
 
     /** The condition that nobody has written the key since. */
     Condition isCurrent() {
-        return version == 0 ? new Condition.IfAbsent() : new Condition.IfVersion(version);
+        return new Condition.IfVersion(version);
     }
 
     /** How many of the wanted bytes lie within the object. */

@@ -21,8 +21,6 @@ import java.nio.ByteBuffer;
 import java.nio.charset.CharacterCodingException;
 import java.util.List;
 import java.util.Optional;
-import java.util.function.BiConsumer;
-import java.util.function.BiFunction;
 import java.util.regex.Pattern;
 
 /**
@@ -125,19 +123,16 @@ final class SdkCalls {
     static long describe(HostState environment, Arguments call) {
         OpenObject object = toRead(environment, call);
         Struct info = environment.memory.struct(call.u32(1), INFO_BYTES);
-        object.noteRead(environment, 0, 0);
         return putInfo(info, 0, object.pin().version(), object.pin().size());
     }
 
     static long read(HostState environment, Arguments call) {
         MemorySegment buffer = environment.memory.bytes(call.u32(2), call.u32(3));
         OpenObject object = toRead(environment, call);
-        long count = environment
+        return environment
                 .readAhead
                 .read(object.pin(), offset(call), buffer.byteSize())
                 .copyTo(buffer);
-        object.noteRead(environment, offset(call), buffer.byteSize());
-        return count;
     }
 
     static long map(HostState environment, Arguments call) {
@@ -150,9 +145,8 @@ final class SdkCalls {
         Effect.Read read = object.pin().read(offset(call), pages.byteSize());
         if (read.length() > 0) {
             environment.effects.read(read).copyTo(pages);
-            environment.views.add(address, read);
+            environment.views.map(address, read);
         }
-        object.noteRead(environment, offset(call), pages.byteSize());
         return read.length();
     }
 
@@ -200,50 +194,26 @@ final class SdkCalls {
     }
 
     private static long write(HostState environment, Arguments call, Optional<String> type) {
-        Condition asked = condition(call.i64(4));
-        if (environment.staleReads.refuses(key(environment, call, 0), asked)) {
-            return CONDITION_FAILED;
-        }
-        boolean mayOnlyCreate = environment.staleReads.mayOnlyCreate(key(environment, call, 0), asked);
-        Condition condition = mayOnlyCreate ? new Condition.IfAbsent() : asked;
-        boolean isUnseen = call.u32(5) == NOWHERE && condition instanceof Condition.Always;
-        long result = mutate(
-                environment,
-                call,
-                call.u32(5),
-                (key, bytes) -> new Effect.Write(key, bytes, condition, type, isUnseen && !environment.hasOpen(key)),
-                (key, _) -> {
-                    environment.reads.forget(key);
-                    if (asked instanceof Condition.IfAbsent) {
-                        environment.locks.take(key);
-                    }
-                });
-        if (result == CONDITION_FAILED && asked instanceof Condition.Always) {
-            throw environment.staleReads.conflict();
-        }
-        return result;
-    }
-
-    static long append(HostState environment, Arguments call) {
-        environment.staleReads.beforeChanging(key(environment, call, 0));
+        Condition condition = condition(call.i64(4));
         return mutate(
                 environment,
                 call,
-                call.u32(4),
-                Effect.Append::new,
-                (key, written) -> environment.reads.noteAppended(key, call.u32(3), written));
+                call.u32(5),
+                (key, bytes, isBlind) ->
+                        new Effect.Write(key, bytes, condition, type, isBlind, environment.keepsVersionOf(key)));
+    }
+
+    static long append(HostState environment, Arguments call) {
+        return mutate(environment, call, call.u32(4), Effect.Append::new);
     }
 
     static long delete(HostState environment, Arguments call) {
-        var delete = new Effect.Delete(key(environment, call, 0), condition(call.i64(2)));
-        environment.locks.beforeRelease(delete.key());
+        var delete = environment.deletion(key(environment, call, 0), condition(call.i64(2)));
         environment.namespace.buckets.pinFilesAt(delete.key());
-        environment.locks.beforeDeleting(delete.key());
         if (environment.effects.perform(delete) instanceof Answer.ConditionFailed) {
             return CONDITION_FAILED;
         }
         environment.namespace.buckets.unlinkFilesAt(delete.key(), null);
-        environment.locks.noteDeleted(delete.key());
         return DONE;
     }
 
@@ -265,19 +235,18 @@ final class SdkCalls {
                 environment.memory.text(call.u32(2), call.u32(3), MAX_MESSAGE_BYTES));
     }
 
-    private static long mutate(
-            HostState environment,
-            Arguments call,
-            long infoAddress,
-            BiFunction<String, ByteString, Effect.Mutation> kind,
-            BiConsumer<String, Answer.Written> afterwards) {
+    private interface MutationKind {
+        Effect.Mutation of(String key, ByteString bytes, boolean isBlind);
+    }
+
+    private static long mutate(HostState environment, Arguments call, long infoAddress, MutationKind kind) {
         String key = key(environment, call, 0);
         MemorySegment bytes = environment.memory.bytes(call.u32(2), call.u32(3));
         Struct info = environment.memory.struct(infoAddress, INFO_BYTES);
+        boolean isBlind = infoAddress == NOWHERE && !environment.hasOpen(key);
         Answer answer = environment.effects.mutate(
-                bytes.byteSize(), () -> kind.apply(key, ByteString.copyFrom(bytes.asByteBuffer())));
+                bytes.byteSize(), () -> kind.of(key, ByteString.copyFrom(bytes.asByteBuffer()), isBlind));
         if (answer instanceof Answer.Written written) {
-            afterwards.accept(key, written);
             environment.repin(key, written);
             return infoAddress == NOWHERE ? DONE : putInfo(info, 0, written.version(), written.size());
         }

@@ -8,7 +8,6 @@ import dev.driftwood.continuation.Outcome.Failed;
 import dev.driftwood.continuation.host.HostCallInterruption.Failure;
 import dev.driftwood.continuation.wire.WriteBehindState;
 import java.util.List;
-import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -17,13 +16,11 @@ import org.jspecify.annotations.Nullable;
  * function's next effect, or before its outcome. So a file that is renamed straight away is written only once, under its
  * final name.
  *
- * <p>Nobody can observe the delay. A function reaches the world only through its effects and its outcome, and the save
- * comes before the next of those. At most one file is due, and it cannot change while it is, so saves keep their order.
+ * <p>The function cannot observe the delay, since the save comes before its next effect. At most one file is due, and it cannot
+ * change while it is, so saves keep their order.
  *
- * <p>Creating a file with {@code O_EXCL} is delayed in the same way. Programs use that as a lock, so the object is
- * created before any later look-up or write, and is empty unless the file has been closed or synced. Only reads of versions that are
- * already pinned may pass it, and {@link Locks} says why those lose nothing. If another invocation has created the object meanwhile, this one fails, and has then done
- * nothing under a lock that it never held.
+ * <p>Creating a file with {@code O_EXCL} is delayed in the same way, so that a temporary file is no lock if it is renamed before
+ * anything else is looked up. Otherwise the object is created first, and is empty unless the file has been closed or synced.
  *
  * <p>A flush suspends the host call that needed it before that call has changed anything. When the call is repeated, the
  * flush is {@linkplain #continueFlush continued} first, and the call then starts afresh.
@@ -34,15 +31,14 @@ final class WriteBehind {
     private @Nullable Inode due;
 
     /** The object that the due file was renamed from. It is deleted once the file has been saved. */
-    private @Nullable PinnedVersion renamedFrom;
+    private @Nullable String renamedFrom;
 
     private boolean flushing;
 
     WriteBehind(HostState environment, WriteBehindState state) {
         this.environment = environment;
         due = state.hasDue() ? environment.inodes.atIndex(state.getDue()) : null;
-        renamedFrom =
-                state.hasRenamedFrom() ? new PinnedVersion(state.getRenamedFrom(), state.getRenamedVersion(), 0) : null;
+        renamedFrom = state.hasRenamedFrom() ? state.getRenamedFrom() : null;
         flushing = state.getFlushing();
         HostState.requireSound(due == null || due.hasUnsavedChanges(), "the file that is due");
     }
@@ -53,7 +49,7 @@ final class WriteBehind {
             state.setDue(environment.inodes.indexOf(due));
         }
         if (renamedFrom != null) {
-            state.setRenamedFrom(renamedFrom.key()).setRenamedVersion(renamedFrom.version());
+            state.setRenamedFrom(renamedFrom);
         }
         return state.build();
     }
@@ -70,12 +66,12 @@ final class WriteBehind {
         }
     }
 
-    /** The caller has flushed everything else. The old key is deleted only if it still has that version. */
-    void makeDueAfterRename(Inode inode, @Nullable PinnedVersion oldObject) {
+    /** The caller has flushed everything else. */
+    void makeDueAfterRename(Inode inode, @Nullable String oldKey) {
         assert (due == null || isDue(inode)) && renamedFrom == null : "a rename overtook another file's save";
         requireMayWrite();
         due = inode;
-        renamedFrom = oldObject;
+        renamedFrom = oldKey;
     }
 
     /** Always suspends the call, like any flush. */
@@ -116,21 +112,14 @@ final class WriteBehind {
         if (!flushing) {
             return;
         }
-        try {
-            for (Inode inode : pending()) {
-                if (isDue(inode)) {
-                    save(inode, !environment.descriptors.hasOpen(inode));
-                } else {
-                    createEmpty(inode);
-                }
+        for (Inode inode : pending()) {
+            if (isDue(inode)) {
+                save(inode, !environment.descriptors.hasOpen(inode));
+            } else {
+                createEmpty(inode);
             }
-            deleteRenamed();
-        } catch (Failure failure) {
-            due = null;
-            renamedFrom = null;
-            flushing = false;
-            throw failure;
         }
+        deleteRenamed();
         flushing = false;
     }
 
@@ -165,48 +154,24 @@ final class WriteBehind {
 
     private void createEmpty(Inode lock) {
         var write = new Effect.Write(lock.name, ByteString.EMPTY, new Condition.IfAbsent());
-        if (!(environment.claims.create(lock.name, 0, () -> write) instanceof Answer.Written written)) {
+        if (!(environment.effects.perform(write) instanceof Answer.Written written)) {
             throw conflict(lock.name, "created");
         }
-        environment.reads.noteSaved(lock.name, written);
         lock.createdEmpty(written, environment.descriptors.onlyAppendTo(lock));
         environment.repin(lock.name, written);
     }
 
     private void save(Inode inode, boolean isItsLastUse) {
-        if (inode.wasCreatedMeanwhile) {
-            requireStillEmpty(inode);
-        }
-        boolean isUnseen = isItsLastUse
+        boolean isBlind = isItsLastUse
                 && environment.inodes.storedAt(inode.name).size() == 1
                 && !environment.descriptors.hasObjectOpen(inode.name);
-        boolean mayOnlyCreate = environment.staleReads.mayOnlyCreate(inode);
-        Supplier<Effect.Mutation> mutation = () -> inode.mutation(isUnseen, mayOnlyCreate);
-        Answer answer = inode.isExclusive
-                ? environment.claims.create(inode.name, inode.draftBytes(), mutation)
-                : environment.effects.mutate(inode.draftBytes(), mutation);
+        Answer answer = environment.effects.mutate(
+                inode.draftBytes(), () -> inode.mutation(isBlind, environment.keepsVersionOf(inode.name)));
         if (answer instanceof Answer.ConditionFailed && !inode.onlyNeedsToExist()) {
-            if (!mayOnlyCreate && inode.isEditOfNothing() && environment.locks.holdsAny()) {
-                inode.wasCreatedMeanwhile = true;
-                save(inode, isItsLastUse);
-                return;
-            }
-            throw mayOnlyCreate
-                    ? environment.staleReads.conflict()
-                    : conflict(inode.name, inode.isExclusive ? "created" : "changed");
+            throw conflict(inode.name, inode.isExclusive ? "created" : "changed");
         }
         cancel(inode);
-        if (inode.isExclusive) {
-            environment.staleReads.noteLockCreated();
-        }
         if (answer instanceof Answer.Written written) {
-            if (inode.isAppending()) {
-                environment.reads.noteAppended(inode.name, inode.draftBytes(), written);
-            } else if (isUnseen && !inode.dependsOnStoredVersion()) {
-                environment.reads.forget(inode.name);
-            } else {
-                environment.reads.noteSaved(inode.name, written);
-            }
             inode.saved(written);
             environment.repin(inode.name, written);
         } else {
@@ -215,28 +180,14 @@ final class WriteBehind {
         environment.inodes.dropIfUnused(inode);
     }
 
-    /** Those who are locked out of a new file may still create it, by opening it. That changes nothing that the lock's holder has read. */
-    private void requireStillEmpty(Inode inode) {
-        Answer latest = environment.effects.attempt(new Effect.Stat(inode.name));
-        inode.wasCreatedMeanwhile = false;
-        if (!(latest instanceof Answer.Found found) || found.size() > 0) {
-            throw conflict(inode.name, "changed");
-        }
-        inode.editEmpty(found.version());
-    }
-
     private void deleteRenamed() {
-        PinnedVersion old = renamedFrom;
-        if (old != null) {
-            if (environment.effects.perform(new Effect.Delete(old.key(), old.isCurrent()))
-                    instanceof Answer.ConditionFailed) {
-                throw conflict(old.key(), "changed");
-            }
+        if (renamedFrom != null) {
+            environment.effects.perform(environment.deletion(renamedFrom, new Condition.Always()));
             renamedFrom = null;
         }
     }
 
-    static Failure conflict(String key, String verb) {
-        return new Failure(Failed.CONFLICT, key + " was " + verb + " by someone else meanwhile");
+    private static Failure conflict(String key, String verb) {
+        return new Failure(Failed.CONFLICT, key + " was " + verb + " in another way while the function had it open");
     }
 }

@@ -1,12 +1,18 @@
 package dev.driftwood.continuation.local;
 
+import com.google.protobuf.ByteString;
 import dev.driftwood.continuation.Answer;
-import dev.driftwood.continuation.Condition;
 import dev.driftwood.continuation.Effect;
+import dev.driftwood.continuation.overlay.Committed;
+import dev.driftwood.continuation.overlay.KeyCommit;
+import dev.driftwood.continuation.overlay.KeyOrder;
+import dev.driftwood.continuation.wire.Content;
+import dev.driftwood.continuation.wire.Piece;
+import dev.driftwood.continuation.wire.StoredKey;
 import java.lang.foreign.MemorySegment;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
@@ -14,14 +20,13 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 
-/** Versioned objects in memory, which answer effects as a store would. Every version is kept. */
-public final class LocalObjects {
+/** Versioned objects in memory, which stand in for the store. Every version is kept. */
+public final class LocalObjects implements Committed {
     @SuppressWarnings("ArrayRecordComponent")
     private record Version(long number, byte[] bytes, long modifiedMillis) {}
 
-    private final NavigableMap<String, Version> current = new TreeMap<>();
+    private final NavigableMap<String, Version> current = new TreeMap<>(KeyOrder.BY_UTF8);
     private final Map<String, NavigableMap<Long, Version>> versions = new HashMap<>();
-    private long writes;
 
     /** Each with its slash. Writing to a bucket creates it. */
     private final Set<String> buckets = new HashSet<>();
@@ -37,52 +42,68 @@ public final class LocalObjects {
 
     /** No clock is involved, so an object has only the time that it is given here. */
     public synchronized Answer.Written put(String key, byte[] bytes, long modifiedMillis) {
+        return put(key, new Version(lookUp(key).getNextVersion(), bytes, modifiedMillis));
+    }
+
+    private Answer.Written put(String key, Version version) {
         buckets.add(key.substring(0, key.indexOf('/') + 1));
-        writes++;
-        // As in a shard, a key's first version may have any number, and each later one has the next.
-        NavigableMap<Long, Version> earlier = versions.computeIfAbsent(key, _ -> new TreeMap<>());
-        var version = new Version(earlier.isEmpty() ? writes : earlier.lastKey() + 1, bytes, modifiedMillis);
-        earlier.put(version.number(), version);
+        versions.computeIfAbsent(key, _ -> new TreeMap<>()).put(version.number(), version);
         current.put(key, version);
-        return new Answer.Written(version.number(), bytes.length);
+        return new Answer.Written(version.number(), version.bytes().length);
     }
 
     public synchronized Optional<byte[]> get(String key) {
         return Optional.ofNullable(current.get(key)).map(Version::bytes);
     }
 
-    public synchronized Answer answer(Effect effect) {
-        return switch (effect) {
-            case Effect.Open(var key) -> lookUp(key);
-            case Effect.Stat(var key) -> lookUp(key);
-            case Effect.Read read ->
-                new Answer.Bytes(MemorySegment.ofArray(bytesOf(read)).asSlice(read.offset(), read.length()));
-            case Effect.Refetch(var read) -> answer(read);
-            case Effect.Look _ -> new Answer.Proceed();
-            case Effect.Fork _ -> throw new IllegalArgumentException("a fork is not about objects");
-            case Effect.List list -> list(list);
-            case Effect.Write(var key, var bytes, var condition, var _, var _, var _) ->
-                holds(key, condition) ? put(key, bytes.toByteArray()) : new Answer.ConditionFailed();
-            case Effect.Append(var key, var bytes) -> {
-                byte[] before = get(key).orElse(new byte[0]);
-                byte[] after = Arrays.copyOf(before, before.length + bytes.size());
-                bytes.copyTo(after, before.length);
-                yield put(key, after);
-            }
-            case Effect.Delete(var key, var condition) ->
-                holds(key, condition) ? delete(key) : new Answer.ConditionFailed();
-        };
+    /** Applies all of them, unless a checked key has changed. Returns whether it did. */
+    public synchronized boolean commit(List<KeyCommit> commits) {
+        if (commits.stream().anyMatch(commit -> commit.isOutdatedBy(lookUp(commit.key())))) {
+            return false;
+        }
+        commits.forEach(commit -> commit.content().ifPresent(content -> apply(commit, content)));
+        return true;
     }
 
-    private Answer lookUp(String key) {
-        Version version = current.get(key);
-        return version == null
-                ? new Answer.Missing()
-                : new Answer.Found(version.number(), version.bytes().length, version.modifiedMillis());
+    private void apply(KeyCommit commit, Content content) {
+        String key = commit.key();
+        ByteString bytes = content.getStart() == Content.Start.STORED
+                ? ByteString.copyFrom(get(key).orElse(new byte[0]))
+                : ByteString.EMPTY;
+        for (Piece piece : content.getPiecesList()) {
+            bytes = bytes.concat(piece.getHeld());
+        }
+        long number = commit.version() != 0 ? commit.version() : lookUp(key).getNextVersion();
+        put(key, new Version(number, bytes.toByteArray(), 0));
+        if (content.getStart() == Content.Start.DELETED) {
+            current.remove(key);
+        }
     }
 
-    private Answer list(Effect.List list) {
-        var entries = new TreeMap<String, Answer.Listing.Entry>();
+    @Override
+    public synchronized StoredKey lookUp(String key) {
+        NavigableMap<Long, Version> all = versions.get(key);
+        if (all == null) {
+            return StoredKey.newBuilder().setNextVersion(1).build();
+        }
+        Version last = all.lastEntry().getValue();
+        return StoredKey.newBuilder()
+                .setVersion(last.number())
+                .setExists(current.containsKey(key))
+                .setSize(last.bytes().length)
+                .setModifiedMillis(last.modifiedMillis())
+                .setNextVersion(last.number() + 1)
+                .build();
+    }
+
+    @Override
+    public boolean isVisible(String key) {
+        return true;
+    }
+
+    @Override
+    public synchronized Answer list(Effect.List list) {
+        var entries = new TreeMap<String, Answer.Listing.Entry>(KeyOrder.BY_UTF8);
         if (list.asFolder()) {
             buckets.forEach(bucket -> entries.put(bucket, new Answer.Listing.Entry(bucket, 0, 0)));
         }
@@ -102,25 +123,8 @@ public final class LocalObjects {
                 .toList());
     }
 
-    private Answer delete(String key) {
-
-        Answer.Written tombstone = put(key, new byte[0]);
-        current.remove(key);
-        return tombstone;
-    }
-
-    private boolean holds(String key, Condition condition) {
-        return switch (condition) {
-            case Condition.Always _ -> true;
-            case Condition.IfAbsent _ -> !current.containsKey(key);
-            case Condition.IfVersion(var wanted) ->
-                lookUp(key) instanceof Answer.Found found && found.version() == wanted;
-        };
-    }
-
-    private byte[] bytesOf(Effect.Read read) {
-        return Objects.requireNonNull(
-                        versions.getOrDefault(read.key(), new TreeMap<>()).get(read.version()))
-                .bytes();
+    synchronized MemorySegment read(Effect.Read read) {
+        Version version = versions.getOrDefault(read.key(), new TreeMap<>()).get(read.version());
+        return MemorySegment.ofArray(Objects.requireNonNull(version).bytes()).asSlice(read.offset(), read.length());
     }
 }

@@ -23,12 +23,12 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.function.Supplier;
 
-/** The smallest effect handler: it answers every effect from {@link LocalObjects}. Any thread may call it. */
+/** The smallest effect handler: it commits to {@link LocalObjects}, and runs a function again if that conflicts. Any thread may call it. */
 public final class LocalRunner {
     private static final Executor GUESTS = Executors.newCachedThreadPool(GuestThread.factory("local-guest"));
 
     /**
-     * @param effects the function's history, which leaves out refetches
+     * @param effects those of the run that counted, without refetches
      * @param continuationBytes its encoded size at each of those effects, if it moved
      */
     public record Result(Outcome outcome, ResourceUsage usage, List<Effect> effects, List<Integer> continuationBytes) {}
@@ -57,11 +57,14 @@ public final class LocalRunner {
     }
 
     public Result run(Inputs inputs, Limits limits) {
-        var effects = new ArrayList<Effect>();
-        var sizes = new ArrayList<Integer>();
-        Step.Finished end = onGuestThread(() ->
-                new Handler(limits, effects, sizes).handle(function.start(inputs, limits, RunSupervisor.UNBOUNDED)));
-        return new Result(end.outcome(), end.usage(), effects, sizes);
+        while (true) {
+            var handler = new Handler(limits);
+            Step.Finished end =
+                    onGuestThread(() -> handler.handle(function.start(inputs, limits, RunSupervisor.UNBOUNDED)));
+            if (handler.transaction.commit(end.outcome())) {
+                return new Result(end.outcome(), end.usage(), handler.effects, handler.sizes);
+            }
+        }
     }
 
     /** For callers that drive a function by hand. What the work throws is thrown here. */
@@ -78,13 +81,12 @@ public final class LocalRunner {
 
     private final class Handler {
         private final Limits limits;
-        private final List<Effect> effects;
-        private final List<Integer> sizes;
+        private final List<Effect> effects = new ArrayList<>();
+        private final List<Integer> sizes = new ArrayList<>();
+        private final LocalTransaction transaction = new LocalTransaction(objects);
 
-        Handler(Limits limits, List<Effect> effects, List<Integer> sizes) {
+        Handler(Limits limits) {
             this.limits = limits;
-            this.effects = effects;
-            this.sizes = sizes;
         }
 
         Step.Finished handle(Step first) {
@@ -94,12 +96,13 @@ public final class LocalRunner {
                     if (moving) {
                         sizes.add(yielded.rest().encodedBytes());
                         yielded = move(yielded);
+                        transaction.move();
                     }
                     effects.add(yielded.effect());
                 }
                 Answer answer = yielded.effect() instanceof Effect.Fork fork
                         ? runInTurn(fork, yielded.rest())
-                        : objects.answer(yielded.effect());
+                        : transaction.answer(yielded.effect());
                 step = yielded.rest().resume(answer);
             }
             if (step instanceof Step.Finished finished) {

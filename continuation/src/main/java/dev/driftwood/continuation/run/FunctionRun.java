@@ -73,8 +73,7 @@ final class FunctionRun {
             reservation.takeOnHeap(sandbox.heapBytes());
             sandbox.lendTo(this);
             sandbox.growTo(memoryBytes);
-            environment = new HostState(
-                    owned, views, program.image.resources, program.image.sqlite, limits, sandbox.slot, reservation);
+            environment = new HostState(owned, views, program.image.resources, limits, sandbox.slot, reservation);
         } catch (RuntimeException | Error e) {
             release(taken);
             throw e;
@@ -267,7 +266,7 @@ final class FunctionRun {
         }
     }
 
-    /** Only the guest is stopped. A call that has its answer takes it, and a file that was closed is still saved. */
+    /** Only the guest is stopped. A call that has its answer takes it. */
     private void requireCpuLeft() {
         if (cpuNanos >= limits.cpu().toNanos()) {
             throw new Trap(Trap.Cause.STOPPED);
@@ -287,16 +286,7 @@ final class FunctionRun {
     }
 
     private Step fail(Failure failure, String guestStack) {
-        environment.recordFailure(failure, guestStack);
-        waiting = new Exiting();
-        stack = ByteString.EMPTY;
-        try {
-            return finish(environment.finish());
-        } catch (Suspension suspension) {
-            return pause(suspension.effect());
-        } catch (MemoryRefused _) {
-            return Step.Abandoned.OUT_OF_BUDGET;
-        }
+        return finish(environment.fail(failure, guestStack));
     }
 
     private Step.Yielded pause(Effect effect) {

@@ -4,7 +4,6 @@ import static dev.driftwood.continuation.wire.Resource.DATA_FIELD_NUMBER;
 import static dev.driftwood.continuation.wire.Resource.NAME_FIELD_NUMBER;
 
 import dev.driftwood.continuation.host.EmbeddedResource;
-import dev.driftwood.continuation.host.SqliteCode;
 import dev.driftwood.continuation.memory.InitialMemoryImage;
 import dev.driftwood.continuation.wire.ImageSegment;
 import dev.driftwood.continuation.wire.PausedRun;
@@ -26,7 +25,6 @@ final class StoredImage {
 
     final MappedBytes bytes;
     final List<EmbeddedResource> resources;
-    final SqliteCode sqlite;
 
     private final Optional<MappedBytes> startUp;
     private final @Nullable PausedRun parsedStartUp;
@@ -38,7 +36,6 @@ final class StoredImage {
                 .map(resource -> new EmbeddedResource(
                         fieldOf(resource, NAME_FIELD_NUMBER).toByteString(), fieldOf(resource, DATA_FIELD_NUMBER)))
                 .toList();
-        sqlite = new SqliteCode(bytes);
         startUp = MessageFields.each(bytes, ProgramImage.START_UP_FIELD_NUMBER).findFirst();
         parsedStartUp = startUp.filter(stored -> stored.size() <= MAX_PARSED_BYTES)
                 .map(StoredImage::parse)

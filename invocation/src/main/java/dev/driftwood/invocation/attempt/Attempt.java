@@ -1,5 +1,12 @@
 package dev.driftwood.invocation.attempt;
 
+import java.time.Instant;
+import dev.driftwood.invocation.wire.PackedTurns;
+import dev.driftwood.invocation.commit.Participant;
+import dev.driftwood.continuation.wire.OverlayState;
+import dev.driftwood.continuation.overlay.Overlay;
+import dev.driftwood.continuation.Seed;
+import dev.driftwood.continuation.Inputs;
 import com.google.protobuf.ByteString;
 import dev.driftwood.continuation.Effect;
 import dev.driftwood.continuation.Outcome;
@@ -29,37 +36,39 @@ import org.jspecify.annotations.Nullable;
  * One try at an invocation, or at one task of its fork, while it is on this node. It belongs to the thread that handles its
  * effects.
  */
-public final class Attempt {
+public final class Attempt implements Participant {
     /** These keep an ending within one log entry. A function's own limit does the same for its result. */
     private static final int MAX_LOG_CHARS = 8 * 1024;
 
     private static final int MAX_MESSAGE_CHARS = 2 * 1024;
 
-    private static final int MAX_SHARED_LOOK_UPS = 32;
+    /** Large writes are uploaded, so only thousands of small ones or of long names come to more. */
+    private static final int MAX_TRAVELLING_OVERLAY_BYTES = 2 << 20;
 
-    /** A history is paid for in whole steps of this size, so that most calls never ask. */
-    private static final int HISTORY_GRAIN_BYTES = 4 << 10;
+    /** An overlay is paid for in whole steps of this size, so that most effects never ask. */
+    private static final int OVERLAY_GRAIN_BYTES = 4 << 10;
 
-    private final Request request;
+    private volatile Request request;
     private final AttemptTrace journey;
     private volatile @Nullable InvocationNumber number;
-    private History history;
+    private Overlay overlay;
+private Turns turns = new Turns(PackedTurns.getDefaultInstance());
+private boolean hasListed;
     private CaptureProgress capture = CaptureProgress.getDefaultInstance();
     private Prefix.@Nullable Builder leading;
     private boolean reused;
     private boolean isRetry;
     private boolean hasMetSilence;
     private Optional<String> fallbackReason = Optional.empty();
-    private @Nullable HeldWrite held;
     private volatile @Nullable TaskOrder task;
     private BooleanSupplier isCancelled = () -> false;
     private @Nullable GuestMemoryLease lodger;
-    private long paidHistoryBytes;
+    private long paidOverlayBytes;
 
-    private Attempt(@Nullable InvocationNumber number, Request request, History history, AttemptTrace journey) {
+    private Attempt(@Nullable InvocationNumber number, Request request, OverlayState overlay, AttemptTrace journey) {
         this.number = number;
         this.request = request;
-        this.history = history;
+        this.overlay = new Overlay(overlay, request.getTimeMillis());
         this.journey = journey;
     }
 
@@ -68,7 +77,7 @@ public final class Attempt {
         var attempt = new Attempt(
                 InvocationNumber.of(granted.getEntry()),
                 granted.getEntry().getRequest(),
-                History.replaying(granted.getIntentsList(), granted.getMark()),
+                OverlayState.getDefaultInstance(),
                 AttemptTrace.begin(
                         here, granted.getEntry().getRequest().getCode().getHash()));
         attempt.isRetry = granted.getEntry().getAttempts() > 1;
@@ -80,7 +89,7 @@ public final class Attempt {
         return new Attempt(
                 null,
                 request,
-                History.replaying(List.of(), 0),
+                OverlayState.getDefaultInstance(),
                 AttemptTrace.begin(here, request.getCode().getHash()));
     }
 
@@ -88,12 +97,14 @@ public final class Attempt {
         var attempt = new Attempt(
                 luggage.hasNumber() ? InvocationNumber.of(luggage.getNumber()) : null,
                 luggage.getRequest(),
-                new History(luggage.getHistory()),
+                luggage.getOverlay(),
                 AttemptTrace.arrive(here, luggage, continuationBytes));
         if (luggage.hasLeading()) {
             attempt.lead(luggage.getLeading().toBuilder());
         }
         attempt.reused = luggage.getReused();
+attempt.turns = new Turns(luggage.getTurns());
+attempt.hasListed = luggage.getHasListed();
         attempt.capture = luggage.getCapture();
         attempt.isRetry = luggage.getIsRetry();
         attempt.task = luggage.hasTask() ? luggage.getTask() : null;
@@ -101,11 +112,10 @@ public final class Attempt {
     }
 
     public Luggage pack() {
-        assert held == null : "a held write is saved before its function moves";
         Luggage.Builder luggage = journey.pack()
                 .setRequest(
                         leading == null ? request.toBuilder().clearArguments().build() : request)
-                .setHistory(history.pack())
+                .setOverlay(overlay.pack()).setTurns(turns.pack()).setHasListed(hasListed)
                 .setIsRetry(isRetry)
                 .setElapsedMicros(journey.elapsedMicros())
                 .setReused(reused);
@@ -117,6 +127,29 @@ public final class Attempt {
             luggage.setCapture(capture);
         }
         return leading == null ? luggage.build() : luggage.setLeading(leading).build();
+    }
+
+    boolean canTravel() {
+        return overlay.heapBytes() <= MAX_TRAVELLING_OVERLAY_BYTES;
+    }
+
+    /** Forgets its run, whose commit met a conflict. The request has its arguments again. */
+    void restart(Request whole) throws SupersededException {
+        if (isCancelled()) {
+            throw new SupersededException("it was cancelled");
+        }
+        request = whole;
+        overlay = new Overlay(OverlayState.getDefaultInstance(), whole.getTimeMillis());
+        payForOverlay();
+        journey.restart();
+        reused = false;
+        hasListed = false;
+    }
+
+    /** The seed is drawn anew for each run, and is kept nowhere but in the run. */
+    public Inputs inputs(boolean pausesAtLooks) {
+        return new Inputs(
+                request.getArguments(), Seed.random(), Instant.ofEpochMilli(request.getTimeMillis()), pausesAtLooks);
     }
 
     /** Call it before the attempt runs. A function notices by itself that it is cancelled, but only while it computes. */
@@ -140,10 +173,10 @@ public final class Attempt {
         return isRetry;
     }
 
-    /** Whether it is to finish what an earlier attempt has begun to write. Its invocation may have little time left. */
-    public boolean finishesWrites() {
-        return isRetry && history.isBoundByIntents();
-    }
+    /** Whether rivals may be queueing behind it. Any thread may ask. */
+    public boolean holdsTurn() {
+ return turns.isHolding();
+}
 
     void stopAtSilence() {
         hasMetSilence = true;
@@ -160,16 +193,18 @@ public final class Attempt {
 
     /** One run of a task of the fork that this attempt has come to. */
     Attempt branch(TaskOrder order) {
-        var branched = new Attempt(null, request, history.branch(order.getIndex()), journey.branch(order));
+        var branched = new Attempt(null, request, overlay.branch(), journey.branch(order));
         branched.task = order;
+// Its bytes are the parent's, which has paid for them.
+branched.paidOverlayBytes = branched.overlay.heapBytes();
         return branched;
     }
 
     /** Call it for each task in turn. */
     void join(int index, TaskEnding ended) {
-        history.join(ended.getHistory());
+        overlay.join(ended.getFoundList());
         capture = RenditionDependencies.merge(capture, ended.getCapture());
-        ended.getLookUpsList().forEach(this::lookedUp);
+        hasListed |= ended.getHasListed();
         journey.join(index, ended.getTraceList(), ended.getCpuNanos());
     }
 
@@ -196,13 +231,13 @@ public final class Attempt {
         journey.markAwaited();
     }
 
-    /** Takes a prefix's history for its own. Call it in place of running the function, before any write. */
+    /** Takes what a prefix has found for its own. Call it in place of running the function, before any write. */
     public void follow(Prefix prefix) {
-        history = history.after(prefix.getHistory());
+        overlay.join(prefix.getFoundList());
         journey.skipTo(prefix.getCpuNanos());
         reused = true;
         if (leading != null) {
-            leading.addAllLookUps(prefix.getLookUpsList()).setCpuNanos(prefix.getCpuNanos());
+            leading.setCpuNanos(prefix.getCpuNanos());
         }
     }
 
@@ -211,18 +246,15 @@ public final class Attempt {
         return Optional.ofNullable(leading).map(Prefix.Builder::getWork);
     }
 
-    /** Whether it would get the prefix's answers: from home's record if it replays, and otherwise from the store. */
-    public boolean wouldReach(Prefix prefix, StoreEffects store) {
-        return history.isReplaying() ? history.replays(prefix.getHistory()) : store.wouldAnswerAlike(prefix);
-    }
 
-    void lookedUp(String key) {
-        if (leading != null && leading.getLookUpsCount() < MAX_SHARED_LOOK_UPS) {
-            leading.addLookUps(key);
-        }
-        task().filter(order -> order.getLookUpsCount() < MAX_SHARED_LOOK_UPS)
-                .ifPresent(order -> task = order.toBuilder().addLookUps(key).build());
-    }
+void noteListing() {
+hasListed = true;
+}
+
+/** If so, its overlay does not show all that it has learnt from the store. */
+public boolean hasListed() {
+return hasListed;
+}
 
     /** Hands over the prefix, if it leads and this step ends it. */
     void share(Step step, SharedRunListener listener) {
@@ -238,43 +270,19 @@ public final class Attempt {
             case Step.Abandoned _ -> false;
         };
         if (endsPrefix) {
-            // The mark is its own home's, and would mean something else to another.
             listener.prefixEnded(
-                    this, leading.setHistory(history.pack().toBuilder().clearMark()), step);
+                    this, leading.addAllFound(overlay.sightings()), step);
             leading = null;
         }
     }
 
-    /**
-     * Whether the function may go on before this write is saved. That pays if the write could share a commit with the
-     * outcome, or if the function is one of thousands that took a prefix, and would each keep a sandbox while they wait. A
-     * replay must get the answer that was recorded.
-     */
-    boolean mayRunAheadOf(Effect.Write write) {
-        return write.isBlind()
-                && !history.isReplaying()
-                && history.isWhole()
-                && (reused || InvocationIds.isAtHome(id(), write.key()));
-    }
 
-    void hold(HeldWrite write) {
-        assert held == null : "a held write is saved before the next effect";
-        held = write;
-    }
 
-    Optional<Effect.Write> heldWrite() {
-        return Optional.ofNullable(held).map(HeldWrite::write);
-    }
 
-    /** The caller must close it. */
-    Optional<HeldWrite> takeHeldWrite() {
-        Optional<HeldWrite> taken = Optional.ofNullable(held);
-        held = null;
-        return taken;
-    }
 
     /** Whether it knows its number. Any thread may ask, and any may tell it. */
-    public boolean isAccepted() {
+    @Override
+public boolean isAccepted() {
         return number != null;
     }
 
@@ -283,11 +291,13 @@ public final class Attempt {
         return task().map(TaskOrder::getMayBeRefused).orElse(!isAccepted());
     }
 
-    public void acceptedAs(InvocationNumber number) {
+    @Override
+public void acceptedAs(InvocationNumber number) {
         this.number = number;
     }
 
-    public InvocationNumber number() {
+    @Override
+public InvocationNumber number() {
         return Objects.requireNonNull(number, "an attempt has no number before it is accepted");
     }
 
@@ -296,7 +306,8 @@ public final class Attempt {
     }
 
     /** It has its arguments only on the node where the attempt began, or while it leads. */
-    public Request request() {
+    @Override
+public Request request() {
         return request;
     }
 
@@ -309,35 +320,37 @@ public final class Attempt {
         return (long) request.getSerializedSize() + capture.getSerializedSize();
     }
 
-    /** Call it before each effect. It may wait for memory, which stays reserved until the attempt leaves this node. */
-    void payForHistory() throws SupersededException {
-        long more = (history.heapBytes() - paidHistoryBytes) / HISTORY_GRAIN_BYTES * HISTORY_GRAIN_BYTES;
-        if (more > 0 && lodger != null) {
-            if (!lodger.tryReserve(RunSupervisor.HEAP_WEIGHT * more)) {
-                throw new SupersededException("this node has no memory for its history");
-            }
-            paidHistoryBytes += more;
+    /** Call it after each effect. It may wait for memory. */
+    void payForOverlay() throws SupersededException {
+        long more = (overlay.heapBytes() - paidOverlayBytes) / OVERLAY_GRAIN_BYTES * OVERLAY_GRAIN_BYTES;
+        if (lodger == null || more == 0) {
+            return;
         }
+        if (more < 0) {
+            lodger.release(RunSupervisor.HEAP_WEIGHT * -more);
+        } else if (!lodger.tryReserve(RunSupervisor.HEAP_WEIGHT * more)) {
+            throw new SupersededException("this node has no memory for what it has written");
+        }
+        paidOverlayBytes += more;
     }
 
-    /** Whether its history has every answer that it was given. */
-    public boolean remembersEveryAnswer() {
-        return history.isWhole();
-    }
 
     /** Says that this node runs the function on a slower engine than it was configured to, and why. */
     public void runsOnFallbackEngine(String reason) {
         fallbackReason = Optional.of(reason);
     }
 
-    Optional<String> fallbackReason() {
-        return fallbackReason;
+    /** For the step at which its function stopped yielding. */
+    Step.Finished requireFinished(Step last) throws SupersededException, PermanentFailureException {
+        if (!(last instanceof Step.Finished end)) {
+            throw new SupersededException("this node abandoned it: " + last);
+        }
+        if (PermanentFailureException.ranOutOfCpu(end.outcome()) && fallbackReason.isPresent()) {
+            throw PermanentFailureException.slowEngine(fallbackReason.get());
+        }
+        return end;
     }
 
-    /** If so, no more guest code runs. It can still save a file that it had closed. */
-    boolean isOutOfCpu() {
-        return journey.cpuNanos() / 1_000_000 >= request.getCode().getLimits().getCpuMillis();
-    }
 
     /** How far it has got with its rendition, if its request has a capture. */
     CaptureProgress capture() {
@@ -348,9 +361,13 @@ public final class Attempt {
         capture = progress;
     }
 
-    History history() {
-        return history;
-    }
+Overlay overlay() {
+return overlay;
+}
+
+Turns turns() {
+return turns;
+}
 
     Ending ending(Outcome outcome) {
         Ending.Builder ending = Ending.newBuilder()

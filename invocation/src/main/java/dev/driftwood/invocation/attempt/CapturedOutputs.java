@@ -1,5 +1,7 @@
 package dev.driftwood.invocation.attempt;
 
+import dev.driftwood.net.transport.ClusterSecret;
+import dev.driftwood.continuation.Seed;
 import com.google.protobuf.ByteString;
 import dev.driftwood.continuation.Answer;
 import dev.driftwood.continuation.Condition;
@@ -20,10 +22,10 @@ import java.util.concurrent.ThreadLocalRandom;
  * Answers the effects of an invocation that computes a rendition. To the function, its output is an object like any other.
  * In fact the bytes go to the invocation's gateway, and never reach the store.
  *
- * <p>Such an invocation has no grant to write, so it has no intents, and its attempts need not agree with each other. Any
+ * <p>Such an invocation has no grant to write, so any
  * attempt that succeeds has made a valid rendition, and hands it over without waiting for its outcome to be committed.
  */
-public record CapturedOutputs(Recipient recipient) {
+public record CapturedOutputs(Recipient recipient, ClusterSecret secret) {
     /** Each must find room in the receiver's lane beside the continuations. */
     private static final int MAX_DELIVERY_BYTES = 512 << 10;
 
@@ -32,31 +34,23 @@ public record CapturedOutputs(Recipient recipient) {
         boolean deliver(Request request, CaptureDelivery.Builder delivery);
     }
 
-    /** Time and randomness depend on the request alone, so a rendition that is computed again has the same bytes. */
-    public static Inputs repeatableInputs(Request request) {
+    /**
+     * Time and randomness depend on the request alone, so a rendition that is computed again has the same bytes. Its caller knows
+     * the request, and so the seed is keyed.
+     */
+    Inputs repeatableInputs(Request request) {
         OutputCapture capture = request.getCapture();
-        long seed =
-                KeyHash.of(request.getArguments() + capture.getSourceVersion()).value();
-        return new Inputs(request.getArguments(), seed, Instant.ofEpochMilli(capture.getSourceModifiedMillis()));
+        String named = request.getCode().getHash() + " " + capture.getSourceVersion() + " " + request.getArguments();
+        return new Inputs(
+                request.getArguments(),
+                new Seed(secret.derive("rendition seed", ByteString.copyFromUtf8(named))),
+                Instant.ofEpochMilli(capture.getSourceModifiedMillis()),
+                false);
     }
 
-    /** The function gets the version that names the rendition, even if the source has been replaced since. */
-    static Optional<Answer> pinnedSource(Attempt attempt, String key) {
-        OutputCapture capture = attempt.request().getCapture();
-        return attempt.request().hasCapture() && capture.getSource().equals(key)
-                ? Optional.of(new Answer.Found(
-                        capture.getSourceVersion(), capture.getSourceSize(), capture.getSourceModifiedMillis()))
-                : Optional.empty();
-    }
 
-    static boolean concerns(Attempt attempt, Effect effect) {
-        return attempt.request().hasCapture()
-                && !(effect instanceof Effect.List)
-                && effect.key().equals(attempt.request().getCapture().getOutput());
-    }
 
-    Answer perform(Attempt attempt, Effect effect, Continuation rest) throws PermanentFailureException {
-        attempt.journey().resumed(effect, rest, false);
+    Answer perform(Attempt attempt, Effect effect) throws PermanentFailureException {
         CaptureProgress output = attempt.capture();
         return switch (effect) {
             case Effect.Open _, Effect.Stat _ ->
@@ -118,10 +112,6 @@ public record CapturedOutputs(Recipient recipient) {
     }
 
     private static boolean holds(Condition condition, CaptureProgress output) {
-        return switch (condition) {
-            case Condition.Always() -> true;
-            case Condition.IfAbsent() -> !exists(output);
-            case Condition.IfVersion(long version) -> exists(output) && version == output.getVersion();
-        };
-    }
+ return condition.holdsFor(exists(output) ? output.getVersion() : 0);
+}
 }

@@ -1,5 +1,6 @@
 package dev.driftwood.invocation.attempt;
 
+import dev.driftwood.continuation.overlay.KeyOrder;
 import dev.driftwood.continuation.Answer;
 import dev.driftwood.continuation.Answer.Listing.Entry;
 import dev.driftwood.continuation.Effect;
@@ -21,13 +22,10 @@ import java.util.stream.Stream;
  * the root down to its files, and learns nothing of their neighbours.
  */
 record FolderListing(Grants grants, Supplier<List<Bucket>> buckets, Function<Effect.List, Answer> listKeys) {
-    /** The store's order. */
-    private static final Comparator<String> BY_UTF8 =
-            Comparator.comparing(key -> key.getBytes(StandardCharsets.UTF_8), Arrays::compareUnsigned);
 
     Answer answer(Effect.List list) {
         String prefix = list.prefix();
-        NavigableMap<String, Entry> entries = new TreeMap<>(BY_UTF8);
+        NavigableMap<String, Entry> entries = new TreeMap<>(KeyOrder.BY_UTF8);
         foldersWithin(prefix).forEach(folder -> entries.put(folder, new Entry(folder, 0, 0)));
 
         // The catalog alone says whether a bucket exists, and the grants alone say that a folder of theirs does.

@@ -16,7 +16,7 @@ import java.util.Optional;
 public record Forks(TaskRunner runner) {
     /** Handles a task's effects, and returns its end unless it has moved on. */
     interface TaskBody {
-        Optional<Step.Finished> run() throws PermanentFailureException, SupersededException, HomeUnreachable;
+        Optional<Step.Finished> run() throws PermanentFailureException, SupersededException;
     }
 
     /** A task meets a fork only as its first effect, since that is where it was copied. */
@@ -47,7 +47,7 @@ public record Forks(TaskRunner runner) {
             report.setDoomed(doomed.fault());
         } catch (ShardUnavailable unavailable) {
             report.setBlocked(unavailable.blocked());
-        } catch (SupersededException | HomeUnreachable | StoreException e) {
+        } catch (SupersededException  | StoreException e) {
             report.setStopped(String.valueOf(e.getMessage()));
         }
         var _ = runner.report(task, report);

@@ -1,5 +1,7 @@
 package dev.driftwood.invocation.attempt;
 
+import java.util.List;
+import java.util.ArrayList;
 import dev.driftwood.base.Budget;
 import dev.driftwood.base.Deadline;
 import io.netty.buffer.ByteBuf;
@@ -10,33 +12,30 @@ import org.jspecify.annotations.Nullable;
 /** Holds the bytes of one read, off the heap and within the budget, until the function has taken them. */
 final class ReadBuffer implements AutoCloseable {
     private final Budget memory;
-    private Budget.@Nullable Lease lease;
-    private @Nullable ByteBuf buffer;
+    private final Attempt attempt;
+    private final List<Budget.Lease> leases = new ArrayList<>();
+    private final List<ByteBuf> buffers = new ArrayList<>();
+    private long takenBytes;
 
-    ReadBuffer(Budget memory) {
+    ReadBuffer(Budget memory, Attempt attempt) {
         this.memory = memory;
+        this.attempt = attempt;
     }
 
     ByteBuffer take(int bytes, Deadline deadline) throws SupersededException {
-        lease = memory.tryTake(bytes)
+        leases.add(memory.tryTake(bytes)
                 .or(() -> memory.take(bytes, deadline))
-                .orElseThrow(
-                        () -> new SupersededException("this node has no memory for a read of " + bytes + " bytes"));
-        buffer = ByteBufAllocator.DEFAULT.directBuffer(bytes, bytes);
-        return buffer.nioBuffer(0, bytes);
-    }
-
-    long bytes() {
-        return buffer == null ? 0 : buffer.capacity();
+                .orElseThrow(() -> new SupersededException("this node has no memory for a read of " + bytes + " bytes")));
+        buffers.add(ByteBufAllocator.DEFAULT.directBuffer(bytes, bytes));
+        takenBytes += bytes;
+        attempt.lodger().ifPresent(lodger -> lodger.holdsBuffer(takenBytes));
+        return buffers.getLast().nioBuffer(0, bytes);
     }
 
     @Override
     public void close() {
-        if (buffer != null) {
-            buffer.release();
-        }
-        if (lease != null) {
-            lease.close();
-        }
+        buffers.forEach(ByteBuf::release);
+        leases.forEach(Budget.Lease::close);
+        attempt.lodger().ifPresent(lodger -> lodger.holdsBuffer(0));
     }
 }

@@ -1,5 +1,7 @@
 package dev.driftwood.invocation.attempt;
 
+import dev.driftwood.continuation.overlay.Overlay;
+import dev.driftwood.invocation.wire.RecordedAnswer;
 import com.google.protobuf.ByteString;
 import dev.driftwood.continuation.Answer;
 import dev.driftwood.continuation.Effect;
@@ -33,25 +35,14 @@ public record RenditionDependencies(StoreEffects store) {
                         .allMatch(Boolean::booleanValue);
     }
 
-    /** Returns the answer, having noted it if the attempt computes a rendition. */
-    static Answer note(Attempt attempt, Effect question, Answer answer) {
-        if (attempt.request().hasCapture()) {
-            Dependency.Builder dependency = Dependency.newBuilder().setAnswerDigest(digestOf(answer));
-            if (question instanceof Effect.List(var prefix, var after, int limit, boolean asFolder)) {
-                dependency
-                        .getListingBuilder()
-                        .setPrefix(prefix)
-                        .setAfter(after)
-                        .setLimit(limit)
-                        .setAsFolder(asFolder);
-            } else {
-                dependency.setKey(question.key());
-            }
-            attempt.captured(merge(
-                    attempt.capture(),
-                    CaptureProgress.newBuilder().addDependencies(dependency).build()));
+    static void note(Attempt attempt, Effect question, Answer answer) {
+        Dependency.Builder dependency = Dependency.newBuilder().setAnswerDigest(digestOf(answer));
+        if (question instanceof Effect.List(var prefix, var after, int limit, boolean asFolder)) {
+            dependency.getListingBuilder().setPrefix(prefix).setAfter(after).setLimit(limit).setAsFolder(asFolder);
+        } else {
+            dependency.setKey(question.key());
         }
-        return answer;
+        attempt.captured(merge(attempt.capture(), CaptureProgress.newBuilder().addDependencies(dependency).build()));
     }
 
     /** Adds the dependencies of {@code more}, such as a task's, and leaves the output as it is. */
@@ -77,16 +68,32 @@ public record RenditionDependencies(StoreEffects store) {
                 ? new Effect.List(listing.getPrefix(), listing.getAfter(), listing.getLimit(), listing.getAsFolder())
                 : new Effect.Stat(dependency.getKey());
         try {
-            return StoreEffects.deny(question, grants)
+            return AuthorizedEffects.deny(question, grants)
                     .orElseGet(() -> question instanceof Effect.List list
                             ? store.list(list, grants)
-                            : store.lookUp(question.key()));
+                            : Overlay.answerTo(store.lookUp(question.key())));
         } catch (ShardUnavailable unavailable) {
             throw new StoreException.Unavailable("the shard of an object that the function reads is down", unavailable);
         }
     }
 
+    /** Cached renditions hold these digests, so a change here computes them all again. */
     private static ByteString digestOf(Answer answer) {
-        return RequestDigests.of(ByteString.EMPTY, "", Recordings.record(answer));
+        var recorded = RecordedAnswer.newBuilder();
+        switch (answer) {
+            case Answer.Found(long version, long size, long modifiedMillis) ->
+                recorded.getFoundBuilder().setVersion(version).setSize(size).setModifiedMillis(modifiedMillis);
+            case Answer.Missing() -> recorded.setMissing(true);
+            case Answer.Listing(var entries) -> {
+                var listing = recorded.getListingBuilder();
+                entries.forEach(entry -> listing.addVersionsBuilder()
+                        .setKey(entry.key())
+                        .setVersion(entry.version())
+                        .setSize(entry.size()));
+            }
+            case Answer.Rejected(var why) -> recorded.setRejected(why);
+            default -> throw new IllegalArgumentException("no look-up or listing is answered with " + answer);
+        }
+        return RequestDigests.of(ByteString.EMPTY, "", recorded.build().toByteString());
     }
 }

@@ -1,5 +1,14 @@
 package dev.driftwood.invocation.attempt;
 
+import java.util.function.Function;
+import dev.driftwood.store.commit.Turn;
+import dev.driftwood.store.commit.Piece;
+import dev.driftwood.store.commit.KeyState;
+import dev.driftwood.continuation.wire.StoredKey;
+import dev.driftwood.continuation.overlay.Part;
+import dev.driftwood.continuation.Step;
+import dev.driftwood.continuation.Continuation;
+import com.google.protobuf.ByteString;
 import dev.driftwood.base.Budget;
 import dev.driftwood.base.Deadline;
 import dev.driftwood.continuation.Answer;
@@ -35,7 +44,7 @@ import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/** The store as a function sees it: effects in, answers out. Names are checked, so the system's bucket is hidden. */
+/** The store as a function sees it: it looks up, reads, lists and uploads, and changes no object. Names are checked, so the system's bucket is hidden. */
 public final class StoreEffects {
     /** Long enough to sit out an election. After that, another attempt may have better luck from another node. */
     private static final Duration PATIENCE = Duration.ofSeconds(6);
@@ -48,7 +57,9 @@ public final class StoreEffects {
     /** A large transfer gets more time, as if it could be this slow. */
     private static final long SLOWEST_BYTES_A_SECOND = 4 << 20;
 
-    private static final long LEAST_LEAD_BYTES = 512 << 10;
+    private static final int MAX_READS_IN_A_TURN = 8;
+
+private static final long LEAST_LEAD_BYTES = 512 << 10;
     private static final long MOST_LEAD_BYTES = 3 << 20;
 
     private final ObjectCalls store;
@@ -62,73 +73,74 @@ public final class StoreEffects {
         this.memory = memory;
     }
 
-    /** The answer to any effect on this key, if it is no name that a function may use. */
-    static Optional<Answer> rejectBadName(String key) {
+    static Optional<ObjectName> nameOf(String key) {
         try {
-            ObjectName.parse(key);
+            return Optional.of(ObjectName.parse(key));
+        } catch (InvalidNameException _) {
             return Optional.empty();
-        } catch (InvalidNameException e) {
-            return Optional.of(new Answer.Rejected("cannot write that name: " + e.getMessage()));
         }
     }
 
-    /** The answer to an effect that the grants do not allow. They are in the accepted record, so a replay agrees. */
-    static Optional<Answer> deny(Effect effect, Grants grants) {
-        if (effect instanceof Effect.Fork
-                || effect instanceof Effect.Look
-                || (effect instanceof Effect.List list && list.asFolder())) {
-            return Optional.empty();
-        }
-        boolean listsABucket = effect instanceof Effect.List && !effect.key().contains("/");
-        String name = listsABucket ? effect.key() + "/" : effect.key();
-        boolean writes = effect instanceof Effect.Mutation;
-        return (writes ? grants.mayWrite(name) : grants.mayRead(name))
-                ? Optional.empty()
-                : Optional.of(new Answer.Rejected("may not " + (writes ? "write " : "read ") + name
-                        + ": it is outside the grants of the function or of its caller"));
-    }
 
     /** Reads that wait for stalled disks all fall due at once, and a core must then finish its part in a few seconds. */
     public boolean hasRoomToWait(int cores) {
         return stalledReads.get() < MAX_STALLED_READS_PER_CORE * cores;
     }
 
-    ReadBuffer scratch() {
-        return new ReadBuffer(memory);
+ReadBuffer bufferFor(Attempt attempt) {
+ return new ReadBuffer(memory, attempt);
+}
+
+    StoredKey lookUp(String key) {
+        return lookUp(key, name -> store.lookUp(name, patience(0)));
+    }
+
+    StoredKey lookUpInTurn(String key, Turn turn) {
+        return lookUp(key, name -> store.lookUpInTurn(name, turn, Deadline.after(turn.maxWait().plus(PATIENCE))));
+    }
+
+    void endTurn(String key, long holder) {
+        store.endTurn(ObjectName.parse(key), holder);
     }
 
     /** No object has a bad name, so one is simply missing. That is what a program that probes for a file expects. */
-    Answer lookUp(String key) {
-        try {
-            ObjectName name = ObjectName.parse(key);
-            requireAvailable(name, false);
-            return watched(name, false, () -> store.open(name, patience(0)))
-                    .<Answer>map(found -> new Answer.Found(
-                            found.version(), found.size(), found.modified().toEpochMilli()))
-                    .orElseGet(Answer.Missing::new);
-        } catch (InvalidNameException _) {
-            return new Answer.Missing();
+    private StoredKey lookUp(String key, Function<ObjectName, KeyState> call) {
+        ObjectName name = nameOf(key).orElse(null);
+        if (name == null) {
+            return StoredKey.getDefaultInstance();
         }
+        requireAvailable(name, false);
+        KeyState state = watched(name, false, () -> call.apply(name));
+        var found = StoredKey.newBuilder().setVersion(state.stamp().version()).setNextVersion(state.nextVersion());
+        state.current().ifPresent(object -> found.setExists(true)
+                .setSize(object.size())
+                .setModifiedMillis(object.modified().toEpochMilli()));
+        return found.build();
     }
 
     /** Looks each of the prefix's keys up afresh, and compares. */
-    boolean wouldAnswerAlike(Prefix prefix) {
-        List<Observation> before = prefix.getHistory().getDraft().getObservationsList();
+    public boolean wouldAnswerAlike(Prefix prefix) {
         try {
-            return IntStream.range(0, before.size())
-                    .allMatch(i -> Recordings.record(lookUp(prefix.getLookUps(i)))
-                            .equals(before.get(i).getAnswer()));
+            return prefix.getFoundList().stream()
+                    .allMatch(seen -> !seen.hasLatest() && lookUp(seen.getKey()).equals(seen.getFirst()));
         } catch (ShardUnavailable _) {
             return false;
         }
     }
 
-    boolean isAnyShardUnavailable() {
-        return breaker.isAnyOpen();
-    }
 
-    void requireWritable(String key) {
-        requireAvailable(ObjectName.parse(key), true);
+    /** The answer to a write that no commit could apply. The function need not compute any further to find that out. */
+    Optional<Answer> rejectWrite(String key) {
+        try {
+            ObjectName name = ObjectName.parse(key);
+            requireAvailable(name, true);
+            return store.bucketExists(name.bucket(), patience(0))
+                    ? Optional.empty()
+                    : Optional.of(new Answer.Rejected(
+                            "cannot write " + key + ": " + WriteResult.Reason.NO_SUCH_BUCKET.message()));
+        } catch (InvalidNameException e) {
+            return Optional.of(new Answer.Rejected("cannot write that name: " + e.getMessage()));
+        }
     }
 
     private void requireAvailable(ObjectName name, boolean isWrite) {
@@ -150,7 +162,7 @@ public final class StoreEffects {
         }
     }
 
-    Answer read(Effect.Read read, Attempt attempt, ReadBuffer scratch) throws SupersededException {
+    Answer.Bytes read(Effect.Read read, Attempt attempt, ReadBuffer scratch) throws SupersededException {
         if (isAtHand(read)) {
             return readInPlace(read);
         }
@@ -158,12 +170,8 @@ public final class StoreEffects {
         return fetch(read, attempt.journey().beganAtNanos(), scratch);
     }
 
-    /** For a read that nothing forecasts. */
-    Answer read(Effect.Read read, ReadBuffer scratch) throws SupersededException {
-        return isAtHand(read) ? readInPlace(read) : fetch(read, System.nanoTime(), scratch);
-    }
 
-    private Answer fetch(Effect.Read read, long since, ReadBuffer scratch) throws SupersededException {
+    private Answer.Bytes fetch(Effect.Read read, long since, ReadBuffer scratch) throws SupersededException {
         if (store.isAHolderStalled(ObjectName.parse(read.key()))) {
             // Thousands may be waiting, and their buffers cannot be spilled. So each waits for one byte before it takes
             // one.
@@ -216,8 +224,24 @@ public final class StoreEffects {
         return store.isAtHand(ObjectName.parse(read.key()), read.version(), read.offset(), read.length());
     }
 
+    /** While a function streams bytes that are at hand, there is nothing to wait for or decide, so its turn goes on. */
+    Step readOn(Attempt attempt, Step step) {
+        var atHand = new AtHand(MAX_READS_IN_A_TURN - 1);
+        for (int reads = 1;
+                reads < MAX_READS_IN_A_TURN
+                        && step instanceof Step.Yielded(Effect.Read read, Continuation rest)
+                        && attempt.journey().leg().goesOnWith(read)
+                        && !attempt.overlay().covers(read)
+                        && atHand.has(read);
+                reads++) {
+            attempt.journey().resumed(read, rest, false);
+            step = rest.resume(readInPlace(read));
+        }
+        return step;
+    }
+
     /** For one turn. Asking opens and maps a file, so it asks about several reads in a row at once. */
-    final class AtHand {
+    private final class AtHand {
         private static final int MOST_BYTES = 8 << 20;
 
         private final int reads;
@@ -247,7 +271,7 @@ public final class StoreEffects {
     }
 
     /** For bytes that are at hand: the function's own thread reads them, and checks them, in the function's memory. */
-    Answer readInPlace(Effect.Read read) {
+    private Answer.Bytes readInPlace(Effect.Read read) {
         ObjectName name = ObjectName.parse(read.key());
         return new Answer.Bytes(
                 read.length(),
@@ -261,7 +285,10 @@ public final class StoreEffects {
      *
      * @return whether the bytes come from another node
      */
-    boolean startPulling(Effect.Read read, AttemptTrace journey) {
+    boolean startPulling(Effect effect, AttemptTrace journey) {
+if (!(effect instanceof Effect.Read read)) {
+return false;
+}
         ObjectName name = ObjectName.parse(read.key());
         if (store.hasHere(name, read.version(), read.offset())) {
             // A small object is here because opening it pulled it.
@@ -287,82 +314,25 @@ public final class StoreEffects {
                 : keys.answer(list);
     }
 
-    Answer write(Effect.Mutation effect, List<Long> causes, WriteId id, long mark)
-            throws PermanentFailureException, SupersededException {
-        Deadline deadline = patience(effect.bytes().size());
-        try {
-            Mutation mutation = mutation(effect, causes);
-            return answerTo(effect, watched(mutation.name(), true, () -> store.write(mutation, id, mark, deadline)));
-        } catch (StoreException.DiskFull full) {
-            throw PermanentFailureException.diskFull(full);
-        }
+    /** Returns a ticket for the bytes, which are synced at the key's holders but are no part of any version. */
+    ByteString upload(String key, ByteString bytes) {
+        ObjectName name = ObjectName.parse(key);
+        return watched(name, true, () -> store.upload(name, bytes, patience(bytes.size()))).ticket();
     }
 
-    /** Returns nothing if the write may not be saved after all, or there is no memory to hold it. */
-    Optional<HeldWrite> tryHold(Effect.Write write, Grants grants) {
-        if (deny(write, grants).isPresent() || rejectBadName(write.key()).isPresent()) {
-            return Optional.empty();
-        }
-        requireWritable(write.key());
-        return store.bucketExists(ObjectName.parse(write.key()).bucket(), patience(0))
-                ? memory.tryTake(
-                                (long) RunSupervisor.HEAP_WEIGHT * write.bytes().size())
-                        .map(lease -> new HeldWrite(write, lease))
-                : Optional.empty();
+    Answer.Bytes read(Part.Uploaded part, ReadBuffer scratch) throws SupersededException {
+        Deadline deadline = patience(part.length());
+        ByteBuffer buffer = scratch.take(part.length(), deadline);
+        store.readUploaded(new Piece.Uploaded(part.ticket(), part.size()), part.offset(), buffer, deadline);
+        return new Answer.Bytes(MemorySegment.ofBuffer(buffer.flip()));
     }
 
-    /** Returns nothing if the write has to take the ordinary way, which also finds out why. */
-    Optional<PreparedWrite> prepare(Effect.Write write, List<Long> causes) {
-        Mutation.Put put = put(write, causes);
-        try {
-            return watched(
-                    put.name(),
-                    true,
-                    () -> store.prepare(put, patience(write.bytes().size())));
-        } catch (StoreException.DiskFull _) {
-            return Optional.empty();
-        }
-    }
 
-    private static Answer answerTo(Effect.Mutation effect, WriteResult result) throws SupersededException {
-        return switch (result) {
-            case WriteResult.Written written -> new Answer.Written(written.version(), written.size());
-            case WriteResult.ConditionFailed _ -> new Answer.ConditionFailed();
-            case WriteResult.Rejected(var reason) ->
-                new Answer.Rejected("cannot write " + effect.key() + ": " + reason.message());
-            case WriteResult.Barred _, WriteResult.Forgotten _ ->
-                throw new SupersededException("its home has settled it");
-        };
-    }
 
-    private static Mutation mutation(Effect.Mutation effect, List<Long> causes) {
-        ObjectName name = ObjectName.parse(effect.key());
-        return switch (effect) {
-            case Effect.Write write -> put(write, causes);
-            case Effect.Append(var _, var bytes) -> new Mutation.Append(name, bytes, causes);
-            case Effect.Delete(var _, var condition) -> new Mutation.Delete(name, condition(condition));
-        };
-    }
 
-    private static Mutation.Put put(Effect.Write write, List<Long> causes) {
-        ObjectName name = ObjectName.parse(write.key());
-        return new Mutation.Put(
-                name, write.bytes(), metadata(name, write.contentType()), condition(write.condition()), causes);
-    }
 
-    /** A function that names no content type, as a plain program cannot, gets the one that the name suggests. */
-    private static Metadata metadata(ObjectName name, Optional<String> contentType) {
-        String type = contentType.orElseGet(() -> URLConnection.guessContentTypeFromName(name.key()));
-        return type == null ? Metadata.NONE : new Metadata(type, Map.of());
-    }
 
-    private static Condition condition(dev.driftwood.continuation.Condition condition) {
-        return switch (condition) {
-            case dev.driftwood.continuation.Condition.Always() -> Condition.ALWAYS;
-            case dev.driftwood.continuation.Condition.IfAbsent() -> Condition.ABSENT;
-            case dev.driftwood.continuation.Condition.IfVersion(long version) -> new Condition.VersionIs(version);
-        };
-    }
+
 
     private static Deadline patience(long bytes) {
         return Deadline.after(PATIENCE.plusSeconds(bytes / SLOWEST_BYTES_A_SECOND));

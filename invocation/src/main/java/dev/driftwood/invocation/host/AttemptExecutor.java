@@ -46,7 +46,6 @@ public final class AttemptExecutor implements InvocationRecovery.Runner {
     private final PrefixSharing sharing;
     private final AttemptHeartbeats attemptHeartbeats;
     private final Consumer<Entry> announce;
-    private final WriteTrials trials;
 
     public AttemptExecutor(
             AttemptTrace.Stop here,
@@ -65,14 +64,10 @@ public final class AttemptExecutor implements InvocationRecovery.Runner {
         this.sharing = sharing;
         this.attemptHeartbeats = attemptHeartbeats;
         this.announce = announce;
-        trials = new WriteTrials(
-                admission,
-                (request, limit) -> handler.dryRun().countWrites(Attempt.beginEarly(request, here), limit),
-                System::nanoTime);
-    }
+        }
 
     public Optional<Flow> admit(Request request) {
-        return trials.admit(request, sharing.covers(request)).join();
+        return admission.admit(request, sharing.covers(request)).join();
     }
 
     public boolean admitBackground(String code) {
@@ -131,7 +126,7 @@ public final class AttemptExecutor implements InvocationRecovery.Runner {
     /** Starts a rival to that attempt. It shares no work, or it would only wait for the attempt that it is to overtake. */
     public void startHedge(Request request) {
         LocalAttempt visit = visit(Attempt.beginEarly(request, here));
-        welcome(visit, function -> PrefixSharing.startAfresh(visit.attempt(), runner(visit, function)));
+        welcome(visit, function -> handler.start(visit.attempt(), function, visit.lodger()));
     }
 
     private void run(Attempt attempt, boolean isFirst) {
@@ -140,7 +135,7 @@ public final class AttemptExecutor implements InvocationRecovery.Runner {
     }
 
     private PrefixSharing.Runner runner(LocalAttempt visit, LoadedFunction function) {
-        return new PrefixSharing.Runner(function, visit.lodger(), guest -> handler.turn(visit.attempt(), guest));
+        return new PrefixSharing.Runner(function, visit.lodger(), guest -> handler.turn(visit.attempt(), guest), () -> handler.start(visit.attempt(), function, visit.lodger()));
     }
 
     /** Takes over an attempt from another node, unless there is no room for it. */
@@ -197,7 +192,7 @@ public final class AttemptExecutor implements InvocationRecovery.Runner {
                 LoadedModule module = modules.load(attempt.request().getCode());
                 module.fallbackReason().ifPresent(attempt::runsOnFallbackEngine);
                 LoadedFunction function = module.function();
-                handler.run(attempt, lodger.park(first.of(function), function)).ifPresent(announce);
+                handler.run(attempt, lodger.park(first.of(function), function), () -> lodger.park(handler.start(attempt, function, lodger), function)).ifPresent(announce);
             } catch (StoreException | RejectedExecutionException e) {
                 log.info("An attempt could not start: {}", e.getMessage());
             } catch (InterruptedException _) {

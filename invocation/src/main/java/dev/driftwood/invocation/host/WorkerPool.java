@@ -147,7 +147,7 @@ public final class WorkerPool implements GuestExecutor, BlockingListener {
     public Step run(Attempt attempt, Supplier<Step> guest) {
         LegForecast rest = attempt.journey().forecast();
         long cpuNanos = attempt.journey().cpuNanos() + rest.cpuNanos();
-        long allowedNanos = attempt.journey().isAwaited() || attempt.finishesWrites()
+        long allowedNanos = attempt.journey().isAwaited() || attempt.holdsTurn()
                 ? 0
                 : Math.max(DUE_AFTER.toNanos(), DUE_AFTER_CPU_TIMES * cpuNanos);
         Lane lane = rest.isShort() ? shortLane : longLane;

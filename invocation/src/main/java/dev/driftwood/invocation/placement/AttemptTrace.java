@@ -96,6 +96,16 @@ public final class AttemptTrace {
         return new AttemptTrace(here, code, start, 0);
     }
 
+    /** The function begins again. Its time goes on, but only the run that counts is shown and charged. */
+    public void restart() {
+        trace.clear();
+        legsBegun.clear();
+        readBytesBefore = 0;
+        cpuNanos = 0;
+        leg = ExecutionLeg.START;
+        isAwaited = false;
+    }
+
     /** Takes in a task that has ended. Its CPU time is the parent's, but teaches nothing about the parent's own leg. */
     public void join(int task, List<TracedHop> hops, long taskCpuNanos) {
         // Some room is left for the parent's own last hops.

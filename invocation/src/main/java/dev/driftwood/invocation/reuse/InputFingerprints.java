@@ -32,10 +32,6 @@ final class InputFingerprints {
         code = reading.toByteString();
     }
 
-    static Inputs inputsOf(Request request, boolean pausesAtLooks) {
-        Instant time = Instant.ofEpochMilli(request.getTimeMillis());
-        return new Inputs(request.getArguments(), request.getSeed(), time, pausesAtLooks);
-    }
 
     /** @param looks as {@link InputQuery#toString} writes them, in any order */
     ByteString of(Collection<String> looks) {
@@ -46,8 +42,10 @@ final class InputFingerprints {
 
     /** Each part is preceded by its length, so that no two lists of answers have the same bytes. */
     private ByteString framedAnswer(String look) {
-        ByteString answer =
-                InputQuery.parse(look).answerFor(inputsOf(request, false)).orElse(null);
+        // No two sends have the same seed, which is all that a look at randomness needs to show here.
+var inputs = new Inputs(request.getArguments(), request.getSeed(), Instant.ofEpochMilli(request.getTimeMillis()));
+ByteString answer =
+                InputQuery.parse(look).answerFor(inputs).orElse(null);
         ByteString head =
                 ByteString.copyFromUtf8(look.length() + " " + look + (answer == null ? -1 : answer.size()) + " ");
         return answer == null ? head : head.concat(answer);

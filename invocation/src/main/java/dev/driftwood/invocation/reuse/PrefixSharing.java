@@ -1,5 +1,6 @@
 package dev.driftwood.invocation.reuse;
 
+import dev.driftwood.continuation.wire.Sighting;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.protobuf.ByteString;
@@ -58,12 +59,16 @@ public final class PrefixSharing implements SharedRunListener {
     private static final Rpc<Prefix, Empty> DELIVER =
             Rpc.of("reuse.deliver", TrafficClass.CONTINUATION, Prefix.parser(), Empty.parser());
     private static final int MAX_STATE_BYTES = 768 << 10;
+private static final int MAX_LOOK_UPS = 32;
 
     /** Taking a prefix costs a restore, and waiting for it. */
     private static final Duration LEAST_CPU_WORTH_SHARING = Duration.ofMillis(5);
 
-    /** @param turn runs guest code for the attempt on a worker, until its next effect */
-    public record Runner(LoadedFunction function, RunSupervisor supervisor, Function<Supplier<Step>, Step> turn) {}
+    /**
+ * @param turn runs guest code for the attempt on a worker, until its next effect
+ * @param afresh does so from the function's beginning
+ */
+    public record Runner(LoadedFunction function, RunSupervisor supervisor, Function<Supplier<Step>, Step> turn, Supplier<Step> afresh) {}
 
     private final boolean isOn;
     private final PrefixTable table;
@@ -111,7 +116,7 @@ public final class PrefixSharing implements SharedRunListener {
     public Step start(Attempt attempt, boolean mayLead, Runner runner) throws InterruptedException {
         // A rendition has one owner, which computes it once, and must see its own version of the source.
         if (!isOn || attempt.request().hasCapture()) {
-            return startAfresh(attempt, runner);
+            return runner.afresh().get();
         }
         long lastLeader = table.lastLeader();
         long seed = attempt.request().getSeed();
@@ -126,7 +131,7 @@ public final class PrefixSharing implements SharedRunListener {
             boolean isTrusted = mayLead && !leads && best != null && best.leader() > lastLeader;
             Optional<Prefix> base = Optional.ofNullable(best)
                     .map(Known::prefix)
-                    .filter(prefix -> isTrusted || attempt.wouldReach(prefix, store));
+                    .filter(prefix -> isTrusted || store.wouldAnswerAlike(prefix));
             if (best != null && base.isEmpty() && mayLead && !leads) {
                 table.removeStale(best);
                 continue;
@@ -134,7 +139,7 @@ public final class PrefixSharing implements SharedRunListener {
             if (leads) {
                 attempt.lead(search.prints.of(search.looks), search.looks);
             }
-            return base.isPresent() ? resume(attempt, base.get(), runner) : search.learn(startAfresh(attempt, runner));
+            return base.isPresent() ? resume(attempt, base.get(), runner) : search.learn(runner.afresh().get());
         }
     }
 
@@ -149,7 +154,7 @@ public final class PrefixSharing implements SharedRunListener {
         if (work.isEmpty()
                 || !(table.follow(work.get(), patience) instanceof Known known)
                 || !fits(known, new InputFingerprints(attempt.request()))
-                || !attempt.wouldReach(known.prefix(), store)) {
+                || !store.wouldAnswerAlike(known.prefix())) {
             return Optional.empty();
         }
         attempt.stopLeading();
@@ -163,10 +168,8 @@ public final class PrefixSharing implements SharedRunListener {
     public void prefixEnded(Attempt leader, Prefix.Builder prefix, Step step) {
         ResourceUsage usage = usageAt(step);
         List<String> looks = usage.looks().stream().map(InputQuery::toString).toList();
-        // A run that listed, or that looked up more than is worth repeating, has answers that nobody would check.
-        boolean isWorthSharing = leader.remembersEveryAnswer()
-                && prefix.getLookUpsCount() == prefix.getHistory().getDraft().getObservationsCount()
-                && usage.cpu().toNanos() - prefix.getCpuNanos() >= LEAST_CPU_WORTH_SHARING.toNanos()
+        // A run that listed, saw a key change, or looked up more than is worth repeating, has answers that nobody would check.
+        boolean isWorthSharing = !leader.hasListed() && prefix.getFoundCount() <= MAX_LOOK_UPS && prefix.getFoundList().stream().noneMatch(Sighting::hasLatest)&& usage.cpu().toNanos() - prefix.getCpuNanos() >= LEAST_CPU_WORTH_SHARING.toNanos()
                 && !usage.looks().contains(InputQuery.ENTROPY);
         prefix.clearLooks()
                 .addAllLooks(looks)
@@ -181,20 +184,11 @@ public final class PrefixSharing implements SharedRunListener {
                 prefix.setContinuation(UnsafeByteOperations.unsafeWrap(rest.encode()));
             case Step.Finished(Outcome.Succeeded(var stdout, var stderr), var _)
             when isWorthSharing -> prefix.getEndingBuilder().setResult(stdout).setLog(stderr);
-            default -> prefix.clearHistory();
+            default -> prefix.clearFound();
         }
         deliver(leader, prefix.build());
     }
 
-    /** Runs the attempt from its beginning until its first effect. */
-    public static Step startAfresh(Attempt attempt, Runner runner) {
-        var inputs = attempt.request().hasCapture()
-                ? CapturedOutputs.repeatableInputs(attempt.request())
-                : InputFingerprints.inputsOf(
-                        attempt.request(), attempt.workLed().isPresent());
-        var limits = Functions.limitsOf(attempt.request().getCode());
-        return runner.turn().apply(() -> runner.function().start(inputs, limits, runner.supervisor()));
-    }
 
     /** It restores on a worker, so the thousands who may have waited pass through the same few sandboxes. */
     private Step resume(Attempt attempt, Prefix prefix, Runner runner) {
@@ -207,7 +201,7 @@ public final class PrefixSharing implements SharedRunListener {
                     outcome, new ResourceUsage(Duration.ofNanos(prefix.getCpuNanos()), 0, 0, List.of()));
         }
         MemorySegment encoded = MemorySegment.ofBuffer(prefix.getContinuation().asReadOnlyByteBuffer());
-        var inputs = InputFingerprints.inputsOf(attempt.request(), true);
+        var inputs = attempt.inputs(true);
         return runner.turn().apply(() -> {
             try {
                 return runner.function().restoreForAnother(encoded, inputs, runner.supervisor());

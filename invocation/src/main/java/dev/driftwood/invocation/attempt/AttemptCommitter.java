@@ -1,0 +1,41 @@
+package dev.driftwood.invocation.attempt;
+
+import dev.driftwood.continuation.Outcome;
+import dev.driftwood.continuation.overlay.KeyCommit;
+import dev.driftwood.invocation.commit.Coordinator;
+import dev.driftwood.invocation.commit.Decision;
+import dev.driftwood.invocation.home.HomeUnreachable;
+import dev.driftwood.store.object.ObjectName;
+import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Ends a run: commits its outcome together with its writes, unless something that it depends on has changed. */
+public record AttemptCommitter(Coordinator coordinator, StoreEffects store) {
+    private static final Logger log = LoggerFactory.getLogger(AttemptCommitter.class);
+
+    Decision commit(Attempt attempt, Outcome outcome) throws HomeUnreachable {
+        List<KeyCommit> commits = attempt.overlay().commits(outcome);
+        Decision decision = commits.stream().anyMatch(commit -> commit.content().isPresent())
+                ? coordinator.commit(attempt, attempt.ending(outcome), ChangeSets.of(attempt, commits))
+                : endWithoutWriting(attempt, outcome, commits);
+        if (decision instanceof Decision.Conflict(var name)) {
+            attempt.turns().noteLost(name.toString(), commits);
+        }
+        return decision;
+    }
+
+    private Decision endWithoutWriting(Attempt attempt, Outcome outcome, List<KeyCommit> checks)
+            throws HomeUnreachable {
+        for (KeyCommit check : checks) {
+            if (check.isOutdatedBy(store.lookUp(check.key()))) {
+                return new Decision.Conflict(ObjectName.parse(check.key()));
+            }
+        }
+        if (outcome instanceof Outcome.Failed failed) {
+            // The function chose its code, and must not be able to forge a line of the log with it.
+            log.info("The function failed: {}", failed.code().replaceAll("\\p{Cntrl}", " "));
+        }
+        return coordinator.commit(attempt, attempt.ending(outcome), ChangeSets.EMPTY);
+    }
+}

@@ -1,0 +1,69 @@
+package dev.driftwood.invocation.attempt;
+
+import dev.driftwood.continuation.overlay.KeyCommit;
+import dev.driftwood.continuation.wire.Content;
+import dev.driftwood.continuation.wire.Sighting;
+import dev.driftwood.continuation.wire.StoredKey;
+import dev.driftwood.store.commit.Change;
+import dev.driftwood.store.commit.ChangeSet;
+import dev.driftwood.store.commit.Edit;
+import dev.driftwood.store.commit.Piece;
+import dev.driftwood.store.commit.Stamp;
+import dev.driftwood.store.object.Metadata;
+import dev.driftwood.store.object.ObjectName;
+import java.net.URLConnection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** Puts what an attempt has written into the store's terms. */
+final class ChangeSets {
+    static final ChangeSet EMPTY = new ChangeSet(List.of(), Map.of(), List.of(), 0);
+
+    private ChangeSets() {}
+
+    static ChangeSet of(Attempt attempt, List<KeyCommit> commits) {
+        Map<ObjectName, Stamp> inputs = new HashMap<>();
+        for (Sighting seen : attempt.overlay().sightings()) {
+            StoreEffects.nameOf(seen.getKey()).ifPresent(name -> inputs.put(name, stampOf(seen.getFirst())));
+        }
+        return new ChangeSet(
+                commits.stream()
+                        .flatMap(commit -> StoreEffects.nameOf(commit.key()).map(name -> changeOf(name, commit)).stream())
+                        .toList(),
+                inputs,
+                attempt.request().getOrigin().getCausesList(),
+                attempt.turns().holder());
+    }
+
+    private static Change changeOf(ObjectName name, KeyCommit commit) {
+        Edit edit = commit.content().map(content -> editOf(name, content)).orElseGet(Edit.None::new);
+        return new Change(name, commit.expected().map(ChangeSets::stampOf), edit, commit.version());
+    }
+
+    private static Stamp stampOf(StoredKey found) {
+        return new Stamp(found.getVersion(), found.getExists());
+    }
+
+    private static Edit editOf(ObjectName name, Content content) {
+        List<Piece> pieces = content.getPiecesList().stream()
+                .<Piece>map(piece -> piece.hasHeld()
+                        ? new Piece.Bytes(piece.getHeld())
+                        : new Piece.Uploaded(piece.getTicket(), piece.getSize()))
+                .toList();
+        return switch (content.getStart()) {
+            case STORED -> new Edit.Append(pieces);
+            case PUT -> new Edit.Put(pieces, metadataOf(name, content));
+            case DELETED -> new Edit.Delete();
+            case UNRECOGNIZED -> throw new IllegalStateException("an overlay from a newer version");
+        };
+    }
+
+    /** A function that names no content type, as a plain program cannot, gets the one that the name suggests. */
+    private static Metadata metadataOf(ObjectName name, Content content) {
+        String type = content.hasContentType()
+                ? content.getContentType()
+                : URLConnection.guessContentTypeFromName(name.key());
+        return type == null || type.isEmpty() ? Metadata.NONE : new Metadata(type, Map.of());
+    }
+}

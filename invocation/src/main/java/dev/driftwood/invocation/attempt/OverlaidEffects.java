@@ -1,0 +1,98 @@
+package dev.driftwood.invocation.attempt;
+
+import dev.driftwood.continuation.Answer;
+import dev.driftwood.continuation.Continuation;
+import dev.driftwood.continuation.Effect;
+import dev.driftwood.continuation.overlay.Committed;
+import dev.driftwood.continuation.overlay.Overlay;
+import dev.driftwood.continuation.overlay.Part;
+import dev.driftwood.continuation.wire.StoredKey;
+import dev.driftwood.invocation.function.Grants;
+import dev.driftwood.store.object.StoreException;
+import dev.driftwood.store.shard.ObjectMachine;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+
+/** Answers effects from the store, as it looks through the attempt's {@link Overlay}. It changes no object. */
+record OverlaidEffects(Attempt attempt, Grants grants, StoreEffects store, Forks forks) implements Effects {
+    /** Beyond this, what a function writes is uploaded at once, so that it stays cheap to move and to keep. */
+    private static final int MAX_HELD_BYTES = 1 << 20;
+
+    @Override
+    public Answer perform(Effect effect, Continuation rest, ReadBuffer buffer)
+            throws PermanentFailureException, SupersededException {
+        Overlay overlay = attempt.overlay();
+        Answer answer = switch (effect) {
+            case Effect.Open _, Effect.Stat _ -> overlay.lookUp(effect.key(), new Beneath(this, effect));
+            case Effect.Read read -> read(read, buffer);
+            case Effect.Refetch(var read) -> read(read, buffer);
+            case Effect.List list -> {
+                attempt.noteListing();
+                yield overlay.list(list, new Beneath(this, effect));
+            }
+            case Effect.Mutation mutation -> write(mutation);
+            case Effect.Fork fork -> forks.answer(attempt, fork, rest);
+            case Effect.Look _ -> throw new IllegalStateException("a turn does not end at a look");
+        };
+        attempt.payForOverlay();
+        return answer;
+    }
+
+    @Override
+    public boolean isPlaced(Effect effect) {
+        return !(effect instanceof Effect.Read read && attempt.overlay().covers(read));
+    }
+
+    private Answer read(Effect.Read read, ReadBuffer buffer) throws SupersededException {
+        List<Answer.Bytes> parts = new ArrayList<>();
+        for (Part part : attempt.overlay().locate(read)) {
+            parts.add(
+                    switch (part) {
+                        case Part.Stored(var stored) -> store.read(stored, attempt, buffer);
+                        case Part.Uploaded uploaded -> store.read(uploaded, buffer);
+                        case Part.Held(var bytes) ->
+                            new Answer.Bytes(bytes.size(), (offset, into) -> bytes.substring(
+                                            (int) offset, (int) (offset + into.byteSize()))
+                                    .copyTo(into.asByteBuffer()));
+                    });
+        }
+        return parts.stream().reduce(Answer.Bytes::followedBy).orElseThrow();
+    }
+
+    private Answer write(Effect.Mutation mutation) throws PermanentFailureException {
+        Optional<Answer> rejected = store.rejectWrite(mutation.key());
+        if (rejected.isPresent()) {
+            return rejected.get();
+        }
+        Overlay overlay = attempt.overlay();
+        Answer answer = overlay.write(mutation, new Beneath(this, mutation));
+        if (overlay.heapBytes() > MAX_HELD_BYTES) {
+            try {
+                overlay.upload(
+                        mutation.key(), ObjectMachine.MAX_INLINE_BYTES, bytes -> store.upload(mutation.key(), bytes));
+            } catch (StoreException.DiskFull full) {
+                throw PermanentFailureException.diskFull(full);
+            }
+        }
+        return answer;
+    }
+
+    /** The store, for the look-ups that one effect needs. */
+    private record Beneath(OverlaidEffects of, Effect effect) implements Committed {
+        @Override
+        public StoredKey lookUp(String key) {
+            return of.attempt.turns().lookUp(key, effect, of.store);
+        }
+
+        @Override
+        public Answer list(Effect.List list) {
+            return of.store.list(list, of.grants);
+        }
+
+        @Override
+        public boolean isVisible(String key) {
+            return of.grants.mayRead(key);
+        }
+    }
+}
