@@ -127,15 +127,6 @@ static order read_order(void) {
   return self;
 }
 
-// If the first write fails, nothing has been written. The others must be known not to fail before it is made.
-static void require_all_writable(const order *self) {
-  int64_t bytes = 0;
-  for (int i = 0; i < self->count; i++) bytes += self->renditions[i].encoded.length;
-  for (int i = 1; i < self->count; i++) require_writable(output_of(self, i));
-  // Those checks are effects too, so this comes after them.
-  dw_host_require_room(bytes, self->count);
-}
-
 static void print_results(const order *self) {
   bool lists = dw_has_arg("renditions");
   if (lists) printf("{\"renditions\": [");
@@ -157,7 +148,6 @@ int main(void) {
   // Every rendition is made before any is saved, so a failure of the source leaves no output.
   picture_render(source, order.renditions, order.count);
   print_results(&order);
-  require_all_writable(&order);
   for (int i = 0; i < order.count; i++) {
     rendition *made = &order.renditions[i];
     save_after_printing(output_of(&order, i), &made->encoded, made->encoder->content_type);

@@ -21,9 +21,6 @@ const char *content_type_of(const buffer *encoded) {
   return is_mp3(encoded) ? "audio/mpeg" : "application/octet-stream";
 }
 
-// A delete meets the same checks as a write, and no object ever has this version.
-void require_writable(const char *key) { dw_delete_if(key, INT64_MAX); }
-
 void save_after_printing(const char *key, const buffer *encoded, const char *content_type) {
   fflush(stdout);
   dw_put(key, encoded->bytes, encoded->length, content_type);

@@ -6,10 +6,6 @@
 // The media type that these bytes announce in their signature, or "application/octet-stream".
 const char *content_type_of(const buffer *encoded);
 
-// Fails the function as a write to this object would, if its bucket is missing or it is outside the function's grants.
-// It changes nothing.
-void require_writable(const char *key);
-
 // Print the result first. The limit on output is then met before the object is written.
 void save_after_printing(const char *key, const buffer *encoded, const char *content_type);
 

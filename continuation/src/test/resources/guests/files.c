@@ -687,6 +687,11 @@ static void claim_by_unlinking(void) {
   else CHECK(errno == ENOENT);
 }
 
+static void claim_by_renaming(void) {
+  if (rename("/b/data", "/b/taken") == 0) printf("mine");
+  else CHECK(errno == ENOENT);
+}
+
 static void read_across_a_lock(void) {
   char text[4] = "";
   int file = open("/b/data", O_RDONLY);
@@ -919,7 +924,7 @@ int main(int argc, char **argv) {
                CASE(fail_after_a_report_of_a_database), CASE(print_across_tasks), CASE(take_a_folders_name), CASE(reuse_a_journal),
                CASE(fail_after_a_report_of_a_new_database), CASE(cut_into_new_objects), CASE(cut_and_remove_the_first_name), CASE(replace_an_object_that_hides_a_folder),
                CASE(scratch), CASE(scratch_from_the_root), CASE(fill_scratch), CASE(prefixes), CASE(inputs),
-               CASE(claim_by_a_folder), CASE(claim_by_an_open_file), CASE(claim_by_a_closed_file), CASE(claim_a_name_that_was_seen_empty),
+               CASE(claim_by_renaming), CASE(claim_by_a_folder), CASE(claim_by_an_open_file), CASE(claim_by_a_closed_file), CASE(claim_a_name_that_was_seen_empty),
                CASE(lock_by_folder), CASE(lock_by_file), CASE(edit_in_place), CASE(calls_on_descriptors),
                CASE(calls_on_paths), CASE(calls_on_the_process)};
   if (argc > 2 && strcmp(argv[1], "look_around") == 0) return look_around(argv + 2), 0;

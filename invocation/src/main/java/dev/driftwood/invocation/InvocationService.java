@@ -1,5 +1,7 @@
 package dev.driftwood.invocation;
 
+import dev.driftwood.net.transport.ClusterSecret;
+import dev.driftwood.invocation.attempt.AttemptCommitter;
 import dev.driftwood.invocation.commit.Coordinator;
 import dev.driftwood.invocation.home.RoundRecovery;
 import dev.driftwood.invocation.home.RoundStates;
@@ -105,7 +107,7 @@ public final class InvocationService implements AutoCloseable {
             PeerSuspicion liveness,
             Groups groups,
             ObjectStore store,
-            AdmissionController admission) {}
+            AdmissionController admission, ClusterSecret secret) {}
 
     private final ObjectHeat heat;
     private final GuestMemoryPool guestMemoryPool;
@@ -181,22 +183,15 @@ public final class InvocationService implements AutoCloseable {
                 new CompilerMemory(settings.compilerBytes(), memory),
                 functionProfiles::retainOnly,
                 metrics);
-        var dryRun = new DryRun(
-                new GuestCopier(functions.modules(), guestMemoryPool),
-                store,
-                workers,
-                () -> workers.waitFor(true),
-                System::nanoTime);
         var handler = new EffectHandler(
                 placement,
                 shipping,
                 workers,
                 store,
-                commits,
-                dryRun,
+                new AttemptCommitter(coordinator, store),
                 new Forks(tasks),
                 reuse,
-                new CapturedOutputs(drafts));
+                new CapturedOutputs(drafts, cluster.secret()));
         attemptHeartbeats = new AttemptHeartbeats(transport, cluster.maps(), claims, tasks, workers);
         var host = new AttemptExecutor(
                 new AttemptTrace.Stop(transport.self().name(), functionProfiles, effectCounter(metrics)),

@@ -72,7 +72,7 @@ final class Node implements AutoCloseable {
         var store = own(new ReplicatedStore(
                 config.store(), transport, maps, liveness, groups, membership::mayAnyShardBeDown, meters));
         var admission = new AdmissionController(config.functions().cores(), transport.lag()::recent, System::nanoTime);
-        var cluster = new InvocationService.Cluster(transport, maps, liveness, groups, store, admission);
+        var cluster = new InvocationService.Cluster(transport, maps, liveness, groups, store, admission, config.transport().secret());
         functions = own(new InvocationService(config.functions(), cluster, meters));
         var keys = new AccessKeys(store.catalog(), config.gateway().credentials());
         var triggers = own(new TriggerService(

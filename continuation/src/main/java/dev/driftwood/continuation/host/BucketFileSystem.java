@@ -80,7 +80,7 @@ final class BucketFileSystem implements FileSystem {
         if (inode != null) {
             Errno.require(!mode.exclusive(), Errno.EXISTS);
         } else if (mode.create() && !mode.exclusive() && (mode.truncate() || mode.onlyAppends())) {
-            inode = openWithoutLooking(name, mode);
+            inode = openWithoutLooking(name);
         } else {
             inode = lookUpAndOpen(name, mode);
         }
@@ -97,8 +97,7 @@ final class BucketFileSystem implements FileSystem {
             throw new Errno.Raised(isFolder(name) ? Errno.IS_DIRECTORY : Errno.NO_ENTRY);
         }
         Inode unsaved = environment.inodes.unsavedAt(name);
-        // A lock that has not been created yet must be, so that what was read under it is checked.
-        environment.writeBehind.beforeEffect(unsaved != null && unsaved.isExclusive ? null : unsaved);
+
         ObjectStatus object = environment.lookUps.stat(name, unsaved);
         if (!object.isSurelyMissing()) {
             environment.effects.perform(environment.deletion(name, new Condition.Always()));
@@ -119,8 +118,7 @@ final class BucketFileSystem implements FileSystem {
         // Some libraries make the deepest folder first, and go on to its parents only on this error.
         Errno.require(environment.lookUps.isBucket(name.substring(0, name.indexOf('/'))), Errno.NO_ENTRY);
         Errno.require(environment.lookUps.stat(name, null).ifPermitted() == null && !isFolder(name), Errno.EXISTS);
-        var marker = new Effect.Write(name + "/", ByteString.EMPTY, new Condition.IfAbsent());
-        Errno.require(environment.effects.perform(marker) instanceof Answer.Written, Errno.EXISTS);
+        createExclusively(name + "/");
     }
 
     @Override
@@ -153,12 +151,9 @@ final class BucketFileSystem implements FileSystem {
             }
         }
         environment.writeBehind.beforeEffect(unsaved);
-        Answer.Found old = null;
-        if (unsaved == null) {
-            old = requireObject(name);
-        } else if (!unsaved.isExclusive) {
-            old = environment.lookUps.stat(name, unsaved).ifPermitted();
-        }
+        Answer.Found old = unsaved == null
+                ? requireObject(name)
+                : environment.lookUps.stat(name, unsaved).ifPermitted();
         Errno.require(target.fileSystem().equals(this), Errno.CROSS_DEVICE);
         Errno.require(!target.mustBeFolder(), Errno.NOT_DIRECTORY);
         Errno.require(isKey(target.name()), Errno.IS_DIRECTORY);
@@ -238,9 +233,9 @@ final class BucketFileSystem implements FileSystem {
     }
 
     /** Modes "w" and "a" do not depend on what is there, so opening in them is no effect. */
-    private Inode openWithoutLooking(String key, OpenMode mode) {
+    private Inode openWithoutLooking(String key) {
         List<Inode> open = environment.inodes.storedAt(key);
-        return open.isEmpty() ? create(key, Change.APPENDED, mode) : open.getLast();
+        return open.isEmpty() ? create(key, Change.APPENDED) : open.getLast();
     }
 
     /** Null if it is a folder. */
@@ -248,7 +243,8 @@ final class BucketFileSystem implements FileSystem {
         if (mode.exclusive()) {
             Errno.require(environment.lookUps.stat(key, null).ifPermitted() == null, Errno.EXISTS);
             Errno.require(!isMadeFolder(key, null), Errno.EXISTS);
-            return create(key, Change.CREATED, mode);
+            createExclusively(key);
+            return create(key, Change.REPLACED);
         }
         ObjectStatus object =
                 mode.truncate() ? environment.lookUps.stat(key, null) : environment.lookUps.open(key, null);
@@ -261,7 +257,7 @@ final class BucketFileSystem implements FileSystem {
         }
         Answer.Found found = object.orFail();
         Errno.require(found != null || mode.create(), Errno.NO_ENTRY);
-        return found == null ? create(key, Change.CREATED, mode) : openVersion(key, found);
+        return found == null ? create(key, Change.CREATED) : openVersion(key, found);
     }
 
     private Inode openVersion(String key, Answer.Found found) {
@@ -274,14 +270,18 @@ final class BucketFileSystem implements FileSystem {
         return inode;
     }
 
-    private Inode create(String key, Change change, OpenMode mode) {
+    private void createExclusively(String key) {
+        var write = new Effect.Write(key, ByteString.EMPTY, new Condition.IfAbsent());
+        Errno.require(environment.effects.perform(write) instanceof Answer.Written, Errno.EXISTS);
+    }
+
+    private Inode create(String key, Change change) {
         environment.writeBehind.requireMayWrite();
 
         var now = environment.entropy.stamp();
         return environment.inodes.add(InodeState.newBuilder()
                 .setName(key)
                 .setChange(change)
-                .setExclusive(mode.exclusive())
                 .setPinned(change == Change.CREATED)
                 .setModified(now)
                 .setAccessed(now)

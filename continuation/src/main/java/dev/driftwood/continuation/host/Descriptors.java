@@ -105,10 +105,6 @@ final class Descriptors {
         return files().stream().anyMatch(file -> file.isWritable && file.inode.equals(inode));
     }
 
-    boolean onlyAppendTo(Inode inode) {
-        return files().stream().allMatch(file -> !file.isWritable || !file.inode.equals(inode) || file.appends());
-    }
-
     /**
      * A scratch folder is about to be renamed, and descriptors that are open on it or below it stay with it. That of a removed
      * folder does not, since nothing would bound the length of its name.

@@ -30,9 +30,6 @@ final class Inode {
     /** False once it has been unlinked or replaced. It can then still be read and written, but is never saved. */
     boolean isLinked;
 
-    /** It was created with {@code O_EXCL}, and the store does not know yet. */
-    boolean isExclusive;
-
     FileTime modified;
     FileTime accessed;
 
@@ -50,7 +47,6 @@ final class Inode {
         name = state.getName();
         isFolder = state.getFolder();
         isLinked = !state.getUnlinked();
-        isExclusive = state.getExclusive();
         modified = state.getModified();
         accessed = state.getAccessed();
         change = state.getChange();
@@ -62,7 +58,6 @@ final class Inode {
                         && change != Change.UNRECOGNIZED
                         && (!isScratch() || change == Change.REPLACED)
                         && (change != Change.EDITED || pin != null)
-                        && (!isExclusive || (change != Change.NONE && isLinked && !isScratch()))
                         && (state.getDraft().isEmpty() || isWhole() || change == Change.APPENDED),
                 "a file");
         draft = new OutputBuffer(reservation, state.getDraft());
@@ -74,7 +69,6 @@ final class Inode {
                 .setName(name)
                 .setFolder(isFolder)
                 .setUnlinked(!isLinked)
-                .setExclusive(isExclusive)
                 .setModified(modified)
                 .setAccessed(accessed)
                 .setChange(change)
@@ -101,7 +95,7 @@ final class Inode {
 
     /** Whether saving it depends on what the store holds. */
     boolean dependsOnStoredVersion() {
-        return change != Change.REPLACED && !isExclusive;
+        return change != Change.REPLACED;
     }
 
     /** Whether it reads this version, or would look up the latest when it is next used. */
@@ -161,7 +155,7 @@ final class Inode {
 
     /** Appends are saved as appends, so those of different invocations never overwrite one another. */
     void append(HostState environment, List<MemorySegment> pieces, long length) {
-        if (isWhole() || isExclusive) {
+        if (isWhole()) {
             write(environment, draft.size(), pieces, length);
             return;
         }
@@ -203,7 +197,6 @@ final class Inode {
         scratchNumber = 0;
         name = key;
         change = Change.REPLACED;
-        isExclusive = false;
         pin = null;
     }
 
@@ -224,7 +217,6 @@ final class Inode {
             setPin(last == null ? PinnedVersion.none(name) : new PinnedVersion(name, last.version(), last.size()));
         }
         isLinked = false;
-        isExclusive = false;
     }
 
     /** The function has written this key, through this file or any other way. Edits keep their condition. */
@@ -238,21 +230,18 @@ final class Inode {
     /** The effect that saves it. Building it copies the draft. It is blind if nothing will be pinned to its result. */
     Effect.Mutation mutation(boolean isBlind, boolean keepsReplaced) {
         assert change != Change.NONE : name + " has nothing to save";
-        if (change == Change.APPENDED && !isExclusive) {
+        if (change == Change.APPENDED) {
             return new Effect.Append(name, draft.copy(), isBlind);
         }
-        Condition condition = isExclusive
-                ? new Condition.IfAbsent()
-                : change == Change.REPLACED
-                        ? new Condition.Always()
-                        : Objects.requireNonNullElse(pin, PinnedVersion.none(name))
-                                .isCurrent();
+        Condition condition = change == Change.REPLACED
+                ? new Condition.Always()
+                : Objects.requireNonNullElse(pin, PinnedVersion.none(name)).isCurrent();
         return new Effect.Write(name, draft.copy(), condition, Optional.empty(), isBlind, keepsReplaced);
     }
 
     /** Whether all that it asks of the store is that the object exists, whoever made it. */
     boolean onlyNeedsToExist() {
-        return change == Change.CREATED && !isExclusive;
+        return change == Change.CREATED;
     }
 
     void saved(Answer.Written written) {
@@ -262,18 +251,10 @@ final class Inode {
         forgetChanges();
     }
 
-    /** It was exclusive, and now exists as an empty object. What has been written is still to be saved. */
-    void createdEmpty(Answer.Written written, boolean isOnlyAppendedTo) {
-        isExclusive = false;
-        setPin(new PinnedVersion(name, written.version(), 0));
-        change = draft.size() == 0 ? Change.NONE : isOnlyAppendedTo ? Change.APPENDED : Change.EDITED;
-    }
-
     /** Drops the draft, which has been saved or is not wanted. */
     void forgetChanges() {
         draft.free();
         change = Change.NONE;
-        isExclusive = false;
         pin = null;
     }
 

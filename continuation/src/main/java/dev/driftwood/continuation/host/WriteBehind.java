@@ -1,14 +1,10 @@
 package dev.driftwood.continuation.host;
 
-import com.google.protobuf.ByteString;
 import dev.driftwood.continuation.Answer;
 import dev.driftwood.continuation.Condition;
-import dev.driftwood.continuation.Effect;
 import dev.driftwood.continuation.Outcome.Failed;
 import dev.driftwood.continuation.host.HostCallInterruption.Failure;
 import dev.driftwood.continuation.wire.WriteBehindState;
-import java.util.List;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,9 +14,6 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>The function cannot observe the delay, since the save comes before its next effect. At most one file is due, and it cannot
  * change while it is, so saves keep their order.
- *
- * <p>Creating a file with {@code O_EXCL} is delayed in the same way, so that a temporary file is no lock if it is renamed before
- * anything else is looked up. Otherwise the object is created first, and is empty unless the file has been closed or synced.
  *
  * <p>A flush suspends the host call that needed it before that call has changed anything. When the call is repeated, the
  * flush is {@linkplain #continueFlush continued} first, and the call then starts afresh.
@@ -102,7 +95,7 @@ final class WriteBehind {
 
     /** Before any other effect. One that concerns a file need not wait for that file itself. */
     void beforeEffect(@Nullable Inode concerned) {
-        if (renamedFrom != null || pending().stream().anyMatch(inode -> !inode.equals(concerned))) {
+        if (renamedFrom != null || (due != null && !due.equals(concerned))) {
             flush();
         }
     }
@@ -112,12 +105,8 @@ final class WriteBehind {
         if (!flushing) {
             return;
         }
-        for (Inode inode : pending()) {
-            if (isDue(inode)) {
-                save(inode, !environment.descriptors.hasOpen(inode));
-            } else {
-                createEmpty(inode);
-            }
+        if (due != null) {
+            save(due, !environment.descriptors.hasOpen(due));
         }
         deleteRenamed();
         flushing = false;
@@ -126,19 +115,7 @@ final class WriteBehind {
     /** Saves the files that were left open, as the end of a process would. */
     void saveEverything() {
         beforeRead();
-        pending().forEach(exclusive -> save(exclusive, true));
         environment.inodes.stored().stream().filter(Inode::hasUnsavedChanges).forEach(inode -> save(inode, true));
-    }
-
-    /** In the order of saving: locks come before the data that they protect. */
-    private List<Inode> pending() {
-        List<Inode> stored = environment.inodes.stored();
-        return stored.isEmpty()
-                ? stored
-                : Stream.concat(
-                                stored.stream().filter(inode -> inode.isExclusive && !isDue(inode)),
-                                Stream.ofNullable(due))
-                        .toList();
     }
 
     /** A task of a fork never saves anything, so it must fail at once and not go on as if it had. */
@@ -152,15 +129,6 @@ final class WriteBehind {
         continueFlush();
     }
 
-    private void createEmpty(Inode lock) {
-        var write = new Effect.Write(lock.name, ByteString.EMPTY, new Condition.IfAbsent());
-        if (!(environment.effects.perform(write) instanceof Answer.Written written)) {
-            throw conflict(lock.name, "created");
-        }
-        lock.createdEmpty(written, environment.descriptors.onlyAppendTo(lock));
-        environment.repin(lock.name, written);
-    }
-
     private void save(Inode inode, boolean isItsLastUse) {
         boolean isBlind = isItsLastUse
                 && environment.inodes.storedAt(inode.name).size() == 1
@@ -168,7 +136,8 @@ final class WriteBehind {
         Answer answer = environment.effects.mutate(
                 inode.draftBytes(), () -> inode.mutation(isBlind, environment.keepsVersionOf(inode.name)));
         if (answer instanceof Answer.ConditionFailed && !inode.onlyNeedsToExist()) {
-            throw conflict(inode.name, inode.isExclusive ? "created" : "changed");
+            throw new Failure(
+                    Failed.CONFLICT, inode.name + " was written in another way while the function was editing it");
         }
         cancel(inode);
         if (answer instanceof Answer.Written written) {
@@ -185,9 +154,5 @@ final class WriteBehind {
             environment.effects.perform(environment.deletion(renamedFrom, new Condition.Always()));
             renamedFrom = null;
         }
-    }
-
-    private static Failure conflict(String key, String verb) {
-        return new Failure(Failed.CONFLICT, key + " was " + verb + " in another way while the function had it open");
     }
 }

@@ -34,6 +34,6 @@ class EffectSuspenderTest {
     }
 
     private static Effect.Append append(String text) {
-        return new Effect.Append("b/log", ByteString.copyFromUtf8(text));
+        return new Effect.Append("b/log", ByteString.copyFromUtf8(text), false);
     }
 }

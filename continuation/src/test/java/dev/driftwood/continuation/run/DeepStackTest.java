@@ -16,6 +16,7 @@ import dev.driftwood.continuation.Outcome;
 import dev.driftwood.continuation.RunSupervisor;
 import dev.driftwood.continuation.Step;
 import dev.driftwood.continuation.local.LocalRunner;
+import dev.driftwood.continuation.local.LocalTransaction;
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
 import java.nio.file.Files;
@@ -116,7 +117,7 @@ class DeepStackTest {
     }
 
     private static Step.Yielded pauseAtTheBottom(LoadedFunction engine, RunSupervisor budget) {
-        var objects = Runs.objects();
+        var objects = new LocalTransaction(Runs.objects());
         return LocalRunner.onGuestThread(() -> {
             var step = (Step.Yielded) Runs.start(engine, NONE, budget);
             for (int effectsBefore = 3; effectsBefore > 0; effectsBefore--) {

@@ -10,6 +10,7 @@ import dev.driftwood.continuation.Inputs;
 import dev.driftwood.continuation.Limits;
 import dev.driftwood.continuation.Outcome;
 import dev.driftwood.continuation.RunSupervisor;
+import dev.driftwood.continuation.Seed;
 import dev.driftwood.continuation.Step;
 import dev.driftwood.continuation.local.LocalRunner;
 import java.lang.foreign.MemorySegment;
@@ -98,6 +99,7 @@ class InputLookTest {
     }
 
     private static Inputs inputs(String arguments, long second, boolean pauses) {
-        return new Inputs(arguments.replace('\'', '"'), second, Instant.ofEpochSecond(second), pauses);
+        return new Inputs(
+                arguments.replace('\'', '"'), Seed.predictable(second), Instant.ofEpochSecond(second), pauses);
     }
 }

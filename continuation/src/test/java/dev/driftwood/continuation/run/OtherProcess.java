@@ -8,6 +8,7 @@ import dev.driftwood.continuation.RunSupervisor;
 import dev.driftwood.continuation.Step;
 import dev.driftwood.continuation.local.LocalObjects;
 import dev.driftwood.continuation.local.LocalRunner;
+import dev.driftwood.continuation.local.LocalTransaction;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
@@ -56,7 +57,7 @@ final class OtherProcess implements AutoCloseable {
     }
 
     /** Answers the pending effect, and any refetches that follow it. */
-    static Step answerOne(Step.Yielded pending, LocalObjects objects) {
+    static Step answerOne(Step.Yielded pending, LocalTransaction objects) {
         return LocalRunner.onGuestThread(() -> {
             Step step = pending.rest().resume(objects.answer(pending.effect()));
             while (step instanceof Step.Yielded(Effect.Refetch refetch, var rest)) {
@@ -73,7 +74,7 @@ final class OtherProcess implements AutoCloseable {
         while (true) {
             var encoded = MemorySegment.ofArray(requests.readNBytes(requests.readInt()));
             var pending = (Step.Yielded) function.restore(encoded, RunSupervisor.UNBOUNDED);
-            try (var rest = ((Step.Yielded) answerOne(pending, objects)).rest()) {
+            try (var rest = ((Step.Yielded) answerOne(pending, new LocalTransaction(objects))).rest()) {
                 send(new DataOutputStream(System.out), rest.encode());
             }
         }

@@ -13,6 +13,7 @@ import dev.driftwood.continuation.Step;
 import dev.driftwood.continuation.local.LocalObjects;
 import dev.driftwood.continuation.local.LocalRunner;
 import dev.driftwood.continuation.local.LocalRunner.Result;
+import dev.driftwood.continuation.local.LocalTransaction;
 import dev.driftwood.continuation.prepare.PreparedCache;
 import dev.driftwood.wasm.InvalidModuleException;
 import java.io.IOException;
@@ -62,6 +63,7 @@ class RealCodecTest {
         byte[] prepared = prepared("thumbnail");
         LoadedFunction thumbnail = Guests.load(prepared);
         LocalObjects objects = OtherProcess.objectsIn(store.resolve("b"));
+        var transaction = new LocalTransaction(objects);
         int hops = 0;
 
         Step step = Runs.start(thumbnail, Runs.inputs(THUMBNAIL), RunSupervisor.UNBOUNDED);
@@ -75,10 +77,11 @@ class RealCodecTest {
                     }
                     hops += 2;
                 } else {
-                    step = OtherProcess.answerOne(pending, objects);
+                    step = OtherProcess.answerOne(pending, transaction);
                 }
             }
         }
+        assertThat(transaction.commit(((Step.Finished) step).outcome())).isTrue();
         byte[] moved = objects.get("b/out").orElseThrow();
         Outcome unmoved = LocalRunner.inPlace(thumbnail, objects).run(THUMBNAIL).outcome();
 

@@ -15,6 +15,7 @@ import dev.driftwood.continuation.Step;
 import dev.driftwood.continuation.local.LocalObjects;
 import dev.driftwood.continuation.local.LocalRunner;
 import dev.driftwood.continuation.local.LocalRunner.Result;
+import dev.driftwood.continuation.local.LocalTransaction;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
@@ -81,42 +82,37 @@ final class Runs {
         return LocalRunner.onGuestThread(() -> function.start(inputs, Limits.DEFAULT, supervisor));
     }
 
+    /** Commits it too, if it comes to its end. */
     static Step finish(Step first, LocalObjects objects) {
+        var transaction = new LocalTransaction(objects);
         return LocalRunner.onGuestThread(() -> {
             Step step = first;
             while (step instanceof Step.Yielded(var effect, var rest)) {
                 step = rest.resume(
                         effect instanceof Effect.Fork
                                 ? new Answer.Rejected("no tasks run here")
-                                : objects.answer(effect));
+                                : transaction.answer(effect));
+            }
+            if (step instanceof Step.Finished(var outcome, var _)) {
+                assertThat(transaction.commit(outcome)).isTrue();
             }
             return step;
         });
     }
 
-    /** Starts several runs, and answers their effects one at a time in a random order, as a shared store would. */
+    /** Starts several calls, and answers their effects one at a time in a random order. */
     static List<Outcome> interleaved(
             LoadedFunction function, Inputs inputs, int runs, LocalObjects objects, Random order) {
-        return LocalRunner.onGuestThread(() -> {
-            var steps = new ArrayList<Step>();
-            for (int run = 0; run < runs; run++) {
-                steps.add(function.start(
-                        new Inputs(inputs.arguments(), run, inputs.time()), Limits.DEFAULT, RunSupervisor.UNBOUNDED));
-            }
-            var outcomes = new ArrayList<Outcome>();
-            while (!steps.isEmpty()) {
-                switch (steps.remove(order.nextInt(steps.size()))) {
-                    case Step.Yielded(var effect, var rest) -> steps.add(rest.resume(objects.answer(effect)));
-                    case Step.Finished(var outcome, var _) -> outcomes.add(outcome);
-                    case Step.Abandoned why -> throw new AssertionError(why);
-                }
-            }
-            return outcomes;
-        });
+        return SteppedCall.interleave(
+                IntStream.range(0, runs)
+                        .mapToObj(run ->
+                                new SteppedCall(function, new Inputs(inputs.arguments(), run, inputs.time()), objects))
+                        .toList(),
+                order);
     }
 
     static List<byte[]> encodedAtEachEffect(LoadedFunction function, Inputs inputs, Limits limits) {
-        LocalObjects objects = objects();
+        var objects = new LocalTransaction(objects());
         return LocalRunner.onGuestThread(() -> {
             var encoded = new ArrayList<byte[]>();
             Step step = function.start(inputs, limits, RunSupervisor.UNBOUNDED);

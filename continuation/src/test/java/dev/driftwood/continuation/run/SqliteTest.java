@@ -4,7 +4,6 @@ import static dev.driftwood.continuation.run.Runs.stdout;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.driftwood.continuation.Answer;
-import dev.driftwood.continuation.Condition;
 import dev.driftwood.continuation.Effect;
 import dev.driftwood.continuation.Guests;
 import dev.driftwood.continuation.Inputs;
@@ -16,8 +15,8 @@ import dev.driftwood.continuation.Step;
 import dev.driftwood.continuation.local.LocalObjects;
 import dev.driftwood.continuation.local.LocalRunner;
 import dev.driftwood.continuation.local.LocalRunner.Result;
+import dev.driftwood.continuation.local.LocalTransaction;
 import java.nio.file.Files;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -109,28 +108,17 @@ class SqliteTest {
     }
 
     @Test
-    void aRunThatIsLostBeforeItSavesTheDatabaseLeavesOnlyItsLockInTheWay() {
+    void neitherItsLockNorItsJournalIsEverStoredAndAFailureKeepsNoTransaction() {
         stdout(run(DATABASE, "create table t(n); insert into t values (0)"));
-        List<Effect> written = LocalRunner.onGuestThread(() -> {
-            var writes = new ArrayList<Effect>();
-            Step step = sqlite.start(inputs(DATABASE, "update t set n = 7"), Limits.DEFAULT, RunSupervisor.UNBOUNDED);
-            while (step instanceof Step.Yielded(var effect, var rest)) {
-                if (effect instanceof Effect.Mutation) {
-                    if (DATABASE.equals("/" + effect.key())) {
-                        rest.close();
-                        break;
-                    }
-                    writes.add(effect);
-                }
-                step = rest.resume(objects.answer(effect));
-            }
-            return writes;
-        });
-        assertThat(written).extracting(Effect::key).containsOnly("data/app/main.db.lock/", "data/app/main.db-journal");
-        assertThat(((Effect.Write) written.getFirst()).takesLock()).isTrue();
 
-        var _ = objects.answer(new Effect.Delete("data/app/main.db.lock/", new Condition.Always()));
+        Outcome failed = new SteppedCall(sqlite, inputs(DATABASE, "update t set n = 7; nonsense"), objects)
+                .toItsEnd(
+                        false,
+                        _ -> assertThat(((Answer.Listing) objects.list(new Effect.List("data/", "", 9))).entries())
+                                .extracting(Answer.Listing.Entry::key)
+                                .containsExactly("data/app/main.db"));
 
+        assertThat(failed).isInstanceOf(Outcome.Failed.class);
         assertThat(stdout(run(DATABASE, "update t set n = n + 1; select n from t; pragma integrity_check")))
                 .isEqualTo("1\nok\n");
     }
@@ -148,15 +136,10 @@ class SqliteTest {
                     .formatted(second, synchronous);
             int readersTurn = turn;
             var performed = new AtomicInteger();
-            Outcome outcome = LocalRunner.onGuestThread(() -> {
-                Step step = sqlite.start(inputs(first, sql), Limits.DEFAULT, RunSupervisor.UNBOUNDED);
-                while (step instanceof Step.Yielded(var effect, var rest)) {
-                    if (performed.getAndIncrement() == readersTurn) {
-                        var _ = runWithinData(second, "pragma busy_timeout = 0; select * from u");
-                    }
-                    step = rest.resume(objects.answer(effect));
+            Outcome outcome = new SteppedCall(sqlite, inputs(first, sql), objects).toItsEnd(false, _ -> {
+                if (performed.getAndIncrement() == readersTurn) {
+                    var _ = runWithinData(second, "pragma busy_timeout = 0; select * from u");
                 }
-                return ((Step.Finished) step).outcome();
             });
             effects = performed.get();
 
@@ -170,14 +153,17 @@ class SqliteTest {
     }
 
     private Outcome runWithinData(String database, String sql) {
+        var transaction = new LocalTransaction(objects);
         return LocalRunner.onGuestThread(() -> {
             Step step = sqlite.start(inputs(database, sql), Limits.DEFAULT, RunSupervisor.UNBOUNDED);
             while (step instanceof Step.Yielded(var effect, var rest)) {
                 boolean isAllowed =
                         effect instanceof Effect.List || effect.key().startsWith("data/");
-                step = rest.resume(isAllowed ? objects.answer(effect) : new Answer.Rejected("not " + effect.key()));
+                step = rest.resume(isAllowed ? transaction.answer(effect) : new Answer.Rejected("not " + effect.key()));
             }
-            return ((Step.Finished) step).outcome();
+            Outcome outcome = ((Step.Finished) step).outcome();
+            assertThat(transaction.commit(outcome)).isTrue();
+            return outcome;
         });
     }
 

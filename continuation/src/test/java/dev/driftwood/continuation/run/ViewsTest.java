@@ -15,6 +15,7 @@ import dev.driftwood.continuation.RunSupervisor;
 import dev.driftwood.continuation.Step;
 import dev.driftwood.continuation.local.LocalObjects;
 import dev.driftwood.continuation.local.LocalRunner;
+import dev.driftwood.continuation.local.LocalTransaction;
 import java.lang.foreign.MemorySegment;
 import java.math.BigInteger;
 import java.util.ArrayList;
@@ -72,7 +73,7 @@ class ViewsTest {
     }
 
     private static List<Effect> effectsWhenRestoredAtEach(String name) {
-        LocalObjects objects = Runs.objects();
+        var objects = new LocalTransaction(Runs.objects());
         return LocalRunner.onGuestThread(() -> {
             var effects = new ArrayList<Effect>();
             Step step = Runs.start(SDK, sdk(name), RunSupervisor.UNBOUNDED);

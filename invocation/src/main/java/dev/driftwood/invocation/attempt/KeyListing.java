@@ -34,7 +34,7 @@ record KeyListing(ObjectCalls store, ShardCircuitBreaker breaker, Supplier<Deadl
                     ? entriesOf(store.listSome(one, key -> !breaker.isOpen(key), patience.get()))
                     : List.of();
             if (found.isEmpty()) {
-                throw new ShardUnavailable("a part of the listing of " + list.prefix(), unavailable.get(), false);
+                throw new ShardUnavailable("a part of the listing of " + list.prefix(), unavailable.get());
             }
             return new Answer.Listing(found);
         }

@@ -7,11 +7,10 @@ import dev.driftwood.replication.map.KeyHash;
 final class ShardUnavailable extends RuntimeException {
     private final Blocked blocked;
 
-    ShardUnavailable(String name, KeyHash key, boolean isWrite) {
+    ShardUnavailable(String name, KeyHash key) {
         this(Blocked.newBuilder()
                 .setName(name)
                 .setKeyHash(key.value())
-                .setIsWrite(isWrite)
                 .build());
     }
 

@@ -109,8 +109,8 @@ ReadBuffer bufferFor(Attempt attempt) {
         if (name == null) {
             return StoredKey.getDefaultInstance();
         }
-        requireAvailable(name, false);
-        KeyState state = watched(name, false, () -> call.apply(name));
+        requireAvailable(name);
+        KeyState state = watched(name, () -> call.apply(name));
         var found = StoredKey.newBuilder().setVersion(state.stamp().version()).setNextVersion(state.nextVersion());
         state.current().ifPresent(object -> found.setExists(true)
                 .setSize(object.size())
@@ -133,7 +133,7 @@ ReadBuffer bufferFor(Attempt attempt) {
     Optional<Answer> rejectWrite(String key) {
         try {
             ObjectName name = ObjectName.parse(key);
-            requireAvailable(name, true);
+            requireAvailable(name);
             return store.bucketExists(name.bucket(), patience(0))
                     ? Optional.empty()
                     : Optional.of(new Answer.Rejected(
@@ -143,21 +143,21 @@ ReadBuffer bufferFor(Attempt attempt) {
         }
     }
 
-    private void requireAvailable(ObjectName name, boolean isWrite) {
+    private void requireAvailable(ObjectName name) {
         KeyHash key = name.hash();
         if (breaker.isOpen(key)) {
-            throw new ShardUnavailable(name.toString(), key, isWrite);
+            throw new ShardUnavailable(name.toString(), key);
         }
     }
 
     /** Makes a call to the object's shard, and tells the circuit breaker if the shard does not answer. */
-    private <T> T watched(ObjectName name, boolean isWrite, Supplier<T> call) {
+    private <T> T watched(ObjectName name, Supplier<T> call) {
         Runnable ifUnanswered = breaker.watchCall(name.hash());
         try {
             return call.get();
         } catch (StoreException.Unavailable | StoreException.OutcomeUnknown e) {
             ifUnanswered.run();
-            requireAvailable(name, isWrite);
+            requireAvailable(name);
             throw e;
         }
     }
@@ -193,7 +193,7 @@ ReadBuffer bufferFor(Attempt attempt) {
         ObjectName name = ObjectName.parse(read.key());
         boolean wasStalled = store.isAHolderStalled(name);
         try {
-            watched(name, false, () -> store.read(name, read.version(), read.offset(), buffer, since, deadline));
+            watched(name, () -> store.read(name, read.version(), read.offset(), buffer, since, deadline));
         } catch (StoreException.Unavailable e) {
             if (round == MAX_ROUNDS_AT_STALLED_DISKS || !(wasStalled || store.isAHolderStalled(name))) {
                 throw e;
@@ -317,7 +317,7 @@ return false;
     /** Returns a ticket for the bytes, which are synced at the key's holders but are no part of any version. */
     ByteString upload(String key, ByteString bytes) {
         ObjectName name = ObjectName.parse(key);
-        return watched(name, true, () -> store.upload(name, bytes, patience(bytes.size()))).ticket();
+        return watched(name, () -> store.upload(name, bytes, patience(bytes.size()))).ticket();
     }
 
     Answer.Bytes read(Part.Uploaded part, ReadBuffer scratch) throws SupersededException {

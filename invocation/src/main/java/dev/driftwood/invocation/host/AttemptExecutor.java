@@ -168,8 +168,7 @@ public final class AttemptExecutor implements InvocationRecovery.Runner {
         }
     }
 
-    @Override
-    public boolean hasRoom() {
+    boolean hasRoom() {
         return admission.hasRoom();
     }
 
