@@ -705,10 +705,17 @@ static void replace_without_a_lock(void) {
   put("/b/data", "last");
 }
 
-static void fail_after_closing_one_of_two(void) {
-  int first = open("/b/out", O_WRONLY | O_CREAT), second = open("/b/out", O_WRONLY);
-  CHECK(second >= 0 && write(first, "closed", 6) == 6 && close(first) == 0);
-  exit(1);
+static void read_own_replaced_writes(void) {
+  put("/b/gone", "first"), put("/b/hidden", "second"), put("/b/next", "third");
+  int gone = open("/b/gone", O_RDONLY), hidden = open("/b/hidden", O_RDONLY);
+  CHECK(unlink("/b/gone") == 0 && rename("/b/next", "/b/hidden") == 0);
+  put("/b/gone", "again");
+  static char ones[1 << 17], text[20];
+  dw_put("b/large", memset(ones, 1, sizeof ones), sizeof ones, NULL);
+  dw_view view = dw_map(dw_open("b/large"), 0, sizeof ones);
+  dw_put("b/large", "short", 5, NULL);
+  CHECK(strcmp(get("/b/hidden"), "third") == 0 && memcmp(view.bytes, ones, sizeof ones) == 0);
+  CHECK(read(gone, text, 10) == 5 && read(hidden, text + 5, 10) == 6 && strcmp(text, "firstsecond") == 0);
 }
 
 static void fill_scratch(void) {
@@ -910,7 +917,7 @@ int main(int argc, char **argv) {
                CASE(fail_after_renaming_a_temporary_file), CASE(fail_after_releasing_the_lock_of_a_write),
                CASE(fail_while_writing_a_new_file), CASE(claim_by_unlinking), CASE(replace_under_anothers_folder),
                CASE(replace_after_a_stale_size), CASE(append_after_a_stale_size), CASE(edit_after_a_stale_read_and_a_fresh_one),
-               CASE(edit_after_other_folders), CASE(edit_unread_after_locking_again), CASE(fail_after_closing_one_of_two),
+               CASE(edit_after_other_folders), CASE(edit_unread_after_locking_again), CASE(read_own_replaced_writes),
                CASE(edit_what_a_task_read), CASE(edit_a_stale_read_after_a_tasks_look), CASE(edit_what_the_sdk_read),
                CASE(edit_what_the_sdk_mapped), CASE(replace_a_stale_read_of_the_sdk),
                CASE(put_a_stale_read_under_a_lock_of_the_sdk), CASE(edit_own_writes_however_they_were_read),

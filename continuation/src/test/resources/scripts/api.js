@@ -20,7 +20,8 @@ const cases = {
     driftwood.write("b/out/view", new DataView(Uint8Array.of(1, 2, 3, 4).buffer, 1, 2), { contentType: "x/y" });
     const created = driftwood.write("b/out/once", new ArrayBuffer(0), { ifVersion: 0 });
     console.log(created.size, driftwood.write("b/out/once", "again", { ifVersion: 0 }));
-    console.log(driftwood.append("b/out/text", "!").size, driftwood.readText("b/out/text"), driftwood.read("b/out/view"));
+    driftwood.appendBlind("b/out/text", "!");
+    console.log(driftwood.append("b/out/text", "").size, driftwood.readText("b/out/text"), driftwood.read("b/out/view"));
     console.log(driftwood.list("b/out/").map(({ name, size }) => `${name}:${size}`).join());
     console.log(driftwood.list("b/out/", { after: "b/out/once", limit: 1 })[0].name);
     console.log(driftwood.delete("b/out/once", { ifVersion: created.version + 100 }), driftwood.delete("b/out/once"));

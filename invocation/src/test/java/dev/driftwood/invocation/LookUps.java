@@ -1,5 +1,7 @@
 package dev.driftwood.invocation;
 
+import dev.driftwood.store.commit.Stamp;
+import dev.driftwood.store.commit.KeyState;
 import dev.driftwood.base.Deadline;
 import dev.driftwood.replication.liveness.ShardCircuitBreaker;
 import dev.driftwood.replication.map.KeyHash;
@@ -11,7 +13,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
 
-/** A store that has no objects, and may only be asked to open them. */
+/** A store that has no objects, and may only be asked to look them up. */
 public final class LookUps {
     private LookUps() {}
 
@@ -43,11 +45,11 @@ public final class LookUps {
     public static ObjectCalls thatFirst(Consumer<Deadline> wait) {
         Class<?>[] calls = {ObjectCalls.class};
         return (ObjectCalls) Proxy.newProxyInstance(LookUps.class.getClassLoader(), calls, (_, method, arguments) -> {
-            if (!method.getName().equals("open")) {
+            if (!List.of("open", "lookUp").contains(method.getName())) {
                 throw new AssertionError("nothing should " + method.getName());
             }
             wait.accept((Deadline) arguments[1]);
-            return Optional.empty();
+            return method.getName().equals("open") ? Optional.empty() : new KeyState(Optional.empty(), new Stamp(0, false), 1);
         });
     }
 }

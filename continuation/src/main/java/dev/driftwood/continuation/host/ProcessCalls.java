@@ -31,7 +31,7 @@ final class ProcessCalls {
     private static final int KIND_WRITE = 2;
     private static final int TIMEOUT_IS_ABSOLUTE = 1;
 
-    /** The real-time clock is 0. The two after these measure CPU time, which would differ in a replay. */
+    /** The real-time clock is 0. The two after these measure CPU time, which no two runs have in common. */
     private static final int MONOTONIC_CLOCK = 1;
 
     private record Event(long tag, int kind, long waitNanos, int error, long readyBytes) {}

@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * Turns many small reads into a few effects, by keeping a window on each of the last few objects read.
  *
  * <p>Which ranges the windows cover follows from the function's reads alone, and travels with it. Their bytes do not
- * travel. After a move they are fetched again if they are needed, outside the function's history, so that history is
+ * travel. After a move they are fetched again if they are needed, without counting as effects, so the function is
  * the same whether or not it moved.
  */
 final class ReadAhead {

@@ -97,37 +97,40 @@ class FilesTest {
     }
 
     @Test
-    void writingATemporaryNameAndRenamingItIsOneWriteOfTheFinalName() {
+    void writingATemporaryNameAndRenamingItWritesItsBytesOnceUnderTheFinalName() {
         Result result = run("rename_temporary");
 
-        assertThat(writtenKeys(result)).containsExactly("b/out", "b/second", "b/third");
-        assertThat(result.effects()).allMatch(effect -> !(effect instanceof Effect.Write write) || write.isBlind());
+        assertThat(result.effects())
+                .filteredOn(effect -> effect instanceof Effect.Write write && !write.bytes().isEmpty())
+                .allMatch(effect -> ((Effect.Write) effect).isBlind())
+                .extracting(Effect::key)
+                .containsExactly("b/out", "b/second", "b/third");
         assertThat(textOf("b/out") + textOf("b/second") + textOf("b/third")).isEqualTo("firstsecondthird");
+        assertThat(objects.get("b/.unique")).isEmpty();
     }
 
     @Test
-    void aFileThatWasClosedIsSavedEvenIfTheProgramThenFails() {
+    void aFileThatWasClosedIsDroppedIfTheProgramThenFails() {
         Result result = run("fail_after_closing");
 
         assertThat(failure(result).code()).isEqualTo(Failed.TRAP);
         assertThat(failure(result).stderr()).contains("at fail_after_closing");
-        assertThat(writtenKeys(result)).containsExactly("b/out");
+        assertThat(objects.get("b/out")).isEmpty();
     }
 
     @Test
-    void aFileThatWasClosedIsSavedEvenIfTheProgramIsThenStoppedForItsCpuTime() {
+    void aFileThatWasClosedIsDroppedIfTheProgramIsThenStoppedForItsCpuTime() {
         var brief = new Limits(16 << 20, Duration.ofSeconds(2), 1000, 1000, 1000);
 
         Result result = LocalRunner.moving(FILES, objects).run(argv("spin_after_closing"), brief);
 
         assertThat(failure(result).code()).isEqualTo(Failed.CPU_LIMIT);
-        assertThat(writtenKeys(result)).containsExactly("b/out");
-        assertThat(textOf("b/out")).isEqualTo("closed");
+        assertThat(objects.get("b/out")).isEmpty();
     }
 
     @Test
-    void aFileThatWasClosedIsSavedEvenIfAnotherDescriptorIsStillOpenOnIt() {
-        assertThat(writtenKeys(run("fail_after_closing_one_of_two"))).containsExactly("b/out");
+    void whatItHasWrittenAndReplacedCanStillBeReadThroughAnOpenFileOrAView() {
+        assertThat(stdout(run("read_own_replaced_writes"))).isEmpty();
     }
 
     @Test
@@ -236,23 +239,15 @@ class FilesTest {
                 .isEqualTo(Failed.BAD_ARGUMENTS);
     }
 
-    /** A folder is a lock that makes its rivals wait. In the other two ways, the loser of a race fails. */
     @ParameterizedTest
-    @CsvSource({"lock_by_folder, 12", "lock_by_file, 1", "edit_in_place, 1"})
-    void concurrentIncrementsNeverReportSuccessForALostUpdate(String name, int leastSuccesses) {
+    @ValueSource(strings = {"lock_by_folder", "lock_by_file", "edit_in_place"})
+    void concurrentIncrementsAllSucceedAndAllCount(String name) {
         for (int seed = 0; seed < 30; seed++) {
             objects.put("counters/n", "0".getBytes(UTF_8));
 
-            List<Outcome> outcomes = Runs.interleaved(FILES, argv(name), 12, objects, new Random(seed));
-
-            long successes = outcomes.stream()
-                    .filter(Outcome.Succeeded.class::isInstance)
-                    .count();
-            assertThat(textOf("counters/n")).isEqualTo("" + successes);
-            assertThat(successes).isGreaterThanOrEqualTo(leastSuccesses);
-            assertThat(outcomes)
-                    .allMatch(outcome ->
-                            !(outcome instanceof Failed failed) || failed.code().equals(Failed.CONFLICT));
+            assertThat(Runs.interleaved(FILES, argv(name), 12, objects, new Random(seed)))
+                    .allMatch(Outcome.Succeeded.class::isInstance);
+            assertThat(textOf("counters/n")).isEqualTo("12");
         }
     }
 

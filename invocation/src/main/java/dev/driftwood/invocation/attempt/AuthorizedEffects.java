@@ -21,7 +21,7 @@ record AuthorizedEffects(Grants grants, Effects inner) implements Effects {
     }
 
     static Optional<Answer> deny(Effect effect, Grants grants) {
-        if (effect instanceof Effect.Fork || (effect instanceof Effect.List list && list.asFolder())) {
+        if (effect instanceof Effect.List list && list.asFolder()) {
             return Optional.empty();
         }
         boolean listsABucket = effect instanceof Effect.List && !effect.key().contains("/");

@@ -25,7 +25,7 @@ import java.util.stream.IntStream;
  * belongs to the parent's thread.
  *
  * <p><b>Why that is safe.</b> Tasks only read, and each starts from the same copy, so none can affect another. The parent
- * takes each task's result together with the answers that led to it, from one run, and its next intent records them. A run
+ * takes each task's result together with the versions that led to it, from one run, and its commit checks them. A run
  * that is lost or late has changed nothing, so the task is simply run again.
  *
  * <p><b>Why it cannot multiply the load.</b> The runs in flight are together allowed no more CPU time than the invocation

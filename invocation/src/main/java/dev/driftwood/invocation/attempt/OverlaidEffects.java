@@ -15,7 +15,7 @@ import java.util.List;
 import java.util.Optional;
 
 /** Answers effects from the store, as it looks through the attempt's {@link Overlay}. It changes no object. */
-record OverlaidEffects(Attempt attempt, Grants grants, StoreEffects store, Forks forks) implements Effects {
+record OverlaidEffects(Attempt attempt, Grants grants, StoreEffects store) implements Effects {
     /** Beyond this, what a function writes is uploaded at once, so that it stays cheap to move and to keep. */
     private static final int MAX_HELD_BYTES = 1 << 20;
 
@@ -32,8 +32,8 @@ record OverlaidEffects(Attempt attempt, Grants grants, StoreEffects store, Forks
                 yield overlay.list(list, new Beneath(this, effect));
             }
             case Effect.Mutation mutation -> write(mutation);
-            case Effect.Fork fork -> forks.answer(attempt, fork, rest);
-            case Effect.Look _ -> throw new IllegalStateException("a turn does not end at a look");
+            
+            case Effect.Fork _, Effect.Look _ -> throw new IllegalArgumentException(effect + " is not about objects");
         };
         attempt.payForOverlay();
         return answer;

@@ -1,5 +1,7 @@
 package dev.driftwood.invocation.attempt;
 
+import dev.driftwood.continuation.wire.StoredKey;
+import dev.driftwood.continuation.wire.Sighting;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.fail;
 
@@ -99,13 +101,10 @@ class SharedPrefixTest {
     }
 
     /** Nobody repeats a listing before taking a prefix, so one that followed a listing could be stale. */
-    @ParameterizedTest
-    @ValueSource(ints = {1, 1000})
-    void aRunThatListedIsNotSharedEvenIfTheListingOutgrewItsHistory(int keys) throws Exception {
-        var entry = new Answer.Listing.Entry("test/" + "k".repeat(1000), 1, 1);
+    @Test
+    void aRunThatListedIsNotShared() throws Exception {
         Attempt leader = leader();
-        leader.history().note(new Effect.List("test/", "", 1000));
-        leader.history().answer(() -> new Answer.Listing(Collections.nCopies(keys, entry)));
+        leader.noteListing();
         leader.share(finished(), sharing);
 
         assertThat(follows(attempt())).isFalse();
@@ -120,22 +119,16 @@ class SharedPrefixTest {
         assertThat(follows(attempt())).isTrue();
     }
 
+    /** Otherwise it could overwrite what the run had read without that being checked. */
     @Test
-    void aReplayTakesAPrefixOnlyIfThatSawWhatItsHomeRecorded() throws Exception {
+    void whoeverTakesARunOverDependsOnWhatThatFound() throws Exception {
         Attempt leader = leader();
-        open(leader, new Answer.Missing());
-        Intent same = leader.history().intent("test/out");
+        open(leader, 0);
         leader.share(finished(), sharing);
-        Attempt alike = attempt(same);
 
-        assertThat(follows(alike)).isTrue();
-        assertThat(alike.history().isReplaying()).isTrue();
-        assertThat(follows(attempt(same.toBuilder().clearObservations().build())))
-                .isFalse();
-        assertThat(follows(attempt(same.toBuilder()
-                        .setObservations(0, Observation.getDefaultInstance())
-                        .build())))
-                .isFalse();
+        Attempt follower = attempt();
+        assertThat(follows(follower)).isTrue();
+        assertThat(follower.overlay().sightings()).hasSize(1).isEqualTo(leader.overlay().sightings());
     }
 
     /** The store finds nothing, so a run that found the object is stale whenever its look-up is repeated. */
@@ -145,14 +138,14 @@ class SharedPrefixTest {
         List<Attempt> waiting = List.of(attempt(), attempt());
         List<Future<Boolean>> follow = waiting.stream().map(this::waitAs).toList();
 
-        open(first, new Answer.Found(1, 1));
+        open(first, 1);
         first.share(finished(), sharing);
         while (follow.stream().noneMatch(Future::isDone)) {
             Thread.onSpinWait();
         }
         int next = follow.getFirst().isDone() ? 0 : 1;
         assertThat(follow.get(next).get()).isFalse();
-        open(waiting.get(next), new Answer.Found(2, 1));
+        open(waiting.get(next), 2);
         waiting.get(next).share(finished(), sharing);
 
         assertThat(follow.get(1 - next).get()).isTrue();
@@ -165,7 +158,7 @@ class SharedPrefixTest {
         Attempt first = leader();
         List<Attempt> waiting = new ArrayList<>(List.of(attempt(), attempt(), attempt()));
         List<Future<Boolean>> started = waiting.stream().map(this::waitAs).toList();
-        open(first, new Answer.Found(1, 1));
+        open(first, 1);
         first.share(finished(), sharing);
         while (started.stream().noneMatch(Future::isDone)) {
             Thread.onSpinWait();
@@ -175,7 +168,7 @@ class SharedPrefixTest {
                 .findFirst()
                 .orElseThrow());
 
-        open(second, new Answer.Found(2, 1));
+        open(second, 2);
         second.share(new Step.Yielded(new Effect.Look(SIZE), new Computed()), sharing);
         for (Future<Boolean> each : started) {
             each.get();
@@ -190,7 +183,7 @@ class SharedPrefixTest {
     @Test
     void aCallThatArrivesAfterARunBeganRepeatsItsLookUps() throws Exception {
         Attempt leader = leader();
-        open(leader, new Answer.Missing());
+        open(leader, 0);
         leader.share(finished(), sharing);
 
         assertThat(follows(attempt())).isTrue();
@@ -231,10 +224,9 @@ class SharedPrefixTest {
         public void close() {}
     }
 
-    private static void open(Attempt attempt, Answer answer) throws Exception {
-        attempt.history().note(new Effect.Open("test/source"));
-        attempt.lookedUp("test/source");
-        attempt.history().answer(() -> answer);
+    private static void open(Attempt attempt, long version) {
+        var found = StoredKey.newBuilder().setVersion(version).setExists(version > 0).setNextVersion(version + 1);
+        attempt.overlay().join(List.of(Sighting.newBuilder().setKey("test/source").setFirst(found).build()));
     }
 
     private static Step finished(InputQuery... looks) {
@@ -264,12 +256,12 @@ class SharedPrefixTest {
     /** An attempt that runs for itself comes to an effect, and one that takes a prefix over has finished. */
     private boolean follows(Attempt attempt) throws InterruptedException {
         var opens = new Step.Yielded(new Effect.Open("test/source"), new Reserving(RunSupervisor.UNBOUNDED, 0));
-        var runner = new PrefixSharing.Runner(Reserving.NEVER_RESTORED, RunSupervisor.UNBOUNDED, _ -> opens);
-        return sharing.start(attempt, !attempt.history().isReplaying(), runner) instanceof Step.Finished;
+        var runner = new PrefixSharing.Runner(Reserving.NEVER_RESTORED, RunSupervisor.UNBOUNDED, _ -> opens, () -> opens);
+        return sharing.start(attempt, true, runner) instanceof Step.Finished;
     }
 
-    private static Attempt attempt(Intent... recorded) {
-        return attempt(ARGUMENTS, Grants.ALL, recorded);
+    private static Attempt attempt() {
+        return attempt(ARGUMENTS, Grants.ALL);
     }
 
     private static Attempt attempt(String arguments) {
@@ -280,8 +272,8 @@ class SharedPrefixTest {
         return attempt(ARGUMENTS, grants);
     }
 
-    private static Attempt attempt(String arguments, Grants grants, Intent... recorded) {
-        var granted = Verdict.newBuilder().addAllIntents(List.of(recorded));
+    private static Attempt attempt(String arguments, Grants grants) {
+        var granted = Verdict.newBuilder();
         granted.getEntryBuilder()
                 .getRequestBuilder()
                 .setGateway(LoneTransport.SELF.toString())

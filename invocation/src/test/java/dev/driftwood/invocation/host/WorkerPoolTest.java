@@ -1,5 +1,7 @@
 package dev.driftwood.invocation.host;
 
+import dev.driftwood.invocation.wire.PackedTurns;
+import dev.driftwood.invocation.wire.Luggage;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.driftwood.base.Budget;
@@ -178,13 +180,14 @@ class WorkerPoolTest {
     }
 
     @Test
-    void aRetryOfWhatHasWrittenGoesBeforeNewWork() throws InterruptedException {
-        var granted = Verdict.newBuilder().addIntents(Intent.getDefaultInstance());
-        granted.getEntryBuilder().setAttempts(2);
-        Attempt newWork = attempt(Duration.ofSeconds(5));
-        Attempt retry = attempt(granted.build(), Duration.ofSeconds(5));
+    void anAttemptThatRivalsQueueBehindGoesBeforeOtherWork() throws InterruptedException {
+        Attempt other = attempt(Duration.ofSeconds(5));
+        Luggage luggage = attempt(Duration.ofSeconds(5)).pack().toBuilder()
+                .setTurns(PackedTurns.newBuilder().addHeld("box/log"))
+                .build();
+        Attempt holder = Attempt.unpack(luggage, 1, new AttemptTrace.Stop("s0", new FunctionProfiles()));
 
-        assertThat(firstToRun(newWork, retry)).isSameAs(retry);
+        assertThat(firstToRun(other, holder)).isSameAs(holder);
     }
 
     private Attempt firstToRun(Attempt... inOrderOfArrival) throws InterruptedException {

@@ -1,5 +1,7 @@
 package dev.driftwood.invocation.memory;
 
+import dev.driftwood.continuation.Seed;
+import dev.driftwood.continuation.local.LocalTransaction;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.driftwood.base.Budget;
@@ -49,7 +51,6 @@ class CombinationsTest {
         MOVE,
         MOVE_FROM_DISK,
         FORK,
-        DRY_RUN,
         HEDGE,
         SHARE
     }
@@ -90,14 +91,14 @@ class CombinationsTest {
     private final class Handler {
         private final Random random;
         private final Inputs inputs;
-        private final LocalObjects objects;
+        private final LocalTransaction objects;
         private final List<Effect> history;
         private final boolean mayBeCopied;
 
         Handler(Random random, Inputs inputs, LocalObjects objects, List<Effect> history, boolean mayBeCopied) {
             this.random = random;
             this.inputs = inputs;
-            this.objects = objects;
+            this.objects = new LocalTransaction(objects);
             this.history = history;
             this.mayBeCopied = mayBeCopied;
         }
@@ -120,10 +121,6 @@ class CombinationsTest {
 
         private Step.Yielded disturb(Step.Yielded paused) {
             boolean isOnDisk = maybeSpill(paused);
-            if (mayBeCopied && paused.effect() instanceof Effect.Mutation && !hasWritten()) {
-                seen.add(Event.DRY_RUN);
-                assertThat(aside().handle(copy(paused)).outcome()).isInstanceOf(Outcome.Succeeded.class);
-            }
             if (mayBeCopied && !hasWritten() && random.nextInt(100) == 0) {
                 seen.add(Event.HEDGE);
                 assertThat(aside().run(inputs).outcome()).isInstanceOf(Outcome.Succeeded.class);
@@ -200,7 +197,7 @@ class CombinationsTest {
     }
 
     private static Inputs inputs(int seed, int late) {
-        return new Inputs(CHECK.arguments(seed, late, "b/log", "b/copy"), late, Instant.EPOCH, true);
+        return new Inputs(CHECK.arguments(seed, late, "b/log", "b/copy"), Seed.predictable(late), Instant.EPOCH, true);
     }
 
     private static LocalObjects objects() {

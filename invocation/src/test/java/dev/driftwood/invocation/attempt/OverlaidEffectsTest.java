@@ -1,0 +1,133 @@
+package dev.driftwood.invocation.attempt;
+
+import com.google.protobuf.ByteString;
+import dev.driftwood.base.Budget;
+import dev.driftwood.continuation.Answer;
+import dev.driftwood.continuation.Effect;
+import dev.driftwood.continuation.Outcome;
+import dev.driftwood.continuation.RunSupervisor;
+import dev.driftwood.invocation.function.Grants;
+import dev.driftwood.invocation.placement.AttemptTrace;
+import dev.driftwood.invocation.wire.Request;
+import dev.driftwood.store.commit.KeyState;
+import dev.driftwood.store.commit.Piece;
+import dev.driftwood.store.commit.Stamp;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import static dev.driftwood.continuation.RunSupervisor.HEAP_WEIGHT;
+import static org.assertj.core.api.Assertions.assertThat;
+import dev.driftwood.continuation.Condition;
+import dev.driftwood.invocation.LookUps;
+import dev.driftwood.invocation.Reserving;
+import dev.driftwood.invocation.memory.GuestMemoryLease;
+import dev.driftwood.invocation.memory.GuestMemoryPool;
+import dev.driftwood.invocation.memory.SpillFolder;
+import dev.driftwood.invocation.placement.FunctionProfiles;
+import dev.driftwood.store.ObjectCalls;
+import java.lang.reflect.Proxy;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The store here has no objects, and notes what it is asked. */
+class OverlaidEffectsTest {
+    private static final AttemptTrace.Stop HERE = new AttemptTrace.Stop("s0", new FunctionProfiles());
+    private static final Outcome SUCCESS = new Outcome.Succeeded("", "");
+
+    private final List<String> asked = new ArrayList<>();
+    private final Budget budget = new Budget("functions", 100 << 20);
+    private final StoreEffects store = new StoreEffects(
+            (ObjectCalls) Proxy.newProxyInstance(
+                    getClass().getClassLoader(), new Class<?>[] {ObjectCalls.class}, (_, method, arguments) -> {
+                        if (method.getName().equals("bucketExists")) {
+                            return true;
+                        }
+                        asked.add(method.getName() + " " + arguments[0]);
+                        return method.getName().equals("upload")
+                                ? new Piece.Uploaded(ByteString.copyFromUtf8("ticket"), ((ByteString) arguments[1]).size())
+                                : new KeyState(Optional.empty(), new Stamp(0, false), 1);
+                    }),
+            LookUps.breakerOfOneHealthyShard(),
+            budget);
+    private Attempt attempt = Attempt.beginEarly(Request.getDefaultInstance(), HERE);
+
+    @Test
+    void aBlindWriteAsksTheStoreNothingAndTravels() throws Exception {
+        perform(put("box/out", 1000));
+        attempt = Attempt.unpack(attempt.pack(), 1, HERE);
+
+        assertThat(asked).isEmpty();
+        assertThat(perform(new Effect.Stat("box/out"))).isEqualTo(new Answer.Found(1, 1000));
+    }
+
+    @Test
+    void largeWritesAreUploadedSoThatTheAttemptStaysSmall() throws Exception {
+        for (int i = 0; i < 8; i++) {
+            perform(put("box/" + i, 400 << 10));
+        }
+
+        assertThat(asked).hasSize(6).allMatch(call -> call.startsWith("upload "));
+        assertThat(attempt.pack().getSerializedSize()).isLessThan(1 << 20);
+        assertThat(attempt.canTravel()).isTrue();
+    }
+
+    @Test
+    void smallWritesArePaidForUntilTheRunIsOverAndTooManyKeepItFromMoving(@TempDir Path folder) throws Exception {
+        try (var pool = new GuestMemoryPool(budget, new SpillFolder(folder, 0), () -> () -> {});
+                GuestMemoryLease lease = pool.newLodger(0, attempt::heapBytes)) {
+            attempt.lodgeWith(lease);
+            for (int i = 0; i < 300; i++) {
+                perform(put("box/" + i, 10_000));
+            }
+            assertThat(budget.usedBytes() / HEAP_WEIGHT / 300).isBetween(10_000L, 10_300L);
+            assertThat(attempt.canTravel()).isFalse();
+
+            attempt.restart(attempt.request());
+
+            assertThat(budget.usedBytes()).isZero();
+        }
+    }
+
+    @Test
+    void aFirstRunQueuesOnlyAtTheFirstWriteWhoseNumbersItIsTold() throws Exception {
+        perform(new Effect.Open("box/source"));
+        perform(new Effect.Append("box/log", ByteString.EMPTY, false));
+        attempt = Attempt.unpack(attempt.pack(), 1, HERE);
+        perform(new Effect.Append("box/other", ByteString.EMPTY, false));
+        attempt.turns().endAll(store);
+
+        assertThat(asked)
+                .containsExactly("lookUp box/source", "lookUpInTurn box/log", "lookUp box/other", "endTurn box/log");
+    }
+
+    @Test
+    void aLaterRunQueuesForAllThatItHasLostInTheOrderOfTheirNamesButNotForAnInput() throws Exception {
+        for (String key : List.of("box/z", "box/a")) {
+            perform(new Effect.Open(key));
+            perform(put(key, 1));
+        }
+        for (String lost : List.of("box/z", "box/a", "box/source")) {
+            attempt.turns().noteLost(lost, attempt.overlay().commits(SUCCESS));
+        }
+        attempt.restart(attempt.request());
+        asked.clear();
+
+        perform(new Effect.Open("box/source"));
+        perform(new Effect.Open("box/z"));
+
+        assertThat(asked)
+                .containsExactly("lookUp box/source", "lookUpInTurn box/a", "lookUpInTurn box/z", "lookUp box/z");
+    }
+
+    private Answer perform(Effect effect) throws Exception {
+        try (ReadBuffer buffer = store.bufferFor(attempt)) {
+            return new OverlaidEffects(attempt, Grants.ALL, store)
+                    .perform(effect, new Reserving(RunSupervisor.UNBOUNDED, 0), buffer);
+        }
+    }
+
+    private static Effect.Write put(String key, int bytes) {
+        return new Effect.Write(key, ByteString.copyFrom(new byte[bytes]), new Condition.Always(), Optional.empty(), true, false);
+    }
+}
