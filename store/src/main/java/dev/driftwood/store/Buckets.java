@@ -14,10 +14,12 @@ import dev.driftwood.store.ObjectStore.BucketRemoval;
 import dev.driftwood.store.catalog.Catalog;
 import dev.driftwood.store.catalog.CatalogSection.Entry;
 import dev.driftwood.store.catalog.CatalogTransaction;
+import dev.driftwood.store.commit.RowResolver;
 import dev.driftwood.store.object.Listing;
 import dev.driftwood.store.object.ObjectName;
 import dev.driftwood.store.object.StoreException;
 import dev.driftwood.store.peer.ShardClient;
+import dev.driftwood.store.read.ListingPageBuilder;
 import dev.driftwood.store.wire.BucketRecord;
 import java.security.SecureRandom;
 import java.time.Duration;
@@ -35,7 +37,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
  * <p><b>Why a deleted bucket has no objects.</b> Every write names the revision of the catalog's segment in which its
  * writer found the bucket open. A deletion marks the bucket as closing, and has every shard refuse writes that name an
  * earlier revision. Those that name a later one have seen the mark or its removal. So while the entry is unchanged no write
- * can apply, however old it is and whoever sends it. The deletion then lists the bucket, and deletes it only if it is empty
+ * can apply, however old it is and whoever sends it. The deletion then waits for the rounds that have rows in it, lists it, and deletes it only if it is empty
  * and the entry is still unchanged. A revival can lose a mark's removal, so a mark from before one is made anew. No clock takes part. A fence is for a whole segment, so that a shard keeps a fixed number
  * of them. Writers to the segment's other buckets read the catalog again, and go on.
  *
@@ -55,13 +57,15 @@ final class Buckets {
 
     private final ObjectCalls store;
     private final ShardClient shards;
+    private final RowResolver rows;
     private final Catalog catalog;
     private final BucketEntries entries;
     private final SecureRandom random = new SecureRandom();
 
-    Buckets(ObjectCalls store, ShardClient shards, Catalog catalog) {
+    Buckets(ObjectCalls store, ShardClient shards, RowResolver rows, Catalog catalog) {
         this.store = store;
         this.shards = shards;
+        this.rows = rows;
         this.catalog = catalog;
         this.entries = new BucketEntries(catalog);
     }
@@ -159,7 +163,7 @@ final class Buckets {
     private Optional<BucketRemoval> decide(Entry<BucketRecord> closing, Deadline deadline) {
         try {
             shards.fence(BUCKETS.revisionOf(closing), deadline);
-            if (!isEmpty(closing.name(), deadline)) {
+            if (!staysEmpty(closing.name(), deadline)) {
                 entries.reopen(closing);
                 return Optional.of(BucketRemoval.NOT_EMPTY);
             }
@@ -203,9 +207,20 @@ final class Buckets {
         entries.tidy(deleted, transaction -> transaction.remove(BUCKETS, deleted.name()));
     }
 
-    private boolean isEmpty(String bucket, Deadline deadline) {
-        return store.list(new Listing.Request(bucket, "", "", "", 1), deadline)
+    /** A row that was staged before the fence could still become an object. */
+    private boolean staysEmpty(String bucket, Deadline deadline) {
+        ListingPageBuilder.Source source =
+                (hash, scan, until) -> rows.scanAsWriter(scan, each -> shards.scan(hash, each, until), until);
+        return ListingPageBuilder.list(source, shards.ranges(), firstObjectOf(bucket), deadline)
                 .objects()
                 .isEmpty();
+    }
+
+    private boolean isEmpty(String bucket, Deadline deadline) {
+        return store.list(firstObjectOf(bucket), deadline).objects().isEmpty();
+    }
+
+    private static Listing.Request firstObjectOf(String bucket) {
+        return new Listing.Request(bucket, "", "", "", 1);
     }
 }

@@ -1,17 +1,18 @@
 package dev.driftwood.store;
 
+import com.google.protobuf.ByteString;
 import dev.driftwood.base.Deadline;
 import dev.driftwood.base.load.DiskLoad;
 import dev.driftwood.replication.map.KeyHash;
+import dev.driftwood.store.commit.Commits;
+import dev.driftwood.store.commit.KeyState;
+import dev.driftwood.store.commit.Piece;
+import dev.driftwood.store.commit.Turn;
 import dev.driftwood.store.heat.ObjectHeat;
 import dev.driftwood.store.object.Bucket;
 import dev.driftwood.store.object.Listing;
-import dev.driftwood.store.object.Mutation;
 import dev.driftwood.store.object.ObjectName;
 import dev.driftwood.store.object.ObjectVersion;
-import dev.driftwood.store.object.PreparedWrite;
-import dev.driftwood.store.object.WriteId;
-import dev.driftwood.store.object.WriteResult;
 import dev.driftwood.store.read.ObjectReader;
 import java.nio.ByteBuffer;
 import java.time.Duration;
@@ -23,6 +24,15 @@ import java.util.function.Predicate;
 public interface ObjectCalls {
     /** The key's current version: never older than a write that was saved before this call began. */
     Optional<ObjectVersion> open(ObjectName name, Deadline deadline);
+
+    /** Like {@link #open}, with what a commit needs in order to check the key. */
+    KeyState lookUp(ObjectName name, Deadline deadline);
+
+    /** Waits for the key's turn, and for the commits to it that are under way, and then looks it up. Its holder may ask again. */
+    KeyState lookUpInTurn(ObjectName name, Turn turn, Deadline deadline);
+
+    /** For a holder that will not write the key after all. Never blocks. */
+    void endTurn(ObjectName name, long holder);
 
     /**
      * Fills {@code into} from a version that some node has opened, as {@link ObjectReader#read} does.
@@ -43,21 +53,15 @@ public interface ObjectCalls {
 
     List<Bucket> buckets(Deadline deadline);
 
-    /**
-     * Applies the mutation unless {@code id} already has a result, and returns that result either way. So this may be
-     * repeated freely, from any node. An exception speaks of this call only, not of others with the same id.
-     *
-     * @param mark the sequence below which all of the writer's writes are settled, so that the shard may forget them
-     */
-    WriteResult write(Mutation mutation, WriteId id, long mark, Deadline deadline);
-
     boolean bucketExists(String bucket, Deadline deadline);
 
-    /** Changes no object. Returns nothing if the bucket takes no writes. */
-    Optional<PreparedWrite> prepare(Mutation.Put put, Deadline deadline);
+    /** Stores content for a later commit to this key, or at the cost of a copy to another. It changes no object. */
+    Piece.Uploaded upload(ObjectName name, ByteString bytes, Deadline deadline);
 
-    /** Returns the result of the write {@code id} to {@code name}. If it has none yet, bars it for ever. */
-    WriteResult settle(ObjectName name, WriteId id, long mark, Deadline deadline);
+    /** Fills {@code into}, unless the piece ends first. */
+    void readUploaded(Piece.Uploaded piece, long offset, ByteBuffer into, Deadline deadline);
+
+    Commits commits();
 
     /** Whether this node has a replica of the key's shard, so that its reads are expected to stay off the network. */
     boolean holdsHere(ObjectName name);

@@ -2,6 +2,7 @@ package dev.driftwood.store;
 
 import dev.driftwood.base.Deadline;
 import dev.driftwood.store.catalog.Catalog;
+import dev.driftwood.store.commit.RoundHomes;
 import dev.driftwood.store.object.Bucket;
 import dev.driftwood.store.object.Listing;
 import dev.driftwood.store.object.MultipartId;
@@ -64,6 +65,9 @@ public interface ObjectStore extends ObjectCalls {
      * only a hint: the replica may be behind.
      */
     boolean looksReplacedHere(ObjectName name, long version);
+
+    /** Says who decides the rounds whose rows this node meets. Call it once, before the node starts. */
+    void resolveRoundsAt(RoundHomes homes);
 
     /** The metadata that every node keeps in memory, of which buckets are one section. */
     Catalog catalog();

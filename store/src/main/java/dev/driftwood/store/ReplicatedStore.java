@@ -1,7 +1,10 @@
 package dev.driftwood.store;
 
+import com.google.protobuf.ByteString;
 import dev.driftwood.base.Budget;
 import dev.driftwood.base.Deadline;
+import dev.driftwood.base.MonotonicClock;
+import dev.driftwood.base.PeriodicTask;
 import dev.driftwood.base.load.DiskLoad;
 import dev.driftwood.net.transport.Transport;
 import dev.driftwood.replication.Groups;
@@ -11,6 +14,13 @@ import dev.driftwood.replication.map.KeyHash;
 import dev.driftwood.replication.map.MapCache;
 import dev.driftwood.store.catalog.Catalog;
 import dev.driftwood.store.catalog.CatalogMachine;
+import dev.driftwood.store.commit.Commits;
+import dev.driftwood.store.commit.Committer;
+import dev.driftwood.store.commit.KeyState;
+import dev.driftwood.store.commit.Piece;
+import dev.driftwood.store.commit.RoundHomes;
+import dev.driftwood.store.commit.RowResolver;
+import dev.driftwood.store.commit.Turn;
 import dev.driftwood.store.copy.DownloadTracker;
 import dev.driftwood.store.copy.FileCache;
 import dev.driftwood.store.copy.RemoteFiles;
@@ -24,9 +34,7 @@ import dev.driftwood.store.object.MultipartId;
 import dev.driftwood.store.object.Mutation;
 import dev.driftwood.store.object.ObjectName;
 import dev.driftwood.store.object.ObjectVersion;
-import dev.driftwood.store.object.PreparedWrite;
 import dev.driftwood.store.object.PutRequest;
-import dev.driftwood.store.object.WriteId;
 import dev.driftwood.store.object.WriteResult;
 import dev.driftwood.store.outbox.OutboxMachine;
 import dev.driftwood.store.peer.ChunkFetcher;
@@ -39,9 +47,13 @@ import dev.driftwood.store.read.ObjectReader;
 import dev.driftwood.store.read.ReaderResources;
 import dev.driftwood.store.read.VersionLookUp;
 import dev.driftwood.store.shard.ObjectMachine;
+import dev.driftwood.store.turn.TurnService;
+import dev.driftwood.store.upkeep.StaleRowResolver;
 import dev.driftwood.store.upkeep.StoreMaintenance;
+import dev.driftwood.store.write.ClusterShardPort;
 import dev.driftwood.store.write.ObjectWriter;
 import dev.driftwood.store.write.UploadResources;
+import dev.driftwood.store.write.UploadingEncoder;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -69,6 +81,11 @@ public final class ReplicatedStore implements ObjectStore, AutoCloseable {
     private final BudgetedLister listings;
     private final StoreMaintenance upkeep;
     private final Counter refusedReads;
+    private final LateBoundHomes homes = new LateBoundHomes();
+    private final UploadingEncoder encoder;
+    private final Commits commits;
+    private final TurnService turns;
+    private final PeriodicTask staleRows;
 
     /** @param mayAnyShardBeDown whether a shard may lack a majority, anywhere in the cluster. It may wait */
     public ReplicatedStore(
@@ -101,8 +118,14 @@ public final class ReplicatedStore implements ObjectStore, AutoCloseable {
                 transport,
                 puller,
                 meters);
-        versions = new VersionLookUp(shards, new ReplicaLookUps(transport, maps, shards), heat, sixteenth);
-        listings = new BudgetedLister(shards::scan, sixteenth);
+        var uploads = new UploadResources(
+                shards, transport, shelf, deletionFence, Budget.forClients("uploads", 9 * sixteenth, 6 * sixteenth));
+        var port = new ClusterShardPort(uploads);
+        var rows = new RowResolver(port, homes);
+        versions = new VersionLookUp(shards, new ReplicaLookUps(transport, maps, shards), rows, heat, sixteenth);
+        listings = new BudgetedLister(
+                (hash, scan, deadline) -> rows.scan(scan, each -> shards.scan(hash, each, deadline), deadline),
+                sixteenth);
         RemoteFiles remote = new RemoteFiles(
                 puller,
                 new FileCache(shelf, cacheBytes, heat, System::nanoTime),
@@ -118,18 +141,18 @@ public final class ReplicatedStore implements ObjectStore, AutoCloseable {
                 new HolderDiskLoads(transport, maps, liveness),
                 upkeep,
                 StoreCounter.READ.in(meters, "from", "here"));
-        buckets = new Buckets(this, shards, catalog);
+        buckets = new Buckets(this, shards, rows, catalog);
+        var permits = new BucketWritePermits(catalog);
         writer = new ObjectWriter(
-                new UploadResources(
-                        shards,
-                        transport,
-                        shelf,
-                        deletionFence,
-                        Budget.forClients("uploads", 9 * sixteenth, 6 * sixteenth)),
-                settings.uploadLife(),
-                new BucketWritePermits(catalog),
-                catalog::leased,
-                transport.clock()::earliest);
+                uploads, settings.uploadLife(), permits, rows, catalog::leased, transport.clock()::earliest);
+        encoder = new UploadingEncoder(writer, uploads, permits, readers::ofUpload);
+        commits = new Committer(port, encoder, homes);
+        turns = new TurnService(transport, groups, shards, port, rows, MonotonicClock.SYSTEM);
+        turns.serve();
+        staleRows = new PeriodicTask(
+                "store-rows",
+                StaleRowResolver.INTERVAL,
+                new StaleRowResolver(shards, port, rows, MonotonicClock.SYSTEM));
         new FileService(shelf, deletionFence, upkeep, remote, new Budget("served ranges", 2 * sixteenth), meters)
                 .serveOn(transport);
         transport.mentionDiskLoad(shelf::diskLoad);
@@ -149,12 +172,28 @@ public final class ReplicatedStore implements ObjectStore, AutoCloseable {
 
     public void start() {
         upkeep.start();
+        staleRows.start();
         readers.remote().start();
     }
 
     @Override
     public Optional<ObjectVersion> open(ObjectName name, Deadline deadline) {
+        return lookUp(name, deadline).current();
+    }
+
+    @Override
+    public KeyState lookUp(ObjectName name, Deadline deadline) {
         return versions.open(name, deadline);
+    }
+
+    @Override
+    public KeyState lookUpInTurn(ObjectName name, Turn turn, Deadline deadline) {
+        return turns.take(name, turn, deadline).orElseGet(() -> lookUp(name, deadline));
+    }
+
+    @Override
+    public void endTurn(ObjectName name, long holder) {
+        turns.end(name, holder);
     }
 
     @Override
@@ -195,18 +234,23 @@ public final class ReplicatedStore implements ObjectStore, AutoCloseable {
     }
 
     @Override
-    public WriteResult write(Mutation mutation, WriteId id, long mark, Deadline deadline) {
-        return writer.write(mutation, id, mark, deadline);
+    public Piece.Uploaded upload(ObjectName name, ByteString bytes, Deadline deadline) {
+        return encoder.upload(name, bytes, deadline);
     }
 
     @Override
-    public Optional<PreparedWrite> prepare(Mutation.Put put, Deadline deadline) {
-        return writer.prepare(put, deadline);
+    public void readUploaded(Piece.Uploaded piece, long offset, ByteBuffer into, Deadline deadline) {
+        encoder.read(piece, offset, into, deadline);
     }
 
     @Override
-    public WriteResult settle(ObjectName name, WriteId id, long mark, Deadline deadline) {
-        return writer.settle(name, id, mark, deadline);
+    public Commits commits() {
+        return commits;
+    }
+
+    @Override
+    public void resolveRoundsAt(RoundHomes actual) {
+        homes.bind(actual);
     }
 
     @Override
@@ -320,6 +364,7 @@ public final class ReplicatedStore implements ObjectStore, AutoCloseable {
     @Override
     public void close() {
         readers.remote().close();
+        staleRows.close();
         upkeep.close();
     }
 }

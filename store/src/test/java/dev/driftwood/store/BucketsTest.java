@@ -13,15 +13,20 @@ import dev.driftwood.store.ObjectStore.BucketRemoval;
 import dev.driftwood.store.StoreRig.Node;
 import dev.driftwood.store.catalog.CatalogMachine;
 import dev.driftwood.store.catalog.CatalogSnapshot;
+import dev.driftwood.store.commit.Change;
+import dev.driftwood.store.commit.ChangeSet;
+import dev.driftwood.store.commit.CommitResult;
+import dev.driftwood.store.commit.Edit;
+import dev.driftwood.store.commit.Piece;
+import dev.driftwood.store.commit.PreparedChanges;
+import dev.driftwood.store.commit.Round;
 import dev.driftwood.store.object.Condition;
 import dev.driftwood.store.object.Listing;
 import dev.driftwood.store.object.Metadata;
 import dev.driftwood.store.object.Mutation;
 import dev.driftwood.store.object.ObjectName;
-import dev.driftwood.store.object.PreparedWrite;
 import dev.driftwood.store.object.PutRequest;
 import dev.driftwood.store.object.StoreException;
-import dev.driftwood.store.object.WriteId;
 import dev.driftwood.store.object.WriteResult;
 import dev.driftwood.store.shard.ObjectMachine;
 import dev.driftwood.testing.ExpectedToFail;
@@ -57,6 +62,8 @@ class BucketsTest extends StoreScenario {
             .orElseThrow();
 
     private static final Mutation.Put PUT = new Mutation.Put(PHOTO, TEXT, Metadata.NONE, Condition.ALWAYS);
+    private static final ChangeSet PUTTING_THE_PHOTO = ChangeSet.of(List.of(
+            new Change(PHOTO, Optional.empty(), new Edit.Put(List.of(new Piece.Bytes(TEXT)), Metadata.NONE), 0)));
 
     enum Kind {
         SMALL,
@@ -71,8 +78,19 @@ class BucketsTest extends StoreScenario {
                             new PutRequest(PHOTO, Metadata.NONE, Condition.ALWAYS),
                             Channels.newChannel(new ByteArrayInputStream(new byte[StoreRig.MIB])),
                             StoreRig.PATIENCE);
-                case NUMBERED_APPEND ->
-                    store.write(new Mutation.Append(PHOTO, TEXT), new WriteId(1, 1, 0), 0, deadline());
+                case NUMBERED_APPEND -> {
+                    var append =
+                            new Change(PHOTO, Optional.empty(), new Edit.Append(List.of(new Piece.Bytes(TEXT))), 0);
+                    CommitResult result = store.commits()
+                            .prepare(ChangeSet.of(List.of(append)), deadline())
+                            .commitOne(new Round(PHOTO.hash(), 1, 1, 0, 0), 0, deadline());
+                    yield result instanceof CommitResult.Rejected(var _, var reason)
+                            ? new WriteResult.Rejected(reason)
+                            : List.copyOf(((CommitResult.Applied) result)
+                                            .writes()
+                                            .values())
+                                    .getFirst();
+                }
             };
         }
     }
@@ -105,13 +123,70 @@ class BucketsTest extends StoreScenario {
 
     @Test
     void aWriteThatWasPreparedBeforeTheDeletionDoesNotApplyInAHalfThatSplitsOffAfterIt() {
-        try (PreparedWrite prepared = outsider.store().prepare(PUT, deadline()).orElseThrow()) {
-            assertThat(delete()).isEqualTo(BucketRemoval.REMOVED);
-            rig.log.split();
+        ByteString prepared = prepareThePhoto();
+        assertThat(delete()).isEqualTo(BucketRemoval.REMOVED);
+        rig.log.split();
 
-            assertThat(rig.log.applyPrepared(PHOTO.hash(), prepared.command())).isEmpty();
-        }
+        assertThat(rig.log.commitAtHome(PHOTO.hash(), prepared).writes()).isEmpty();
         assertGone();
+    }
+
+    @Test
+    void aBucketIsNotDeletedUnderACommittedRow() {
+        Round round = stageThePhoto();
+        outsider.groups().intercept((_, machine, isProposal) -> {
+            if (isProposal && machine.equals(ObjectMachine.ID)) {
+                var _ = rig.homes.commit(round);
+            }
+        });
+
+        assertThat(outsider.store().deleteBucket(PHOTO.bucket(), deadline())).isEqualTo(BucketRemoval.NOT_EMPTY);
+        assertThat(a.read(PHOTO)).isEqualTo(TEXT.toByteArray());
+    }
+
+    @Test
+    void deletingABucketAbortsARoundThatStaysOpenInIt() {
+        Round round = stageThePhoto();
+
+        assertThat(delete()).isEqualTo(BucketRemoval.REMOVED);
+        assertThat(rig.homes.commit(round)).isFalse();
+        assertGone();
+    }
+
+    @Test
+    void nothingIsStagedInABucketThatWasDeletedAfterTheChangesWerePrepared() {
+        PreparedChanges prepared = outsider.store().commits().prepare(PUTTING_THE_PHOTO, deadline());
+        assertThat(delete()).isEqualTo(BucketRemoval.REMOVED);
+
+        assertThat(prepared.stage(rig.homes.open(), 0, Optional.empty(), deadline()))
+                .isEqualTo(new CommitResult.Rejected(PHOTO, WriteResult.Reason.NO_SUCH_BUCKET));
+    }
+
+    @Test
+    void aRevivedShardStagesRowsOnceItHasItsFencesBack() {
+        rig.log.leaveAReplicaOfTheShardBehind().run();
+        Round round = stageThePhoto();
+
+        assertThat(rig.homes.commit(round)).isTrue();
+        assertThat(a.read(PHOTO)).isEqualTo(TEXT.toByteArray());
+    }
+
+    private Round stageThePhoto() {
+        Round round = rig.homes.open();
+        assertThat(outsider.store()
+                        .commits()
+                        .prepare(PUTTING_THE_PHOTO, deadline())
+                        .stage(round, 0, Optional.empty(), deadline()))
+                .isEqualTo(new CommitResult.Staged());
+        return round;
+    }
+
+    private ByteString prepareThePhoto() {
+        return outsider.store()
+                .commits()
+                .prepare(PUTTING_THE_PHOTO, deadline())
+                .forOneEntryAt(PHOTO.hash())
+                .orElseThrow();
     }
 
     @Test
@@ -209,17 +284,16 @@ class BucketsTest extends StoreScenario {
 
     @Test
     void aRevivedShardAppliesNoWriteThatWasPreparedBeforeADeletion() {
-        try (PreparedWrite prepared = outsider.store().prepare(PUT, deadline()).orElseThrow()) {
-            Runnable revival = rig.log.leaveAReplicaOfTheShardBehind();
-            assertThat(delete()).isEqualTo(BucketRemoval.REMOVED);
-            revival.run();
-            assertThat(rig.log.applyPrepared(PHOTO.hash(), prepared.command())).isEmpty();
+        ByteString prepared = prepareThePhoto();
+        Runnable revival = rig.log.leaveAReplicaOfTheShardBehind();
+        assertThat(delete()).isEqualTo(BucketRemoval.REMOVED);
+        revival.run();
+        assertThat(rig.log.commitAtHome(PHOTO.hash(), prepared).writes()).isEmpty();
 
-            assertThat(b.store().createBucket("second", deadline())).isTrue();
-            var other = new Mutation.Put(ObjectName.of("second", "photo"), TEXT, Metadata.NONE, Condition.ALWAYS);
-            assertThat(b.store().write(other, deadline())).isInstanceOf(WriteResult.Written.class);
-            assertThat(rig.log.applyPrepared(PHOTO.hash(), prepared.command())).isEmpty();
-        }
+        assertThat(b.store().createBucket("second", deadline())).isTrue();
+        var other = new Mutation.Put(ObjectName.of("second", "photo"), TEXT, Metadata.NONE, Condition.ALWAYS);
+        assertThat(b.store().write(other, deadline())).isInstanceOf(WriteResult.Written.class);
+        assertThat(rig.log.commitAtHome(PHOTO.hash(), prepared).writes()).isEmpty();
     }
 
     @Test

@@ -21,6 +21,7 @@ import dev.driftwood.replication.map.KeyHash;
 import dev.driftwood.replication.map.ShardId;
 import dev.driftwood.store.catalog.CatalogMachine;
 import dev.driftwood.store.heat.ObjectHeat;
+import dev.driftwood.store.shard.LocalChanges;
 import dev.driftwood.store.shard.ObjectMachine;
 import dev.driftwood.store.wire.Command;
 import java.time.Duration;
@@ -29,7 +30,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.OptionalLong;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -70,6 +70,7 @@ final class ScriptedLog {
     private RecoveryEpoch mapsEra = new RecoveryEpoch(0);
     private RecoveryEpoch shardsEra = new RecoveryEpoch(0);
     private volatile Duration commitTime = Duration.ZERO;
+    private volatile Optional<NodeId> leader = Optional.empty();
     private int queries;
     private int applied;
     private long proposedBytes;
@@ -148,8 +149,9 @@ final class ScriptedLog {
         return machine.apply(command.build().toByteString(), table, context());
     }
 
-    synchronized OptionalLong applyPrepared(KeyHash key, ByteString prepared) {
-        return ObjectMachine.applyPrepared(prepared, isInUpperHalf(key) ? upperHalf : tables, contextOf(key));
+    /** As the home of that hash would, within a command of its own. */
+    synchronized LocalChanges.Answer commitAtHome(KeyHash home, ByteString changes) {
+        return LocalChanges.commit(changes, isInUpperHalf(home) ? upperHalf : tables, contextOf(home));
     }
 
     private synchronized ByteString propose(GroupRecipient to, ByteString command) throws NotApplied, OutcomeUnknown {
@@ -222,6 +224,7 @@ final class ScriptedLog {
         }
 
         void lead() {
+            leader = Optional.of(self);
             leads = true;
         }
 
@@ -276,7 +279,7 @@ final class ScriptedLog {
 
         @Override
         public Optional<NodeId> leader(GroupId group) {
-            return Optional.empty();
+            return leader;
         }
 
         @Override

@@ -44,6 +44,7 @@ final class StoreRig implements AutoCloseable {
     static final int MIB = 1 << 20;
 
     final ScriptedLog log = new ScriptedLog();
+    final ScriptedHomes homes = new ScriptedHomes();
     volatile boolean isAnotherShardDown;
 
     /** For the nodes that are added from now on. */
@@ -150,6 +151,7 @@ final class StoreRig implements AutoCloseable {
                 groups,
                 () -> isAnotherShardDown,
                 meters);
+        store.resolveRoundsAt(homes);
         members.add(new Member(id, Role.STORAGE, rack, transport.address()));
         nodes.add(new Node(store, transport, maps, groups, meters, settings.folder()));
         return nodes.getLast();

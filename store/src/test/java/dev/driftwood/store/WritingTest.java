@@ -12,13 +12,18 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.google.protobuf.ByteString;
 import dev.driftwood.base.Deadline;
 import dev.driftwood.store.StoreRig.Node;
+import dev.driftwood.store.commit.Change;
+import dev.driftwood.store.commit.ChangeSet;
+import dev.driftwood.store.commit.CommitResult;
+import dev.driftwood.store.commit.Edit;
+import dev.driftwood.store.commit.Piece;
+import dev.driftwood.store.commit.Round;
 import dev.driftwood.store.object.Condition;
 import dev.driftwood.store.object.Metadata;
 import dev.driftwood.store.object.Mutation;
 import dev.driftwood.store.object.ObjectName;
 import dev.driftwood.store.object.PutRequest;
 import dev.driftwood.store.object.StoreException;
-import dev.driftwood.store.object.WriteId;
 import dev.driftwood.store.object.WriteResult;
 import dev.driftwood.store.shard.Etag;
 import dev.driftwood.store.shard.ObjectMachine;
@@ -77,12 +82,16 @@ class WritingTest extends StoreScenario {
 
     @Test
     void aLargeNumberedAppendSentFromTwoNodesAppliesOnce() {
-        Mutation append = new Mutation.Append(NAME, ByteString.copyFrom(random(MIB)));
-        WriteId id = new WriteId(1, 1, 0);
-        WriteResult first = a.store().write(append, id, 0, deadline());
+        var append = new Edit.Append(List.of(new Piece.Bytes(ByteString.copyFrom(random(MIB)))));
+        ChangeSet changes = ChangeSet.of(List.of(new Change(NAME, Optional.empty(), append, 0)));
+        Round round = rig.homes.open();
+        CommitResult first = a.store().commits().prepare(changes, deadline()).commitOne(round, 0, deadline());
 
-        assertThat(outsider.store().write(append, id, 0, deadline())).isEqualTo(first);
-        assertThat(b.store().settle(NAME, id, 0, deadline())).isEqualTo(first);
+        assertThat(outsider.store().commits().prepare(changes, deadline()).commitOne(round, 0, deadline()))
+                .isEqualTo(first);
+        WriteResult.Written settled =
+                b.store().commits().settle(round, NAME, 0, deadline()).orElseThrow();
+        assertThat(first).isEqualTo(new CommitResult.Applied(Map.of(NAME, settled)));
         assertThat(c.read(NAME)).isEqualTo(random(MIB));
     }
 

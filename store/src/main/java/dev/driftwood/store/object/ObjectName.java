@@ -37,6 +37,12 @@ public record ObjectName(String bucket, String key) {
         return of(name.substring(0, slash), name.substring(slash + 1));
     }
 
+    /** A name that the store itself has written down, which may be in the system's bucket. */
+    public static ObjectName ofStored(String name) {
+        int slash = name.indexOf('/');
+        return new ObjectName(name.substring(0, slash), name.substring(slash + 1));
+    }
+
     public static ObjectName system(String key) {
         return new ObjectName(SYSTEM_BUCKET, key);
     }

@@ -8,6 +8,7 @@ import dev.driftwood.store.object.Listing;
 import dev.driftwood.store.object.ObjectName;
 import dev.driftwood.store.object.ObjectVersion;
 import dev.driftwood.store.shard.ShardView;
+import dev.driftwood.store.shard.VersionCodec;
 import dev.driftwood.store.wire.Scan;
 import dev.driftwood.store.wire.Scanned;
 import java.util.ArrayList;
@@ -129,7 +130,7 @@ public final class ListingPageBuilder {
         List<String> commonPrefixes = new ArrayList<>();
         page.forEach((name, entry) -> {
             if (entry.hasVersion()) {
-                objects.add(VersionLookUp.describe(new ObjectName(request.bucket(), keyOf(name)), entry.getVersion()));
+                objects.add(VersionCodec.decode(new ObjectName(request.bucket(), keyOf(name)), entry.getVersion()));
             } else {
                 commonPrefixes.add(keyOf(name));
             }

@@ -1,5 +1,6 @@
 package dev.driftwood.store.read;
 
+import dev.driftwood.base.Deadline;
 import dev.driftwood.base.load.DiskLoad;
 import dev.driftwood.replication.map.KeyHash;
 import dev.driftwood.store.copy.RemoteFiles;
@@ -12,7 +13,9 @@ import dev.driftwood.store.peer.ChunkFetcher;
 import dev.driftwood.store.peer.HolderDiskLoads;
 import dev.driftwood.store.peer.ShardClient;
 import dev.driftwood.store.wire.Extent;
+import dev.driftwood.store.wire.Located;
 import dev.driftwood.store.wire.StoredFile;
+import dev.driftwood.store.wire.Version;
 import io.micrometer.core.instrument.Counter;
 import java.io.IOException;
 import java.time.Duration;
@@ -39,7 +42,51 @@ public record ReaderResources(
         if (version <= 0) {
             throw new StoreException.VersionGone(name, version);
         }
-        return new VersionReader(this, new VersionLookUp.Pin(name, version), since);
+        return new VersionReader(
+                this, name.hash(), new OfVersion(versions, new VersionLookUp.Pin(name, version)), since);
+    }
+
+    /** Reads a file that has been uploaded, and that no version need name. */
+    public ObjectReader ofUpload(StoredFile file) {
+        return new VersionReader(
+                this, new KeyHash(file.getTicket().getKeyHash()), new OfUpload(file), System::nanoTime);
+    }
+
+    private record OfVersion(VersionLookUp versions, VersionLookUp.Pin pin) implements VersionReader.Source {
+        @Override
+        public ExtentLayout layout(long offset, Deadline deadline) {
+            return versions.layout(pin, offset, deadline);
+        }
+
+        @Override
+        public ExtentLayout freshLayout(Deadline deadline) {
+            return versions.freshLayout(pin, 0, deadline);
+        }
+
+        @Override
+        public String toString() {
+            return pin.name().toString();
+        }
+    }
+
+    private record OfUpload(StoredFile file) implements VersionReader.Source {
+        @Override
+        public ExtentLayout layout(long offset, Deadline deadline) {
+            return freshLayout(deadline);
+        }
+
+        @Override
+        public ExtentLayout freshLayout(Deadline deadline) {
+            return new ExtentLayout(Located.newBuilder()
+                    .setVersion(Version.newBuilder().setSize(file.getSize()))
+                    .addExtents(Extent.newBuilder().setFile(file))
+                    .build());
+        }
+
+        @Override
+        public String toString() {
+            return "an uncommitted upload";
+        }
     }
 
     public boolean hasHere(ObjectName name, long version, long offset) {

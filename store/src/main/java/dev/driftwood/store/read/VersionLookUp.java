@@ -5,20 +5,19 @@ import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.driftwood.base.Deadline;
 import dev.driftwood.base.RequestCoalescer;
 import dev.driftwood.replication.map.ShardId;
+import dev.driftwood.store.commit.KeyState;
+import dev.driftwood.store.commit.RowResolver;
 import dev.driftwood.store.file.DiskLookUps;
 import dev.driftwood.store.heat.ObjectHeat;
-import dev.driftwood.store.object.Metadata;
 import dev.driftwood.store.object.ObjectName;
-import dev.driftwood.store.object.ObjectVersion;
 import dev.driftwood.store.object.StoreException;
 import dev.driftwood.store.peer.ReplicaLookUps;
 import dev.driftwood.store.peer.ShardClient;
+import dev.driftwood.store.shard.WriteCommands;
 import dev.driftwood.store.wire.Locate;
 import dev.driftwood.store.wire.Located;
-import dev.driftwood.store.wire.Version;
 import java.io.IOException;
 import java.time.Duration;
-import java.time.Instant;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
@@ -35,16 +34,18 @@ public final class VersionLookUp {
 
     private final ShardClient shards;
     private final ReplicaLookUps replicas;
+    private final RowResolver rows;
     private final ObjectHeat heat;
     private final Cache<Pin, ExtentLayout> layouts;
-    private final RequestCoalescer<ObjectName, Optional<ObjectVersion>> current =
-            RequestCoalescer.ofQuery(this::lookUp);
+    private final RequestCoalescer<ObjectName, KeyState> current = RequestCoalescer.ofQuery(this::lookUp);
 
     record Pin(ObjectName name, long version) {}
 
-    public VersionLookUp(ShardClient shards, ReplicaLookUps replicas, ObjectHeat heat, long cacheBytes) {
+    public VersionLookUp(
+            ShardClient shards, ReplicaLookUps replicas, RowResolver rows, ObjectHeat heat, long cacheBytes) {
         this.shards = shards;
         this.replicas = replicas;
+        this.rows = rows;
         this.heat = heat;
         this.layouts = Caffeine.newBuilder()
                 .maximumWeight(cacheBytes)
@@ -58,9 +59,9 @@ public final class VersionLookUp {
                 .build();
     }
 
-    public Optional<ObjectVersion> open(ObjectName name, Deadline deadline) {
+    public KeyState open(ObjectName name, Deadline deadline) {
         heat.noteOpened(name.toString());
-        CompletableFuture<Optional<ObjectVersion>> found = current.call(name, deadline);
+        CompletableFuture<KeyState> found = current.call(name, deadline);
         return switch (found.state()) {
             case SUCCESS -> found.resultNow();
             case FAILED -> throw (RuntimeException) found.exceptionNow();
@@ -71,26 +72,26 @@ public final class VersionLookUp {
     }
 
     public boolean looksReplacedHere(ObjectName name, long version) {
-        // An offset past any object's end leaves the extents out.
-        Locate head = request(new Pin(name, 0), Long.MAX_VALUE);
+        Locate head = WriteCommands.locateHead(name);
         return shards.readHere(shards.of(name.hash()), (view, _) -> view.locate(head))
                 .filter(located -> !located.hasVersion() || located.getVersion().getNumber() > version)
                 .isPresent();
     }
 
-    private Optional<ObjectVersion> lookUp(ObjectName name, int callers, Deadline deadline) {
+    private KeyState lookUp(ObjectName name, int callers, Deadline deadline) {
         Locate locate =
                 request(new Pin(name, 0), 0).toBuilder().setCallers(callers).build();
         // A follower must first hear from its leader, which pays only when many look-ups share that.
-        Located located = heat.isHot(name.hash()) && !shards.isHere(name.hash())
-                ? shards.locateAtAnyHolder(name.hash(), locate, deadline)
-                : shards.locate(name.hash(), locate, deadline);
+        Located located = rows.locate(
+                () -> heat.isHot(name.hash()) && !shards.isHere(name.hash())
+                        ? shards.locateAtAnyHolder(name.hash(), locate, deadline)
+                        : shards.locate(name.hash(), locate, deadline),
+                deadline);
         heat.noteReported(name.toString(), located.getLookUpsASecond());
-        if (!located.hasVersion()) {
-            return Optional.empty();
+        if (located.hasVersion()) {
+            remember(new Pin(name, located.getVersion().getNumber()), located);
         }
-        remember(new Pin(name, located.getVersion().getNumber()), located);
-        return Optional.of(describe(name, located.getVersion()));
+        return KeyState.of(name, located);
     }
 
     Optional<ExtentLayout> remembered(Pin pin) {
@@ -138,17 +139,6 @@ public final class VersionLookUp {
             throw new StoreException.VersionGone(pin.name(), pin.version());
         }
         return remember(pin, located);
-    }
-
-    static ObjectVersion describe(ObjectName name, Version version) {
-        return new ObjectVersion(
-                name,
-                version.getNumber(),
-                version.getSize(),
-                version.getEtag(),
-                Instant.ofEpochMilli(version.getModifiedMillis()),
-                Instant.ofEpochMilli(version.getEarlierModifiedMillis()),
-                new Metadata(version.getContentType(), version.getUserMetadataMap()));
     }
 
     private ExtentLayout remember(Pin pin, Located located) {

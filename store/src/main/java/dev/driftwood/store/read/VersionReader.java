@@ -40,7 +40,7 @@ final class VersionReader implements ObjectReader {
     private static final int MAX_AHEAD_BYTES = 4 << 20;
 
     private final ReaderResources node;
-    private final VersionLookUp.Pin pin;
+    private final Source source;
     private final KeyHash key;
     private final LongSupplier since;
     private @Nullable ExtentLayout layout;
@@ -49,11 +49,19 @@ final class VersionReader implements ObjectReader {
 
     private record Opened(StoredFile file, ChecksumVerifyingFile bytes) {}
 
-    VersionReader(ReaderResources node, VersionLookUp.Pin pin, LongSupplier since) {
+    /** Says where the bytes are. Its text names them for a user. */
+    interface Source {
+        ExtentLayout layout(long offset, Deadline deadline);
+
+        /** Throws if the bytes are no longer kept. */
+        ExtentLayout freshLayout(Deadline deadline);
+    }
+
+    VersionReader(ReaderResources node, KeyHash key, Source source, LongSupplier since) {
         this.since = since;
         this.node = node;
-        this.pin = pin;
-        this.key = pin.name().hash();
+        this.source = source;
+        this.key = key;
     }
 
     @Override
@@ -114,10 +122,10 @@ final class VersionReader implements ObjectReader {
                 return;
             }
             if (!deadline.pause(node.disks().isAnyStalled(key) ? STALLED_RETRY_PAUSE : RETRY_PAUSE)) {
-                throw new StoreException.Unavailable("no holder of " + pin.name() + " gave a sound copy in time", null);
+                throw new StoreException.Unavailable("no holder of " + source + " gave a sound copy in time", null);
             }
             // Throws if the copies are missing because the version has been collected.
-            layout = node.versions().freshLayout(pin, 0, forLookUp(patience, deadline));
+            layout = source.freshLayout(forLookUp(patience, deadline));
             giveUp = giveUp.hasPassed() ? deadline : giveUp;
         } while (!readLocally(file, offset, into, expectedEnd, false, deadline));
     }
@@ -196,7 +204,7 @@ final class VersionReader implements ObjectReader {
             throw new IllegalArgumentException("negative offset: " + offset);
         }
         if (layout == null || !layout.explains(offset)) {
-            layout = node.versions().layout(pin, offset, forLookUp(patience, deadline));
+            layout = source.layout(offset, forLookUp(patience, deadline));
         }
         return layout;
     }

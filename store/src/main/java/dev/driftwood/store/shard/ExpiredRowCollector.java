@@ -7,6 +7,8 @@ import dev.driftwood.replication.map.HashRange;
 import dev.driftwood.replication.map.KeyHash;
 import dev.driftwood.store.wire.Expiry;
 import dev.driftwood.store.wire.Extent;
+import dev.driftwood.store.wire.KeyRows;
+import dev.driftwood.store.wire.RowNote;
 import dev.driftwood.store.wire.ShardState;
 import dev.driftwood.store.wire.Tick;
 import dev.driftwood.store.wire.Version;
@@ -55,7 +57,7 @@ final class ExpiredRowCollector {
     /** Drops the keys that a split gave to the other half. Their bytes go with them, since a table that is
      * rewritten no longer shares its files with that half's. */
     private void dropStrays() {
-        if (state.getStraysFrom().isEmpty()) {
+        if (state.getStraysFrom().isEmpty() || !dropStrayRows()) {
             return;
         }
         for (var row : table.scan(state.getStraysFrom(), TableView.endOf(RowKeys.HEADS))) {
@@ -65,6 +67,24 @@ final class ExpiredRowCollector {
             }
         }
         state.clearStraysFrom();
+    }
+
+    /** @return false if the batch ended first */
+    private boolean dropStrayRows() {
+        var rows = new StagedRows(table, state);
+        for (KeyRows key : ShardView.stagedKeys(table, state)) {
+            ByteString name = key.getNameBytes();
+            if (!range.contains(KeyHash.of(name.toByteArray()))) {
+                rows.unreserve(name, key.getReservedFor());
+                for (RowNote row : key.getRowsList()) {
+                    if (!spend()) {
+                        return false;
+                    }
+                    rows.drop(name, row);
+                }
+            }
+        }
+        return true;
     }
 
     /** @return false if the batch ended first */
@@ -137,9 +157,7 @@ final class ExpiredRowCollector {
             }
             Extent extent = RowDecoder.parse(row.value(), Extent.parser());
             if (extent.hasFile()) {
-                ByteString file = RowKeys.file(extent.getFile().getTicket());
-                table.delete(RowKeys.arrival(RowKeys.lastNumber(table.get(file).orElseThrow())));
-                table.delete(file);
+                ContentReferences.release(table, extent.getFile());
             } else if (extent.hasShared()) {
                 DeduplicatedContent.release(table, extent.getShared());
             }

@@ -16,9 +16,9 @@ import dev.driftwood.store.wire.Event;
 import dev.driftwood.store.wire.Expiry;
 import dev.driftwood.store.wire.Extent;
 import dev.driftwood.store.wire.Precondition;
-import dev.driftwood.store.wire.ShardState;
 import dev.driftwood.store.wire.Version;
 import dev.driftwood.store.wire.Write;
+import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
 
@@ -42,33 +42,35 @@ final class KeyChange {
     private static final String RCLONE_MD5 = "x-amz-meta-md5chksum";
     private static final String S3CMD_ATTRIBUTES = "x-amz-meta-s3cmd-attrs";
 
+    private final ShardUpdate shard;
     private final Table table;
-    private final RecoveryEpoch era;
-    private final ShardState.Builder state;
     private final Write write;
     private final ByteString name;
-    private final Optional<Version> head;
+    private final KeyHead last;
 
     /** The head, unless that is one of the {@link Orphans}. */
     private final Optional<Version> current;
 
-    private final Optional<Version> tombstone;
+    private final boolean isContentRetained;
 
-    /** The head, or else what is left of the last: a number and times. */
-    private final Version previous;
+    KeyChange(ShardUpdate shard, Write write) {
+        this(shard, write, false);
+    }
 
-    KeyChange(Table table, ShardState.Builder state, Write write, RecoveryEpoch era) {
-        this.table = table;
-        this.era = era;
-        this.state = state;
+    private KeyChange(ShardUpdate shard, Write write, boolean isContentRetained) {
+        this.shard = shard;
+        this.table = shard.table();
         this.write = write;
         this.name = write.getNameBytes();
-        this.head = RowDecoder.get(table, RowKeys.head(name), Version.parser());
-        this.current =
-                head.filter(version -> !write.hasAdmittedBy() || !Orphans.include(version, era, bucketOf(write)));
-        this.tombstone =
-                head.isPresent() ? Optional.empty() : RowDecoder.get(table, RowKeys.tombstone(name), Version.parser());
-        this.previous = head.or(() -> tombstone).orElseGet(this::forgotten);
+        this.last = KeyHead.read(table, shard::state, name);
+        this.current = last.head()
+                .filter(version -> !write.hasAdmittedBy() || !Orphans.include(version, shard.era(), bucketOf(write)));
+        this.isContentRetained = isContentRetained;
+    }
+
+    /** For the write of a staged row, which has been judged already. */
+    static WriteResult.Written performStaged(ShardUpdate shard, Write write) {
+        return new KeyChange(shard, write, true).perform();
     }
 
     private static BucketSighting bucketOf(Write write) {
@@ -78,25 +80,55 @@ final class KeyChange {
                 .build();
     }
 
-    /** A key that the shard has forgotten starts above the floors, which its last tombstone raised as it went. */
-    private Version forgotten() {
-        return Version.newBuilder()
-                .setNumber(state.getVersionFloor())
-                .setEarlierModifiedMillis(state.getForgottenModifiedMillis())
-                .build();
+    Write write() {
+        return write;
     }
 
     WriteResult apply() {
+        return failure().orElseGet(this::perform);
+    }
+
+    /** Why the write cannot be performed, if it cannot. */
+    Optional<WriteResult> failure() {
         if (write.getNoSuchBucket()) {
-            return new WriteResult.Rejected(Reason.NO_SUCH_BUCKET);
+            return Optional.of(new WriteResult.Rejected(Reason.NO_SUCH_BUCKET));
         }
-        if (!holds(write.getPrecondition(), current)) {
-            return new WriteResult.ConditionFailed(current.isPresent());
+        if (!isAsExpected() || !holds(write.getPrecondition(), current)) {
+            return Optional.of(new WriteResult.ConditionFailed(current.isPresent()));
         }
+        return write.hasAppend() && sizeWithAllAppends() > ObjectMachine.MAX_OBJECT_BYTES
+                ? Optional.of(new WriteResult.Rejected(Reason.TOO_LARGE))
+                : Optional.empty();
+    }
+
+    /** Staged appends have been promised their room. */
+    private long sizeWithAllAppends() {
+        return current.map(Version::getSize).orElse(0L)
+                + RowRules.appendedBytes(shard.rows().on(name))
+                + ContentReferences.sizeOf(write);
+    }
+
+    boolean isAsExpected() {
+        return (!write.hasExpected() || last.matches(write.getExpected()))
+                && (write.getVersion() == 0 || write.getVersion() >= last.nextNumber(shard.era()));
+    }
+
+    /** The number of the last version, if that may have been made from later inputs than this write. */
+    Optional<Long> newerOutput() {
+        return write.hasMadeFrom()
+                        && write.getOverrides() != last.lastNumber()
+                        && last.mayBeNewerThan(write.getMadeFrom())
+                ? Optional.of(last.lastNumber())
+                : Optional.empty();
+    }
+
+    /** A check makes no version, and gives 0. */
+    WriteResult.Written perform() {
         return switch (write.getChangeCase()) {
-            case PUT -> put(write.getPut());
-            case APPEND -> current.isPresent() ? append(current.get(), write.getAppend()) : put(write.getAppend());
+            case PUT -> put();
+            case APPEND -> current.isPresent() ? append(current.get()) : put();
             case DELETE -> delete();
+            case CHECK -> new WriteResult.Written(0, 0, "");
             case NO_SUCH_BUCKET, CHANGE_NOT_SET -> throw new IllegalStateException("a write from a newer version");
         };
     }
@@ -112,33 +144,38 @@ final class KeyChange {
         };
     }
 
-    private WriteResult put(Content content) {
+    private WriteResult.Written put() {
         long number = takeNumber();
         endChain();
-        extend(number, 0, content);
-        return publish(Version.newBuilder()
+        List<Content> pieces = ContentReferences.piecesOf(write);
+        Version.Builder next = Version.newBuilder()
                 .setNumber(number)
                 .setChain(number)
-                .setSize(sizeOf(content))
-                .setEtag(content.getEtag())
+                .setSize(extend(number, 0, pieces))
+                .setEtag(pieces.size() == 1 ? pieces.getFirst().getEtag() : etagOf("", pieces, pieces.size()))
                 .setContentType(write.hasAppend() ? Metadata.NONE.contentType() : write.getContentType())
-                .putAllUserMetadata(write.getUserMetadataMap()));
+                .putAllUserMetadata(write.getUserMetadataMap());
+        return publish(withInputs(next));
     }
 
-    private WriteResult append(Version last, Content content) {
-        long size = last.getSize() + sizeOf(content);
-        if (size > ObjectMachine.MAX_OBJECT_BYTES) {
-            return new WriteResult.Rejected(Reason.TOO_LARGE);
-        }
+    private WriteResult.Written append(Version before) {
         long number = takeNumber();
-        keepForAWhile(last);
-        if (!join(last, content)) {
-            extend(last.getChain(), last.getSize(), content);
-        }
-        // S3 clients take an ETag with a hyphen for one that is not the content's MD5.
-        String digest = Etag.of(ByteString.copyFrom(last.getEtag() + content.getEtag(), UTF_8));
-        String etag = digest + "-" + (number - last.getChain() + 1);
-        return publish(withoutDigests(last).setNumber(number).setSize(size).setEtag(etag));
+        keepForAWhile(before);
+        List<Content> pieces = ContentReferences.piecesOf(write);
+        return publish(withoutDigests(before)
+                .setNumber(number)
+                .setSize(extend(before.getChain(), before.getSize(), pieces))
+                .setEtag(etagOf(before.getEtag(), pieces, number - before.getChain() + 1)));
+    }
+
+    /** S3 clients take an ETag with a hyphen for one that is not the content's MD5. */
+    private static String etagOf(String before, List<Content> pieces, long parts) {
+        String all = before + pieces.stream().map(Content::getEtag).collect(joining());
+        return Etag.of(ByteString.copyFrom(all, UTF_8)) + "-" + parts;
+    }
+
+    private Version.Builder withInputs(Version.Builder next) {
+        return write.hasMadeFrom() ? next.setMadeFrom(write.getMadeFrom()) : next;
     }
 
     /** For such an ETag, rclone and s3cmd believe the MD5 that they have put in the metadata instead. */
@@ -156,35 +193,48 @@ final class KeyChange {
         return rest;
     }
 
-    private WriteResult delete() {
+    private WriteResult.Written delete() {
         long number = takeNumber();
         endChain();
         table.delete(RowKeys.head(name));
         table.put(
                 RowKeys.tombstone(name),
-                VersionTimes.timesOf(previous).setNumber(number).build().toByteString());
+                withInputs(VersionTimes.timesOf(last.previous()))
+                        .setNumber(number)
+                        .build()
+                        .toByteString());
         expire(Expiry.newBuilder().setTombstone(number));
         return new WriteResult.Written(number, 0, "");
     }
 
-    /** The writes that a revival lost had numbers too, so each era has its own. */
     private long takeNumber() {
-        if (tombstone.isPresent()) {
+        if (last.tombstone().isPresent()) {
             table.delete(RowKeys.tombstone(name));
         }
-        return Math.max(previous.getNumber() + 1, firstNumberIn(era));
+        return write.getVersion() != 0 ? write.getVersion() : last.nextNumber(shard.era());
     }
 
     static long firstNumberIn(RecoveryEpoch era) {
         return RecoveryEpoch.versionAt(era.firstIndex()) + 1;
     }
 
-    private boolean join(Version last, Content content) {
-        if (last.getSize() == 0 || !content.hasInline()) {
+    /** Returns the chain's new size. */
+    private long extend(long chain, long from, List<Content> pieces) {
+        long size = from;
+        for (Content piece : pieces) {
+            if (!join(chain, size, piece)) {
+                addExtent(chain, size, piece);
+            }
+            size += ContentReferences.sizeOf(piece);
+        }
+        return size;
+    }
+
+    private boolean join(long chain, long size, Content content) {
+        if (size == 0 || !content.hasInline()) {
             return false;
         }
-        var row = table.floor(RowKeys.extent(name, last.getChain(), last.getSize() - 1))
-                .orElseThrow();
+        var row = table.floor(RowKeys.extent(name, chain, size - 1)).orElseThrow();
         Extent tail = RowDecoder.parse(row.value(), Extent.parser());
         ByteString joined = tail.getInline().concat(content.getInline());
         if (!tail.hasInline() || joined.size() > MAX_JOINED_EXTENT_BYTES) {
@@ -194,29 +244,27 @@ final class KeyChange {
         return true;
     }
 
-    private void extend(long chain, long offset, Content content) {
-        if (sizeOf(content) == 0) {
+    private void addExtent(long chain, long offset, Content piece) {
+        if (ContentReferences.sizeOf(piece) == 0) {
             return;
         }
+        Content content = isContentRetained ? piece : ContentReferences.retain(table, shard.state(), piece);
         Extent.Builder extent = Extent.newBuilder().setOffset(offset);
         if (content.hasFile()) {
-            long serial = takeSerial();
-            table.put(RowKeys.arrival(serial), content.getFile().toByteString());
-            table.put(RowKeys.file(content.getFile().getTicket()), RowKeys.number(serial));
             extent.setFile(content.getFile());
         } else if (content.hasShared()) {
-            extent.setShared(DeduplicatedContent.retain(table, content.getShared()));
+            extent.setShared(content.getShared());
         } else {
             extent.setInline(content.getInline());
         }
         table.put(RowKeys.extent(name, chain, offset), extent.build().toByteString());
     }
 
-    private WriteResult publish(Version.Builder next) {
+    private WriteResult.Written publish(Version.Builder next) {
         next.setBucketId(write.getBucketId())
                 .setAdmittedAt(write.getAdmittedBy().getRevision());
-        Version version =
-                VersionTimes.date(next, previous, write.getModifiedMillis()).build();
+        Version version = VersionTimes.date(next, last.previous(), write.getModifiedMillis())
+                .build();
         table.put(RowKeys.head(name), version.toByteString());
         if (write.getNotify().getSubscriptionsCount() > 0) {
             Event event = Event.newBuilder()
@@ -235,9 +283,9 @@ final class KeyChange {
 
     /** Expiries are taken in order, so a chain goes only after every version that reads from it. */
     private void endChain() {
-        head.ifPresent(last -> {
-            keepForAWhile(last);
-            expire(Expiry.newBuilder().setChain(last.getChain()));
+        last.head().ifPresent(head -> {
+            keepForAWhile(head);
+            expire(Expiry.newBuilder().setChain(head.getChain()));
         });
     }
 
@@ -247,18 +295,6 @@ final class KeyChange {
     }
 
     private void expire(Expiry.Builder what) {
-        ExpiredRowCollector.enqueue(table, state, name, what);
-    }
-
-    private long takeSerial() {
-        return state.setLastSerial(state.getLastSerial() + 1).getLastSerial();
-    }
-
-    private static long sizeOf(Content content) {
-        return switch (content.getPlaceCase()) {
-            case FILE -> content.getFile().getSize();
-            case SHARED -> content.getShared().getSize();
-            case INLINE, PLACE_NOT_SET -> content.getInline().size();
-        };
+        ExpiredRowCollector.enqueue(table, shard.state(), name, what);
     }
 }

@@ -13,13 +13,12 @@ import dev.driftwood.store.object.WriteId;
 import dev.driftwood.store.object.WriteResult;
 import dev.driftwood.store.wire.Applied;
 import dev.driftwood.store.wire.Command;
-import dev.driftwood.store.wire.Content;
 import dev.driftwood.store.wire.Cramped;
 import dev.driftwood.store.wire.Locate;
 import dev.driftwood.store.wire.Located;
 import dev.driftwood.store.wire.Numbered;
 import dev.driftwood.store.wire.Query;
-import dev.driftwood.store.wire.Refusal;
+import dev.driftwood.store.wire.Reservation;
 import dev.driftwood.store.wire.RestoreFences;
 import dev.driftwood.store.wire.Result;
 import dev.driftwood.store.wire.SegmentRevision;
@@ -29,9 +28,10 @@ import dev.driftwood.store.wire.StoredFile;
 import dev.driftwood.store.wire.Write;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.function.ObjLongConsumer;
 
 /**
- * Orders the writes to a shard's keys.
+ * Orders the writes to a shard's keys. {@link StagedCommits} has those that change several keys together.
  *
  * <p><b>Why a repeat is safe.</b> Every write has an id: a number from its writer (see {@link WriteDeduplicator}) or a ticket.
  * A ticket's result is remembered in the command that applies it, and forgotten only after the log has retired the
@@ -39,7 +39,7 @@ import java.util.OptionalLong;
  *
  * <p><b>Why a committed file exists.</b> The commit names the file's ticket and the roster that synced it, and is
  * refused if the log has retired either. A replica deletes a file only if, in one state of this machine, its ticket is
- * retired and no version names it; no later state can then name it, however slow its writer is.
+ * retired and no version or row names it; no later state can then name it, however slow its writer is.
  *
  * <p><b>Why a split is safe.</b> Each half keeps the whole table: the clock, the floor of versions, the fences, and every remembered
  * result and mark. So for its own keys it is the same machine as before. The other half's keys are never asked for, are
@@ -71,44 +71,40 @@ public final class ObjectMachine implements ReplicatedMachine {
     @Override
     public ByteString apply(ByteString encoded, Table table, ApplyContext context) {
         Command command = RowDecoder.parse(encoded, Command.parser());
-        ShardState before = RowDecoder.state(table);
-        ShardState.Builder state = before.toBuilder();
-        Applied.Builder applied = apply(command, table, state, context);
-        save(table, before, state.build());
-        return applied.build().toByteString();
+        return ShardUpdate.run(table, context, shard -> apply(command, shard))
+                .build()
+                .toByteString();
     }
 
     /**
-     * Applies a {@link dev.driftwood.store.object.PreparedWrite} within another machine's command. It has no id and is not
-     * remembered, so that machine must not apply it twice.
+     * Applies the final write of an invocation in a log entry of format V37. It has no id and is not remembered, so the other
+     * machine must not apply it twice.
      *
      * @return the version that it made. Otherwise nothing has changed, as when its upload's roster has been retired
      */
     public static OptionalLong applyPrepared(ByteString prepared, Table callers, ApplyContext context) {
         Write write = RowDecoder.parse(prepared, Write.parser());
-        Table table = callers.of(ID);
-        ShardState before = RowDecoder.state(table);
-        ShardState.Builder state = before.toBuilder();
-        if (mayLackItsFence(write, state, context)
-                || refusal(write, table, state, context.roster()).isPresent()
-                || !(new KeyChange(table, state, write, RecoveryEpoch.of(context.index())).apply()
-                        instanceof WriteResult.Written written)) {
-            return OptionalLong.empty();
-        }
-        save(table, before, state.build());
-        return OptionalLong.of(written.version());
+        return ShardUpdate.run(callers.of(ID), context, shard -> {
+            var change = new KeyChange(shard, write);
+            return WriteGuard.obstacleTo(change, shard).isEmpty()
+                            && change.apply() instanceof WriteResult.Written written
+                    ? OptionalLong.of(written.version())
+                    : OptionalLong.empty();
+        });
     }
 
-    private static void save(Table table, ShardState before, ShardState after) {
-        if (!after.equals(before)) {
-            table.put(RowKeys.STATE, after.toByteString());
-        }
-    }
-
-    private static Applied.Builder apply(Command command, Table table, ShardState.Builder state, ApplyContext context) {
+    private static Applied.Builder apply(Command command, ShardUpdate shard) {
+        Table table = shard.table();
+        ShardState.Builder state = shard.state();
+        ApplyContext context = shard.context();
         Applied.Builder applied = switch (command.getKindCase()) {
-            case WRITE -> write(command.getWrite(), table, state, context);
+            case WRITE -> write(command.getWrite(), shard);
             case SETTLE -> settle(command.getSettle().getNumbered(), table);
+            case STAGE -> new StagedCommits(shard).stage(command.getStage());
+            case APPLY_ROWS -> new StagedCommits(shard).apply(command.getApplyRows());
+            case DROP_ROWS -> new StagedCommits(shard).drop(command.getDropRows());
+            case RESERVE -> reserve(command.getReserve(), shard.rows()::reserve);
+            case UNRESERVE -> reserve(command.getUnreserve(), shard.rows()::unreserve);
             case TICK ->
                 Applied.newBuilder()
                         .setMore(new ExpiredRowCollector(table, state, context.range()).tick(command.getTick()));
@@ -116,11 +112,11 @@ public final class ObjectMachine implements ReplicatedMachine {
             case FENCE -> fence(command.getFence(), table, context);
             case RESTORE_FENCES -> restoreFences(command.getRestoreFences(), table, state, context);
             case ABORT_MULTIPART ->
-                ended(MultipartEndGuard.abort(table, state.getClock(), command.getAbortMultipart()));
+                WriteResultCodec.answer(MultipartEndGuard.abort(table, state.getClock(), command.getAbortMultipart()));
             case SEVERAL -> {
                 Applied.Builder all = Applied.newBuilder();
                 for (Command each : command.getSeveral().getCommandsList()) {
-                    all.addEach(apply(each, table, state, context));
+                    all.addEach(apply(each, shard));
                     if (table.isEntryFull()) {
                         break;
                     }
@@ -132,7 +128,7 @@ public final class ObjectMachine implements ReplicatedMachine {
         return applied.setClock(state.getClock());
     }
 
-    /** A numbered write is that of an accepted invocation, which is owed an end. */
+    /** A numbered or staged write is that of an accepted invocation, which is owed an end. */
     @Override
     public boolean mayUseDiskReserve(ByteString encoded) {
         return !addsClientsData(RowDecoder.parse(encoded, Command.parser()));
@@ -159,7 +155,7 @@ public final class ObjectMachine implements ReplicatedMachine {
                         .toByteString();
             case END_OF_MULTIPART ->
                 MultipartEndGuard.find(table, view.state().getClock(), query.getEndOfMultipart())
-                        .map(ObjectMachine::ended)
+                        .map(WriteResultCodec::answer)
                         .orElseGet(Applied::newBuilder)
                         .build()
                         .toByteString();
@@ -185,23 +181,22 @@ public final class ObjectMachine implements ReplicatedMachine {
                 .build();
     }
 
-    private static Applied.Builder write(Write write, Table table, ShardState.Builder state, ApplyContext context) {
+    private static Applied.Builder write(Write write, ShardUpdate shard) {
+        Table table = shard.table();
         Optional<WriteResult> earlier = recall(write, table)
                 .or(() -> write.hasCompletes()
-                        ? MultipartEndGuard.find(table, state.getClock(), write.getCompletes())
+                        ? MultipartEndGuard.find(table, shard.state().getClock(), write.getCompletes())
                         : Optional.empty());
         if (earlier.isPresent()) {
-            return ended(earlier.get());
+            return WriteResultCodec.answer(earlier.get());
         }
-        if (mayLackItsFence(write, state, context)) {
-            return Applied.newBuilder()
-                    .setUnfencedEra(RecoveryEpoch.of(context.index()).number());
+        var change = new KeyChange(shard, write);
+        Optional<Applied.Builder> obstacle = WriteGuard.obstacleTo(change, shard);
+        if (obstacle.isPresent()) {
+            return obstacle.get();
         }
-        Optional<Refusal> refusal = refusal(write, table, state, context.roster());
-        if (refusal.isPresent()) {
-            return Applied.newBuilder().setRefusal(refusal.get());
-        }
-        WriteResult result = new KeyChange(table, state, write, RecoveryEpoch.of(context.index())).apply();
+        WriteResult result = change.apply();
+        shard.rows().endReservationPassedBy(write);
         if (write.hasCompletes() && result instanceof WriteResult.Written) {
             MultipartEndGuard.remember(table, write.getCompletes(), result);
         }
@@ -210,7 +205,7 @@ public final class ObjectMachine implements ReplicatedMachine {
         } else {
             table.put(ticketKey(write), WriteResultCodec.encode(result).toByteString());
         }
-        return ended(result);
+        return WriteResultCodec.answer(result);
     }
 
     private static Optional<WriteResult> recall(Write write, Table table) {
@@ -220,52 +215,17 @@ public final class ObjectMachine implements ReplicatedMachine {
                 : RowDecoder.get(table, ticketKey(write), Result.parser()).map(WriteResultCodec::decode);
     }
 
-    private static Optional<Refusal> refusal(
-            Write write, Table table, ShardState.Builder state, CommittedMembers roster) {
-        Content content = write.hasAppend() ? write.getAppend() : write.getPut();
-        long oldestLive = state.getTicketsRetiredBefore();
-        if (write.hasTicket() && write.getTicket().getIssuedAt() < oldestLive) {
-            return Optional.of(Refusal.TICKET_RETIRED);
-        }
-        if (write.hasAdmittedBy() && isFencedOff(write.getAdmittedBy(), table)) {
-            return Optional.of(Refusal.FENCED);
-        }
-        if (content.hasFile() && content.getFile().getTicket().getIssuedAt() < oldestLive) {
-            return Optional.of(Refusal.UPLOAD_RETIRED);
-        }
-        if (content.hasFile() && content.getSyncedTo() != roster.index()) {
-            return Optional.of(Refusal.ROSTER_RETIRED);
-        }
-        boolean carriesBytes = !content.getInline().isEmpty()
-                || !content.getShared().getBytes().isEmpty();
-        if (content.hasShared() && !carriesBytes && !DeduplicatedContent.areKept(table, content.getShared())) {
-            return Optional.of(Refusal.BYTES_UNKNOWN);
-        }
-        if (carriesBytes && state.getCrampedCount() > 0) {
-            return Optional.of(Refusal.NO_ROOM_INLINE);
-        }
-        // Empty or shared content needs no file, so nothing else would keep its rows from filling the reserve.
-        if ((write.hasPut() || write.hasAppend()) && !content.hasFile() && isMajorityCramped(state, roster)) {
-            return Optional.of(Refusal.NO_ROOM);
-        }
-        return Optional.empty();
-    }
-
-    private static boolean isFencedOff(SegmentRevision seen, Table table) {
-        return seen.getRevision() < RowDecoder.number(table, RowKeys.fence(seen.getSegment()), 0);
+    private static Applied.Builder reserve(Reservation reservation, ObjLongConsumer<ByteString> change) {
+        change.accept(reservation.getNameBytes(), reservation.getHolder());
+        return Applied.newBuilder();
     }
 
     /** A fence only rises, so this may be repeated, or arrive late. */
     private static Applied.Builder fence(SegmentRevision least, Table table, ApplyContext context) {
-        if (!isFencedOff(least, table)) {
+        if (!WriteGuard.isFencedOff(least, table)) {
             table.put(RowKeys.fence(least.getSegment()), RowKeys.number(least.getRevision()));
         }
         return Applied.newBuilder().setLastHash(context.range().last());
-    }
-
-    private static boolean mayLackItsFence(Write write, ShardState.Builder state, ApplyContext context) {
-        return write.hasAdmittedBy()
-                && state.getFencedEra() < RecoveryEpoch.of(context.index()).number();
     }
 
     private static Applied.Builder restoreFences(
@@ -277,16 +237,8 @@ public final class ObjectMachine implements ReplicatedMachine {
         return Applied.newBuilder();
     }
 
-    private static boolean isMajorityCramped(ShardState.Builder state, CommittedMembers roster) {
-        return state.getCrampedCount() >= roster.majority()
-                && roster.voters().stream()
-                                .filter(voter -> state.containsCramped(voter.name()))
-                                .count()
-                        >= roster.majority();
-    }
-
     private static Applied.Builder settle(Numbered numbered, Table table) {
-        return ended(WriteDeduplicator.settle(table, idOf(numbered), numbered.getMark()));
+        return WriteResultCodec.answer(WriteDeduplicator.settle(table, idOf(numbered), numbered.getMark()));
     }
 
     private static Applied.Builder note(Cramped notice, ShardState.Builder state) {
@@ -308,10 +260,6 @@ public final class ObjectMachine implements ReplicatedMachine {
         roster.voters().forEach(voter -> status.addVoters(voter.toString()));
         roster.listeners().forEach(listener -> status.addListeners(listener.toString()));
         return status.build();
-    }
-
-    private static Applied.Builder ended(WriteResult result) {
-        return Applied.newBuilder().setResult(WriteResultCodec.encode(result));
     }
 
     private static ByteString ticketKey(Write write) {

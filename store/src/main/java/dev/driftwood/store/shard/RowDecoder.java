@@ -8,7 +8,7 @@ import dev.driftwood.store.wire.ShardState;
 import java.util.Optional;
 
 /** Decodes what the store itself encoded, so a failure here is a broken invariant and not bad input. */
-final class RowDecoder {
+public final class RowDecoder {
     private RowDecoder() {}
 
     static ShardState state(TableView table) {
@@ -23,7 +23,7 @@ final class RowDecoder {
         return table.get(key).map(RowKeys::lastNumber).orElse(ifAbsent);
     }
 
-    static <T> T parse(ByteString bytes, Parser<T> parser) {
+    public static <T> T parse(ByteString bytes, Parser<T> parser) {
         try {
             return parser.parseFrom(bytes);
         } catch (InvalidProtocolBufferException unreadable) {

@@ -25,11 +25,15 @@ import java.nio.ByteBuffer;
  * b segment                  number      the least revision of that part of the catalog that may admit a write
  * m writer                   number      the writer's highest mark
  * w writer sequence step     Result      of the numbered write
+ * w writer sequence step sha Result      of that round's row, on the key with this SHA-256
+ * p name                     KeyRows     what is staged on the key
+ * o serial                   Write       of a staged row
  * </pre>
  */
 final class RowKeys {
     static final ByteString STATE = ByteString.copyFromUtf8("s");
     static final ByteString HEADS = ByteString.copyFromUtf8("h");
+    static final ByteString STAGED = ByteString.copyFromUtf8("p");
 
     /** Sorts after any byte of UTF-8, so a name followed by this is above all names that begin with it. */
     static final ByteString AFTER_TEXT = ByteString.copyFrom(new byte[] {(byte) 0xFF});
@@ -53,6 +57,14 @@ final class RowKeys {
 
     static ByteString extent(ByteString name, long chain, long offset) {
         return named('e', name, chain, offset);
+    }
+
+    static ByteString staged(ByteString name) {
+        return STAGED.concat(name);
+    }
+
+    static ByteString stagedWrite(long serial) {
+        return numbered('o', serial);
     }
 
     static ByteString sharedBytes(ByteString sha256) {
@@ -101,7 +113,7 @@ final class RowKeys {
     }
 
     static long sequenceOfWrite(ByteString key) {
-        return lastNumber(key.substring(0, key.size() - Integer.BYTES));
+        return lastNumber(key.substring(0, 1 + 2 * Long.BYTES));
     }
 
     static ByteString number(long value) {

@@ -5,18 +5,18 @@ import dev.driftwood.replication.RecoveryEpoch;
 import dev.driftwood.replication.TableView;
 import dev.driftwood.replication.map.HashRange;
 import dev.driftwood.replication.map.KeyHash;
-import dev.driftwood.store.object.Metadata;
 import dev.driftwood.store.wire.Extent;
+import dev.driftwood.store.wire.KeyRows;
 import dev.driftwood.store.wire.Locate;
 import dev.driftwood.store.wire.Located;
 import dev.driftwood.store.wire.Scan;
 import dev.driftwood.store.wire.Scanned;
 import dev.driftwood.store.wire.ShardState;
+import dev.driftwood.store.wire.ShardStateOrBuilder;
 import dev.driftwood.store.wire.StoredFile;
 import dev.driftwood.store.wire.Ticket;
 import dev.driftwood.store.wire.Version;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -62,14 +62,51 @@ public final class ShardView {
             // Only a node with an old map asks, and the bytes may have been dropped.
             return Located.getDefaultInstance();
         }
-        long number = request.getVersion();
-        Optional<Version> version = RowDecoder.get(table, RowKeys.head(name), Version.parser());
-        if (number != 0 && version.map(Version::getNumber).orElse(0L) != number) {
-            version = RowDecoder.get(table, RowKeys.replaced(name, number), Version.parser());
-        }
         Located.Builder located = Located.newBuilder();
-        version.ifPresent(found -> located.setVersion(found).addAllExtents(extents(name, found, request.getOffset())));
+        Optional<Version> version =
+                request.getVersion() == 0 ? locateHead(name, located) : version(name, request.getVersion());
+        version.ifPresent(found -> located.setVersion(found.toBuilder().clearMadeFrom())
+                .addAllExtents(extents(name, found, request.getOffset())));
         return located.build();
+    }
+
+    private Optional<Version> locateHead(ByteString name, Located.Builder located) {
+        KeyHead key = KeyHead.read(table, this::state, name);
+        located.setLastNumber(key.lastNumber()).setNextNumber(key.nextNumber(era));
+        KeyRows staged = StagedRows.read(table, name);
+        if (!RowRules.isEmpty(staged)) {
+            located.setStaged(staged.toBuilder().setNameBytes(name));
+        }
+        return key.head();
+    }
+
+    private Optional<Version> version(ByteString name, long number) {
+        return RowDecoder.get(table, RowKeys.head(name), Version.parser())
+                .filter(head -> head.getNumber() == number)
+                .or(() -> RowDecoder.get(table, RowKeys.replaced(name, number), Version.parser()));
+    }
+
+    /** Every key of this shard's own that has rows or a reservation. */
+    public List<KeyRows> stagedKeys() {
+        return stagedKeys(table, state()).stream().filter(this::isOwn).toList();
+    }
+
+    static List<KeyRows> stagedKeys(TableView table, ShardStateOrBuilder state) {
+        List<KeyRows> keys = new ArrayList<>();
+        if (state.getStagedKeys() > 0) {
+            table.scanPrefix(RowKeys.STAGED).forEach(row -> keys.add(keyRowsIn(row)));
+        }
+        return keys;
+    }
+
+    static KeyRows keyRowsIn(TableView.Entry row) {
+        return RowDecoder.parse(row.value(), KeyRows.parser()).toBuilder()
+                .setNameBytes(row.key().substring(RowKeys.STAGED.size()))
+                .build();
+    }
+
+    private boolean isOwn(KeyRows key) {
+        return range.contains(KeyHash.of(key.getName()));
     }
 
     boolean mayBeOrphan(Version version) {
@@ -123,98 +160,10 @@ public final class ShardView {
     }
 
     public Scanned scan(Scan request) {
-        ByteString prefix = request.getPrefixBytes();
-        ByteString after = request.getAfterBytes();
-        ByteString end = RowKeys.head(prefix).concat(RowKeys.AFTER_TEXT);
-        if (!request.getBefore().isEmpty()) {
-            end = Collections.min(List.of(end, RowKeys.head(request.getBefore())), ORDER);
-        }
-        ByteString from = RowKeys.head(ORDER.compare(after, prefix) < 0 ? prefix : after.concat(RowKeys.LOWEST));
-        var page = new Page(range.last());
-        while (ORDER.compare(from, end) < 0) {
-            from = scanToNextRollUp(request, from, end, page);
-        }
-        return page.reply.build();
+        return new ShardScan(table, range, era, request).run();
     }
 
-    /** The reply to a scan, which is bounded in bytes as well as in entries. */
-    private static final class Page {
-        private static final int MAX_BYTES = 128 << 10;
-
-        private final Scanned.Builder reply;
-        private int bytes;
-
-        Page(long lastHash) {
-            reply = Scanned.newBuilder().setLastHash(lastHash);
-        }
-
-        boolean isFull(int limit) {
-            return reply.getEntriesCount() == limit || bytes >= MAX_BYTES;
-        }
-
-        void add(Scanned.Entry entry) {
-            reply.addEntries(entry);
-            bytes += entry.getSerializedSize();
-        }
-    }
-
-    private static Version asListed(Version version) {
-        Version.Builder listed = version.toBuilder().clearContentType().clearUserMetadata();
-        version.getUserMetadataMap().forEach((name, value) -> {
-            if (name.startsWith(Metadata.NOTE_PREFIX)) {
-                listed.putUserMetadata(name, value);
-            }
-        });
-        return listed.build();
-    }
-
-    /** Returns where to go on: past every name under a common prefix, so that a folder costs one seek. */
-    private ByteString scanToNextRollUp(Scan request, ByteString from, ByteString end, Page page) {
-        for (var row : table.scan(from, end)) {
-            ByteString name = row.key().substring(RowKeys.HEADS.size());
-            if (!range.contains(KeyHash.of(name.toByteArray()))) {
-                continue;
-            }
-            Version version = RowDecoder.parse(row.value(), Version.parser());
-            if (!request.hasBucket() && mayBeOrphan(version)) {
-                page.reply.clear().setNeedsBucket(true);
-                return end;
-            }
-            if (Orphans.include(version, era, request.getBucket())) {
-                continue;
-            }
-            Optional<ByteString> common = commonPrefix(name, request);
-            if (ORDER.compare(common.orElse(name), request.getAfterBytes()) > 0) {
-                if (page.isFull(request.getLimit())) {
-                    page.reply.setMore(true);
-                    return end;
-                }
-                Scanned.Entry.Builder entry = Scanned.Entry.newBuilder().setName(common.orElse(name));
-                if (common.isEmpty()) {
-                    entry.setVersion(asListed(version));
-                }
-                page.add(entry.build());
-            }
-            if (common.isPresent()) {
-                return RowKeys.head(common.get()).concat(RowKeys.AFTER_TEXT);
-            }
-        }
-        return end;
-    }
-
-    private static Optional<ByteString> commonPrefix(ByteString name, Scan request) {
-        if (request.getDelimiter().isEmpty()) {
-            return Optional.empty();
-        }
-        String text = name.toStringUtf8();
-        int at = text.indexOf(request.getDelimiter(), request.getPrefix().length());
-        return at < 0
-                ? Optional.empty()
-                : Optional.of(ByteString.copyFromUtf8(
-                        text.substring(0, at + request.getDelimiter().length())));
-    }
-
-    /** The files that versions name, from the first with a serial above {@code after}. */
+    /** The files that versions and rows name, from the first with a serial above {@code after}. */
     public List<Arrival> arrivals(long after, int limit) {
         List<Arrival> arrivals = new ArrayList<>();
         for (var row : table.scan(RowKeys.arrival(after + 1), RowKeys.arrival(Long.MAX_VALUE))) {
@@ -229,7 +178,7 @@ public final class ShardView {
         return arrivals;
     }
 
-    /** Whether a version that is still kept reads from this file. */
+    /** Whether a row, or a version that is still kept, reads from this file. */
     public boolean names(Ticket file) {
         return isOwn(file) && table.get(RowKeys.file(file)).isPresent();
     }

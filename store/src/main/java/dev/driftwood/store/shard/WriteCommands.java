@@ -1,6 +1,9 @@
 package dev.driftwood.store.shard;
 
 import com.google.protobuf.ByteString;
+import dev.driftwood.store.commit.Change;
+import dev.driftwood.store.commit.Edit;
+import dev.driftwood.store.commit.Piece;
 import dev.driftwood.store.object.Condition;
 import dev.driftwood.store.object.MultipartId;
 import dev.driftwood.store.object.Mutation;
@@ -10,15 +13,21 @@ import dev.driftwood.store.object.WriteId;
 import dev.driftwood.store.object.WriteResult;
 import dev.driftwood.store.wire.Command;
 import dev.driftwood.store.wire.Content;
+import dev.driftwood.store.wire.KeyStamp;
+import dev.driftwood.store.wire.Locate;
 import dev.driftwood.store.wire.Located;
 import dev.driftwood.store.wire.Notify;
 import dev.driftwood.store.wire.Numbered;
 import dev.driftwood.store.wire.Precondition;
+import dev.driftwood.store.wire.RoundName;
+import dev.driftwood.store.wire.RoundRows;
 import dev.driftwood.store.wire.Settle;
 import dev.driftwood.store.wire.Ticket;
 import dev.driftwood.store.wire.Version;
 import dev.driftwood.store.wire.Write;
 import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
 
@@ -47,6 +56,61 @@ public final class WriteCommands {
                 .putAllUserMetadata(request.metadata().user());
         request.completion().ifPresent(completion -> write.setCompletes(ticketOf(completion.upload())));
         return write;
+    }
+
+    /** Neighbouring pieces that are in memory become one. An uploaded one is left as its ticket describes it. */
+    public static Write.Builder change(Change change, List<Long> causes, Instant now) {
+        Write.Builder write = to(change.name(), Condition.ALWAYS, now).setVersion(change.version());
+        change.expected()
+                .ifPresent(stamp -> write.setExpected(
+                        KeyStamp.newBuilder().setVersion(stamp.version()).setExists(stamp.exists())));
+        return switch (change.edit()) {
+            case Edit.None _ -> write.setCheck(true);
+            case Edit.Delete _ -> write.setDelete(true).mergeFrom(causedBy(causes));
+            case Edit.Put(var pieces, var metadata) ->
+                ContentReferences.setPieces(write, contentOf(pieces))
+                        .setContentType(metadata.contentType())
+                        .putAllUserMetadata(metadata.user())
+                        .mergeFrom(causedBy(causes));
+            case Edit.Append(var pieces) ->
+                ContentReferences.setPieces(write.setAppend(Content.getDefaultInstance()), contentOf(pieces))
+                        .mergeFrom(causedBy(causes));
+        };
+    }
+
+    private static List<Content> contentOf(List<Piece> pieces) {
+        List<Content> content = new ArrayList<>();
+        ByteString joined = ByteString.EMPTY;
+        for (Piece piece : pieces) {
+            if (piece instanceof Piece.Bytes(var bytes)) {
+                joined = joined.concat(bytes);
+            } else if (piece instanceof Piece.Uploaded(var ticket, long size) && size > 0) {
+                if (!joined.isEmpty()) {
+                    content.add(inline(joined).build());
+                    joined = ByteString.EMPTY;
+                }
+                content.add(RowDecoder.parse(ticket, Content.parser()));
+            }
+        }
+        if (!joined.isEmpty() || content.isEmpty()) {
+            content.add(inline(joined).build());
+        }
+        return content;
+    }
+
+    public static RoundRows rowsOf(RoundName round, Collection<ObjectName> names) {
+        return RoundRows.newBuilder()
+                .setRound(round)
+                .addAllNames(names.stream().map(ObjectName::toString).toList())
+                .build();
+    }
+
+    /** An offset past any object's end leaves the extents out. */
+    public static Locate locateHead(ObjectName name) {
+        return Locate.newBuilder()
+                .setName(name.toString())
+                .setOffset(Long.MAX_VALUE)
+                .build();
     }
 
     public static Ticket ticketOf(MultipartId upload) {

@@ -1,6 +1,7 @@
 package dev.driftwood.store.shard;
 
 import com.google.protobuf.ByteString;
+import dev.driftwood.base.HashAlgorithm;
 import dev.driftwood.replication.Table;
 import dev.driftwood.store.object.WriteId;
 import dev.driftwood.store.object.WriteResult;
@@ -41,6 +42,16 @@ public final class WriteDeduplicator {
         return result;
     }
 
+    /** A round has a result for each of its keys, since a split can part them. These are forgotten with its id. */
+    static Optional<WriteResult> recallAt(Table table, WriteId round, ByteString name) {
+        return RowDecoder.get(table, keyOf(round, name), Result.parser()).map(WriteResultCodec::decode);
+    }
+
+    static WriteResult rememberAt(Table table, WriteId round, ByteString name, WriteResult result) {
+        table.put(keyOf(round, name), WriteResultCodec.encode(result).toByteString());
+        return result;
+    }
+
     /** Returns the writer's mark. With much to forget it rises only part of the way, and later writes take it further. */
     private static long raiseMark(Table table, long writer, long mark) {
         long known = RowDecoder.number(table, RowKeys.mark(writer), 0);
@@ -64,5 +75,10 @@ public final class WriteDeduplicator {
 
     private static ByteString keyOf(WriteId id) {
         return RowKeys.write(id.writer(), id.sequence(), id.step());
+    }
+
+    private static ByteString keyOf(WriteId round, ByteString name) {
+        return keyOf(round)
+                .concat(ByteString.copyFrom(HashAlgorithm.SHA_256.begin().digest(name.toByteArray())));
     }
 }

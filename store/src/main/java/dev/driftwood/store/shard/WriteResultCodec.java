@@ -1,9 +1,15 @@
 package dev.driftwood.store.shard;
 
+import dev.driftwood.store.object.ObjectName;
 import dev.driftwood.store.object.WriteResult;
 import dev.driftwood.store.object.WriteResult.Reason;
+import dev.driftwood.store.wire.Applied;
 import dev.driftwood.store.wire.Result;
 import dev.driftwood.store.wire.Result.Kind;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 
 /** {@link WriteResult} as it is remembered and sent. */
 public final class WriteResultCodec {
@@ -37,5 +43,32 @@ public final class WriteResultCodec {
             case FORGOTTEN -> new WriteResult.Forgotten();
             case KIND_UNSPECIFIED, UNRECOGNIZED -> throw new IllegalStateException("unknown result: " + wire);
         };
+    }
+
+    static Applied.Builder answer(WriteResult result) {
+        return Applied.newBuilder().setResult(encode(result));
+    }
+
+    public static boolean hasSucceeded(Applied answer) {
+        return answer.getIsDone() || answer.getResult().getKind() == Kind.WRITTEN;
+    }
+
+    /** The version that the answer tells of. A check makes none. */
+    public static Optional<WriteResult.Written> written(Applied answer) {
+        return answer.hasResult()
+                        && decode(answer.getResult()) instanceof WriteResult.Written written
+                        && written.version() != 0
+                ? Optional.of(written)
+                : Optional.empty();
+    }
+
+    /** @param answers to a command for these keys */
+    public static Map<ObjectName, WriteResult.Written> writesAmong(List<ObjectName> names, Applied answers) {
+        var writes = new LinkedHashMap<ObjectName, WriteResult.Written>();
+        for (int i = 0; i < answers.getEachCount(); i++) {
+            ObjectName name = names.get(i);
+            written(answers.getEach(i)).ifPresent(written -> writes.put(name, written));
+        }
+        return writes;
     }
 }

@@ -7,20 +7,21 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import dev.driftwood.base.Budget;
 import dev.driftwood.base.Deadline;
+import dev.driftwood.replication.map.KeyHash;
 import dev.driftwood.store.catalog.CatalogSnapshot;
+import dev.driftwood.store.commit.RowResolver;
 import dev.driftwood.store.object.MultipartId;
 import dev.driftwood.store.object.Mutation;
 import dev.driftwood.store.object.ObjectName;
-import dev.driftwood.store.object.PreparedWrite;
 import dev.driftwood.store.object.PutRequest;
 import dev.driftwood.store.object.StoreException;
-import dev.driftwood.store.object.WriteId;
 import dev.driftwood.store.object.WriteResult;
 import dev.driftwood.store.object.WriteResult.Reason;
 import dev.driftwood.store.outbox.Outbox;
 import dev.driftwood.store.outbox.Subscriptions;
 import dev.driftwood.store.shard.Etag;
 import dev.driftwood.store.shard.WriteCommands;
+import dev.driftwood.store.shard.WriteResultCodec;
 import dev.driftwood.store.wire.Content;
 import dev.driftwood.store.wire.Ticket;
 import dev.driftwood.store.wire.Write;
@@ -33,6 +34,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.time.InstantSource;
 import java.util.Optional;
+import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 
@@ -44,6 +46,7 @@ public final class ObjectWriter {
     private final UploadTicketIssuer tickets;
     private final ContentDeduplicator deduplicator = new ContentDeduplicator();
     private final BucketGate buckets;
+    private final RowResolver rows;
     private final Supplier<Optional<CatalogSnapshot>> leasedCatalog;
     private final InstantSource medianClock;
     private final Subscriptions subscriptions = new Subscriptions();
@@ -52,6 +55,7 @@ public final class ObjectWriter {
             UploadResources uploads,
             Duration ticketLife,
             BucketGate buckets,
+            RowResolver rows,
             Supplier<Optional<CatalogSnapshot>> leasedCatalog,
             InstantSource medianClock) {
         this.medianClock = medianClock;
@@ -59,6 +63,7 @@ public final class ObjectWriter {
         this.uploads = uploads;
         this.tickets = new UploadTicketIssuer(uploads.shards(), ticketLife);
         this.buckets = buckets;
+        this.rows = rows;
     }
 
     public WriteResult write(Mutation mutation, Deadline deadline) {
@@ -67,47 +72,28 @@ public final class ObjectWriter {
                 ? commit(
                         mutation.name(),
                         WriteCommands.write(mutation, Instant.now()),
-                        pass,
+                        pass.get(),
                         ProgressDeadline.until(deadline))
                 : NO_SUCH_BUCKET;
     }
 
-    public WriteResult write(Mutation mutation, WriteId id, long mark, Deadline deadline) {
-        Optional<Pass> pass = buckets.admit(mutation.name().bucket(), deadline);
-        Write.Builder write =
-                WriteCommands.write(mutation, Instant.now()).setNumbered(WriteCommands.numbered(id, mark));
-        if (pass.isEmpty()) {
-            write.setNoSuchBucket(true);
-        }
-        return commit(mutation.name(), write, pass, ProgressDeadline.until(deadline));
-    }
-
-    public Optional<PreparedWrite> prepare(Mutation.Put put, Deadline deadline) {
-        Optional<Pass> pass = buckets.admit(put.name().bucket(), deadline);
-        if (pass.isEmpty()) {
-            return Optional.empty();
-        }
+    /** Returns once a quorum has synced the file. The holder that it did not wait for may still finish. */
+    Content.Builder upload(KeyHash key, Consumer<ReplicatedUpload> fill, Deadline deadline) {
         ProgressDeadline patience = ProgressDeadline.until(deadline);
-        Write.Builder write = notifying(put.name(), WriteCommands.write(put, Instant.now()));
-        RetryingCommit commit = begin(put.name(), patience);
-        try {
-            if (put.bytes().size() > MAX_INLINE_BYTES) {
-                try (var _ = reserveMemory(patience)) {
-                    commit.upload(put.bytes());
-                    return Optional.of(commit.leaveToCaller(write, pass.get()));
-                }
-            }
-            return Optional.of(commit.leaveToCaller(write, pass.get()));
-        } catch (RuntimeException e) {
-            commit.close();
-            throw e;
+        try (var _ = reserveMemory(patience);
+                RetryingCommit commit = begin(key, patience)) {
+            ReplicatedUpload upload = commit.beginUpload();
+            fill.accept(upload);
+            upload.finish();
+            Content.Builder file = Content.newBuilder();
+            upload.awaitSynced(file);
+            upload.noteCommitted();
+            return file;
         }
     }
 
-    public WriteResult settle(ObjectName name, WriteId id, long mark, Deadline deadline) {
-        try (RetryingCommit commit = begin(name, ProgressDeadline.until(deadline))) {
-            return commit.settle(WriteCommands.settle(id, mark));
-        }
+    ContentDeduplicator deduplicator() {
+        return deduplicator;
     }
 
     public MultipartId beginMultipart(ObjectName name, Deadline deadline) {
@@ -117,10 +103,9 @@ public final class ObjectWriter {
     }
 
     public WriteResult abortMultipart(MultipartId upload, Deadline deadline) {
-        try (var commit =
-                new RetryingCommit(uploads, tickets, deduplicator, upload.key(), ProgressDeadline.until(deadline))) {
-            return commit.settle(WriteCommands.abort(upload));
-        }
+        var proposer = new RetryingProposer(uploads, upload.key(), () -> deadline);
+        return WriteResultCodec.decode(
+                proposer.sendAlone(WriteCommands.abort(upload)).getResult());
     }
 
     public WriteResult put(
@@ -138,10 +123,10 @@ public final class ObjectWriter {
         if (start.size() <= MAX_INLINE_BYTES) {
             Content.Builder content = WriteCommands.inline(start);
             request.etag().ifPresent(content::setEtag);
-            return commit(request.name(), WriteCommands.put(request, content, Instant.now()), pass, patience);
+            return commit(request.name(), WriteCommands.put(request, content, Instant.now()), pass.get(), patience);
         }
         try (var _ = reserveMemory(patience);
-                RetryingCommit commit = begin(request.name(), patience)) {
+                RetryingCommit commit = begin(request.name().hash(), patience)) {
             ReplicatedUpload upload = commit.beginUpload();
             Etag etag = new Etag();
             ByteBuffer chunk = ByteBuffer.allocate(Math.max(start.size(), SpoolFile.stepBytes(uploads.memory())));
@@ -161,15 +146,15 @@ public final class ObjectWriter {
             var _ = buckets.exists(request.name().bucket(), patience.deadline());
             Content.Builder content =
                     Content.newBuilder().setEtag(request.etag().orElseGet(etag::finish));
-            return commit.write(notifying(request.name(), WriteCommands.put(request, content, Instant.now())), pass);
+            return commit.write(
+                    notifying(request.name(), WriteCommands.put(request, content, Instant.now())), pass.get());
         }
     }
 
-    private WriteResult commit(
-            ObjectName name, Write.Builder unaddressed, Optional<Pass> pass, ProgressDeadline patience) {
+    private WriteResult commit(ObjectName name, Write.Builder unaddressed, Pass pass, ProgressDeadline patience) {
         Write.Builder write = notifying(name, unaddressed);
         ByteString bytes = RetryingCommit.inlineBytes(write);
-        try (RetryingCommit commit = begin(name, patience)) {
+        try (RetryingCommit commit = begin(name.hash(), patience)) {
             if (bytes.size() <= MAX_INLINE_BYTES) {
                 return commit.write(write, pass);
             }
@@ -184,7 +169,7 @@ public final class ObjectWriter {
      * Names the subscriptions that get an event if the write makes a version. Checking the bucket has just renewed the lease
      * if that was possible. Without one, the write goes ahead, and its event is matched with subscriptions later.
      */
-    private Write.Builder notifying(ObjectName name, Write.Builder write) {
+    Write.Builder notifying(ObjectName name, Write.Builder write) {
         if (!write.hasDelete() && !name.bucket().equals(ObjectName.SYSTEM_BUCKET)) {
             leasedCatalog
                     .get()
@@ -199,8 +184,8 @@ public final class ObjectWriter {
         return write;
     }
 
-    private RetryingCommit begin(ObjectName name, ProgressDeadline patience) {
-        return new RetryingCommit(uploads, tickets, deduplicator, name.hash(), patience);
+    private RetryingCommit begin(KeyHash key, ProgressDeadline patience) {
+        return new RetryingCommit(uploads, tickets, deduplicator, rows, key, patience);
     }
 
     private Budget.Lease reserveMemory(ProgressDeadline patience) {

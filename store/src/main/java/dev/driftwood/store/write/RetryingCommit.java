@@ -2,11 +2,11 @@ package dev.driftwood.store.write;
 
 import com.google.protobuf.ByteString;
 import dev.driftwood.base.Deadline;
-import dev.driftwood.replication.NotApplied;
-import dev.driftwood.replication.OutcomeUnknown;
 import dev.driftwood.replication.map.KeyHash;
 import dev.driftwood.replication.map.ShardId;
-import dev.driftwood.store.object.PreparedWrite;
+import dev.driftwood.store.commit.RowResolver;
+import dev.driftwood.store.commit.RowWait;
+import dev.driftwood.store.object.ObjectName;
 import dev.driftwood.store.object.StoreException;
 import dev.driftwood.store.object.WriteResult;
 import dev.driftwood.store.peer.ShardClient;
@@ -15,7 +15,6 @@ import dev.driftwood.store.shard.WriteResultCodec;
 import dev.driftwood.store.wire.Applied;
 import dev.driftwood.store.wire.Command;
 import dev.driftwood.store.wire.Content;
-import dev.driftwood.store.wire.Locate;
 import dev.driftwood.store.wire.Located;
 import dev.driftwood.store.wire.Refusal;
 import dev.driftwood.store.wire.RestoreFences;
@@ -23,9 +22,10 @@ import dev.driftwood.store.wire.Ticket;
 import dev.driftwood.store.wire.Write;
 import dev.driftwood.store.write.BucketGate.Pass;
 import java.nio.ByteBuffer;
-import java.time.Duration;
+import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,25 +36,22 @@ import org.jspecify.annotations.Nullable;
  * write did not apply.
  */
 final class RetryingCommit implements AutoCloseable {
-    /** Time for a leader whose own disk is full to hand over to a holder that has room. */
-    private static final Duration HANDOVER_PATIENCE = Duration.ofSeconds(4);
-
-    private static final Duration RETRY_PAUSE = Duration.ofMillis(50);
-
     private final UploadResources uploads;
     private final UploadTicketIssuer tickets;
     private final ContentDeduplicator deduplicator;
     private final KeyHash key;
     private final ShardId shard;
     private final ProgressDeadline patience;
+    private final RowResolver rows;
+    private final RetryingProposer proposer;
     private @Nullable ReplicatedUpload upload;
     private Optional<Pass> pass = Optional.empty();
-    private boolean inDoubt;
 
     RetryingCommit(
             UploadResources uploads,
             UploadTicketIssuer tickets,
             ContentDeduplicator deduplicator,
+            RowResolver rows,
             KeyHash key,
             ProgressDeadline patience) {
         this.uploads = uploads;
@@ -63,6 +60,8 @@ final class RetryingCommit implements AutoCloseable {
         this.key = key;
         this.shard = uploads.shards().of(key);
         this.patience = patience;
+        this.rows = rows;
+        this.proposer = new RetryingProposer(uploads, key, patience::deadline);
     }
 
     /** Makes the write's content a file. */
@@ -85,13 +84,9 @@ final class RetryingCommit implements AutoCloseable {
         whole.finish();
     }
 
-    /** @param admitted is empty if the writer found no bucket */
-    WriteResult write(Write.Builder write, Optional<Pass> admitted) {
-        show(admitted, write);
-        if (write.hasDelete() && !write.hasNumbered()) {
-            return delete(write);
-        }
-        return sendUntilEnded(write);
+    WriteResult write(Write.Builder write, Pass admitted) {
+        admit(Optional.of(admitted), write);
+        return write.hasDelete() ? delete(write) : sendUntilEnded(write);
     }
 
     /** Every delete leaves rows behind, so the disk's reserve is only for those that remove something. */
@@ -100,8 +95,7 @@ final class RetryingCommit implements AutoCloseable {
             return sendUntilEnded(write.setNeedsRoom(true));
         } catch (StoreException.DiskFull _) {
             // No send is in doubt, so a look at the key can be the moment at which the delete takes effect.
-            Located now = uploads.shards()
-                    .locate(key, Locate.newBuilder().setName(write.getName()).build(), patience.deadline());
+            Located now = rows.look(ObjectName.ofStored(write.getName()), patience.deadline());
             Optional<WriteResult> idle = WriteCommands.resultOfIdleDelete(write, now);
             if (idle.isEmpty()) {
                 return sendUntilEnded(write.setNeedsRoom(false));
@@ -117,6 +111,7 @@ final class RetryingCommit implements AutoCloseable {
         if (upload == null && write.hasPut()) {
             deduplicator.abbreviate(shard, write.getPutBuilder());
         }
+        RowWait wait = rows.newWait();
         try {
             while (true) {
                 if (upload != null && !write.getNoSuchBucket()) {
@@ -125,68 +120,38 @@ final class RetryingCommit implements AutoCloseable {
                 if (write.getIdCase() == Write.IdCase.ID_NOT_SET) {
                     write.setTicket(tickets.issue(key, patience.deadline()));
                 }
-                Applied applied = send(Command.newBuilder().setWrite(write).build());
+                Applied applied =
+                        proposer.send(Command.newBuilder().setWrite(write).build());
+                tickets.observe(shard, applied.getClock());
                 if (applied.hasResult()) {
                     return ended(applied);
                 }
-                if (applied.hasUnfencedEra()) {
-                    restoreFences(applied.getUnfencedEra());
+                if (applied.hasBlockedBy()) {
+                    var blocked = new RowWait.Blocked(write, applied.getBlockedBy());
+                    var _ = wait.makeWay(List.of(blocked), Optional.empty(), patience.deadline());
+                } else if (applied.hasUnfencedEra()) {
+                    restoreFences(uploads, key, applied.getUnfencedEra(), pass.orElseThrow(), patience::deadline);
                 } else {
                     adaptTo(applied.getRefusal(), write, bytes);
                 }
             }
+        } catch (StoreException.OutcomeUnknown failure) {
+            // Doubt about a command that cleared the way is no doubt about the write.
+            throw proposer.withDoubt(new StoreException.Unavailable(String.valueOf(failure.getMessage()), failure));
         } catch (StoreException failure) {
-            throw withDoubt(failure);
-        }
-    }
-
-    /** Sends nothing to the log. Closing the result closes this commit. */
-    PreparedWrite leaveToCaller(Write.Builder write, Pass admitted) {
-        show(Optional.of(admitted), write);
-        if (upload != null) {
-            upload.awaitSynced(content(write));
-        } else {
-            // A shard that lacks the bytes refuses the command, and the caller then makes an ordinary write.
-            deduplicator.abbreviate(shard, write.getPutBuilder());
-        }
-        ByteString command = write.build().toByteString();
-        return new PreparedWrite() {
-            @Override
-            public ByteString command() {
-                return command;
-            }
-
-            @Override
-            public void noteCommitted() {
-                if (upload != null) {
-                    upload.noteCommitted();
-                }
-            }
-
-            @Override
-            public void close() {
-                RetryingCommit.this.close();
-            }
-        };
-    }
-
-    WriteResult settle(Command settle) {
-        try {
-            return ended(send(settle));
-        } catch (StoreException failure) {
-            throw withDoubt(failure);
+            throw proposer.withDoubt(failure);
         }
     }
 
     private void adaptTo(Refusal refusal, Write.Builder write, ByteString bytes) {
         switch (refusal) {
             case TICKET_RETIRED -> {
-                if (inDoubt) {
+                if (proposer.isInDoubt()) {
                     throw new StoreException.OutcomeUnknown(shard + " no longer remembers this write", null);
                 }
                 write.clearTicket();
             }
-            case FENCED -> show(pass.orElseThrow().renew(patience.deadline()), write);
+            case FENCED -> admit(pass.orElseThrow().renew(patience.deadline()), write);
             case ROSTER_RETIRED -> Objects.requireNonNull(upload).followRoster(patience.deadline());
             case UPLOAD_RETIRED -> Objects.requireNonNull(upload).reissue();
             // The log reaches every holder, but a file can go round the full one.
@@ -197,54 +162,23 @@ final class RetryingCommit implements AutoCloseable {
         }
     }
 
-    /** Doubt about this command is no doubt about the write. */
-    private void restoreFences(int era) {
-        var fences = RestoreFences.newBuilder()
-                .setEra(era)
-                .addAllLeast(pass.orElseThrow().latestFences(patience.deadline()));
-        boolean wasInDoubt = inDoubt;
-        try {
-            var _ = send(Command.newBuilder().setRestoreFences(fences).build());
-        } finally {
-            inDoubt = wasInDoubt;
-        }
+    static void restoreFences(UploadResources node, KeyHash key, int era, Pass pass, Supplier<Deadline> deadline) {
+        var fences = RestoreFences.newBuilder().setEra(era).addAllLeast(pass.latestFences(deadline.get()));
+        var _ = new RetryingProposer(node, key, deadline)
+                .send(Command.newBuilder().setRestoreFences(fences).build());
+    }
+
+    private void admit(Optional<Pass> latest, Write.Builder write) {
+        pass = latest;
+        show(pass, write);
     }
 
     /** Even without a bucket the write goes to the log, which alone knows whether an earlier send of it applied. */
-    private void show(Optional<Pass> latest, Write.Builder write) {
-        pass = latest;
+    static void show(Optional<Pass> pass, Write.Builder write) {
         pass.flatMap(Pass::admittedBy).ifPresentOrElse(write::setAdmittedBy, write::clearAdmittedBy);
         write.setBucketId(pass.map(Pass::bucketId).orElse(0L));
         if (pass.isEmpty()) {
             write.setNoSuchBucket(true);
-        }
-    }
-
-    private Applied send(Command command) {
-        Deadline handover = patience.deadline().atMost(HANDOVER_PATIENCE);
-        while (true) {
-            try {
-                Applied applied = uploads.batcher().propose(key, command, patience.deadline());
-                tickets.observe(shard, applied.getClock());
-                return applied;
-            } catch (NotApplied.NoRoom full) {
-                if (command.getWrite().getNeedsRoom() && inDoubt) {
-                    // Only the log can tell what became of the earlier send.
-                    return send(command.toBuilder()
-                            .setWrite(command.getWrite().toBuilder().clearNeedsRoom())
-                            .build());
-                }
-                if (command.getWrite().getNeedsRoom() || !handover.pause(RETRY_PAUSE)) {
-                    throw new StoreException.DiskFull(String.valueOf(full.getMessage()));
-                }
-            } catch (NotApplied | OutcomeUnknown failure) {
-                inDoubt |= failure instanceof OutcomeUnknown;
-                if (!patience.deadline().pause(RETRY_PAUSE)) {
-                    throw new StoreException.Unavailable(
-                            "no majority of " + shard + " confirmed the write in time: " + failure.getMessage(),
-                            failure);
-                }
-            }
         }
     }
 
@@ -254,10 +188,6 @@ final class RetryingCommit implements AutoCloseable {
             upload.noteCommitted();
         }
         return result;
-    }
-
-    private StoreException withDoubt(StoreException failure) {
-        return inDoubt ? new StoreException.OutcomeUnknown(String.valueOf(failure.getMessage()), failure) : failure;
     }
 
     static ByteString inlineBytes(Write.Builder write) {

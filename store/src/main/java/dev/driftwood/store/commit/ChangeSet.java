@@ -1,0 +1,27 @@
+package dev.driftwood.store.commit;
+
+import dev.driftwood.store.object.ObjectName;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * What takes effect together, or not at all.
+ *
+ * @param changes one for each key
+ * @param inputs what the writer has read. No put or delete replaces a version that was made from a later state of one of these
+ * @param causes the subscriptions whose deliveries led to these writes, by which the outbox stops a loop
+ * @param turnHolder as in the writer's {@link Turn}s, or 0
+ */
+public record ChangeSet(List<Change> changes, Map<ObjectName, Stamp> inputs, List<Long> causes, long turnHolder) {
+    public static final ChangeSet EMPTY = of(List.of());
+
+    public ChangeSet {
+        if (changes.stream().map(Change::name).distinct().count() != changes.size()) {
+            throw new IllegalArgumentException("a key has several changes");
+        }
+    }
+
+    public static ChangeSet of(List<Change> changes) {
+        return new ChangeSet(changes, Map.of(), List.of(), 0);
+    }
+}

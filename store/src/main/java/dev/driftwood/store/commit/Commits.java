@@ -1,0 +1,28 @@
+package dev.driftwood.store.commit;
+
+import dev.driftwood.base.Deadline;
+import dev.driftwood.store.object.ObjectName;
+import dev.driftwood.store.object.StoreException;
+import dev.driftwood.store.object.WriteResult;
+import java.util.Collection;
+import java.util.Map;
+import java.util.Optional;
+
+/** The store's part in a commit. Every call may be repeated from any node, and throws a {@link StoreException} if it cannot finish. */
+public interface Commits {
+    /** Admits the writes to their buckets, and uploads what is too large for a log. It changes no object. */
+    PreparedChanges prepare(ChangeSet changes, Deadline deadline);
+
+    /**
+     * Turns the rows of a committed round into versions. No shard can refuse that.
+     *
+     * @return the versions, whoever applied them, until the mark has passed the round. A key that was only checked has none
+     */
+    Map<ObjectName, WriteResult.Written> apply(Round round, Collection<ObjectName> names, Deadline deadline);
+
+    /** Removes the rows of a round that is over. That only saves others from asking its home. */
+    void drop(Round round, Collection<ObjectName> names, Deadline deadline);
+
+    /** The version that {@link PreparedChanges#commitOne} made. If it has made none yet, it is barred for ever. */
+    Optional<WriteResult.Written> settle(Round round, ObjectName name, long mark, Deadline deadline);
+}

@@ -1,0 +1,51 @@
+package dev.driftwood.store.commit;
+
+import dev.driftwood.base.Deadline;
+import dev.driftwood.store.object.ObjectName;
+import dev.driftwood.store.object.WriteResult;
+import dev.driftwood.store.shard.WriteCommands;
+import dev.driftwood.store.shard.WriteResultCodec;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+
+/** {@link Commits} over any {@link ShardPort}. {@code StagedCommits} has the argument for why they are atomic. Thread-safe. */
+public final class Committer implements Commits {
+    private final ShardPort shards;
+    private final WriteEncoder encoder;
+    private final RowResolver rows;
+
+    public Committer(ShardPort shards, WriteEncoder encoder, RoundHomes homes) {
+        this.shards = shards;
+        this.encoder = encoder;
+        this.rows = new RowResolver(shards, homes);
+    }
+
+    @Override
+    public PreparedChanges prepare(ChangeSet set, Deadline deadline) {
+        var inputs = new Inputs(set, rows, shards);
+        List<PendingChanges.Pending> changes = shards.inParallel(set.changes(), change -> {
+            WriteEncoder.Encoded encoded = encoder.encode(change, set.causes(), deadline);
+            inputs.noteIn(encoded.write().setTurnHolder(set.turnHolder()));
+            return new PendingChanges.Pending(change.name(), change.name().hash(), encoded);
+        });
+        return new PendingChanges(changes, inputs, shards, rows, this);
+    }
+
+    @Override
+    public Map<ObjectName, WriteResult.Written> apply(Round round, Collection<ObjectName> names, Deadline deadline) {
+        return rows.apply(round, names, deadline);
+    }
+
+    @Override
+    public void drop(Round round, Collection<ObjectName> names, Deadline deadline) {
+        rows.drop(round, names, deadline);
+    }
+
+    @Override
+    public Optional<WriteResult.Written> settle(Round round, ObjectName name, long mark, Deadline deadline) {
+        return WriteResultCodec.written(
+                shards.propose(name.hash(), WriteCommands.settle(round.writeId(), mark), deadline));
+    }
+}

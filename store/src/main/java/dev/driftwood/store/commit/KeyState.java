@@ -1,0 +1,17 @@
+package dev.driftwood.store.commit;
+
+import dev.driftwood.store.object.ObjectName;
+import dev.driftwood.store.object.ObjectVersion;
+import dev.driftwood.store.shard.VersionCodec;
+import dev.driftwood.store.wire.Located;
+import java.util.Optional;
+
+/** @param nextVersion what a write would make now. A {@link Change} may ask for it, or for a later one */
+public record KeyState(Optional<ObjectVersion> current, Stamp stamp, long nextVersion) {
+    public static KeyState of(ObjectName name, Located key) {
+        return new KeyState(
+                key.hasVersion() ? Optional.of(VersionCodec.decode(name, key.getVersion())) : Optional.empty(),
+                Stamp.of(key),
+                key.getNextNumber());
+    }
+}

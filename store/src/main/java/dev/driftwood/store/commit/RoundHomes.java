@@ -1,0 +1,28 @@
+package dev.driftwood.store.commit;
+
+import dev.driftwood.base.Deadline;
+import dev.driftwood.store.object.StoreException;
+
+/**
+ * Those who decide rounds. Both calls are linearizable, and throw {@link StoreException.Unavailable} if the home does not answer.
+ *
+ * <pre>
+ * OPEN --> COMMITTED --> OVER     once every row has been applied
+ *    `-----------------> OVER     aborted
+ * </pre>
+ *
+ * A round is open before any of its rows is staged, and is committed only after all of them are.
+ */
+public interface RoundHomes {
+    enum State {
+        OPEN,
+        COMMITTED,
+        /** Aborted, finished or unknown. Any row that it still has will never apply. */
+        OVER
+    }
+
+    State stateOf(Round round, Deadline deadline);
+
+    /** Aborts the round if it is open, and returns its state after that. */
+    State abort(Round round, Deadline deadline);
+}

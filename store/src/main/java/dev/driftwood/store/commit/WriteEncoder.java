@@ -1,0 +1,19 @@
+package dev.driftwood.store.commit;
+
+import dev.driftwood.base.Deadline;
+import dev.driftwood.store.wire.Applied;
+import dev.driftwood.store.wire.Write;
+import java.util.List;
+
+/** Turns a change into a write that its shard can take. It knows of buckets, subscriptions and files. */
+public interface WriteEncoder {
+    Encoded encode(Change change, List<Long> causes, Deadline deadline);
+
+    interface Encoded {
+        /** Always the same builder. */
+        Write.Builder write();
+
+        /** Removes the cause of a refusal, or of a missing fence. */
+        void adaptTo(Applied refusal, Deadline deadline);
+    }
+}

@@ -1,0 +1,63 @@
+package dev.driftwood.store.shard;
+
+import com.google.protobuf.ByteString;
+import dev.driftwood.replication.RecoveryEpoch;
+import dev.driftwood.replication.TableView;
+import dev.driftwood.store.wire.KeyStamp;
+import dev.driftwood.store.wire.MadeFrom;
+import dev.driftwood.store.wire.ShardStateOrBuilder;
+import dev.driftwood.store.wire.Version;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+
+/**
+ * The last that a shard knows of a key.
+ *
+ * @param previous the head, or else what is left of the last: a number and times
+ */
+record KeyHead(Optional<Version> head, Optional<Version> tombstone, Version previous) {
+    static KeyHead read(TableView table, Supplier<? extends ShardStateOrBuilder> state, ByteString name) {
+        Optional<Version> head = RowDecoder.get(table, RowKeys.head(name), Version.parser());
+        Optional<Version> tombstone =
+                head.isPresent() ? Optional.empty() : RowDecoder.get(table, RowKeys.tombstone(name), Version.parser());
+        return new KeyHead(head, tombstone, head.or(() -> tombstone).orElseGet(() -> forgotten(state.get())));
+    }
+
+    /** A key that the shard has forgotten starts above the floors, which its last tombstone raised as it went. */
+    private static Version forgotten(ShardStateOrBuilder state) {
+        return Version.newBuilder()
+                .setNumber(state.getVersionFloor())
+                .setEarlierModifiedMillis(state.getForgottenModifiedMillis())
+                .build();
+    }
+
+    /** 0 if the key is forgotten. */
+    long lastNumber() {
+        return head.isPresent() || tombstone.isPresent() ? previous.getNumber() : 0;
+    }
+
+    /** The writes that a revival lost had numbers too, so each era has its own. */
+    long nextNumber(RecoveryEpoch era) {
+        return Math.max(previous.getNumber() + 1, KeyChange.firstNumberIn(era));
+    }
+
+    /** A key that was absent may have been forgotten since. Any write in between would still be remembered. */
+    boolean matches(KeyStamp stamp) {
+        return lastNumber() == stamp.getVersion() || (lastNumber() == 0 && !stamp.getExists());
+    }
+
+    /** Whether the last version may have been made from a later state of one of these inputs. */
+    boolean mayBeNewerThan(MadeFrom inputs) {
+        MadeFrom own = previous.getMadeFrom();
+        if (!previous.hasMadeFrom() || own.getIsUnlisted() || inputs.getIsUnlisted()) {
+            return previous.hasMadeFrom();
+        }
+        List<Long> keys = inputs.getKeyHashesList();
+        return IntStream.range(0, own.getKeyHashesCount()).anyMatch(i -> {
+            int same = keys.indexOf(own.getKeyHashes(i));
+            return same >= 0 && inputs.getVersions(same) < own.getVersions(i);
+        });
+    }
+}

@@ -1,0 +1,23 @@
+package dev.driftwood.store.shard;
+
+import dev.driftwood.store.object.Metadata;
+import dev.driftwood.store.object.ObjectName;
+import dev.driftwood.store.object.ObjectVersion;
+import dev.driftwood.store.wire.Version;
+import java.time.Instant;
+
+/** A version as callers see it. */
+public final class VersionCodec {
+    private VersionCodec() {}
+
+    public static ObjectVersion decode(ObjectName name, Version version) {
+        return new ObjectVersion(
+                name,
+                version.getNumber(),
+                version.getSize(),
+                version.getEtag(),
+                Instant.ofEpochMilli(version.getModifiedMillis()),
+                Instant.ofEpochMilli(version.getEarlierModifiedMillis()),
+                new Metadata(version.getContentType(), version.getUserMetadataMap()));
+    }
+}

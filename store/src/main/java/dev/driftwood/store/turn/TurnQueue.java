@@ -1,0 +1,69 @@
+package dev.driftwood.store.turn;
+
+import dev.driftwood.base.Deadline;
+import dev.driftwood.store.commit.Turn;
+import dev.driftwood.store.wire.Located;
+import java.time.Duration;
+import java.util.Optional;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.LongPredicate;
+import java.util.function.LongSupplier;
+import java.util.function.Supplier;
+
+/** One key's turns, in the order in which they were asked for. Thread-safe. */
+final class TurnQueue {
+    /** Only the first in the queue looks, and only at this node's own replica. */
+    private static final Duration LOOK_INTERVAL = Duration.ofMillis(1);
+
+    private final ReentrantLock firstInQueue = new ReentrantLock(true);
+    private final LongSupplier lastVersionHere;
+    private volatile Optional<Grant> current = Optional.empty();
+
+    private record Grant(long holder, long version, Deadline leaseEnd) {}
+
+    TurnQueue(LongSupplier lastVersionHere) {
+        this.lastVersionHere = lastVersionHere;
+    }
+
+    /**
+     * @param look finds the state of the key from which the turn starts
+     * @return that state, or nothing if the turn did not come in time
+     */
+    Optional<Located> take(Turn turn, Supplier<Located> look, Deadline wait) throws InterruptedException {
+        if (isHeldBy(holder -> holder == turn.holder())) {
+            return Optional.of(grant(turn, look.get(), wait));
+        }
+        if (!firstInQueue.tryLock(wait.remainingNanos(), TimeUnit.NANOSECONDS)) {
+            return Optional.empty();
+        }
+        try {
+            while (isHeldBy(_ -> true)) {
+                if (!wait.pause(LOOK_INTERVAL)) {
+                    return Optional.empty();
+                }
+            }
+            return Optional.of(grant(turn, look.get(), wait));
+        } finally {
+            firstInQueue.unlock();
+        }
+    }
+
+    synchronized void end(long holder) {
+        current = current.filter(grant -> grant.holder() != holder);
+    }
+
+    private synchronized Located grant(Turn turn, Located key, Deadline wait) {
+        current =
+                Optional.of(new Grant(turn.holder(), key.getLastNumber(), Deadline.after(wait.clock(), turn.lease())));
+        return key;
+    }
+
+    /** A new version is either the holder's own, or has spoilt what the holder read. */
+    private boolean isHeldBy(LongPredicate holder) {
+        return current.filter(grant -> holder.test(grant.holder())
+                        && !grant.leaseEnd().hasPassed()
+                        && lastVersionHere.getAsLong() <= grant.version())
+                .isPresent();
+    }
+}
