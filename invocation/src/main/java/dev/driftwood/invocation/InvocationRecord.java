@@ -76,7 +76,8 @@ public record InvocationRecord(
                 state == State.SUCCEEDED ? ending.getResult() : null,
                 ending.getLog(),
                 entry.getWritesList().stream()
-                        .map(write -> new Write(write.getKey(), write.getVersion(), write.hasSize() ? write.getSize() : null))
+                        .map(write ->
+                                new Write(write.getKey(), write.getVersion(), write.hasSize() ? write.getSize() : null))
                         .toList(),
                 ending.hasFault() ? new Failure(fault.getCode(), fault.getMessage(), fault.getOfFunction()) : null,
                 ending.getTraceList().stream().map(InvocationRecord::hop).toList(),

@@ -1,31 +1,27 @@
 package dev.driftwood.invocation;
 
-import dev.driftwood.net.transport.ClusterSecret;
-import dev.driftwood.invocation.attempt.AttemptCommitter;
-import dev.driftwood.base.MonotonicClock;
-import dev.driftwood.invocation.host.ResendThrottle;
-import dev.driftwood.invocation.commit.Coordinator;
-import dev.driftwood.invocation.home.RoundRecovery;
-import dev.driftwood.invocation.home.RoundStates;
-import java.util.concurrent.ThreadLocalRandom;
-import dev.driftwood.invocation.home.v37.V37Closing;
-import dev.driftwood.invocation.home.v37.V37HomeMachine;
 import dev.driftwood.base.Budget;
 import dev.driftwood.base.Deadline;
 import dev.driftwood.base.FatalError;
+import dev.driftwood.base.MonotonicClock;
 import dev.driftwood.base.load.AdmissionController;
+import dev.driftwood.invocation.attempt.AttemptCommitter;
 import dev.driftwood.invocation.attempt.CapturedOutputs;
-import dev.driftwood.invocation.attempt.DryRun;
 import dev.driftwood.invocation.attempt.EffectHandler;
 import dev.driftwood.invocation.attempt.Forks;
 import dev.driftwood.invocation.attempt.RenditionDependencies;
 import dev.driftwood.invocation.attempt.StoreEffects;
+import dev.driftwood.invocation.commit.Coordinator;
 import dev.driftwood.invocation.function.EngineChoice;
 import dev.driftwood.invocation.function.FunctionService;
 import dev.driftwood.invocation.function.Functions;
 import dev.driftwood.invocation.home.HomeClient;
 import dev.driftwood.invocation.home.InvocationRecovery;
 import dev.driftwood.invocation.home.RecordRetention;
+import dev.driftwood.invocation.home.RoundRecovery;
+import dev.driftwood.invocation.home.RoundStates;
+import dev.driftwood.invocation.home.v37.V37Closing;
+import dev.driftwood.invocation.home.v37.V37HomeMachine;
 import dev.driftwood.invocation.host.AcceptanceService;
 import dev.driftwood.invocation.host.AttemptExecutor;
 import dev.driftwood.invocation.host.AttemptHeartbeats;
@@ -34,11 +30,11 @@ import dev.driftwood.invocation.host.BootTime;
 import dev.driftwood.invocation.host.CompletionNotifier;
 import dev.driftwood.invocation.host.ContinuationShipper;
 import dev.driftwood.invocation.host.ForkTaskRouter;
-import dev.driftwood.invocation.host.GuestCopier;
 import dev.driftwood.invocation.host.InvocationAdmission;
 import dev.driftwood.invocation.host.LocalHomes;
 import dev.driftwood.invocation.host.MapBasedShardHealth;
 import dev.driftwood.invocation.host.PeerLoadTable;
+import dev.driftwood.invocation.host.ResendThrottle;
 import dev.driftwood.invocation.host.SlowStart;
 import dev.driftwood.invocation.host.WorkerPool;
 import dev.driftwood.invocation.memory.CompilerMemory;
@@ -56,6 +52,7 @@ import dev.driftwood.invocation.reuse.PrefixSharing;
 import dev.driftwood.invocation.statistics.InvocationStatistics;
 import dev.driftwood.invocation.tracing.Tracing;
 import dev.driftwood.invocation.wire.Entry;
+import dev.driftwood.net.transport.ClusterSecret;
 import dev.driftwood.net.transport.Transport;
 import dev.driftwood.replication.Groups;
 import dev.driftwood.replication.liveness.PeerSuspicion;
@@ -76,6 +73,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 
@@ -109,7 +107,8 @@ public final class InvocationService implements AutoCloseable {
             PeerSuspicion liveness,
             Groups groups,
             ObjectStore store,
-            AdmissionController admission, ClusterSecret secret) {}
+            AdmissionController admission,
+            ClusterSecret secret) {}
 
     private final ObjectHeat heat;
     private final GuestMemoryPool guestMemoryPool;
@@ -177,7 +176,13 @@ public final class InvocationService implements AutoCloseable {
         placement = new SwitchablePlacement(settings.placement(), peerLoadTable);
         var drafts = new RenditionDrafts(transport, memory);
         var tasks = new ForkTaskRouter(transport, memory);
-        var coordinator = new Coordinator(homes, claims, cluster.store(), breaker, clock, () -> ThreadLocalRandom.current().nextLong());
+        var coordinator = new Coordinator(
+                homes,
+                claims,
+                cluster.store(),
+                breaker,
+                clock,
+                () -> ThreadLocalRandom.current().nextLong());
 
         functions = new FunctionService(
                 settings,
@@ -206,8 +211,18 @@ public final class InvocationService implements AutoCloseable {
                 attemptHeartbeats,
                 announce);
         invocations = new Invocations(
-                new SendAdmission(transport.self(), functions.functions(), breaker, host, memory, tracing, slowStart, clock),
-                new Submitter(homes, breaker, host, claims, completionNotifier, statistics, tracing, new SpeculationBudget(), clock),
+                new SendAdmission(
+                        transport.self(), functions.functions(), breaker, host, memory, tracing, slowStart, clock),
+                new Submitter(
+                        homes,
+                        breaker,
+                        host,
+                        claims,
+                        completionNotifier,
+                        statistics,
+                        tracing,
+                        new SpeculationBudget(),
+                        clock),
                 new ResendThrottle(
                         slowStart::isCold,
                         memory.part("held refusals", memory.capacityBytes() / 16),
@@ -226,7 +241,8 @@ public final class InvocationService implements AutoCloseable {
                 transport,
                 new InvocationRecovery.Surroundings(
                         homes,
-                        new RoundRecovery(homes, cluster.store().commits(), clock), new V37Closing(homes, cluster.store().commits(), clock),
+                        new RoundRecovery(homes, cluster.store().commits(), clock),
+                        new V37Closing(homes, cluster.store().commits(), clock),
                         breaker,
                         host,
                         BootTime.read(),

@@ -1,14 +1,8 @@
 package dev.driftwood.invocation;
 
-import dev.driftwood.base.MonotonicClock;
-import dev.driftwood.base.Budget;
 import dev.driftwood.base.Deadline;
+import dev.driftwood.base.MonotonicClock;
 import dev.driftwood.base.load.Flow;
-import dev.driftwood.continuation.RunSupervisor;
-import dev.driftwood.invocation.InvocationReply.Reason;
-import dev.driftwood.invocation.function.Functions;
-import dev.driftwood.invocation.function.Grants;
-import dev.driftwood.invocation.home.BlockedSends;
 import dev.driftwood.invocation.home.HomeClient;
 import dev.driftwood.invocation.home.HomeUnreachable;
 import dev.driftwood.invocation.home.InvocationIds;
@@ -18,30 +12,29 @@ import dev.driftwood.invocation.home.RequestDigests;
 import dev.driftwood.invocation.host.AcceptanceService;
 import dev.driftwood.invocation.host.AttemptExecutor;
 import dev.driftwood.invocation.host.CompletionNotifier;
-import dev.driftwood.invocation.host.ResendThrottle;
-import dev.driftwood.invocation.host.SlowStart;
 import dev.driftwood.invocation.statistics.InvocationStatistics;
 import dev.driftwood.invocation.tracing.Tracing;
 import dev.driftwood.invocation.wire.Blocked;
-import dev.driftwood.invocation.wire.Code;
 import dev.driftwood.invocation.wire.Entry;
-import dev.driftwood.invocation.wire.Origin;
-import dev.driftwood.invocation.wire.RenditionOrder;
 import dev.driftwood.invocation.wire.Request;
 import dev.driftwood.invocation.wire.Verdict;
-import dev.driftwood.net.identity.NodeId;
 import dev.driftwood.replication.liveness.ShardCircuitBreaker;
-import dev.driftwood.replication.map.KeyHash;
-import dev.driftwood.store.object.StoreException;
-import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 
 /** Sees one admitted send through: starts it here, has its home accept it, and waits for its end. Thread-safe. */
-record Submitter(HomeClient homes, ShardCircuitBreaker breaker, AttemptExecutor host, AcceptanceService claims,
-        CompletionNotifier endings, InvocationStatistics statistics, Tracing tracing, SpeculationBudget speculation, MonotonicClock clock) {
+record Submitter(
+        HomeClient homes,
+        ShardCircuitBreaker breaker,
+        AttemptExecutor host,
+        AcceptanceService claims,
+        CompletionNotifier endings,
+        InvocationStatistics statistics,
+        Tracing tracing,
+        SpeculationBudget speculation,
+        MonotonicClock clock) {
     /** Only the send that was accepted is told of the ending. One that joined it has to ask, so it asks sooner. */
     private static final Duration FIRST_ASK_WHEN_JOINED = Duration.ofMillis(10);
 
@@ -59,7 +52,6 @@ record Submitter(HomeClient homes, ShardCircuitBreaker breaker, AttemptExecutor 
     /** Home is asked once more when the wait is over. */
     private static final Duration LAST_ASK_PATIENCE = Duration.ofMillis(500);
 
-
     sealed interface Result {
         /** @param entry that of the send's id, which another send may have made */
         record Recorded(Entry entry) implements Result {}
@@ -71,13 +63,17 @@ record Submitter(HomeClient homes, ShardCircuitBreaker breaker, AttemptExecutor 
 
     Result submit(SendAdmission.Permit permit, Duration wait) throws HomeUnreachable {
         Request request = permit.request();
-        var send = new PendingSubmission(homes, request, () -> Duration.ofNanos(clock.nanos() - permit.arrivedAtNanos()));
-        Deadline overdueAt = Deadline.after(clock, CLAIM_PATIENCE.plus(host.lag().multipliedBy(LAGS_IN_PATIENCE)));
+        var send =
+                new PendingSubmission(homes, request, () -> Duration.ofNanos(clock.nanos() - permit.arrivedAtNanos()));
+        Deadline overdueAt =
+                Deadline.after(clock, CLAIM_PATIENCE.plus(host.lag().multipliedBy(LAGS_IN_PATIENCE)));
         try (CompletionNotifier.Waiter waiter = endings.expect(request);
                 var _ = claims.expect(send)) {
             Verdict verdict = startAndAccept(permit, send, wait, overdueAt);
             if (!verdict.hasEntry()) {
-                return send.obstacle().<Result>map(Result.Withdrawn::new).orElseGet(() -> new Result.Denied("its event is not waiting"));
+                return send.obstacle()
+                        .<Result>map(Result.Withdrawn::new)
+                        .orElseGet(() -> new Result.Denied("its event is not waiting"));
             }
             permit.flow().ifPresent(flow -> host.observeCommit(flow, send.commitLatency()));
             var digest = RequestDigests.ofRequest(request.getCode().getFunction(), request.getArguments());
@@ -85,7 +81,9 @@ record Submitter(HomeClient homes, ShardCircuitBreaker breaker, AttemptExecutor 
                 return new Result.Denied("this id already names a request with another function or other arguments");
             }
             Deadline deadline = Deadline.after(clock, send.timeToWait(wait));
-            if (PendingSubmission.isRunnable(verdict) && overdueAt.remaining().compareTo(wait) < 0 && !waiter.hasEndedBy(overdueAt)) {
+            if (PendingSubmission.isRunnable(verdict)
+                    && overdueAt.remaining().compareTo(wait) < 0
+                    && !waiter.hasEndedBy(overdueAt)) {
                 hedge(request);
             }
             Entry entry = await(verdict, waiter, deadline);
@@ -98,11 +96,13 @@ record Submitter(HomeClient homes, ShardCircuitBreaker breaker, AttemptExecutor 
         }
     }
 
-    private Verdict startAndAccept(SendAdmission.Permit permit, PendingSubmission send, Duration wait, Deadline overdueAt)
+    private Verdict startAndAccept(
+            SendAdmission.Permit permit, PendingSubmission send, Duration wait, Deadline overdueAt)
             throws HomeUnreachable {
         if (permit.knownObstacle().isPresent()) {
             send.withdraw(permit.knownObstacle().get());
-        } else if ((isWorthStartingEarly(permit.flow(), wait) && speculation.mayStartEarly()) || mayHaveToBeRefused(permit.request())) {
+        } else if ((isWorthStartingEarly(permit.flow(), wait) && speculation.mayStartEarly())
+                || mayHaveToBeRefused(permit.request())) {
             startThenAccept(send, overdueAt);
         } else {
             send.acceptFirst().ifPresent(host::start);
@@ -194,5 +194,4 @@ record Submitter(HomeClient homes, ShardCircuitBreaker breaker, AttemptExecutor 
             return known;
         }
     }
-
 }

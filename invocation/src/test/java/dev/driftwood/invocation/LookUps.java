@@ -1,12 +1,12 @@
 package dev.driftwood.invocation;
 
-import dev.driftwood.store.commit.Stamp;
-import dev.driftwood.store.commit.KeyState;
 import dev.driftwood.base.Deadline;
 import dev.driftwood.replication.liveness.ShardCircuitBreaker;
 import dev.driftwood.replication.map.KeyHash;
 import dev.driftwood.replication.map.ShardId;
 import dev.driftwood.store.ObjectCalls;
+import dev.driftwood.store.commit.KeyState;
+import dev.driftwood.store.commit.Stamp;
 import java.lang.reflect.Proxy;
 import java.time.Duration;
 import java.util.List;
@@ -49,7 +49,9 @@ public final class LookUps {
                 throw new AssertionError("nothing should " + method.getName());
             }
             wait.accept((Deadline) arguments[1]);
-            return method.getName().equals("open") ? Optional.empty() : new KeyState(Optional.empty(), new Stamp(0, false), 1);
+            return method.getName().equals("open")
+                    ? Optional.empty()
+                    : new KeyState(Optional.empty(), new Stamp(0, false), 1);
         });
     }
 }

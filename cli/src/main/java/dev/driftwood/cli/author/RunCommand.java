@@ -1,11 +1,11 @@
 package dev.driftwood.cli.author;
 
-import dev.driftwood.continuation.Seed;
 import dev.driftwood.continuation.Effect;
 import dev.driftwood.continuation.Inputs;
 import dev.driftwood.continuation.Limits;
 import dev.driftwood.continuation.LoadedFunction;
 import dev.driftwood.continuation.Outcome;
+import dev.driftwood.continuation.Seed;
 import dev.driftwood.continuation.local.LocalRunner;
 import dev.driftwood.continuation.run.FunctionRuntime;
 import dev.driftwood.lab.Json;
@@ -16,7 +16,6 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.concurrent.Callable;
-import java.util.concurrent.ThreadLocalRandom;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -62,8 +61,8 @@ public final class RunCommand implements Callable<Integer> {
         var inputs = new Inputs(arguments, Seed.random(), Instant.now(), false);
         LocalRunner.Result result = LocalRunner.moving(load(), files.objects()).run(inputs, Limits.DEFAULT);
         if (result.outcome() instanceof Outcome.Succeeded) {
-files.save(result.effects());
-}
+            files.save(result.effects());
+        }
         for (int i = 0; trace && i < result.effects().size(); i++) {
             System.err.printf(
                     "%,11d bytes  %s%n",

@@ -13,7 +13,7 @@ import java.util.function.BinaryOperator;
 final class Sightings {
     private static final int HEAP_BYTES_OF_A_KEY = 96;
     private static final Comparator<StoredKey> BY_AGE =
-            Comparator.comparingLong(StoredKey::getVersion).thenComparingLong(StoredKey::getNextVersion);
+            Comparator.comparingLong(StoredKey::getNextVersion).thenComparingLong(StoredKey::getVersion);
 
     private final Map<String, Sighting> byKey = new LinkedHashMap<>();
     private long heapBytes;

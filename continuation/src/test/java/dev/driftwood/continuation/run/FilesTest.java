@@ -101,7 +101,8 @@ class FilesTest {
         Result result = run("rename_temporary");
 
         assertThat(result.effects())
-                .filteredOn(effect -> effect instanceof Effect.Write write && !write.bytes().isEmpty())
+                .filteredOn(effect ->
+                        effect instanceof Effect.Write write && !write.bytes().isEmpty())
                 .allMatch(effect -> ((Effect.Write) effect).isBlind())
                 .extracting(Effect::key)
                 .containsExactly("b/out", "b/second", "b/third");

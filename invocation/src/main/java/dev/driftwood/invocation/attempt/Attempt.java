@@ -1,18 +1,15 @@
 package dev.driftwood.invocation.attempt;
 
-import java.time.Instant;
-import dev.driftwood.invocation.wire.PackedTurns;
-import dev.driftwood.invocation.commit.Participant;
-import dev.driftwood.continuation.wire.OverlayState;
-import dev.driftwood.continuation.overlay.Overlay;
-import dev.driftwood.continuation.Seed;
-import dev.driftwood.continuation.Inputs;
 import com.google.protobuf.ByteString;
 import dev.driftwood.continuation.Effect;
+import dev.driftwood.continuation.Inputs;
 import dev.driftwood.continuation.Outcome;
 import dev.driftwood.continuation.RunSupervisor;
+import dev.driftwood.continuation.Seed;
 import dev.driftwood.continuation.Step;
-import dev.driftwood.invocation.home.InvocationIds;
+import dev.driftwood.continuation.overlay.Overlay;
+import dev.driftwood.continuation.wire.OverlayState;
+import dev.driftwood.invocation.commit.Participant;
 import dev.driftwood.invocation.home.InvocationNumber;
 import dev.driftwood.invocation.memory.GuestMemoryLease;
 import dev.driftwood.invocation.placement.AttemptTrace;
@@ -20,13 +17,14 @@ import dev.driftwood.invocation.wire.CaptureProgress;
 import dev.driftwood.invocation.wire.Ending;
 import dev.driftwood.invocation.wire.Fault;
 import dev.driftwood.invocation.wire.Luggage;
+import dev.driftwood.invocation.wire.PackedTurns;
 import dev.driftwood.invocation.wire.Prefix;
 import dev.driftwood.invocation.wire.Request;
 import dev.driftwood.invocation.wire.TaskEnding;
 import dev.driftwood.invocation.wire.TaskOrder;
 import dev.driftwood.invocation.wire.Verdict;
+import java.time.Instant;
 import java.util.Collection;
-import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
@@ -52,8 +50,8 @@ public final class Attempt implements Participant {
     private final AttemptTrace journey;
     private volatile @Nullable InvocationNumber number;
     private Overlay overlay;
-private Turns turns = new Turns(PackedTurns.getDefaultInstance());
-private boolean hasListed;
+    private Turns turns = new Turns(PackedTurns.getDefaultInstance());
+    private boolean hasListed;
     private CaptureProgress capture = CaptureProgress.getDefaultInstance();
     private Prefix.@Nullable Builder leading;
     private boolean reused;
@@ -103,8 +101,8 @@ private boolean hasListed;
             attempt.lead(luggage.getLeading().toBuilder());
         }
         attempt.reused = luggage.getReused();
-attempt.turns = new Turns(luggage.getTurns());
-attempt.hasListed = luggage.getHasListed();
+        attempt.turns = new Turns(luggage.getTurns());
+        attempt.hasListed = luggage.getHasListed();
         attempt.capture = luggage.getCapture();
         attempt.isRetry = luggage.getIsRetry();
         attempt.task = luggage.hasTask() ? luggage.getTask() : null;
@@ -115,7 +113,9 @@ attempt.hasListed = luggage.getHasListed();
         Luggage.Builder luggage = journey.pack()
                 .setRequest(
                         leading == null ? request.toBuilder().clearArguments().build() : request)
-                .setOverlay(overlay.pack()).setTurns(turns.pack()).setHasListed(hasListed)
+                .setOverlay(overlay.pack())
+                .setTurns(turns.pack())
+                .setHasListed(hasListed)
                 .setIsRetry(isRetry)
                 .setElapsedMicros(journey.elapsedMicros())
                 .setReused(reused);
@@ -175,8 +175,8 @@ attempt.hasListed = luggage.getHasListed();
 
     /** Whether rivals may be queueing behind it. Any thread may ask. */
     public boolean holdsTurn() {
- return turns.isHolding();
-}
+        return turns.isHolding();
+    }
 
     void stopAtSilence() {
         hasMetSilence = true;
@@ -195,8 +195,8 @@ attempt.hasListed = luggage.getHasListed();
     Attempt branch(TaskOrder order) {
         var branched = new Attempt(null, request, overlay.branch(), journey.branch(order));
         branched.task = order;
-// Its bytes are the parent's, which has paid for them.
-branched.paidOverlayBytes = branched.overlay.heapBytes();
+        // Its bytes are the parent's, which has paid for them.
+        branched.paidOverlayBytes = branched.overlay.heapBytes();
         return branched;
     }
 
@@ -246,15 +246,14 @@ branched.paidOverlayBytes = branched.overlay.heapBytes();
         return Optional.ofNullable(leading).map(Prefix.Builder::getWork);
     }
 
+    void noteListing() {
+        hasListed = true;
+    }
 
-void noteListing() {
-hasListed = true;
-}
-
-/** If so, its overlay does not show all that it has learnt from the store. */
-public boolean hasListed() {
-return hasListed;
-}
+    /** If so, its overlay does not show all that it has learnt from the store. */
+    public boolean hasListed() {
+        return hasListed;
+    }
 
     /** Hands over the prefix, if it leads and this step ends it. */
     void share(Step step, SharedRunListener listener) {
@@ -270,19 +269,14 @@ return hasListed;
             case Step.Abandoned _ -> false;
         };
         if (endsPrefix) {
-            listener.prefixEnded(
-                    this, leading.addAllFound(overlay.sightings()), step);
+            listener.prefixEnded(this, leading.addAllFound(overlay.sightings()), step);
             leading = null;
         }
     }
 
-
-
-
-
     /** Whether it knows its number. Any thread may ask, and any may tell it. */
     @Override
-public boolean isAccepted() {
+    public boolean isAccepted() {
         return number != null;
     }
 
@@ -292,12 +286,12 @@ public boolean isAccepted() {
     }
 
     @Override
-public void acceptedAs(InvocationNumber number) {
+    public void acceptedAs(InvocationNumber number) {
         this.number = number;
     }
 
     @Override
-public InvocationNumber number() {
+    public InvocationNumber number() {
         return Objects.requireNonNull(number, "an attempt has no number before it is accepted");
     }
 
@@ -307,7 +301,7 @@ public InvocationNumber number() {
 
     /** It has its arguments only on the node where the attempt began, or while it leads. */
     @Override
-public Request request() {
+    public Request request() {
         return request;
     }
 
@@ -334,7 +328,6 @@ public Request request() {
         paidOverlayBytes += more;
     }
 
-
     /** Says that this node runs the function on a slower engine than it was configured to, and why. */
     public void runsOnFallbackEngine(String reason) {
         fallbackReason = Optional.of(reason);
@@ -351,7 +344,6 @@ public Request request() {
         return end;
     }
 
-
     /** How far it has got with its rendition, if its request has a capture. */
     CaptureProgress capture() {
         return capture;
@@ -361,13 +353,13 @@ public Request request() {
         capture = progress;
     }
 
-Overlay overlay() {
-return overlay;
-}
+    Overlay overlay() {
+        return overlay;
+    }
 
-Turns turns() {
-return turns;
-}
+    Turns turns() {
+        return turns;
+    }
 
     Ending ending(Outcome outcome) {
         Ending.Builder ending = Ending.newBuilder()

@@ -5,6 +5,7 @@ import dev.driftwood.continuation.overlay.KeyCommit;
 import dev.driftwood.invocation.commit.Coordinator;
 import dev.driftwood.invocation.commit.Decision;
 import dev.driftwood.invocation.home.HomeUnreachable;
+import dev.driftwood.store.commit.ChangeSet;
 import dev.driftwood.store.object.ObjectName;
 import java.util.List;
 import org.slf4j.Logger;
@@ -36,6 +37,6 @@ public record AttemptCommitter(Coordinator coordinator, StoreEffects store) {
             // The function chose its code, and must not be able to forge a line of the log with it.
             log.info("The function failed: {}", failed.code().replaceAll("\\p{Cntrl}", " "));
         }
-        return coordinator.commit(attempt, attempt.ending(outcome), ChangeSets.EMPTY);
+        return coordinator.commit(attempt, attempt.ending(outcome), ChangeSet.EMPTY);
     }
 }

@@ -1,21 +1,18 @@
 package dev.driftwood.invocation.attempt;
 
-import dev.driftwood.net.transport.ClusterSecret;
-import dev.driftwood.continuation.Seed;
 import com.google.protobuf.ByteString;
 import dev.driftwood.continuation.Answer;
 import dev.driftwood.continuation.Condition;
-import dev.driftwood.continuation.Continuation;
 import dev.driftwood.continuation.Effect;
 import dev.driftwood.continuation.Inputs;
 import dev.driftwood.continuation.Outcome;
+import dev.driftwood.continuation.Seed;
 import dev.driftwood.invocation.wire.CaptureDelivery;
 import dev.driftwood.invocation.wire.CaptureProgress;
 import dev.driftwood.invocation.wire.OutputCapture;
 import dev.driftwood.invocation.wire.Request;
-import dev.driftwood.replication.map.KeyHash;
+import dev.driftwood.net.transport.ClusterSecret;
 import java.time.Instant;
-import java.util.Optional;
 import java.util.concurrent.ThreadLocalRandom;
 
 /**
@@ -47,8 +44,6 @@ public record CapturedOutputs(Recipient recipient, ClusterSecret secret) {
                 Instant.ofEpochMilli(capture.getSourceModifiedMillis()),
                 false);
     }
-
-
 
     Answer perform(Attempt attempt, Effect effect) throws PermanentFailureException {
         CaptureProgress output = attempt.capture();
@@ -112,6 +107,6 @@ public record CapturedOutputs(Recipient recipient, ClusterSecret secret) {
     }
 
     private static boolean holds(Condition condition, CaptureProgress output) {
- return condition.holdsFor(exists(output) ? output.getVersion() : 0);
-}
+        return condition.holdsFor(exists(output) ? output.getVersion() : 0);
+    }
 }

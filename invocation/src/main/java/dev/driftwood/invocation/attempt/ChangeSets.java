@@ -18,7 +18,6 @@ import java.util.Map;
 
 /** Puts what an attempt has written into the store's terms. */
 final class ChangeSets {
-    static final ChangeSet EMPTY = new ChangeSet(List.of(), Map.of(), List.of(), 0);
 
     private ChangeSets() {}
 
@@ -29,7 +28,8 @@ final class ChangeSets {
         }
         return new ChangeSet(
                 commits.stream()
-                        .flatMap(commit -> StoreEffects.nameOf(commit.key()).map(name -> changeOf(name, commit)).stream())
+                        .flatMap(commit ->
+                                StoreEffects.nameOf(commit.key()).map(name -> changeOf(name, commit)).stream())
                         .toList(),
                 inputs,
                 attempt.request().getOrigin().getCausesList(),

@@ -62,7 +62,8 @@ public record EffectHandler(
 
     private Effects effectsOf(Attempt attempt) {
         Grants grants = Grants.of(attempt.request().getCode());
-        Effects effects = new ForkingEffects(attempt, forks, new AuthorizedEffects(grants, new OverlaidEffects(attempt, grants, store)));
+        Effects effects = new ForkingEffects(
+                attempt, forks, new AuthorizedEffects(grants, new OverlaidEffects(attempt, grants, store)));
         return attempt.request().hasCapture() ? new RenditionEffects(attempt, outputs, effects) : effects;
     }
 

@@ -1,14 +1,11 @@
 package dev.driftwood.invocation.attempt;
 
-import dev.driftwood.continuation.overlay.KeyOrder;
 import dev.driftwood.continuation.Answer;
 import dev.driftwood.continuation.Answer.Listing.Entry;
 import dev.driftwood.continuation.Effect;
+import dev.driftwood.continuation.overlay.KeyOrder;
 import dev.driftwood.invocation.function.Grants;
 import dev.driftwood.store.object.Bucket;
-import java.nio.charset.StandardCharsets;
-import java.util.Arrays;
-import java.util.Comparator;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;

@@ -5,7 +5,6 @@ import dev.driftwood.continuation.Continuation;
 import dev.driftwood.continuation.Effect;
 import dev.driftwood.continuation.Step;
 import dev.driftwood.invocation.function.Functions;
-import dev.driftwood.invocation.home.HomeUnreachable;
 import dev.driftwood.invocation.wire.TaskOrder;
 import dev.driftwood.invocation.wire.TaskReport;
 import dev.driftwood.store.object.StoreException;
@@ -47,7 +46,7 @@ public record Forks(TaskRunner runner) {
             report.setDoomed(doomed.fault());
         } catch (ShardUnavailable unavailable) {
             report.setBlocked(unavailable.blocked());
-        } catch (SupersededException  | StoreException e) {
+        } catch (SupersededException | StoreException e) {
             report.setStopped(String.valueOf(e.getMessage()));
         }
         var _ = runner.report(task, report);

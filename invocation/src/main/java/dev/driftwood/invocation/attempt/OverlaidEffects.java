@@ -32,7 +32,7 @@ record OverlaidEffects(Attempt attempt, Grants grants, StoreEffects store) imple
                 yield overlay.list(list, new Beneath(this, effect));
             }
             case Effect.Mutation mutation -> write(mutation);
-            
+
             case Effect.Fork _, Effect.Look _ -> throw new IllegalArgumentException(effect + " is not about objects");
         };
         attempt.payForOverlay();
@@ -52,9 +52,10 @@ record OverlaidEffects(Attempt attempt, Grants grants, StoreEffects store) imple
                         case Part.Stored(var stored) -> store.read(stored, attempt, buffer);
                         case Part.Uploaded uploaded -> store.read(uploaded, buffer);
                         case Part.Held(var bytes) ->
-                            new Answer.Bytes(bytes.size(), (offset, into) -> bytes.substring(
-                                            (int) offset, (int) (offset + into.byteSize()))
-                                    .copyTo(into.asByteBuffer()));
+                            new Answer.Bytes(
+                                    bytes.size(),
+                                    (offset, into) -> bytes.substring((int) offset, (int) (offset + into.byteSize()))
+                                            .copyTo(into.asByteBuffer()));
                     });
         }
         return parts.stream().reduce(Answer.Bytes::followedBy).orElseThrow();

@@ -19,9 +19,6 @@ final class PermanentFailureException extends Exception {
         return fault;
     }
 
-
-
-
     static boolean ranOutOfCpu(Outcome outcome) {
         return outcome instanceof Outcome.Failed failed && failed.code().equals(Outcome.Failed.CPU_LIMIT);
     }
@@ -36,20 +33,19 @@ final class PermanentFailureException extends Exception {
         return of(
                 SLOW_ENGINE,
                 "it reached its CPU limit on the JVM engine, which ran it in place of native code because "
-                        + fallbackReason); }
-
+                        + fallbackReason);
+    }
 
     static PermanentFailureException diskFull(StoreException.DiskFull full) {
-        return of("disk_full", String.valueOf(full.getMessage())); }
+        return of("disk_full", String.valueOf(full.getMessage()));
+    }
 
     static PermanentFailureException undelivered() {
-        return of("rendition_undelivered", "the node that asked for the rendition did not take it"); }
-
+        return of("rendition_undelivered", "the node that asked for the rendition did not take it");
+    }
 
     private static PermanentFailureException of(String code, String message) {
-        return new PermanentFailureException(Fault.newBuilder()
-                .setCode(code)
-                .setMessage(message)
-                .build());
+        return new PermanentFailureException(
+                Fault.newBuilder().setCode(code).setMessage(message).build());
     }
 }

@@ -1,13 +1,12 @@
 package dev.driftwood.invocation.attempt;
 
-import java.util.List;
-import java.util.ArrayList;
 import dev.driftwood.base.Budget;
 import dev.driftwood.base.Deadline;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import java.nio.ByteBuffer;
-import org.jspecify.annotations.Nullable;
+import java.util.ArrayList;
+import java.util.List;
 
 /** Holds the bytes of one read, off the heap and within the budget, until the function has taken them. */
 final class ReadBuffer implements AutoCloseable {
@@ -25,7 +24,8 @@ final class ReadBuffer implements AutoCloseable {
     ByteBuffer take(int bytes, Deadline deadline) throws SupersededException {
         leases.add(memory.tryTake(bytes)
                 .or(() -> memory.take(bytes, deadline))
-                .orElseThrow(() -> new SupersededException("this node has no memory for a read of " + bytes + " bytes")));
+                .orElseThrow(
+                        () -> new SupersededException("this node has no memory for a read of " + bytes + " bytes")));
         buffers.add(ByteBufAllocator.DEFAULT.directBuffer(bytes, bytes));
         takenBytes += bytes;
         attempt.lodger().ifPresent(lodger -> lodger.holdsBuffer(takenBytes));

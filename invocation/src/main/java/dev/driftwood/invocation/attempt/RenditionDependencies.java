@@ -1,14 +1,14 @@
 package dev.driftwood.invocation.attempt;
 
-import dev.driftwood.continuation.overlay.Overlay;
-import dev.driftwood.invocation.wire.RecordedAnswer;
 import com.google.protobuf.ByteString;
 import dev.driftwood.continuation.Answer;
 import dev.driftwood.continuation.Effect;
+import dev.driftwood.continuation.overlay.Overlay;
 import dev.driftwood.invocation.function.Grants;
 import dev.driftwood.invocation.home.RequestDigests;
 import dev.driftwood.invocation.wire.CaptureProgress;
 import dev.driftwood.invocation.wire.Dependency;
+import dev.driftwood.invocation.wire.RecordedAnswer;
 import dev.driftwood.store.object.StoreException;
 import java.util.List;
 import java.util.stream.Gatherers;
@@ -38,11 +38,18 @@ public record RenditionDependencies(StoreEffects store) {
     static void note(Attempt attempt, Effect question, Answer answer) {
         Dependency.Builder dependency = Dependency.newBuilder().setAnswerDigest(digestOf(answer));
         if (question instanceof Effect.List(var prefix, var after, int limit, boolean asFolder)) {
-            dependency.getListingBuilder().setPrefix(prefix).setAfter(after).setLimit(limit).setAsFolder(asFolder);
+            dependency
+                    .getListingBuilder()
+                    .setPrefix(prefix)
+                    .setAfter(after)
+                    .setLimit(limit)
+                    .setAsFolder(asFolder);
         } else {
             dependency.setKey(question.key());
         }
-        attempt.captured(merge(attempt.capture(), CaptureProgress.newBuilder().addDependencies(dependency).build()));
+        attempt.captured(merge(
+                attempt.capture(),
+                CaptureProgress.newBuilder().addDependencies(dependency).build()));
     }
 
     /** Adds the dependencies of {@code more}, such as a task's, and leaves the output as it is. */

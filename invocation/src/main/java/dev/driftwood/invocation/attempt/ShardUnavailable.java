@@ -8,10 +8,7 @@ final class ShardUnavailable extends RuntimeException {
     private final Blocked blocked;
 
     ShardUnavailable(String name, KeyHash key) {
-        this(Blocked.newBuilder()
-                .setName(name)
-                .setKeyHash(key.value())
-                .build());
+        this(Blocked.newBuilder().setName(name).setKeyHash(key.value()).build());
     }
 
     ShardUnavailable(Blocked blocked) {

@@ -1,47 +1,36 @@
 package dev.driftwood.invocation.attempt;
 
-import java.util.function.Function;
-import dev.driftwood.store.commit.Turn;
-import dev.driftwood.store.commit.Piece;
-import dev.driftwood.store.commit.KeyState;
-import dev.driftwood.continuation.wire.StoredKey;
-import dev.driftwood.continuation.overlay.Part;
-import dev.driftwood.continuation.Step;
-import dev.driftwood.continuation.Continuation;
 import com.google.protobuf.ByteString;
 import dev.driftwood.base.Budget;
 import dev.driftwood.base.Deadline;
 import dev.driftwood.continuation.Answer;
+import dev.driftwood.continuation.Continuation;
 import dev.driftwood.continuation.Effect;
-import dev.driftwood.continuation.RunSupervisor;
+import dev.driftwood.continuation.Step;
+import dev.driftwood.continuation.overlay.Part;
+import dev.driftwood.continuation.wire.StoredKey;
 import dev.driftwood.invocation.function.Grants;
 import dev.driftwood.invocation.placement.AttemptTrace;
 import dev.driftwood.invocation.wire.Blocked;
-import dev.driftwood.invocation.wire.Observation;
 import dev.driftwood.invocation.wire.Prefix;
 import dev.driftwood.replication.liveness.ShardCircuitBreaker;
 import dev.driftwood.replication.map.KeyHash;
 import dev.driftwood.store.ObjectCalls;
-import dev.driftwood.store.object.Condition;
+import dev.driftwood.store.commit.KeyState;
+import dev.driftwood.store.commit.Piece;
+import dev.driftwood.store.commit.Turn;
 import dev.driftwood.store.object.InvalidNameException;
-import dev.driftwood.store.object.Metadata;
-import dev.driftwood.store.object.Mutation;
 import dev.driftwood.store.object.ObjectName;
-import dev.driftwood.store.object.PreparedWrite;
 import dev.driftwood.store.object.StoreException;
-import dev.driftwood.store.object.WriteId;
 import dev.driftwood.store.object.WriteResult;
 import dev.driftwood.store.shard.ObjectMachine;
 import java.lang.foreign.MemorySegment;
-import java.net.URLConnection;
 import java.nio.ByteBuffer;
 import java.time.Duration;
-import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Function;
 import java.util.function.Supplier;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** The store as a function sees it: it looks up, reads, lists and uploads, and changes no object. Names are checked, so the system's bucket is hidden. */
@@ -59,7 +48,7 @@ public final class StoreEffects {
 
     private static final int MAX_READS_IN_A_TURN = 8;
 
-private static final long LEAST_LEAD_BYTES = 512 << 10;
+    private static final long LEAST_LEAD_BYTES = 512 << 10;
     private static final long MOST_LEAD_BYTES = 3 << 20;
 
     private final ObjectCalls store;
@@ -81,22 +70,24 @@ private static final long LEAST_LEAD_BYTES = 512 << 10;
         }
     }
 
-
     /** Reads that wait for stalled disks all fall due at once, and a core must then finish its part in a few seconds. */
     public boolean hasRoomToWait(int cores) {
         return stalledReads.get() < MAX_STALLED_READS_PER_CORE * cores;
     }
 
-ReadBuffer bufferFor(Attempt attempt) {
- return new ReadBuffer(memory, attempt);
-}
+    ReadBuffer bufferFor(Attempt attempt) {
+        return new ReadBuffer(memory, attempt);
+    }
 
     StoredKey lookUp(String key) {
         return lookUp(key, name -> store.lookUp(name, patience(0)));
     }
 
     StoredKey lookUpInTurn(String key, Turn turn) {
-        return lookUp(key, name -> store.lookUpInTurn(name, turn, Deadline.after(turn.maxWait().plus(PATIENCE))));
+        return lookUp(
+                key,
+                name -> store.lookUpInTurn(
+                        name, turn, Deadline.after(turn.maxWait().plus(PATIENCE))));
     }
 
     void endTurn(String key, long holder) {
@@ -112,9 +103,10 @@ ReadBuffer bufferFor(Attempt attempt) {
         requireAvailable(name);
         KeyState state = watched(name, () -> call.apply(name));
         var found = StoredKey.newBuilder().setVersion(state.stamp().version()).setNextVersion(state.nextVersion());
-        state.current().ifPresent(object -> found.setExists(true)
-                .setSize(object.size())
-                .setModifiedMillis(object.modified().toEpochMilli()));
+        state.current()
+                .ifPresent(object -> found.setExists(true)
+                        .setSize(object.size())
+                        .setModifiedMillis(object.modified().toEpochMilli()));
         return found.build();
     }
 
@@ -127,7 +119,6 @@ ReadBuffer bufferFor(Attempt attempt) {
             return false;
         }
     }
-
 
     /** The answer to a write that no commit could apply. The function need not compute any further to find that out. */
     Optional<Answer> rejectWrite(String key) {
@@ -169,7 +160,6 @@ ReadBuffer bufferFor(Attempt attempt) {
         queueAtTheDisk(read, attempt);
         return fetch(read, attempt.journey().beganAtNanos(), scratch);
     }
-
 
     private Answer.Bytes fetch(Effect.Read read, long since, ReadBuffer scratch) throws SupersededException {
         if (store.isAHolderStalled(ObjectName.parse(read.key()))) {
@@ -286,9 +276,9 @@ ReadBuffer bufferFor(Attempt attempt) {
      * @return whether the bytes come from another node
      */
     boolean startPulling(Effect effect, AttemptTrace journey) {
-if (!(effect instanceof Effect.Read read)) {
-return false;
-}
+        if (!(effect instanceof Effect.Read read)) {
+            return false;
+        }
         ObjectName name = ObjectName.parse(read.key());
         if (store.hasHere(name, read.version(), read.offset())) {
             // A small object is here because opening it pulled it.
@@ -317,7 +307,8 @@ return false;
     /** Returns a ticket for the bytes, which are synced at the key's holders but are no part of any version. */
     ByteString upload(String key, ByteString bytes) {
         ObjectName name = ObjectName.parse(key);
-        return watched(name, () -> store.upload(name, bytes, patience(bytes.size()))).ticket();
+        return watched(name, () -> store.upload(name, bytes, patience(bytes.size())))
+                .ticket();
     }
 
     Answer.Bytes read(Part.Uploaded part, ReadBuffer scratch) throws SupersededException {
@@ -326,13 +317,6 @@ return false;
         store.readUploaded(new Piece.Uploaded(part.ticket(), part.size()), part.offset(), buffer, deadline);
         return new Answer.Bytes(MemorySegment.ofBuffer(buffer.flip()));
     }
-
-
-
-
-
-
-
 
     private static Deadline patience(long bytes) {
         return Deadline.after(PATIENCE.plusSeconds(bytes / SLOWEST_BYTES_A_SECOND));

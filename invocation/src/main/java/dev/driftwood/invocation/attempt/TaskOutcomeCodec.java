@@ -19,10 +19,12 @@ final class TaskOutcomeCodec {
                 .setEffects(end.usage().effects())
                 .addAllLooks(
                         end.usage().looks().stream().map(InputQuery::toString).toList())
-                .addAllFound(task.overlay().sightings()).setHasListed(task.hasListed()).setCapture(task.capture())
+                .addAllFound(task.overlay().sightings())
+                .setHasListed(task.hasListed())
+                .setCapture(task.capture())
                 .addAllTrace(task.journey().trace());
         switch (end.outcome()) {
-            case Outcome.Returned(var result,  var stdout, var _) ->
+            case Outcome.Returned(var result, var stdout, var _) ->
                 ending.setResult(result).setStdout(stdout);
             case Outcome.Failed(var code, var message, var _) ->
                 ending.setFault(Fault.newBuilder().setCode(code).setMessage(message));
@@ -35,7 +37,7 @@ final class TaskOutcomeCodec {
         Outcome outcome = ending.hasFault()
                 ? new Outcome.Failed(
                         ending.getFault().getCode(), ending.getFault().getMessage(), ending.getStderr())
-                : new Outcome.Returned(ending.getResult(),  ending.getStdout(), ending.getStderr());
+                : new Outcome.Returned(ending.getResult(), ending.getStdout(), ending.getStderr());
         return new Step.Finished(
                 outcome,
                 new ResourceUsage(

@@ -78,7 +78,9 @@ final class Turns {
 
     /** Its next run will queue for this key, unless the key is an input that it only has to read again. */
     void noteLost(String key, List<KeyCommit> commits) {
-        if (commits.stream().noneMatch(commit -> commit.key().equals(key) && commit.expected().isPresent())) {
+        if (commits.stream()
+                .noneMatch(
+                        commit -> commit.key().equals(key) && commit.expected().isPresent())) {
             return;
         }
         var contested = new TreeSet<>(List.of(key));
@@ -87,7 +89,8 @@ final class Turns {
                 .forEach(contested::add);
         state.clearContested()
                 .addAllContested(contested)
-                .setChecksEveryKey(commits.stream().anyMatch(commit -> commit.content().isEmpty()));
+                .setChecksEveryKey(
+                        commits.stream().anyMatch(commit -> commit.content().isEmpty()));
     }
 
     void endAll(StoreEffects store) {

@@ -64,7 +64,7 @@ public final class AttemptExecutor implements InvocationRecovery.Runner {
         this.sharing = sharing;
         this.attemptHeartbeats = attemptHeartbeats;
         this.announce = announce;
-        }
+    }
 
     public Optional<Flow> admit(Request request) {
         return admission.admit(request, sharing.covers(request)).join();
@@ -135,7 +135,11 @@ public final class AttemptExecutor implements InvocationRecovery.Runner {
     }
 
     private PrefixSharing.Runner runner(LocalAttempt visit, LoadedFunction function) {
-        return new PrefixSharing.Runner(function, visit.lodger(), guest -> handler.turn(visit.attempt(), guest), () -> handler.start(visit.attempt(), function, visit.lodger()));
+        return new PrefixSharing.Runner(
+                function,
+                visit.lodger(),
+                guest -> handler.turn(visit.attempt(), guest),
+                () -> handler.start(visit.attempt(), function, visit.lodger()));
     }
 
     /** Takes over an attempt from another node, unless there is no room for it. */
@@ -191,7 +195,11 @@ public final class AttemptExecutor implements InvocationRecovery.Runner {
                 LoadedModule module = modules.load(attempt.request().getCode());
                 module.fallbackReason().ifPresent(attempt::runsOnFallbackEngine);
                 LoadedFunction function = module.function();
-                handler.run(attempt, lodger.park(first.of(function), function), () -> lodger.park(handler.start(attempt, function, lodger), function)).ifPresent(announce);
+                handler.run(
+                                attempt,
+                                lodger.park(first.of(function), function),
+                                () -> lodger.park(handler.start(attempt, function, lodger), function))
+                        .ifPresent(announce);
             } catch (StoreException | RejectedExecutionException e) {
                 log.info("An attempt could not start: {}", e.getMessage());
             } catch (InterruptedException _) {

@@ -5,9 +5,7 @@ import dev.driftwood.base.load.Flow;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
@@ -36,10 +34,6 @@ public final class BacklogLimiter {
 
     /** One core has the time for so many, even if each uses all the CPU time that a function may. */
     private static final int CALLS_THAT_ALWAYS_FIT = 2;
-
-
-
-
 
     private static final Duration CONGESTED_LAG = Duration.ofMillis(10);
     private static final int STEEPNESS = 4;
@@ -92,12 +86,10 @@ public final class BacklogLimiter {
         sampledAt = nanoTime.getAsLong() - LAG_HALF_LIFE.toNanos();
     }
 
-
     /** Whether the flow has more unfinished than would surely end in time, whatever they turn out to cost. */
     synchronized boolean isInBurst(Flow flow) {
         return backlogOf(flow, nanoTime.getAsLong()).admittedAt.size() > CALLS_THAT_ALWAYS_FIT;
     }
-
 
     /** If this returns true, the send is counted until {@link #remove}. */
     synchronized boolean tryAdd(Flow flow, SendId send, Duration usualCpu) {

@@ -57,8 +57,6 @@ public final class LocalHomes {
         recoveries = current;
     }
 
-
-
     private Numbers hear(Numbers report) {
         Numbers.Builder over = Numbers.newBuilder();
         for (WireNumber number : report.getNumbersList()) {

@@ -1,7 +1,6 @@
 package dev.driftwood.invocation.host;
 
 import java.time.Duration;
-import java.util.OptionalLong;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.LongSupplier;
 
@@ -39,11 +38,9 @@ public final class SlowStart {
         }
     }
 
-
     public void skip() {
         beginsAt = nanoTime.getAsLong() - TIME_TO_WARM.toNanos();
     }
-
 
     /** Whether this node is still too slow for its own forecasts. That lasts longer than the limit does. */
     public boolean isCold() {

@@ -32,7 +32,6 @@ final class InputFingerprints {
         code = reading.toByteString();
     }
 
-
     /** @param looks as {@link InputQuery#toString} writes them, in any order */
     ByteString of(Collection<String> looks) {
         List<ByteString> pairs = new ArrayList<>();
@@ -43,9 +42,9 @@ final class InputFingerprints {
     /** Each part is preceded by its length, so that no two lists of answers have the same bytes. */
     private ByteString framedAnswer(String look) {
         // No two sends have the same seed, which is all that a look at randomness needs to show here.
-var inputs = new Inputs(request.getArguments(), request.getSeed(), Instant.ofEpochMilli(request.getTimeMillis()));
-ByteString answer =
-                InputQuery.parse(look).answerFor(inputs).orElse(null);
+        var inputs =
+                new Inputs(request.getArguments(), request.getSeed(), Instant.ofEpochMilli(request.getTimeMillis()));
+        ByteString answer = InputQuery.parse(look).answerFor(inputs).orElse(null);
         ByteString head =
                 ByteString.copyFromUtf8(look.length() + " " + look + (answer == null ? -1 : answer.size()) + " ");
         return answer == null ? head : head.concat(answer);

@@ -1,6 +1,5 @@
 package dev.driftwood.invocation.reuse;
 
-import dev.driftwood.continuation.wire.Sighting;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.protobuf.ByteString;
@@ -15,11 +14,10 @@ import dev.driftwood.continuation.Outcome;
 import dev.driftwood.continuation.ResourceUsage;
 import dev.driftwood.continuation.RunSupervisor;
 import dev.driftwood.continuation.Step;
+import dev.driftwood.continuation.wire.Sighting;
 import dev.driftwood.invocation.attempt.Attempt;
-import dev.driftwood.invocation.attempt.CapturedOutputs;
 import dev.driftwood.invocation.attempt.SharedRunListener;
 import dev.driftwood.invocation.attempt.StoreEffects;
-import dev.driftwood.invocation.function.Functions;
 import dev.driftwood.invocation.reuse.PrefixTable.Entry;
 import dev.driftwood.invocation.reuse.PrefixTable.Known;
 import dev.driftwood.invocation.reuse.PrefixTable.Running;
@@ -59,16 +57,20 @@ public final class PrefixSharing implements SharedRunListener {
     private static final Rpc<Prefix, Empty> DELIVER =
             Rpc.of("reuse.deliver", TrafficClass.CONTINUATION, Prefix.parser(), Empty.parser());
     private static final int MAX_STATE_BYTES = 768 << 10;
-private static final int MAX_LOOK_UPS = 32;
+    private static final int MAX_LOOK_UPS = 32;
 
     /** Taking a prefix costs a restore, and waiting for it. */
     private static final Duration LEAST_CPU_WORTH_SHARING = Duration.ofMillis(5);
 
     /**
- * @param turn runs guest code for the attempt on a worker, until its next effect
- * @param afresh does so from the function's beginning
- */
-    public record Runner(LoadedFunction function, RunSupervisor supervisor, Function<Supplier<Step>, Step> turn, Supplier<Step> afresh) {}
+     * @param turn runs guest code for the attempt on a worker, until its next effect
+     * @param afresh does so from the function's beginning
+     */
+    public record Runner(
+            LoadedFunction function,
+            RunSupervisor supervisor,
+            Function<Supplier<Step>, Step> turn,
+            Supplier<Step> afresh) {}
 
     private final boolean isOn;
     private final PrefixTable table;
@@ -139,7 +141,9 @@ private static final int MAX_LOOK_UPS = 32;
             if (leads) {
                 attempt.lead(search.prints.of(search.looks), search.looks);
             }
-            return base.isPresent() ? resume(attempt, base.get(), runner) : search.learn(runner.afresh().get());
+            return base.isPresent()
+                    ? resume(attempt, base.get(), runner)
+                    : search.learn(runner.afresh().get());
         }
     }
 
@@ -168,8 +172,12 @@ private static final int MAX_LOOK_UPS = 32;
     public void prefixEnded(Attempt leader, Prefix.Builder prefix, Step step) {
         ResourceUsage usage = usageAt(step);
         List<String> looks = usage.looks().stream().map(InputQuery::toString).toList();
-        // A run that listed, saw a key change, or looked up more than is worth repeating, has answers that nobody would check.
-        boolean isWorthSharing = !leader.hasListed() && prefix.getFoundCount() <= MAX_LOOK_UPS && prefix.getFoundList().stream().noneMatch(Sighting::hasLatest)&& usage.cpu().toNanos() - prefix.getCpuNanos() >= LEAST_CPU_WORTH_SHARING.toNanos()
+        // A run that listed, saw a key change, or looked up more than is worth repeating, has answers that nobody would
+        // check.
+        boolean isWorthSharing = !leader.hasListed()
+                && prefix.getFoundCount() <= MAX_LOOK_UPS
+                && prefix.getFoundList().stream().noneMatch(Sighting::hasLatest)
+                && usage.cpu().toNanos() - prefix.getCpuNanos() >= LEAST_CPU_WORTH_SHARING.toNanos()
                 && !usage.looks().contains(InputQuery.ENTROPY);
         prefix.clearLooks()
                 .addAllLooks(looks)
@@ -188,7 +196,6 @@ private static final int MAX_LOOK_UPS = 32;
         }
         deliver(leader, prefix.build());
     }
-
 
     /** It restores on a worker, so the thousands who may have waited pass through the same few sandboxes. */
     private Step resume(Attempt attempt, Prefix prefix, Runner runner) {

@@ -1,32 +1,33 @@
 package dev.driftwood.invocation.attempt;
 
+import static dev.driftwood.continuation.RunSupervisor.HEAP_WEIGHT;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import com.google.protobuf.ByteString;
 import dev.driftwood.base.Budget;
 import dev.driftwood.continuation.Answer;
+import dev.driftwood.continuation.Condition;
 import dev.driftwood.continuation.Effect;
 import dev.driftwood.continuation.Outcome;
 import dev.driftwood.continuation.RunSupervisor;
-import dev.driftwood.invocation.function.Grants;
-import dev.driftwood.invocation.placement.AttemptTrace;
-import dev.driftwood.invocation.wire.Request;
-import dev.driftwood.store.commit.KeyState;
-import dev.driftwood.store.commit.Piece;
-import dev.driftwood.store.commit.Stamp;
-import java.util.ArrayList;
-import java.util.List;
-import java.util.Optional;
-import static dev.driftwood.continuation.RunSupervisor.HEAP_WEIGHT;
-import static org.assertj.core.api.Assertions.assertThat;
-import dev.driftwood.continuation.Condition;
 import dev.driftwood.invocation.LookUps;
 import dev.driftwood.invocation.Reserving;
+import dev.driftwood.invocation.function.Grants;
 import dev.driftwood.invocation.memory.GuestMemoryLease;
 import dev.driftwood.invocation.memory.GuestMemoryPool;
 import dev.driftwood.invocation.memory.SpillFolder;
+import dev.driftwood.invocation.placement.AttemptTrace;
 import dev.driftwood.invocation.placement.FunctionProfiles;
+import dev.driftwood.invocation.wire.Request;
 import dev.driftwood.store.ObjectCalls;
+import dev.driftwood.store.commit.KeyState;
+import dev.driftwood.store.commit.Piece;
+import dev.driftwood.store.commit.Stamp;
 import java.lang.reflect.Proxy;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -45,7 +46,8 @@ class OverlaidEffectsTest {
                         }
                         asked.add(method.getName() + " " + arguments[0]);
                         return method.getName().equals("upload")
-                                ? new Piece.Uploaded(ByteString.copyFromUtf8("ticket"), ((ByteString) arguments[1]).size())
+                                ? new Piece.Uploaded(
+                                        ByteString.copyFromUtf8("ticket"), ((ByteString) arguments[1]).size())
                                 : new KeyState(Optional.empty(), new Stamp(0, false), 1);
                     }),
             LookUps.breakerOfOneHealthyShard(),
@@ -128,6 +130,7 @@ class OverlaidEffectsTest {
     }
 
     private static Effect.Write put(String key, int bytes) {
-        return new Effect.Write(key, ByteString.copyFrom(new byte[bytes]), new Condition.Always(), Optional.empty(), true, false);
+        return new Effect.Write(
+                key, ByteString.copyFrom(new byte[bytes]), new Condition.Always(), Optional.empty(), true, false);
     }
 }

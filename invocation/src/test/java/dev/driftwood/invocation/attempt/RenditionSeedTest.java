@@ -1,9 +1,10 @@
 package dev.driftwood.invocation.attempt;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import dev.driftwood.continuation.Seed;
 import dev.driftwood.invocation.wire.Request;
 import dev.driftwood.net.transport.ClusterSecret;
-import static org.assertj.core.api.Assertions.assertThat;
 import org.junit.jupiter.api.Test;
 
 class RenditionSeedTest {

@@ -1,7 +1,5 @@
 package dev.driftwood.invocation.attempt;
 
-import dev.driftwood.continuation.wire.StoredKey;
-import dev.driftwood.continuation.wire.Sighting;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.fail;
 
@@ -14,6 +12,8 @@ import dev.driftwood.continuation.Outcome;
 import dev.driftwood.continuation.ResourceUsage;
 import dev.driftwood.continuation.RunSupervisor;
 import dev.driftwood.continuation.Step;
+import dev.driftwood.continuation.wire.Sighting;
+import dev.driftwood.continuation.wire.StoredKey;
 import dev.driftwood.invocation.LoneTransport;
 import dev.driftwood.invocation.LookUps;
 import dev.driftwood.invocation.Reserving;
@@ -22,15 +22,12 @@ import dev.driftwood.invocation.placement.AttemptTrace;
 import dev.driftwood.invocation.placement.FunctionProfiles;
 import dev.driftwood.invocation.reuse.PrefixSharing;
 import dev.driftwood.invocation.wire.Code;
-import dev.driftwood.invocation.wire.Intent;
-import dev.driftwood.invocation.wire.Observation;
 import dev.driftwood.invocation.wire.Verdict;
 import dev.driftwood.net.transport.Transport;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.lang.foreign.MemorySegment;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
@@ -40,8 +37,6 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** No guest code runs here. A test says what the leader came to, and sees who takes that over. */
 @Timeout(60)
@@ -128,7 +123,9 @@ class SharedPrefixTest {
 
         Attempt follower = attempt();
         assertThat(follows(follower)).isTrue();
-        assertThat(follower.overlay().sightings()).hasSize(1).isEqualTo(leader.overlay().sightings());
+        assertThat(follower.overlay().sightings())
+                .hasSize(1)
+                .isEqualTo(leader.overlay().sightings());
     }
 
     /** The store finds nothing, so a run that found the object is stale whenever its look-up is repeated. */
@@ -225,8 +222,15 @@ class SharedPrefixTest {
     }
 
     private static void open(Attempt attempt, long version) {
-        var found = StoredKey.newBuilder().setVersion(version).setExists(version > 0).setNextVersion(version + 1);
-        attempt.overlay().join(List.of(Sighting.newBuilder().setKey("test/source").setFirst(found).build()));
+        var found = StoredKey.newBuilder()
+                .setVersion(version)
+                .setExists(version > 0)
+                .setNextVersion(version + 1);
+        attempt.overlay()
+                .join(List.of(Sighting.newBuilder()
+                        .setKey("test/source")
+                        .setFirst(found)
+                        .build()));
     }
 
     private static Step finished(InputQuery... looks) {
@@ -256,7 +260,8 @@ class SharedPrefixTest {
     /** An attempt that runs for itself comes to an effect, and one that takes a prefix over has finished. */
     private boolean follows(Attempt attempt) throws InterruptedException {
         var opens = new Step.Yielded(new Effect.Open("test/source"), new Reserving(RunSupervisor.UNBOUNDED, 0));
-        var runner = new PrefixSharing.Runner(Reserving.NEVER_RESTORED, RunSupervisor.UNBOUNDED, _ -> opens, () -> opens);
+        var runner =
+                new PrefixSharing.Runner(Reserving.NEVER_RESTORED, RunSupervisor.UNBOUNDED, _ -> opens, () -> opens);
         return sharing.start(attempt, true, runner) instanceof Step.Finished;
     }
 

@@ -1,7 +1,5 @@
 package dev.driftwood.invocation.host;
 
-import dev.driftwood.invocation.wire.PackedTurns;
-import dev.driftwood.invocation.wire.Luggage;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.driftwood.base.Budget;
@@ -18,7 +16,8 @@ import dev.driftwood.invocation.placement.AttemptTrace;
 import dev.driftwood.invocation.placement.FunctionProfiles;
 import dev.driftwood.invocation.placement.LegForecast;
 import dev.driftwood.invocation.wire.Code;
-import dev.driftwood.invocation.wire.Intent;
+import dev.driftwood.invocation.wire.Luggage;
+import dev.driftwood.invocation.wire.PackedTurns;
 import dev.driftwood.invocation.wire.Request;
 import dev.driftwood.invocation.wire.Verdict;
 import dev.driftwood.net.transport.Transport;
@@ -182,10 +181,15 @@ class WorkerPoolTest {
     @Test
     void anAttemptThatRivalsQueueBehindGoesBeforeOtherWork() throws InterruptedException {
         Attempt other = attempt(Duration.ofSeconds(5));
-        Luggage luggage = attempt(Duration.ofSeconds(5)).pack().toBuilder()
+        Luggage luggage = Luggage.newBuilder()
                 .setTurns(PackedTurns.newBuilder().addHeld("box/log"))
                 .build();
-        Attempt holder = Attempt.unpack(luggage, 1, new AttemptTrace.Stop("s0", new FunctionProfiles()));
+        var profiles = new FunctionProfiles();
+        Attempt holder = Attempt.unpack(luggage, 1, new AttemptTrace.Stop("s0", profiles));
+        profiles.learn(
+                holder.journey().code(),
+                holder.journey().leg(),
+                new LegForecast(0, Duration.ofSeconds(5).toNanos()));
 
         assertThat(firstToRun(other, holder)).isSameAs(holder);
     }
@@ -281,12 +285,8 @@ class WorkerPoolTest {
     }
 
     private static Attempt attempt(Duration expected) {
-        return attempt(Verdict.getDefaultInstance(), expected);
-    }
-
-    private static Attempt attempt(Verdict granted, Duration expected) {
         var functionProfiles = new FunctionProfiles();
-        Attempt attempt = Attempt.begin(granted, new AttemptTrace.Stop("node", functionProfiles));
+        Attempt attempt = Attempt.begin(Verdict.getDefaultInstance(), new AttemptTrace.Stop("node", functionProfiles));
         functionProfiles.learn(
                 attempt.journey().code(), attempt.journey().leg(), new LegForecast(0, expected.toNanos()));
         return attempt;

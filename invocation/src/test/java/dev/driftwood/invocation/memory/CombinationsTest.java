@@ -1,7 +1,5 @@
 package dev.driftwood.invocation.memory;
 
-import dev.driftwood.continuation.Seed;
-import dev.driftwood.continuation.local.LocalTransaction;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.driftwood.base.Budget;
@@ -15,10 +13,12 @@ import dev.driftwood.continuation.Inputs;
 import dev.driftwood.continuation.InvalidContinuationException;
 import dev.driftwood.continuation.Limits;
 import dev.driftwood.continuation.Outcome;
+import dev.driftwood.continuation.Seed;
 import dev.driftwood.continuation.SelfCheck;
 import dev.driftwood.continuation.Step;
 import dev.driftwood.continuation.local.LocalObjects;
 import dev.driftwood.continuation.local.LocalRunner;
+import dev.driftwood.continuation.local.LocalTransaction;
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
 import java.nio.file.Path;

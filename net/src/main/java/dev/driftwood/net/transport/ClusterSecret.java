@@ -24,7 +24,8 @@ public final class ClusterSecret {
 
     /** 32 secret bytes that follow from the input. Those of one purpose say nothing about another's, or about a handshake. */
     public ByteString derive(String purpose, ByteString input) {
-        return ByteString.copyFrom(sign(ByteString.copyFromUtf8("\0" + purpose + "\0").concat(input)));
+        return ByteString.copyFrom(
+                sign(ByteString.copyFromUtf8("\0" + purpose + "\0").concat(input)));
     }
 
     byte[] sign(ByteString message) {
