@@ -5,13 +5,15 @@ import dev.driftwood.replication.liveness.ShardCircuitBreaker;
 import dev.driftwood.replication.map.KeyHash;
 import dev.driftwood.replication.map.ShardId;
 import dev.driftwood.store.ObjectCalls;
+import dev.driftwood.store.commit.KeyState;
+import dev.driftwood.store.commit.Stamp;
 import java.lang.reflect.Proxy;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
 
-/** A store that has no objects, and may only be asked to open them. */
+/** A store that has no objects, and may only be asked to look them up. */
 public final class LookUps {
     private LookUps() {}
 
@@ -43,11 +45,13 @@ public final class LookUps {
     public static ObjectCalls thatFirst(Consumer<Deadline> wait) {
         Class<?>[] calls = {ObjectCalls.class};
         return (ObjectCalls) Proxy.newProxyInstance(LookUps.class.getClassLoader(), calls, (_, method, arguments) -> {
-            if (!method.getName().equals("open")) {
+            if (!List.of("open", "lookUp").contains(method.getName())) {
                 throw new AssertionError("nothing should " + method.getName());
             }
             wait.accept((Deadline) arguments[1]);
-            return Optional.empty();
+            return method.getName().equals("open")
+                    ? Optional.empty()
+                    : new KeyState(Optional.empty(), new Stamp(0, false), 1);
         });
     }
 }

@@ -7,12 +7,8 @@ import dev.driftwood.replication.map.KeyHash;
 final class ShardUnavailable extends RuntimeException {
     private final Blocked blocked;
 
-    ShardUnavailable(String name, KeyHash key, boolean isWrite) {
-        this(Blocked.newBuilder()
-                .setName(name)
-                .setKeyHash(key.value())
-                .setIsWrite(isWrite)
-                .build());
+    ShardUnavailable(String name, KeyHash key) {
+        this(Blocked.newBuilder().setName(name).setKeyHash(key.value()).build());
     }
 
     ShardUnavailable(Blocked blocked) {

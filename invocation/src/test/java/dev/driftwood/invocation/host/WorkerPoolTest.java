@@ -16,7 +16,8 @@ import dev.driftwood.invocation.placement.AttemptTrace;
 import dev.driftwood.invocation.placement.FunctionProfiles;
 import dev.driftwood.invocation.placement.LegForecast;
 import dev.driftwood.invocation.wire.Code;
-import dev.driftwood.invocation.wire.Intent;
+import dev.driftwood.invocation.wire.Luggage;
+import dev.driftwood.invocation.wire.PackedTurns;
 import dev.driftwood.invocation.wire.Request;
 import dev.driftwood.invocation.wire.Verdict;
 import dev.driftwood.net.transport.Transport;
@@ -178,13 +179,19 @@ class WorkerPoolTest {
     }
 
     @Test
-    void aRetryOfWhatHasWrittenGoesBeforeNewWork() throws InterruptedException {
-        var granted = Verdict.newBuilder().addIntents(Intent.getDefaultInstance());
-        granted.getEntryBuilder().setAttempts(2);
-        Attempt newWork = attempt(Duration.ofSeconds(5));
-        Attempt retry = attempt(granted.build(), Duration.ofSeconds(5));
+    void anAttemptThatRivalsQueueBehindGoesBeforeOtherWork() throws InterruptedException {
+        Attempt other = attempt(Duration.ofSeconds(5));
+        Luggage luggage = Luggage.newBuilder()
+                .setTurns(PackedTurns.newBuilder().addHeld("box/log"))
+                .build();
+        var profiles = new FunctionProfiles();
+        Attempt holder = Attempt.unpack(luggage, 1, new AttemptTrace.Stop("s0", profiles));
+        profiles.learn(
+                holder.journey().code(),
+                holder.journey().leg(),
+                new LegForecast(0, Duration.ofSeconds(5).toNanos()));
 
-        assertThat(firstToRun(newWork, retry)).isSameAs(retry);
+        assertThat(firstToRun(other, holder)).isSameAs(holder);
     }
 
     private Attempt firstToRun(Attempt... inOrderOfArrival) throws InterruptedException {
@@ -278,12 +285,8 @@ class WorkerPoolTest {
     }
 
     private static Attempt attempt(Duration expected) {
-        return attempt(Verdict.getDefaultInstance(), expected);
-    }
-
-    private static Attempt attempt(Verdict granted, Duration expected) {
         var functionProfiles = new FunctionProfiles();
-        Attempt attempt = Attempt.begin(granted, new AttemptTrace.Stop("node", functionProfiles));
+        Attempt attempt = Attempt.begin(Verdict.getDefaultInstance(), new AttemptTrace.Stop("node", functionProfiles));
         functionProfiles.learn(
                 attempt.journey().code(), attempt.journey().leg(), new LegForecast(0, expected.toNanos()));
         return attempt;

@@ -13,10 +13,12 @@ import dev.driftwood.continuation.Inputs;
 import dev.driftwood.continuation.InvalidContinuationException;
 import dev.driftwood.continuation.Limits;
 import dev.driftwood.continuation.Outcome;
+import dev.driftwood.continuation.Seed;
 import dev.driftwood.continuation.SelfCheck;
 import dev.driftwood.continuation.Step;
 import dev.driftwood.continuation.local.LocalObjects;
 import dev.driftwood.continuation.local.LocalRunner;
+import dev.driftwood.continuation.local.LocalTransaction;
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
 import java.nio.file.Path;
@@ -49,7 +51,6 @@ class CombinationsTest {
         MOVE,
         MOVE_FROM_DISK,
         FORK,
-        DRY_RUN,
         HEDGE,
         SHARE
     }
@@ -90,14 +91,14 @@ class CombinationsTest {
     private final class Handler {
         private final Random random;
         private final Inputs inputs;
-        private final LocalObjects objects;
+        private final LocalTransaction objects;
         private final List<Effect> history;
         private final boolean mayBeCopied;
 
         Handler(Random random, Inputs inputs, LocalObjects objects, List<Effect> history, boolean mayBeCopied) {
             this.random = random;
             this.inputs = inputs;
-            this.objects = objects;
+            this.objects = new LocalTransaction(objects);
             this.history = history;
             this.mayBeCopied = mayBeCopied;
         }
@@ -120,10 +121,6 @@ class CombinationsTest {
 
         private Step.Yielded disturb(Step.Yielded paused) {
             boolean isOnDisk = maybeSpill(paused);
-            if (mayBeCopied && paused.effect() instanceof Effect.Mutation && !hasWritten()) {
-                seen.add(Event.DRY_RUN);
-                assertThat(aside().handle(copy(paused)).outcome()).isInstanceOf(Outcome.Succeeded.class);
-            }
             if (mayBeCopied && !hasWritten() && random.nextInt(100) == 0) {
                 seen.add(Event.HEDGE);
                 assertThat(aside().run(inputs).outcome()).isInstanceOf(Outcome.Succeeded.class);
@@ -200,7 +197,7 @@ class CombinationsTest {
     }
 
     private static Inputs inputs(int seed, int late) {
-        return new Inputs(CHECK.arguments(seed, late, "b/log", "b/copy"), late, Instant.EPOCH, true);
+        return new Inputs(CHECK.arguments(seed, late, "b/log", "b/copy"), Seed.predictable(late), Instant.EPOCH, true);
     }
 
     private static LocalObjects objects() {
