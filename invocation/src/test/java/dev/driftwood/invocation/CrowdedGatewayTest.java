@@ -1,5 +1,8 @@
 package dev.driftwood.invocation;
 
+import dev.driftwood.base.MonotonicClock;
+import dev.driftwood.invocation.host.ResendThrottle;
+import dev.driftwood.replication.liveness.ShardCircuitBreaker;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.driftwood.base.Budget;

@@ -1,5 +1,44 @@
 package dev.driftwood.invocation;
 
+import static org.assertj.core.api.Assertions.assertThat;
+import dev.driftwood.replication.wire.Applied;
+import java.util.concurrent.atomic.AtomicInteger;
+import com.google.protobuf.ByteString;
+import dev.driftwood.store.commit.Commits;
+import dev.driftwood.store.commit.Committer;
+import java.util.function.Consumer;
+import dev.driftwood.base.Deadline;
+import java.time.Duration;
+import java.util.function.Function;
+import dev.driftwood.replication.GroupCalls;
+import dev.driftwood.replication.map.GroupRecipient;
+import dev.driftwood.invocation.home.HomeClient;
+import java.time.Instant;
+import java.util.function.IntConsumer;
+import dev.driftwood.invocation.home.InvocationRecovery;
+import dev.driftwood.replication.map.KeyHash;
+import dev.driftwood.invocation.home.LedgerTable;
+import java.util.LinkedHashMap;
+import java.util.List;
+import dev.driftwood.store.wire.Locate;
+import dev.driftwood.store.wire.Located;
+import dev.driftwood.replication.MachineId;
+import java.util.Map;
+import dev.driftwood.replication.NotApplied;
+import dev.driftwood.store.object.ObjectName;
+import java.lang.reflect.Proxy;
+import dev.driftwood.store.wire.Query;
+import dev.driftwood.invocation.home.RecordRetention;
+import dev.driftwood.invocation.home.RoundRecovery;
+import dev.driftwood.invocation.home.RoundStates;
+import dev.driftwood.store.commit.RowResolver;
+import dev.driftwood.replication.map.ShardId;
+import dev.driftwood.store.commit.ShardPort;
+import dev.driftwood.invocation.trigger.SimulatedShards;
+import dev.driftwood.invocation.home.v37.V37Closing;
+import dev.driftwood.invocation.wire.Verdict;
+import dev.driftwood.store.wire.Version;
+import dev.driftwood.base.VirtualClock;
 import dev.driftwood.invocation.trigger.SimulatedShards.Shard;
 
 /** The real homes and the real store, on tables in memory and on one thread. Every command is applied at once. */
@@ -70,7 +109,8 @@ public final class MemoryCluster implements GroupCalls, ShardPort {
 
     @Override
     public ByteString propose(GroupRecipient to, MachineId machine, ByteString command, Deadline deadline) {
-        var parsed = LedgerTable.parse(dev.driftwood.invocation.wire.Command.parser(), command);
+ assertThat(command.size()).isLessThanOrEqualTo(MAX_COMMAND_BYTES);
+ var parsed = LedgerTable.parse(dev.driftwood.invocation.wire.Command.parser(), command);
         countEntry();
         return shards.of(to).apply(SimulatedShards.HOMES, parsed, Verdict.parser()).toByteString();
     }

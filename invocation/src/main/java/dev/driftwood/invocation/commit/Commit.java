@@ -1,5 +1,8 @@
 package dev.driftwood.invocation.commit;
 
+import dev.driftwood.store.commit.ChangeSet;
+import dev.driftwood.store.commit.CommitResult;
+import dev.driftwood.store.commit.PreparedChanges;
 import dev.driftwood.base.MonotonicClock;
 import dev.driftwood.invocation.wire.AppliedWrite;
 import com.google.protobuf.ByteString;

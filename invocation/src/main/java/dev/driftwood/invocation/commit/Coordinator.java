@@ -1,5 +1,7 @@
 package dev.driftwood.invocation.commit;
 
+import dev.driftwood.store.commit.ChangeSet;
+import dev.driftwood.store.commit.PreparedChanges;
 import dev.driftwood.base.MonotonicClock;
 import dev.driftwood.invocation.wire.Blocked;
 import dev.driftwood.store.commit.Change;

@@ -1,5 +1,7 @@
 package dev.driftwood.invocation.home;
 
+import dev.driftwood.store.shard.LocalChanges;
+import dev.driftwood.store.commit.RoundHomes;
 import dev.driftwood.invocation.wire.AppliedWrite;
 import dev.driftwood.replication.ApplyContext;
 import dev.driftwood.invocation.wire.Command;

@@ -1,5 +1,6 @@
 package dev.driftwood.invocation.home;
 
+import dev.driftwood.store.commit.RoundHomes;
 import dev.driftwood.invocation.wire.CommitRound;
 import dev.driftwood.store.object.ObjectName;
 import dev.driftwood.store.commit.Round;

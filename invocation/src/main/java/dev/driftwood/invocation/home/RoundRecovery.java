@@ -1,5 +1,6 @@
 package dev.driftwood.invocation.home;
 
+import dev.driftwood.store.commit.Commits;
 import dev.driftwood.base.MonotonicClock;
 import dev.driftwood.invocation.wire.Command;
 import dev.driftwood.invocation.wire.CommitRound;

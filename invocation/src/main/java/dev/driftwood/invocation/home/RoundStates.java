@@ -1,5 +1,6 @@
 package dev.driftwood.invocation.home;
 
+import dev.driftwood.store.commit.RoundHomes;
 import dev.driftwood.base.Deadline;
 import dev.driftwood.store.commit.Round;
 import dev.driftwood.replication.liveness.ShardCircuitBreaker;

@@ -1,10 +1,54 @@
 package dev.driftwood.invocation.commit;
 
+import java.util.Collections;
+import dev.driftwood.invocation.function.Functions;
+import dev.driftwood.store.shard.ObjectMachine;
+import dev.driftwood.invocation.wire.TracedHop;
+import dev.driftwood.invocation.wire.AppliedWrite;
+import java.util.ArrayList;
+import dev.driftwood.store.commit.Change;
+import dev.driftwood.store.commit.ChangeSet;
+import java.util.function.Consumer;
+import dev.driftwood.store.wire.Cramped;
+import org.junit.jupiter.params.provider.CsvSource;
+import java.time.Duration;
+import dev.driftwood.store.commit.Edit;
+import dev.driftwood.invocation.wire.Ending;
+import dev.driftwood.invocation.wire.Entry;
+import dev.driftwood.invocation.wire.Fault;
+import dev.driftwood.invocation.home.HomeUnreachable;
+import dev.driftwood.invocation.InlineEncoder;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+import dev.driftwood.invocation.home.InvocationDeadline;
+import dev.driftwood.invocation.home.InvocationIds;
+import dev.driftwood.invocation.home.InvocationNumber;
+import dev.driftwood.invocation.home.InvocationRecovery;
+import dev.driftwood.replication.map.KeyHash;
+import java.util.List;
+import dev.driftwood.invocation.LookUps;
+import java.util.Map;
+import dev.driftwood.invocation.MemoryCluster;
+import dev.driftwood.store.object.Metadata;
+import org.jspecify.annotations.Nullable;
+import dev.driftwood.store.ObjectCalls;
+import dev.driftwood.store.object.ObjectName;
+import java.util.Objects;
+import java.util.Optional;
+import org.junit.jupiter.params.ParameterizedTest;
+import dev.driftwood.invocation.home.PendingSubmission;
+import java.lang.reflect.Proxy;
+import dev.driftwood.invocation.wire.Request;
+import dev.driftwood.invocation.trigger.SimulatedShards;
+import java.util.SplittableRandom;
+import dev.driftwood.store.object.StoreException;
+import org.junit.jupiter.api.Test;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 /** The real coordinator, ledger, recovery and store on 64 shards, with one thing going wrong at a chosen entry. */
 class CoordinatorTest {
     private static final List<String> KEYS = List.of("box/a", "box/b", "box/c", "box/d");
     private static final String ROUTED = InvocationIds.routed("id", KEYS.getFirst());
-    private static final Ending DONE = Ending.newBuilder().setResult("done").build();
 
     private static final class Killed extends Error {}
 
@@ -12,6 +56,8 @@ class CoordinatorTest {
     private MemoryCluster cluster = new MemoryCluster(shards);
     private final SplittableRandom nonces = new SplittableRandom(1);
     private Runnable whileWaitingItsTurn = () -> {};
+    private Ending ending = Ending.newBuilder().setResult("done").build();
+    private int largestClaimBytes;
     private int retries;
 
     @ParameterizedTest
@@ -195,6 +241,26 @@ class CoordinatorTest {
         assertThat(entryOf("within").getWritesList()).hasSize(768).allMatch(write -> write.getVersion() == 1);
     }
 
+    @ParameterizedTest
+    @CsvSource({"true, 0", "true, 1", "false, 1", "true, 4"})
+    void theLargestEndingIsCommittedBesideTheLargestInlineWriteButNotSentWithAClaim(boolean isRouted, int keys) throws Exception {
+        String id = isRouted ? ROUTED : "id";
+        // A byte that is not UTF-8 is decoded to this, which takes three.
+        String wide = "\uFFFD";
+        TracedHop hop = TracedHop.newBuilder().setEffect("read").setKey("box/" + wide.repeat(341)).setNode("n".repeat(63)).setPlacement("local").build();
+        ending = Ending.newBuilder()
+                .setResult(wide.repeat(Functions.MAX_RESULT_BYTES))
+                .setLog(wide.repeat(8 << 10))
+                .addAllTrace(Collections.nCopies(128, hop))
+                .build();
+
+        Decision decision = new Run(id).commit(KEYS.stream().limit(keys).map(key -> InlineEncoder.append(key, "x".repeat(ObjectMachine.MAX_INLINE_BYTES))).toList());
+
+        assertThat(decision).isEqualTo(new Decision.Ended(Optional.of(entryOf(id))));
+        assertThat(entryOf(id).getEnding()).isEqualTo(ending);
+        assertThat(largestClaimBytes).isLessThan(2 * ObjectMachine.MAX_INLINE_BYTES);
+    }
+
     /** One attempt, which has started before its send is accepted. */
     private final class Run implements Participant {
         private final PendingSubmission send;
@@ -227,12 +293,15 @@ class CoordinatorTest {
                     });
             return new Coordinator(
                             cluster.homes,
-                            (_, first) -> Optional.of(send.claim(first)),
+                            (_, first) -> {
+        largestClaimBytes = Math.max(largestClaimBytes, first.getSerializedSize());
+        return Optional.of(send.claim(first));
+    },
                             store,
                             LookUps.breakerOfOneHealthyShard(),
                             cluster.clock,
                             nonces::nextLong)
-                    .commit(this, DONE, new ChangeSet(changes, Map.of(), List.of(), 0));
+                    .commit(this, ending, new ChangeSet(changes, Map.of(), List.of(), 0));
         }
 
         @Override

@@ -1,5 +1,7 @@
 package dev.driftwood.invocation.home;
 
+import dev.driftwood.replication.ApplyContext;
+import dev.driftwood.replication.CommittedMembers;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.driftwood.invocation.wire.Command;

@@ -1,5 +1,13 @@
 package dev.driftwood.invocation.home;
 
+import dev.driftwood.invocation.InlineEncoder;
+import dev.driftwood.store.wire.Locate;
+import dev.driftwood.store.wire.Located;
+import dev.driftwood.store.heat.ObjectHeat;
+import dev.driftwood.store.shard.ObjectMachine;
+import dev.driftwood.invocation.wire.PlannedKey;
+import dev.driftwood.store.wire.Query;
+import dev.driftwood.invocation.trigger.SimulatedShards;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 

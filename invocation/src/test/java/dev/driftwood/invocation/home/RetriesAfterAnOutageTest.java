@@ -1,5 +1,12 @@
 package dev.driftwood.invocation.home;
 
+import com.google.protobuf.ByteString;
+import dev.driftwood.invocation.wire.Command;
+import dev.driftwood.base.Deadline;
+import dev.driftwood.invocation.wire.Fault;
+import dev.driftwood.replication.map.GroupRecipient;
+import dev.driftwood.replication.MachineId;
+import dev.driftwood.invocation.MemoryCluster;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.driftwood.invocation.LookUps;

@@ -1,5 +1,9 @@
 package dev.driftwood.invocation.home;
 
+import dev.driftwood.store.commit.Commits;
+import dev.driftwood.base.MonotonicClock;
+import dev.driftwood.replication.NotApplied;
+import dev.driftwood.invocation.home.v37.V37Closing;
 import com.google.protobuf.ByteString;
 import dev.driftwood.base.Deadline;
 import dev.driftwood.invocation.wire.Verdict;

@@ -1,5 +1,9 @@
 package dev.driftwood.invocation.home;
 
+import dev.driftwood.invocation.wire.CommitRound;
+import dev.driftwood.store.commit.Commits;
+import java.util.Optional;
+import dev.driftwood.invocation.wire.PlannedKey;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;

@@ -1,5 +1,16 @@
 package dev.driftwood.invocation.trigger;
 
+import dev.driftwood.store.commit.Change;
+import dev.driftwood.store.commit.ChangeSet;
+import dev.driftwood.store.commit.CommitResult;
+import dev.driftwood.invocation.wire.CommitRound;
+import dev.driftwood.invocation.wire.Ending;
+import dev.driftwood.invocation.InlineEncoder;
+import java.util.stream.IntStream;
+import dev.driftwood.invocation.MemoryCluster;
+import java.util.Optional;
+import dev.driftwood.store.commit.Round;
+import dev.driftwood.store.object.WriteResult;
 import static dev.driftwood.invocation.trigger.SimulatedShards.HOMES;
 import static dev.driftwood.invocation.trigger.SimulatedShards.OBJECTS;
 import static org.assertj.core.api.Assertions.assertThat;

@@ -1,5 +1,7 @@
 package dev.driftwood.invocation.trigger;
 
+import dev.driftwood.invocation.wire.Entry;
+import dev.driftwood.invocation.home.v37.V37HomeMachine;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.MessageLite;

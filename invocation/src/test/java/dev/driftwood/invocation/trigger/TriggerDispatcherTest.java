@@ -1,5 +1,8 @@
 package dev.driftwood.invocation.trigger;
 
+import dev.driftwood.invocation.wire.V37Finish;
+import dev.driftwood.invocation.wire.V37Intend;
+import dev.driftwood.invocation.wire.V37Intent;
 import static dev.driftwood.invocation.trigger.SimulatedShards.HOMES;
 import static dev.driftwood.invocation.trigger.SimulatedShards.OBJECTS;
 import static dev.driftwood.invocation.trigger.SimulatedShards.OUTBOX;

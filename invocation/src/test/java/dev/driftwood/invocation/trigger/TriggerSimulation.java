@@ -1,5 +1,6 @@
 package dev.driftwood.invocation.trigger;
 
+import dev.driftwood.store.wire.Result;
 import static dev.driftwood.invocation.trigger.SimulatedShards.HOMES;
 import static dev.driftwood.invocation.trigger.SimulatedShards.OBJECTS;
 import static dev.driftwood.invocation.trigger.SimulatedShards.OUTBOX;

@@ -11,6 +11,9 @@ import dev.driftwood.store.wire.Applied;
 import dev.driftwood.store.wire.Changes;
 import dev.driftwood.store.wire.RoundRows;
 import dev.driftwood.store.wire.StageRows;
+import dev.driftwood.store.wire.Result;
+import java.util.Optional;
+import java.util.stream.IntStream;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
@@ -22,9 +25,10 @@ public final class LocalChanges {
 
     /**
      * @param isDone whether every key was committed, or staged
+     * @param contested the first key that another writer has changed, or stands in the way of
      * @param encoded for the {@link PreparedChanges} that made the command
      */
-    public record Answer(boolean isDone, Map<ObjectName, WriteResult.Written> writes, ByteString encoded) {}
+    public record Answer(boolean isDone, Map<ObjectName, WriteResult.Written> writes, Optional<ObjectName> contested, ByteString encoded) {}
 
     /** Applies all of the changes or none. They are not remembered, so the caller must not apply them twice. */
     public static Answer commit(ByteString forOneEntry, Table callers, ApplyContext context) {
@@ -65,6 +69,11 @@ public final class LocalChanges {
         return new Answer(
                 answers.getEachList().stream().allMatch(WriteResultCodec::hasSucceeded),
                 WriteResultCodec.writesAmong(names, answers),
-                answers.toByteString());
+                IntStream.range(0, answers.getEachCount()).filter(i -> isContested(answers.getEach(i))).mapToObj(names::get).findFirst(),
+answers.toByteString());
+    }
+
+    private static boolean isContested(Applied answer) {
+        return answer.hasBlockedBy() || answer.hasMayBeOlderThan() || answer.getResult().getKind() == Result.Kind.CONDITION_FAILED;
     }
 }

@@ -1,5 +1,7 @@
 package dev.driftwood.invocation.home.v37;
 
+import dev.driftwood.store.commit.ChangeSet;
+import dev.driftwood.store.commit.Commits;
 import dev.driftwood.base.MonotonicClock;
 import dev.driftwood.store.commit.Change;
 import dev.driftwood.invocation.wire.Command;

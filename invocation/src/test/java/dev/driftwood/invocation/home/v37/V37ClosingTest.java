@@ -1,5 +1,40 @@
 package dev.driftwood.invocation.home.v37;
 
+import com.google.protobuf.ByteString;
+import dev.driftwood.invocation.wire.Command;
+import org.junit.jupiter.params.provider.CsvSource;
+import dev.driftwood.store.wire.DeliveryFailure;
+import java.time.Duration;
+import dev.driftwood.invocation.wire.Entry;
+import dev.driftwood.invocation.wire.Fault;
+import dev.driftwood.invocation.home.HomeUnreachable;
+import dev.driftwood.invocation.home.InvocationIds;
+import dev.driftwood.invocation.home.InvocationNumber;
+import dev.driftwood.replication.map.KeyHash;
+import java.util.List;
+import dev.driftwood.invocation.MemoryCluster;
+import dev.driftwood.store.wire.Notify;
+import dev.driftwood.invocation.wire.Origin;
+import dev.driftwood.store.outbox.OutboxMachine;
+import dev.driftwood.store.wire.OutboxQuery;
+import dev.driftwood.store.wire.OutboxReport;
+import org.junit.jupiter.params.ParameterizedTest;
+import dev.driftwood.invocation.home.PendingSubmission;
+import dev.driftwood.invocation.wire.Request;
+import dev.driftwood.invocation.trigger.SimulatedShards;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import dev.driftwood.store.wire.Ticket;
+import dev.driftwood.invocation.wire.V37Close;
+import dev.driftwood.invocation.wire.V37Fail;
+import dev.driftwood.invocation.wire.V37Intend;
+import dev.driftwood.invocation.wire.V37Intent;
+import dev.driftwood.invocation.wire.V37Suspend;
+import org.junit.jupiter.params.provider.ValueSource;
+import dev.driftwood.store.wire.Write;
+import dev.driftwood.store.shard.WriteCommands;
+import dev.driftwood.store.object.WriteId;
+import static org.assertj.core.api.Assertions.assertThat;
 /** Invocations that format V37 left unfinished, as today's recovery finds them. */
 class V37ClosingTest {
     private static final String ID = InvocationIds.routed("id", "box/source");

@@ -1,5 +1,33 @@
 package dev.driftwood.invocation.home.v37;
 
+import java.util.ArrayList;
+import com.google.protobuf.ByteString;
+import dev.driftwood.invocation.wire.Command;
+import dev.driftwood.continuation.wire.Content;
+import com.google.protobuf.Empty;
+import dev.driftwood.invocation.wire.Ending;
+import dev.driftwood.invocation.wire.Entry;
+import dev.driftwood.invocation.wire.Fault;
+import dev.driftwood.invocation.wire.FirstStep;
+import dev.driftwood.base.HashAlgorithm;
+import java.util.HexFormat;
+import dev.driftwood.invocation.home.InvocationIds;
+import dev.driftwood.invocation.home.LedgerTable;
+import java.util.List;
+import java.security.MessageDigest;
+import dev.driftwood.store.wire.Notify;
+import java.util.Random;
+import dev.driftwood.invocation.wire.Request;
+import dev.driftwood.invocation.trigger.SimulatedShards;
+import java.util.stream.StreamSupport;
+import dev.driftwood.replication.TableView;
+import org.junit.jupiter.api.Test;
+import dev.driftwood.store.wire.Ticket;
+import dev.driftwood.invocation.wire.V37FinalWrite;
+import dev.driftwood.invocation.wire.V37Intent;
+import dev.driftwood.invocation.wire.Verdict;
+import dev.driftwood.store.wire.Write;
+import static org.assertj.core.api.Assertions.assertThat;
 import dev.driftwood.invocation.trigger.SimulatedShards.Shard;
 
 /**
