@@ -18,7 +18,12 @@
 
   <build>
     <plugins>
-      <plugin><groupId>io.github.ascopes</groupId><artifactId>protobuf-maven-plugin</artifactId></plugin>
+      <plugin>
+        <groupId>io.github.ascopes</groupId>
+        <artifactId>protobuf-maven-plugin</artifactId>
+        <!-- An attempt's messages import overlay.proto. -->
+        <configuration><embedSourcesInClassOutputs>true</embedSourcesInClassOutputs></configuration>
+      </plugin>
     </plugins>
   </build>
 </project>
