@@ -1,6 +1,6 @@
 package dev.driftwood.invocation;
 
-import dev.driftwood.replication.wire.Applied;
+import dev.driftwood.store.wire.Applied;
 import com.google.protobuf.ByteString;
 import dev.driftwood.store.commit.Change;
 import dev.driftwood.store.wire.Changes;

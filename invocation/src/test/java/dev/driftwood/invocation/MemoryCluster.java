@@ -1,7 +1,7 @@
 package dev.driftwood.invocation;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import dev.driftwood.replication.wire.Applied;
+import dev.driftwood.store.wire.Applied;
 import java.util.concurrent.atomic.AtomicInteger;
 import com.google.protobuf.ByteString;
 import dev.driftwood.store.commit.Commits;

@@ -52,7 +52,7 @@ class ResendsWithoutTheCatalogTest implements GroupCalls {
                 .build();
         new PendingSubmission(homes, sent, () -> Duration.ZERO)
                 .claim(FirstStep.newBuilder()
-                        .setEnding(Ending.newBuilder().setResult("7"))
+                        .setEnd(dev.driftwood.invocation.wire.Command.End.newBuilder().setEnding(Ending.newBuilder().setResult("7")))
                         .build());
 
         assertThat(invoke("id"))

@@ -8,7 +8,7 @@ import dev.driftwood.continuation.ResourceUsage;
 import dev.driftwood.continuation.Step;
 import dev.driftwood.invocation.LoneTransport;
 import dev.driftwood.invocation.attempt.Attempt;
-import dev.driftwood.invocation.attempt.WaitingGateways;
+import dev.driftwood.invocation.commit.WaitingGateways;
 import dev.driftwood.invocation.memory.GuestMemoryLease;
 import dev.driftwood.invocation.memory.GuestMemoryPool;
 import dev.driftwood.invocation.memory.SpillFolder;

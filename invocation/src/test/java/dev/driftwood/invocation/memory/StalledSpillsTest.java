@@ -125,7 +125,7 @@ class StalledSpillsTest {
     }
 
     private ParkedContinuation park(Continuation rest) {
-        Step step = new Step.Yielded(new Effect.Append("test/output", ByteString.EMPTY), rest);
+        Step step = new Step.Yielded(new Effect.Append("test/output", ByteString.EMPTY, false), rest);
         return (ParkedContinuation) ((Step.Yielded) lease.park(step, Reserving.NEVER_RESTORED)).rest();
     }
 

@@ -3,7 +3,7 @@ package dev.driftwood.invocation.home.v37;
 import java.util.ArrayList;
 import com.google.protobuf.ByteString;
 import dev.driftwood.invocation.wire.Command;
-import dev.driftwood.continuation.wire.Content;
+import dev.driftwood.store.wire.Content;
 import com.google.protobuf.Empty;
 import dev.driftwood.invocation.wire.Ending;
 import dev.driftwood.invocation.wire.Entry;
