@@ -72,10 +72,12 @@ record RecoveryPolicy(ShardId home, InvocationRecovery.Surroundings node) {
 
         if (liveness.timeUsed().compareTo(limit) >= 0) {
             return Optional.of(() -> giveUp(invocation, lateness(invocation, limit, attempts)));
-        } else if (isQuiet && invocation.isBound()) {
+        } else if (!isQuiet || isStarved) {
+            // A starved shard has time only for the commits that end the invocation.
+            return Optional.empty();
+        } else if (invocation.isBound()) {
             return Optional.of(() -> node.rounds().resolve(invocation).ifPresent(node.announce()));
-        } else if (!isQuiet || !isUnblocked || isStarved) {
-            // A starved home can afford no second attempt.
+        } else if (!isUnblocked) {
             return Optional.empty();
         } else if (attempts >= MAX_ATTEMPTS) {
             String why =

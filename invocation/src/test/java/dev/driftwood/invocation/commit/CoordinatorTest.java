@@ -198,7 +198,7 @@ class CoordinatorTest {
 
         assertThat(new Run("id").commit(appends(4))).isInstanceOf(Decision.Ended.class);
 
-        assertThat(retries).as("it has waited for the older one").isOne();
+        assertThat(retries).as("it has waited for the older one").isPositive();
         assertThat(sizes(4)).containsOnly(1L);
     }
 

@@ -1,5 +1,6 @@
 package dev.driftwood.invocation.home;
 
+import dev.driftwood.store.object.ObjectName;
 import dev.driftwood.invocation.wire.CommitRound;
 import dev.driftwood.store.commit.Commits;
 import java.util.Optional;
@@ -237,7 +238,9 @@ class SlowShardsTest extends ReviewedHome implements ShardCircuitBreaker.Shards 
 
 
     private void blockWhileCommitsAreSlowFor(Duration time) throws HomeUnreachable, NotApplied {
-        acceptAndBlock();
+        Request request = Request.newBuilder().setId("id").build();
+        Entry entry = homes.accept(request, FirstStep.getDefaultInstance(), Stamp.getDefaultInstance()).getEntry();
+        homes.block(InvocationNumber.of(entry), HomeClient.blockedAt(ObjectName.parse("test/written")));
         stepOfAnEnding = Duration.ofSeconds(3);
         reviewUntil(time);
         stepOfAnEnding = Duration.ZERO;

@@ -35,7 +35,7 @@ import dev.driftwood.invocation.trigger.SimulatedShards.Shard;
  * command, when the release 9bf91d57 applies the same log. So it must never be changed to make this pass, and nor may the log.
  */
 class V37LogTest {
-    private static final String DIGEST_IN_THE_RELEASE = "?";
+    private static final String DIGEST_IN_THE_RELEASE = "53a226baad84387b2f7a15edfcd468f74682bf60aeaa0cce484316fd6749e53e";
     private static final List<String> KEYS = List.of("b/a.lock/", "b/a", "b/a-journal", "b/c.lock/", "b/other");
 
     private final Random random = new Random(37);
