@@ -23,6 +23,7 @@ import dev.driftwood.store.catalog.CatalogMachine;
 import dev.driftwood.store.heat.ObjectHeat;
 import dev.driftwood.store.shard.LocalChanges;
 import dev.driftwood.store.shard.ObjectMachine;
+import dev.driftwood.store.shard.ShardView;
 import dev.driftwood.store.wire.Command;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -36,6 +37,7 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Predicate;
 
 /** One shard's log, shared by every node of a test, whose roster and failures are whatever the test says. */
@@ -135,6 +137,10 @@ final class ScriptedLog {
 
     synchronized int rows() {
         return table.size();
+    }
+
+    synchronized <T> T view(Function<ShardView, T> reader) {
+        return reader.apply(new ShardView(table, range, shardsEra));
     }
 
     synchronized int queries() {

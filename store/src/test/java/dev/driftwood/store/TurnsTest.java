@@ -1,0 +1,98 @@
+package dev.driftwood.store;
+
+import static dev.driftwood.store.StoreRig.deadline;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.protobuf.ByteString;
+import dev.driftwood.base.Deadline;
+import dev.driftwood.store.StoreRig.Node;
+import dev.driftwood.store.commit.Change;
+import dev.driftwood.store.commit.ChangeSet;
+import dev.driftwood.store.commit.CommitResult;
+import dev.driftwood.store.commit.Edit;
+import dev.driftwood.store.commit.KeyState;
+import dev.driftwood.store.commit.Piece;
+import dev.driftwood.store.commit.Round;
+import dev.driftwood.store.commit.Turn;
+import dev.driftwood.store.object.StoreException;
+import dev.driftwood.store.shard.ShardView;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.Gatherers;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Node {@code a} leads. */
+class TurnsTest extends StoreScenario {
+    private static final Edit LINE = new Edit.Append(List.of(new Piece.Bytes(ByteString.copyFromUtf8("x"))));
+
+    @BeforeEach
+    void lead() {
+        a.groups().lead();
+    }
+
+    @Test
+    void rivalsWhoTakeTurnsEachCommitAtTheFirstTry() {
+        List<Node> nodes = List.of(a, b, c, outsider);
+
+        List<CommitResult> results = IntStream.rangeClosed(1, 32)
+                .boxed()
+                .gather(Gatherers.mapConcurrent(32, holder -> {
+                    Node node = nodes.get(holder % nodes.size());
+                    return append(node, take(node, holder, holder % 2 == 0), holder);
+                }))
+                .toList();
+
+        assertThat(results).allMatch(CommitResult.Applied.class::isInstance);
+        assertThat(a.read(NAME)).hasSize(32);
+    }
+
+    @Test
+    void aTurnBeginsAfterTheCommitsThatAreUnderWay() {
+        Round round = rig.homes.open();
+        var blind = ChangeSet.of(List.of(new Change(NAME, Optional.empty(), LINE, 0)));
+        b.store().commits().prepare(blind, deadline()).stage(round, 0, Optional.empty(), deadline());
+        rig.homes.commit(round);
+
+        assertThat(append(c, take(c, 1, true), 1)).isInstanceOf(CommitResult.Applied.class);
+        assertThat(a.read(NAME)).hasSize(2);
+    }
+
+    @Test
+    void aTurnThatBarsOthersHoldsAPlainWriteBackUntilItIsEnded() {
+        var _ = take(b, 1, true);
+        assertThatThrownBy(() -> c.store().write(putting(new byte[1]), Deadline.after(Duration.ofMillis(200))))
+                .isInstanceOf(StoreException.class);
+        assertThat(a.store().open(NAME, deadline())).isEmpty();
+
+        b.store().endTurn(NAME, 1);
+
+        eventually().until(() -> rig.log.view(ShardView::stagedKeys).isEmpty());
+    }
+
+    @Test
+    void aCallerWhoseTurnDoesNotComeGoesAheadOutOfTurn() {
+        var _ = take(b, 1, false);
+
+        KeyState key = c.store().lookUpInTurn(NAME, new Turn(2, Turn.LONGEST_LEASE, Duration.ZERO, false), deadline());
+
+        assertThat(append(c, key, 2)).isInstanceOf(CommitResult.Applied.class);
+    }
+
+    private static KeyState take(Node node, long holder, boolean barsOthers) {
+        return node.store()
+                .lookUpInTurn(NAME, new Turn(holder, Turn.LONGEST_LEASE, StoreRig.PATIENCE, barsOthers), deadline());
+    }
+
+    private CommitResult append(Node node, KeyState key, long holder) {
+        var change = new Change(NAME, Optional.of(key.stamp()), LINE, key.nextVersion());
+        return node.store()
+                .commits()
+                .prepare(new ChangeSet(List.of(change), Map.of(), List.of(), holder), deadline())
+                .commitOne(rig.homes.open(), 0, deadline());
+    }
+}
