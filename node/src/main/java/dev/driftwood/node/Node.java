@@ -69,8 +69,7 @@ final class Node implements AutoCloseable {
 
         // Each of these registers its machine with the groups, which must know them all before they start.
         var membership = own(new Membership(config.membership(), identity, transport, maps, groups, meters));
-        var store = own(new ReplicatedStore(
-                config.store(), transport, maps, liveness, groups, membership::mayAnyShardBeDown, meters));
+        var store = own(new ReplicatedStore(config.store(), transport, maps, liveness, groups, meters));
         var admission = new AdmissionController(config.functions().cores(), transport.lag()::recent, System::nanoTime);
         var cluster = new InvocationService.Cluster(transport, maps, liveness, groups, store, admission);
         functions = own(new InvocationService(config.functions(), cluster, meters));

@@ -63,7 +63,6 @@ import java.nio.channels.ReadableByteChannel;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
-import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 
@@ -87,14 +86,12 @@ public final class ReplicatedStore implements ObjectStore, AutoCloseable {
     private final TurnService turns;
     private final PeriodicTask staleRows;
 
-    /** @param mayAnyShardBeDown whether a shard may lack a majority, anywhere in the cluster. It may wait */
     public ReplicatedStore(
             StoreSettings settings,
             Transport transport,
             MapCache maps,
             PeerSuspicion liveness,
             Groups groups,
-            BooleanSupplier mayAnyShardBeDown,
             MeterRegistry meters)
             throws IOException {
         cacheBytes = settings.cacheBytes();
@@ -107,13 +104,7 @@ public final class ReplicatedStore implements ObjectStore, AutoCloseable {
         shards = new ShardClient(groups, maps, bucketIds);
         upkeep = new StoreMaintenance(
                 new StoreMaintenance.Node(
-                        transport.self(),
-                        settings,
-                        shards,
-                        shelf,
-                        deletionFence,
-                        transport.lag()::isStarved,
-                        mayAnyShardBeDown),
+                        transport.self(), settings, shards, shelf, deletionFence, transport.lag()::isStarved),
                 bucketIds,
                 transport,
                 puller,

@@ -45,7 +45,6 @@ final class StoreRig implements AutoCloseable {
 
     final ScriptedLog log = new ScriptedLog();
     final ScriptedHomes homes = new ScriptedHomes();
-    volatile boolean isAnotherShardDown;
 
     /** For the nodes that are added from now on. */
     long diskReserveBytes;
@@ -143,14 +142,7 @@ final class StoreRig implements AutoCloseable {
                 1000 * MIB,
                 1000 * MIB,
                 scrubPause);
-        var store = new ReplicatedStore(
-                settings,
-                transport,
-                maps,
-                new PeerSuspicion(transport, maps),
-                groups,
-                () -> isAnotherShardDown,
-                meters);
+        var store = new ReplicatedStore(settings, transport, maps, new PeerSuspicion(transport, maps), groups, meters);
         store.resolveRoundsAt(homes);
         members.add(new Member(id, Role.STORAGE, rack, transport.address()));
         nodes.add(new Node(store, transport, maps, groups, meters, settings.folder()));

@@ -157,31 +157,6 @@ public final class Membership implements AutoCloseable {
                 found.getConclusive());
     }
 
-    /**
-     * Whether any shard may lack a majority. A node hears from only a few of the others, so it asks the map's leader, which calls
-     * them all. If that does not answer, has not called them all yet, or has found a group without a leader, any shard may.
-     */
-    public boolean mayAnyShardBeDown() {
-        return lastRollCall()
-                .filter(Absentees::getConclusive)
-                .map(this::leavesAShardInDoubt)
-                .orElse(true);
-    }
-
-    private boolean leavesAShardInDoubt(Absentees found) {
-        Set<NodeId> silent = nodes(found.getNodesList());
-        Set<NodeId> impaired = nodes(found.getImpairedList());
-        ClusterMap map = maps.current();
-        return map.shards().stream()
-                .map(shard -> map.holders(shard.id()))
-                .anyMatch(holders -> holders.stream()
-                                .filter(node -> !silent.contains(node)
-                                        && !impaired.contains(node)
-                                        && !transport.hasSlowDisk(node))
-                                .count()
-                        <= holders.size() / 2);
-    }
-
     private static Set<NodeId> nodes(List<String> names) {
         return names.stream().map(NodeId::parse).collect(Collectors.toSet());
     }

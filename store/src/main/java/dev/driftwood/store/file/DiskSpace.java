@@ -25,11 +25,6 @@ public final class DiskSpace {
         return FreeSpace.under(folder).room() < reserveBytes / 2;
     }
 
-    /** Whether less than twice the reserve is free. Space is given back from here on, so that no write need be refused. */
-    public boolean isNearTheReserve() {
-        return FreeSpace.under(folder).room() < 2 * reserveBytes;
-    }
-
     public void demand(long bytes) throws DiskFullException {
         FreeSpace free = FreeSpace.under(folder);
         if (free.roomAfter(bytes) < reserveBytes) {

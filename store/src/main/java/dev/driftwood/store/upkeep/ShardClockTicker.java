@@ -19,29 +19,21 @@ import java.util.Optional;
  *
  * <p>The leader moves the shard's clock on by one period only after it has watched the same reading for a whole period
  * on its monotonic clock. So the shard's clock may fall behind real time, but never runs ahead of it.
- *
- * <p>Its ticks keep replaced versions longer until {@link RecentOutages} are over. A holder whose disk is filling then has them
- * collected itself, or the outage of one shard would in time stop the writes of all.
  */
 final class ShardClockTicker implements PeriodicTask.Round {
     private static final Duration LONGEST_PERIOD = Duration.ofMinutes(1);
     private static final int PERIODS_PER_LIFE = 4;
     private static final Duration PROPOSAL_PATIENCE = Duration.ofSeconds(5);
 
-    /** A shard may never return, and an overload that looks like an outage may never end. Deletes must free space even so. */
-    private static final int LIVES_IN_AN_OUTAGE = 12;
-
     private final StoreMaintenance.Node node;
     private final ShardClient shards;
     private final ShardId shard;
-    private final RecentOutages outages;
     private final Duration period;
     private long reading = -1;
     private Deadline nextTick = Deadline.after(Duration.ZERO);
 
-    ShardClockTicker(StoreMaintenance.Node node, ShardId shard, RecentOutages outages) {
+    ShardClockTicker(StoreMaintenance.Node node, ShardId shard) {
         this.node = node;
-        this.outages = outages;
         this.shards = node.shards();
         this.shard = shard;
         this.period = periodFor(node.settings());
@@ -66,27 +58,21 @@ final class ShardClockTicker implements PeriodicTask.Round {
         if (state.getClock() != reading) {
             reading = state.getClock();
             nextTick = Deadline.after(period);
-            if (!outages.areOver() && node.shelf().space().isNearTheReserve() && isVoter()) {
-                tick(Duration.ZERO, 1);
-            }
         }
         // After a split, the other half's rows should be gone before this one is copied or rewritten.
         boolean isDue = nextTick.hasPassed();
         if ((isDue || !state.getStraysFrom().isEmpty()) && shards.isLedHere(shard)) {
-            tick(isDue ? period : Duration.ZERO, outages.areOver() ? 1 : LIVES_IN_AN_OUTAGE);
+            tick(isDue ? period : Duration.ZERO);
         }
     }
 
-    private void tick(Duration elapsed, int lives) throws NotApplied, OutcomeUnknown {
+    private void tick(Duration elapsed) throws NotApplied, OutcomeUnknown {
         // Something stamped with a reading may be up to a period younger than that reading.
         Tick.Builder tick = Tick.newBuilder()
                 .setFrom(reading)
                 .setElapsedMillis(elapsed.toMillis())
-                .setKeepReplacedMillis(node.settings()
-                        .keepReplaced()
-                        .multipliedBy(lives)
-                        .plus(period)
-                        .toMillis())
+                .setKeepReplacedMillis(
+                        node.settings().keepReplaced().plus(period).toMillis())
                 .setTicketLifeMillis(node.settings().uploadLife().plus(period).toMillis());
         Command command = Command.newBuilder().setTick(tick).build();
         // A repeat leaves the clock alone, and collects the next batch.

@@ -30,7 +30,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Runs the periodic tasks: five for the node, and two for each replica as replicas come and go. Each replica repairs itself from
+ * Runs the periodic tasks: four for the node, and two for each replica as replicas come and go. Each replica repairs itself from
  * its own shard's other holders, so a lost node's data is rebuilt by many nodes from many nodes.
  */
 public final class StoreMaintenance implements LostFileListener, AutoCloseable {
@@ -46,7 +46,6 @@ public final class StoreMaintenance implements LostFileListener, AutoCloseable {
     private final Node node;
     private final FileRebuilder fetcher;
     private final Counter damaged;
-    private final RecentOutages outages;
     private final Map<ShardId, Crew> crews = new ConcurrentHashMap<>();
     private final List<PeriodicTask> nodeChores;
     private boolean wasCramped;
@@ -58,8 +57,7 @@ public final class StoreMaintenance implements LostFileListener, AutoCloseable {
             ShardClient shards,
             BlobStore shelf,
             DeletionFence custody,
-            BooleanSupplier isStarved,
-            BooleanSupplier mayAnyShardBeDown) {}
+            BooleanSupplier isStarved) {}
 
     private record Crew(ReplicaFileRepair restock, PeriodicTask restocking, PeriodicTask clock, AtomicLong seenIndex) {
         void wakeIfNeeded(long appliedIndex, boolean roomMatters) {
@@ -80,15 +78,12 @@ public final class StoreMaintenance implements LostFileListener, AutoCloseable {
         var offers = new LastCopyHandoff(node, transport, puller, this::noteOffer);
         this.node = node;
         this.fetcher = new FileRebuilder(node, puller, meters);
-        this.outages =
-                new RecentOutages(node.mayAnyShardBeDown(), node.settings().keepReplaced(), System::nanoTime);
         this.damaged = StoreCounter.DAMAGED.in(meters);
         Gauge.builder("driftwood.store.wanted.files", this::wantedFiles)
                 .description("Files that this node knows it lacks")
                 .register(meters);
         this.nodeChores = List.of(
                 new PeriodicTask("store-roll-call", LOOK_INTERVAL, this::matchCrewsToReplicas),
-                new PeriodicTask("store-outages", RecentOutages.intervalFor(node.settings()), this::watchForOutages),
                 new PeriodicTask(
                         "store-scrub",
                         scrubLookInterval(node.settings()),
@@ -106,14 +101,6 @@ public final class StoreMaintenance implements LostFileListener, AutoCloseable {
 
     public void start() {
         nodeChores.forEach(PeriodicTask::start);
-    }
-
-    private void watchForOutages() {
-        if (crews.isEmpty()) {
-            outages.startOver();
-        } else {
-            outages.run();
-        }
     }
 
     /** Whether this newcomer has the files that it needs to be a voter. */
@@ -177,7 +164,7 @@ public final class StoreMaintenance implements LostFileListener, AutoCloseable {
         Crew crew = new Crew(
                 restock,
                 new PeriodicTask("restock-" + shard, RESTING_INTERVAL, unlessStarved(restock)),
-                new PeriodicTask("clock-" + shard, clockInterval, new ShardClockTicker(node, shard, outages)),
+                new PeriodicTask("clock-" + shard, clockInterval, new ShardClockTicker(node, shard)),
                 new AtomicLong(-1));
         crew.restocking().start();
         crew.clock().start();
