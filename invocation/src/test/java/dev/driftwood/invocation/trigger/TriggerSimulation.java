@@ -1,5 +1,6 @@
 package dev.driftwood.invocation.trigger;
 
+import dev.driftwood.store.wire.Result;
 import static dev.driftwood.invocation.trigger.SimulatedShards.HOMES;
 import static dev.driftwood.invocation.trigger.SimulatedShards.OBJECTS;
 import static dev.driftwood.invocation.trigger.SimulatedShards.OUTBOX;
@@ -238,7 +239,7 @@ final class TriggerSimulation {
         }
     }
 
-    /** No write is made twice, and each version's writes are all made, unless it is listed as failed with those that were. */
+    /** No write is made twice, and each version's writes are all made, unless it is listed as failed and none was. */
     private void check() {
         for (Made made : triggers) {
             var query = OutboxQuery.newBuilder()
@@ -252,7 +253,7 @@ final class TriggerSimulation {
                     if (!failed.getFailure().getCode().isEmpty() && owed.remove(delivery)) {
                         assertThat(timesWritten(delivery, 0) + timesWritten(delivery, 1))
                                 .as("writes of the failed %s", delivery)
-                                .isEqualTo(failed.getFailure().getWritesCount());
+                                .isZero();
                     }
                 }
             }

@@ -1,0 +1,154 @@
+package dev.driftwood.invocation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import dev.driftwood.store.wire.Applied;
+import java.util.concurrent.atomic.AtomicInteger;
+import com.google.protobuf.ByteString;
+import dev.driftwood.store.commit.Commits;
+import dev.driftwood.store.commit.Committer;
+import java.util.function.Consumer;
+import dev.driftwood.base.Deadline;
+import java.time.Duration;
+import java.util.function.Function;
+import dev.driftwood.replication.GroupCalls;
+import dev.driftwood.replication.map.GroupRecipient;
+import dev.driftwood.invocation.home.HomeClient;
+import java.time.Instant;
+import java.util.function.IntConsumer;
+import dev.driftwood.invocation.home.InvocationRecovery;
+import dev.driftwood.replication.map.KeyHash;
+import dev.driftwood.invocation.home.LedgerTable;
+import java.util.LinkedHashMap;
+import java.util.List;
+import dev.driftwood.store.wire.Locate;
+import dev.driftwood.store.wire.Located;
+import dev.driftwood.replication.MachineId;
+import java.util.Map;
+import dev.driftwood.replication.NotApplied;
+import dev.driftwood.store.object.ObjectName;
+import java.lang.reflect.Proxy;
+import dev.driftwood.store.wire.Query;
+import dev.driftwood.invocation.home.RecordRetention;
+import dev.driftwood.invocation.home.RoundRecovery;
+import dev.driftwood.invocation.home.RoundStates;
+import dev.driftwood.store.commit.RowResolver;
+import dev.driftwood.replication.map.ShardId;
+import dev.driftwood.store.commit.ShardPort;
+import dev.driftwood.invocation.trigger.SimulatedShards;
+import dev.driftwood.invocation.home.v37.V37Closing;
+import dev.driftwood.invocation.wire.Verdict;
+import dev.driftwood.store.wire.Version;
+import dev.driftwood.base.VirtualClock;
+import dev.driftwood.invocation.trigger.SimulatedShards.Shard;
+
+/** The real homes and the real store, on tables in memory and on one thread. Every command is applied at once. */
+public final class MemoryCluster implements GroupCalls, ShardPort {
+    public final VirtualClock clock = new VirtualClock(0);
+    public final HomeClient homes = new HomeClient(this, RecordRetention.DEFAULT, this::shardOf);
+
+    private final SimulatedShards shards;
+    private final RoundStates rounds = new RoundStates(homes, LookUps.breakerOfOneHealthyShard());
+    private IntConsumer beforeEachEntry = _ -> {};
+    private int entries;
+
+    public MemoryCluster() {
+        this(new SimulatedShards());
+    }
+
+    public MemoryCluster(SimulatedShards shards) {
+        this.shards = shards;
+    }
+
+    public Commits commits() {
+        return new Committer(this, new InlineEncoder(), rounds);
+    }
+
+    public Deadline deadline() {
+        return Deadline.after(clock, Duration.ofSeconds(10));
+    }
+
+    /** As a client reads it. It has no version if it is absent. */
+    public Version read(String key) {
+        return new RowResolver(this, rounds).look(ObjectName.parse(key), deadline()).getVersion();
+    }
+
+    /** Has each shard's leader review its invocations. Returns how many attempts they started, none of which runs. */
+    public int recoverFor(Duration time, Consumer<InvocationRecovery> beforeEachReview) {
+        var started = new AtomicInteger();
+        var runner = (InvocationRecovery.Runner) Proxy.newProxyInstance(
+                getClass().getClassLoader(), new Class<?>[] {InvocationRecovery.Runner.class}, (_, method, _) -> {
+                    started.addAndGet(method.getName().equals("start") ? 1 : 0);
+                    return method.getName().equals("admitRetry") ? true : Duration.ZERO;
+                });
+        var node = new InvocationRecovery.Surroundings(homes, new RoundRecovery(homes, commits(), clock), new V37Closing(homes, commits(), clock),
+                LookUps.breakerOfOneHealthyShard(), runner, Instant.EPOCH, Instant.EPOCH, _ -> {}, Runnable::run, clock::nanos);
+        Map<Shard, InvocationRecovery> leaders = new LinkedHashMap<>();
+        shards.all().forEach(shard -> leaders.put(shard, new InvocationRecovery((ShardId) shard.group(), node)));
+        for (Deadline end = Deadline.after(clock, time); end.pause(Duration.ofMillis(200)); ) {
+            leaders.forEach((shard, recovery) -> {
+                beforeEachReview.accept(recovery);
+                try {
+                    recovery.review(shard);
+                } catch (NotApplied e) {
+                    throw new AssertionError(e);
+                }
+            });
+        }
+        return started.get();
+    }
+
+    /** How many log entries all shards have had. */
+    public int entries() {
+        return entries;
+    }
+
+    /** The hook is told how many entries came before. Those that it causes itself do not call it. */
+    public void beforeEachEntry(IntConsumer hook) {
+        beforeEachEntry = hook;
+    }
+
+    @Override
+    public ByteString propose(GroupRecipient to, MachineId machine, ByteString command, Deadline deadline) {
+ assertThat(command.size()).isLessThanOrEqualTo(MAX_COMMAND_BYTES);
+ var parsed = LedgerTable.parse(dev.driftwood.invocation.wire.Command.parser(), command);
+        countEntry();
+        return shards.of(to).apply(SimulatedShards.HOMES, parsed, Verdict.parser()).toByteString();
+    }
+
+    @Override
+    public ByteString query(GroupRecipient to, MachineId machine, ByteString query, Deadline deadline) {
+        return shards.of(to).read(machine, (view, context) -> SimulatedShards.HOMES.query(query, view, context));
+    }
+
+    @Override
+    public ShardId shardOf(KeyHash key) {
+        return (ShardId) shards.of(key).group();
+    }
+
+    @Override
+    public Applied propose(KeyHash key, dev.driftwood.store.wire.Command command, Deadline deadline) {
+        countEntry();
+        return shards.of(key).apply(SimulatedShards.OBJECTS, command, Applied.parser());
+    }
+
+    @Override
+    public Located locate(KeyHash key, Locate locate, Deadline deadline) {
+        return shards.of(key).query(SimulatedShards.OBJECTS, Query.newBuilder().setLocate(locate).build().toByteString(), Located.parser());
+    }
+
+    @Override
+    public <T, R> List<R> inParallel(List<T> items, Function<T, R> work) {
+        return items.stream().map(work).toList();
+    }
+
+    private void countEntry() {
+        IntConsumer hook = beforeEachEntry;
+        beforeEachEntry = _ -> {};
+        try {
+            hook.accept(entries);
+        } finally {
+            beforeEachEntry = hook;
+        }
+        entries++;
+    }
+}
