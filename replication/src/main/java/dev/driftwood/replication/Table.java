@@ -14,6 +14,14 @@ public interface Table extends TableView {
      */
     boolean isEntryFull();
 
+    /**
+     * Whether a node of format V37 put this command in the log. Another replica may have applied it with V37's code, so it
+     * must have exactly the effect that it had there.
+     */
+    default boolean isCommandFromV37() {
+        return false;
+    }
+
     /** Another machine's keys in the same group, for a command that has to change both in one atomic step. */
     Table of(MachineId machine);
 }

@@ -15,6 +15,17 @@ public final class MemoryTable implements Table {
     private final Map<MachineId, MemoryTable> others = new HashMap<>();
 
     private boolean isEntryFull;
+    private boolean isCommandFromV37;
+
+    /** It holds from now on, also for the tables that are reached through {@link #of}. */
+    public void setCommandsFromV37(boolean areFromV37) {
+        isCommandFromV37 = areFromV37;
+    }
+
+    @Override
+    public boolean isCommandFromV37() {
+        return isCommandFromV37;
+    }
 
     /** From now on each command finds its entry full, and so takes the smallest step that it can. */
     public void fillEveryEntry() {
@@ -65,7 +76,9 @@ public final class MemoryTable implements Table {
 
     @Override
     public MemoryTable of(MachineId machine) {
-        return others.computeIfAbsent(machine, _ -> new MemoryTable());
+        MemoryTable other = others.computeIfAbsent(machine, _ -> new MemoryTable());
+        other.isCommandFromV37 = isCommandFromV37;
+        return other;
     }
 
     private Stream<Entry> between(ByteString from, ByteString to) {

@@ -139,7 +139,7 @@ final class BatchingProposer {
             return;
         }
         Batch.Builder batch = Batch.newBuilder();
-        entry.forEach(waiting -> batch.addCommands(waiting.command));
+        entry.forEach(waiting -> batch.addCommands(waiting.command.toBuilder().setAfterV37(true)));
         Deadline afterGap = Deadline.after(gap.get());
         var _ = log.commit(batch.build()).whenComplete((results, failure) -> {
             if (failure == null) {

@@ -186,7 +186,7 @@ public final class ReplicaDatabase implements AutoCloseable {
     }
 
     private Reply run(Command command, PendingWrites pending, ApplyContext context, MachineRegistry machines) {
-        try (var table = new RocksTable(db, latest, pending, command.getMachine())) {
+        try (var table = new RocksTable(db, latest, pending, command.getMachine(), !command.getAfterV37())) {
             return Reply.newBuilder()
                     .setResult(machines.get(command.getMachine()).apply(command.getBody(), table, context))
                     .build();

@@ -31,11 +31,18 @@ final class RocksTable implements Table, AutoCloseable {
     private final ReadOptions reading;
     private final @Nullable PendingWrites pending;
     private final int machine;
+    private final boolean isCommandFromV37;
     private final List<Cursor> cursors = new ArrayList<>();
     private final List<RocksTable> others = new ArrayList<>();
     private boolean closed;
 
     RocksTable(RocksDB db, ReadOptions reading, @Nullable PendingWrites pending, int machine) {
+        this(db, reading, pending, machine, false);
+    }
+
+    RocksTable(
+            RocksDB db, ReadOptions reading, @Nullable PendingWrites pending, int machine, boolean isCommandFromV37) {
+        this.isCommandFromV37 = isCommandFromV37;
         this.db = db;
         this.reading = reading;
         this.pending = pending;
@@ -91,9 +98,14 @@ final class RocksTable implements Table, AutoCloseable {
     }
 
     @Override
+    public boolean isCommandFromV37() {
+        return isCommandFromV37;
+    }
+
+    @Override
     public Table of(MachineId other) {
         checkOpen();
-        others.add(new RocksTable(db, reading, pending, other.value()));
+        others.add(new RocksTable(db, reading, pending, other.value(), isCommandFromV37));
         return others.getLast();
     }
 

@@ -31,6 +31,7 @@ class BatchingProposerTest {
             batch -> {
                 batch.getCommandsList()
                         .forEach(command -> logged.add(command.getBody().toStringUtf8()));
+                assertThat(batch.getCommandsList()).allMatch(Command::getAfterV37);
                 begun.release();
                 return CompletableFuture.supplyAsync(
                         () -> {
@@ -108,6 +109,7 @@ class BatchingProposerTest {
         List<Command> commands = IntStream.range(0, 11)
                 .mapToObj(i -> Command.newBuilder()
                         .setBody(ByteString.copyFromUtf8("" + i))
+                        .setAfterV37(true)
                         .build())
                 .toList();
         var replies = new ArrayList<FutureTask<Reply>>();

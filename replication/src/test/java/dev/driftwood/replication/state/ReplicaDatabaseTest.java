@@ -81,6 +81,35 @@ class ReplicaDatabaseTest {
     }
 
     @Test
+    void aMachineIsToldWhichCommandsV37PutInTheLog() throws Exception {
+        var id = new MachineId(3);
+        machines.register(new ReplicatedMachine() {
+            @Override
+            public MachineId id() {
+                return id;
+            }
+
+            @Override
+            public ByteString apply(ByteString command, Table state, ApplyContext context) {
+                return ByteString.copyFromUtf8(state.isCommandFromV37() + " "
+                        + state.of(new MachineId(1)).isCommandFromV37());
+            }
+
+            @Override
+            public ByteString query(ByteString query, TableView state, ApplyContext context) {
+                return query;
+            }
+        });
+        Command old = command(id.value(), 0);
+        try (var state = new ReplicaDatabase(GroupId.MAP, folder, memory)) {
+            assertThat(state.apply(
+                            1, 0, List.of(old, old.toBuilder().setAfterV37(true).build()), machines))
+                    .map(reply -> reply.getResult().toStringUtf8())
+                    .containsExactly("true true", "false false");
+        }
+    }
+
+    @Test
     void whatSurvivesACrashIsTheStateAfterTheEntryThatItNames() throws Exception {
         List<TableView.Entry> flushed;
         try (var state = new ReplicaDatabase(GroupId.MAP, folder, memory)) {
