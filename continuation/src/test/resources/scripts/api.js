@@ -95,6 +95,26 @@ const cases = {
     console.log("%s is %d%%", "x", "5", cycle, undefined, null, 1n);
     console.error("not in the result");
   },
+  unsupportedLocales() {
+    for (const call of [
+      () => "ä".localeCompare("z", "sv"),
+      () => "ä".localeCompare("z", "de-u-co-phonebk"),
+      () => "a日".localeCompare("ab", "en"),
+      () => [1000n].toLocaleString("de-DE"),
+      () => (1).toLocaleString("en", { style: "currency", currency: "EUR" }),
+      () => Uint8Array.of(1).toLocaleString("en", { notation: "compact" }),
+      () => new Date(0).toLocaleDateString("en-US", { month: "long" }),
+      () => new Date(0).toLocaleTimeString(undefined, { timeZone: "Asia/Tokyo" }),
+      () => "i".toLocaleUpperCase("tr-TR"),
+      () => "a日".localeCompare("ab"),
+    ]) {
+      try {
+        console.log(call());
+      } catch (error) {
+        console.log(error.message);
+      }
+    }
+  },
   recursion() {
     let depth = 0;
     const dive = () => (depth++, dive() + 1);

@@ -189,6 +189,34 @@ class JavaScriptTest {
     }
 
     @Test
+    void localeMethodsPrintWhatTheyPrintOnNode() throws IOException {
+        Path script = Scripts.SOURCES.resolve("locales.js");
+        byte[] expected = Guests.output(new byte[0], "env", "TZ=UTC", "LC_ALL=C.UTF-8", "node", script.toString());
+
+        Result result =
+                LocalRunner.inPlace(Scripts.load(script), Runs.objects()).run("{}");
+
+        assertThat(stdout(result)).isEqualTo(new String(expected, UTF_8));
+    }
+
+    @Test
+    void aLocaleMethodNamesWhatItLacks() {
+        assertThat(printed("unsupportedLocales").lines())
+                .map(line -> line.replaceFirst(", because.*", ""))
+                .containsExactly(
+                        "localeCompare does not support the locale \"sv\"",
+                        "localeCompare does not support the locale \"de-u-co-phonebk\"",
+                        "localeCompare does not support the character U+65E5",
+                        "toLocaleString does not support the locale \"de-DE\"",
+                        "toLocaleString does not support style: \"currency\"",
+                        "toLocaleString does not support the option \"notation\"",
+                        "toLocaleDateString does not support the option \"month\"",
+                        "toLocaleTimeString does not support timeZone: \"Asia/Tokyo\"",
+                        "toLocaleUpperCase does not support the locale \"tr-TR\"",
+                        "1");
+    }
+
+    @Test
     void deepRecursionThrowsAndAScriptMovesFromThousandsOfCallsDown() {
         assertThat(printed("recursion")).isEqualTo("InternalError true 4003 SyntaxError\n");
     }
