@@ -2,6 +2,7 @@ package dev.driftwood.node;
 
 import dev.driftwood.base.Deadline;
 import dev.driftwood.base.FatalError;
+import dev.driftwood.base.Libc;
 import dev.driftwood.net.identity.Identity;
 import dev.driftwood.node.config.BadConfiguration;
 import dev.driftwood.node.config.NodeConfig;
@@ -45,6 +46,7 @@ public final class Main {
 
     /** Returns the process's exit status. */
     public static int run(Path configFile) {
+        Libc.stopTranslatingErrors();
         try {
             FairScheduler.install();
         } catch (ReflectiveOperationException e) {
@@ -72,6 +74,7 @@ public final class Main {
         Thread.setDefaultUncaughtExceptionHandler(Main::onUncaught);
         Runtime.getRuntime().addShutdownHook(new Thread(this::stop, "stop"));
         try (var _ = new DataLock(config.dataDir())) {
+            MachineCheck.of(config.dataDir()).warnings().forEach(log::warn);
             while (!stopping) {
                 Identity identity = Identity.open(config.dataDir(), config.name());
                 identity.onRetirement(endOfLife::release);

@@ -2,6 +2,7 @@ package dev.driftwood.replication;
 
 import dev.driftwood.replication.map.GroupId;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.BiFunction;
 
 /** This node's copy of a group, for background work. All that it says was committed, but may be out of date. */
@@ -20,6 +21,20 @@ public interface Replica {
     /** The splits that it has seen completed, the oldest first. */
     default List<CompletedSplit> splits() {
         return List.of();
+    }
+
+    /** One of the files that hold the table. A later file has a higher number. */
+    record TableFile(long number, long bytes) {}
+
+    /**
+     * Checks every checksum in the latest of the table's files whose number is below {@code below}, and returns that file.
+     * If it is damaged, this replica answers nothing more until its leader has sent it the table again. It waits for the
+     * disk in native code, so it needs a platform thread.
+     *
+     * @throws NotApplied if the replica is closed or damaged, or the file cannot be checked now
+     */
+    default Optional<TableFile> scrubTableFile(long below) throws NotApplied {
+        return Optional.empty();
     }
 
     /**

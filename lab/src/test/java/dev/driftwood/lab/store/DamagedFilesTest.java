@@ -12,11 +12,16 @@ import dev.driftwood.lab.cluster.ClusterSpec;
 import dev.driftwood.lab.cluster.LabNode;
 import dev.driftwood.lab.cluster.LocalCluster;
 import java.io.IOException;
+import java.io.RandomAccessFile;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.stream.Stream;
 import java.util.zip.CRC32;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -104,6 +109,40 @@ class DamagedFilesTest {
         scrubber.flipBit(content, 2 * MIB - 1);
 
         eventually().until(() -> scrubber.hasSoundCopy(content));
+    }
+
+    /** So many versions of one key make its shard write a table file at once. */
+    @Test
+    void scrubbingReplacesATableThatNobodyReads() throws IOException {
+        for (int i = 0; i < 100; i++) {
+            box.put("small", (50 << 10) + i);
+        }
+        byte[] last = box.put("small", 60 << 10);
+        Path table = eventually()
+                .until(DamagedFilesTest::largeTable, Optional::isPresent)
+                .orElseThrow();
+
+        try (var file = new RandomAccessFile(table.toFile(), "rw")) {
+            file.seek(MIB);
+            int original = file.read();
+            file.seek(MIB);
+            file.write(original ^ 1);
+        }
+
+        eventually().until(() -> Files.exists(table.resolveSibling("").resolveSibling("damaged")));
+        assertThat(scrubber.node().log()).contains(table.getFileName() + " fails its check");
+        assertThat(box.get(scrubber.node(), "small")).isEqualTo(last);
+    }
+
+    private static Optional<Path> largeTable() throws IOException {
+        try (Stream<Path> files = Files.walk(scrubber.node().dataDir())) {
+            return files.filter(file ->
+                            file.toString().endsWith(".sst") && file.toFile().length() > 2 * MIB)
+                    .findAny();
+        } catch (UncheckedIOException _) {
+            // Something was deleted during the walk.
+            return Optional.empty();
+        }
     }
 
     @Test

@@ -5,6 +5,7 @@ import static java.nio.file.StandardOpenOption.READ;
 import com.google.protobuf.ByteString;
 import dev.driftwood.base.ChecksummedFile;
 import dev.driftwood.base.FileTree;
+import dev.driftwood.base.Libc;
 import dev.driftwood.replication.map.GroupId;
 import dev.driftwood.replication.state.DamagedReplicaException;
 import dev.driftwood.replication.wire.Applied;
@@ -86,6 +87,11 @@ public record RaftLogFolder(GroupId group, Path root) {
 
     /** @param configuration the one that the state has applied, which is where a shortened log carries on from */
     void prepare(ByteString configuration) throws IOException {
+        // Only the open segment can hold a write that failed, since each is synced before it is closed.
+        Optional<Path> open = openSegment().filter(Files::isRegularFile);
+        if (open.isPresent()) {
+            Libc.dropCleanPages(open.get());
+        }
         for (Path segment : segments()) {
             checkIsReadable(segment);
         }

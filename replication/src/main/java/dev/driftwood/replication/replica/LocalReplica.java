@@ -20,6 +20,7 @@ import dev.driftwood.replication.ratis.RaftReplica;
 import dev.driftwood.replication.ratis.ReplicaHost;
 import dev.driftwood.replication.state.ReplicaDatabase;
 import dev.driftwood.replication.state.SplitState;
+import dev.driftwood.replication.state.TableScrub;
 import dev.driftwood.replication.wire.Applied;
 import dev.driftwood.replication.wire.Batch;
 import dev.driftwood.replication.wire.Command;
@@ -112,6 +113,11 @@ public final class LocalReplica implements Replica {
     @Override
     public <T> T read(MachineId machine, BiFunction<TableView, ApplyContext, T> reader) throws NotApplied {
         return state.read(machine.value(), reader);
+    }
+
+    @Override
+    public Optional<TableFile> scrubTableFile(long below) throws NotApplied {
+        return TableScrub.checkLatestBelow(below, state);
     }
 
     /** Whether its state is of no use, until it has been {@linkplain ReplicaRebuild replaced}. */

@@ -10,7 +10,7 @@ import java.util.stream.Stream;
  */
 public final class OutOfSpaceException extends RuntimeException {
 
-    /** Neither Java nor RocksDB passes on the error's number, only its text. The first is for inodes too. */
+    /** Neither Java nor RocksDB passes on the error's number, only its text, which a node keeps untranslated. The first is for inodes too. */
     private static final List<String> REFUSALS =
             List.of("No space left on device", "Disk quota exceeded", "Read-only file system");
 

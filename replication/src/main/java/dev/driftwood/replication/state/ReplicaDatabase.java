@@ -319,10 +319,12 @@ public final class ReplicaDatabase implements AutoCloseable {
 
     /** The size of its table files. */
     public long bytesOnDisk() throws NotApplied {
+        return tableFiles().stream().mapToLong(LiveFileMetaData::size).sum();
+    }
+
+    List<LiveFileMetaData> tableFiles() throws NotApplied {
         try (var _ = new Still()) {
-            return db.getLiveFilesMetaData().stream()
-                    .mapToLong(LiveFileMetaData::size)
-                    .sum();
+            return db.getLiveFilesMetaData();
         }
     }
 

@@ -2,6 +2,7 @@ package dev.driftwood.replication.witness;
 
 import dev.driftwood.base.ChecksummedFile;
 import dev.driftwood.base.FatalError;
+import dev.driftwood.base.Libc;
 import dev.driftwood.replication.state.OutOfSpaceException;
 import java.io.IOException;
 import java.io.RandomAccessFile;
@@ -38,6 +39,7 @@ final class DoubleBufferedFile {
             return;
         }
         try (var file = new RandomAccessFile(path.toFile(), "r")) {
+            Libc.dropCleanPages(path);
             // A power cut or a full disk can leave a new file short. What it does hold still counts.
             byte[] slots = Arrays.copyOf(Files.readAllBytes(path), FILE_BYTES);
             // A write syncs only its own range, and a killed process may not even have done that.

@@ -2,7 +2,6 @@ package dev.driftwood.replication.state;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.awaitility.Awaitility.await;
 
 import com.google.protobuf.ByteString;
@@ -16,7 +15,6 @@ import dev.driftwood.replication.TableView;
 import dev.driftwood.replication.map.GroupId;
 import dev.driftwood.replication.wire.Command;
 import dev.driftwood.replication.wire.Reply;
-import dev.driftwood.testing.ExpectedToFail;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.file.Files;
@@ -214,19 +212,28 @@ class ReplicaDatabaseTest {
     }
 
     @Test
-    @ExpectedToFail(issue = "Damage to rows that nobody reads goes unnoticed", with = "what a restart finds")
-    void oneAmongRowsThatNobodyReadsIsFoundToo() throws Exception {
+    void oneAmongRowsThatNobodyReadsIsFoundByAScrub() throws Exception {
+
         machines.register(new BulkWriter(new MachineId(3)));
         machines.register(new BulkWriter(new MachineId(4)));
         try (var state = new ReplicaDatabase(GroupId.MAP, folder, memory)) {
             state.apply(1, 0, List.of(command(3, 1), command(4, 2)), machines);
             state.flush();
         }
-        flipABit(BulkWriter.BYTES * 3 / 2);
+        try (var state = new ReplicaDatabase(GroupId.MAP, folder, memory)) {
+            long number = TableScrub.checkLatestBelow(Long.MAX_VALUE, state)
+                    .orElseThrow()
+                    .number();
+            assertThat(TableScrub.checkLatestBelow(number, state))
+                    .as("the rest of the pass")
+                    .isEmpty();
+            assertThat(state.isDamaged()).isFalse();
+            flipABit(BulkWriter.BYTES * 3 / 2);
 
-        assertThat(catchThrowable(() -> new ReplicaDatabase(GroupId.MAP, folder, memory).close()))
-                .as("what a restart finds")
-                .isInstanceOf(DamagedReplicaException.class);
+            assertThatThrownBy(() -> TableScrub.checkLatestBelow(Long.MAX_VALUE, state))
+                    .isInstanceOf(NotApplied.class);
+            assertThat(state.isDamaged()).isTrue();
+        }
     }
 
     private void flipABit(long position) throws IOException {

@@ -1,7 +1,9 @@
 package dev.driftwood.replication.witness;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.driftwood.base.LoopDisk;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
@@ -9,6 +11,20 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class DoubleBufferedFileTest {
+    @Test
+    void aValueThatReachedOnlyThePageCacheIsNotBelievedAfterARestart(@TempDir Path folder) throws Exception {
+        try (var disk = new LoopDisk(folder)) {
+            Path path = disk.root().resolve("register");
+            byte[] unsynced = "the sync of this value failed".getBytes(UTF_8);
+            var register = new DoubleBufferedFile(path);
+            register.write(new byte[] {7});
+            register.write(unsynced);
+            disk.lose(path, unsynced);
+
+            assertThat(new DoubleBufferedFile(path).value()).contains(new byte[] {7});
+        }
+    }
+
     @Test
     void aFileThatAPowerCutLeftShortKeepsItsValue(@TempDir Path folder) throws Exception {
         Path path = folder.resolve("register");

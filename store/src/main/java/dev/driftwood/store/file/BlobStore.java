@@ -5,8 +5,8 @@ import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import dev.driftwood.base.Deadline;
+import dev.driftwood.base.Libc;
 import dev.driftwood.base.load.DiskLoad;
-import dev.driftwood.replication.map.ShardId;
 import dev.driftwood.store.wire.StoredFile;
 import dev.driftwood.store.wire.Ticket;
 import java.io.Closeable;
@@ -41,7 +41,7 @@ import java.util.stream.Stream;
  * incoming/HASH-ISSUED-NONCE  chunks that an uploader is pushing
  * copies/RANDOM               cached copies, which do not outlive the process
  * drafts/RANDOM               files that this process is writing, or deleting
- * scrubbed/SHARD              the scrubber's bookmarks
+ * scrubbed/                   the scrubbers' bookmarks
  * </pre>
  *
  * The folder outlives the node's identity, so a node that rejoins as a new member need not fetch what it still has.
@@ -75,6 +75,7 @@ public final class BlobStore {
     public BlobStore(Path root, long reserveBytes) throws IOException {
         this.root = root.toAbsolutePath();
         this.incoming = Files.createDirectories(root.resolve("incoming"));
+        forgetFailedWrites(incoming);
         this.drafts = emptied(root.resolve("drafts"));
         this.copies = emptied(root.resolve("copies"));
         FileSyncs.sync(this.root.resolve(".."));
@@ -311,6 +312,19 @@ public final class BlobStore {
         return Files.move(pathOf(file), unusedPath(), ATOMIC_MOVE);
     }
 
+    /** An uploader will ask for these chunks to be sealed, and their last sync may be why the last process stopped. */
+    private static void forgetFailedWrites(Path incoming) throws IOException {
+        try (var files = Files.newDirectoryStream(incoming)) {
+            for (Path file : files) {
+                try {
+                    Libc.dropCleanPages(file);
+                } catch (IOException _) {
+                    Files.deleteIfExists(file);
+                }
+            }
+        }
+    }
+
     /** The folder itself stays, since a member that has just retired may still be adding to it and deleting from it. */
     private static Path emptied(Path folder) throws IOException {
         deleteChildren(Files.createDirectories(folder));
@@ -334,8 +348,8 @@ public final class BlobStore {
         }
     }
 
-    public Path bookmarkOf(ShardId shard) throws IOException {
-        return Files.createDirectories(root.resolve("scrubbed")).resolve(Integer.toString(shard.value()));
+    public Path bookmarkOf(String name) throws IOException {
+        return Files.createDirectories(root.resolve("scrubbed")).resolve(name);
     }
 
     private Path folderOf(Ticket ticket) {

@@ -182,6 +182,11 @@ public final class ShardClient {
                 .collect(toSet());
     }
 
+    /** Every replica that is running on this node, the map's included. */
+    public List<Replica> replicasHere() {
+        return groups.replicas();
+    }
+
     /** How far this node's replica has applied its log, or -1. It costs no read of the table. */
     public long appliedHere(ShardId shard) {
         return groups.replica(shard).map(replica -> replica.context().index()).orElse(-1L);

@@ -10,18 +10,13 @@ import dev.driftwood.store.wire.StoredFile;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.io.IOException;
-import java.nio.ByteBuffer;
-import java.nio.file.Files;
-import java.nio.file.Path;
-import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.OptionalLong;
 
 /**
  * Reads every file on the node in turn, slowly, so that damage is found while other copies are still sound.
- *
- * <p>A pass over a full disk takes days and a node may restart hourly, so each shard has a bookmark: the serial
- * of the last file read as 8 big-endian bytes, or 0 between passes. Losing it only repeats work.
+ * A shard's bookmark is the serial of the last file read.
  */
 final class Scrubber implements PeriodicTask.Round {
     private static final int FILES_PER_TURN = 16;
@@ -51,25 +46,25 @@ final class Scrubber implements PeriodicTask.Round {
 
     /** Returns whether the shard's pass has further to go. */
     private boolean takeTurn(ShardId shard) throws IOException, InterruptedException {
-        Path bookmark = node.shelf().bookmarkOf(shard);
-        long after = bookmark.toFile().length() == Long.BYTES
-                ? ByteBuffer.wrap(Files.readAllBytes(bookmark)).getLong()
-                : 0;
-        Instant lastTurn = Instant.ofEpochMilli(bookmark.toFile().lastModified());
-        Duration rested = Duration.between(lastTurn, Instant.now()).abs();
-        if (after == 0 && rested.compareTo(node.settings().scrubPause()) < 0) {
+        var bookmark = new ScrubBookmark(
+                node.shelf().bookmarkOf(Integer.toString(shard.value())),
+                node.settings().scrubPause());
+        OptionalLong after = bookmark.read(Instant.now());
+        if (after.isEmpty()) {
             return false;
         }
+
         List<Arrival> files = node.shards()
-                .readHere(shard, (view, _) -> view.arrivals(after, FILES_PER_TURN))
+                .readHere(shard, (view, _) -> view.arrivals(after.getAsLong(), FILES_PER_TURN))
                 .orElse(List.of());
         for (Arrival arrival : files) {
             scrub(arrival.file());
         }
-        long next = files.size() < FILES_PER_TURN ? 0 : files.getLast().serial();
-
-        Files.write(bookmark, ByteBuffer.allocate(Long.BYTES).putLong(next).array());
-        return next != 0;
+        long next = files.size() < FILES_PER_TURN
+                ? ScrubBookmark.BETWEEN_PASSES
+                : files.getLast().serial();
+        bookmark.write(next);
+        return next != ScrubBookmark.BETWEEN_PASSES;
     }
 
     private void scrub(StoredFile file) throws InterruptedException {

@@ -20,6 +20,7 @@ import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.io.IOException;
 import java.time.Duration;
+import java.time.InstantSource;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -30,7 +31,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Runs the periodic tasks: five for the node, and two for each replica as replicas come and go. Each replica repairs itself from
+ * Runs the periodic tasks: some for the node, and two for each replica as replicas come and go. Each replica repairs itself from
  * its own shard's other holders, so a lost node's data is rebuilt by many nodes from many nodes.
  */
 public final class StoreMaintenance implements LostFileListener, AutoCloseable {
@@ -93,6 +94,10 @@ public final class StoreMaintenance implements LostFileListener, AutoCloseable {
                         "store-scrub",
                         scrubLookInterval(node.settings()),
                         unlessStarved(new Scrubber(node, this, meters))),
+                new PeriodicTask(
+                        "table-scrub",
+                        scrubLookInterval(node.settings()),
+                        unlessStarved(new TableScrubber(node, InstantSource.system(), meters))),
                 new PeriodicTask(
                         "store-sweep",
                         ShardClockTicker.periodFor(node.settings()),

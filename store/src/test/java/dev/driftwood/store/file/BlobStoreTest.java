@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.driftwood.base.Deadline;
+import dev.driftwood.base.LoopDisk;
 import dev.driftwood.replication.map.HashRange;
 import dev.driftwood.store.wire.StoredFile;
 import dev.driftwood.store.wire.Ticket;
@@ -188,6 +189,25 @@ class BlobStoreTest {
         blobStore.seal(file);
         assertThat(blobStore.confirm(file)).isTrue();
         assertThat(folder.resolve("incoming")).isEmptyDirectory();
+    }
+
+    @Test
+    void chunksThatReachedOnlyThePageCacheAreNotSealedAfterARestart() throws IOException {
+        byte[] content = content(100);
+        StoredFile file = store(content);
+        try (var disk = new LoopDisk(folder)) {
+            new BlobStore(disk.root(), 0)
+                    .receive(TICKET, 0, ByteBuffer.wrap(Files.readAllBytes(blobStore.pathOf(TICKET))));
+            disk.lose(
+                    disk.root()
+                            .resolve("incoming")
+                            .resolve(blobStore.pathOf(TICKET).getFileName()),
+                    content);
+
+            var restarted = new BlobStore(disk.root(), 0);
+
+            assertThatThrownBy(() -> restarted.seal(file)).isInstanceOf(DamagedFileException.class);
+        }
     }
 
     @Test

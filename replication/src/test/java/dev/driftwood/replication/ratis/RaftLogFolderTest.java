@@ -1,0 +1,29 @@
+package dev.driftwood.replication.ratis;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import dev.driftwood.base.LoopDisk;
+import dev.driftwood.replication.map.GroupId;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class RaftLogFolderTest {
+    @Test
+    void aLogIsOpenedFromWhatItsDiskHoldsAndNotFromThePageCache(@TempDir Path folder) throws Exception {
+        try (var disk = new LoopDisk(folder)) {
+            var log = new RaftLogFolder(GroupId.MAP, disk.root().resolve("group"));
+            log.format();
+            byte[] unsynced = "the sync of this segment failed".getBytes(UTF_8);
+            Path segment = Files.write(log.voteFile().resolveSibling("log_inprogress_0"), unsynced);
+            disk.lose(segment, unsynced);
+
+            log.prepare(ByteString.EMPTY);
+
+            assertThat(segment).hasBinaryContent(new byte[unsynced.length]);
+        }
+    }
+}
