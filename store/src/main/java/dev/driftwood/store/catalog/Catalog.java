@@ -1,8 +1,8 @@
 package dev.driftwood.store.catalog;
 
-import dev.driftwood.base.MonotonicClock;
 import com.google.protobuf.MessageLite;
 import dev.driftwood.base.Deadline;
+import dev.driftwood.base.MonotonicClock;
 import dev.driftwood.replication.GroupCalls;
 import dev.driftwood.replication.NotApplied;
 import dev.driftwood.replication.OutcomeUnknown;

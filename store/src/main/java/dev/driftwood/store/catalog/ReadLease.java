@@ -1,7 +1,7 @@
 package dev.driftwood.store.catalog;
 
-import dev.driftwood.base.MonotonicClock;
 import dev.driftwood.base.Deadline;
+import dev.driftwood.base.MonotonicClock;
 import dev.driftwood.base.RequestCoalescer;
 import dev.driftwood.replication.NotApplied;
 import dev.driftwood.replication.map.GroupRecipient;

@@ -44,8 +44,8 @@ final class ProgressDeadline {
 
     /** Gives back time that has just been spent on something other than the cluster. */
     synchronized void excuse(Duration spent) {
-        longestStandstill.ifPresent(
-                longest -> deadline = new Deadline(deadline.clock(), deadline.nanoTime() + spent.toNanos()).atMost(longest));
+        longestStandstill.ifPresent(longest ->
+                deadline = new Deadline(deadline.clock(), deadline.nanoTime() + spent.toNanos()).atMost(longest));
     }
 
     /** Whether each sign of progress starts the time again for a file of this size. */

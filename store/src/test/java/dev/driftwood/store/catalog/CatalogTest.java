@@ -1,6 +1,5 @@
 package dev.driftwood.store.catalog;
 
-import dev.driftwood.base.MonotonicClock;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -8,6 +7,7 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.BytesValue;
 import com.google.protobuf.Int64Value;
 import dev.driftwood.base.Deadline;
+import dev.driftwood.base.MonotonicClock;
 import dev.driftwood.replication.ApplyContext;
 import dev.driftwood.replication.CommittedMembers;
 import dev.driftwood.replication.GroupCalls;

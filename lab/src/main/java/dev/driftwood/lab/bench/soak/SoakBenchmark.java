@@ -120,7 +120,8 @@ public record SoakBenchmark(Duration length, int functions, int rate, Consumer<S
         var nextDue = new AtomicLong(System.nanoTime());
         Parallel.forEach(Collections.nCopies(threads, action), _ -> {
             while (!Thread.currentThread().isInterrupted()) {
-                Duration wait = Deadline.at(nextDue.getAndAdd(interval.toNanos())).remaining();
+                Duration wait =
+                        Deadline.at(nextDue.getAndAdd(interval.toNanos())).remaining();
                 if (!end.pause(wait)) {
                     return;
                 }
