@@ -1,10 +1,10 @@
 package dev.driftwood.client;
 
-import java.util.OptionalLong;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.stream.StreamSupport;
 
 /**
@@ -50,7 +50,9 @@ public record Invocation(JsonNode json) {
     public List<Write> writes() {
         return StreamSupport.stream(json.path("writes").spliterator(), false)
                 .map(write -> new Write(
-                        write.path("key").asText(), write.path("version").asLong(), write.has("size") ? OptionalLong.of(write.path("size").asLong()) : OptionalLong.empty()))
+                        write.path("key").asText(),
+                        write.path("version").asLong(),
+                        write.has("size") ? OptionalLong.of(write.path("size").asLong()) : OptionalLong.empty()))
                 .toList();
     }
 

@@ -68,7 +68,9 @@ final class JsonText {
 
     /** If the arguments are malformed, the cluster will say so. */
     static Optional<String> outputOf(String arguments) {
-        return parse(arguments).map(json -> json.at(json.has("output") ? "/output" : "/renditions/0/output").textValue());
+        return parse(arguments)
+                .map(json -> json.at(json.has("output") ? "/output" : "/renditions/0/output")
+                        .textValue());
     }
 
     /** A set that has no order of its own is iterated in another one in each process. */

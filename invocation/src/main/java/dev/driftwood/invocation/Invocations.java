@@ -1,41 +1,14 @@
 package dev.driftwood.invocation;
 
-import dev.driftwood.base.Budget;
-import dev.driftwood.base.Deadline;
-import dev.driftwood.base.load.Flow;
-import dev.driftwood.continuation.RunSupervisor;
 import dev.driftwood.invocation.InvocationReply.Reason;
-import dev.driftwood.invocation.function.Functions;
-import dev.driftwood.invocation.function.Grants;
-import dev.driftwood.invocation.home.BlockedSends;
 import dev.driftwood.invocation.home.HomeClient;
 import dev.driftwood.invocation.home.HomeUnreachable;
 import dev.driftwood.invocation.home.InvocationIds;
-import dev.driftwood.invocation.home.InvocationNumber;
-import dev.driftwood.invocation.home.PendingSubmission;
 import dev.driftwood.invocation.home.RequestDigests;
-import dev.driftwood.invocation.host.AcceptanceService;
-import dev.driftwood.invocation.host.AttemptExecutor;
-import dev.driftwood.invocation.host.CompletionNotifier;
 import dev.driftwood.invocation.host.ResendThrottle;
-import dev.driftwood.invocation.host.SlowStart;
-import dev.driftwood.invocation.statistics.InvocationStatistics;
-import dev.driftwood.invocation.tracing.Tracing;
-import dev.driftwood.invocation.wire.Blocked;
-import dev.driftwood.invocation.wire.Code;
-import dev.driftwood.invocation.wire.Entry;
 import dev.driftwood.invocation.wire.Origin;
-import dev.driftwood.invocation.wire.RenditionOrder;
-import dev.driftwood.invocation.wire.Request;
-import dev.driftwood.invocation.wire.Verdict;
-import dev.driftwood.net.identity.NodeId;
 import dev.driftwood.replication.liveness.ShardCircuitBreaker;
-import dev.driftwood.replication.map.KeyHash;
-import dev.driftwood.store.object.StoreException;
-import java.security.SecureRandom;
 import java.time.Duration;
-import java.util.Collections;
-import java.util.List;
 import java.util.Optional;
 
 /** The way in for clients: admits a send, and submits it to its home. */
@@ -65,7 +38,6 @@ public final class Invocations {
         }
         return reply;
     }
-
 
     /**
      * @param origin the event that it delivers, if a trigger sends it. It has then passed {@link #admitBackground}, and home
@@ -107,7 +79,6 @@ public final class Invocations {
         return newIds;
     }
 
-
     private InvocationReply submit(SendAdmission.Permit permit, Duration wait) throws HomeUnreachable {
         return switch (submitter.submit(permit, wait)) {
             case Submitter.Result.Recorded(var entry) -> new InvocationReply.Accepted(InvocationRecord.of(entry));
@@ -125,7 +96,6 @@ public final class Invocations {
                 .filter(entry -> entry.getRequestDigest().equals(digest))
                 .map(entry -> new InvocationReply.Accepted(InvocationRecord.of(entry)));
     }
-
 
     private InvocationReply refuse(Reason reason, String message) {
         if (reason == Reason.OVERLOADED) {

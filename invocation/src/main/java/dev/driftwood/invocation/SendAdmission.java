@@ -1,43 +1,28 @@
 package dev.driftwood.invocation;
 
-import java.time.InstantSource;
-import dev.driftwood.base.MonotonicClock;
 import dev.driftwood.base.Budget;
-import dev.driftwood.base.Deadline;
+import dev.driftwood.base.MonotonicClock;
 import dev.driftwood.base.load.Flow;
 import dev.driftwood.continuation.RunSupervisor;
 import dev.driftwood.invocation.InvocationReply.Reason;
 import dev.driftwood.invocation.function.Functions;
 import dev.driftwood.invocation.function.Grants;
 import dev.driftwood.invocation.home.BlockedSends;
-import dev.driftwood.invocation.home.HomeClient;
-import dev.driftwood.invocation.home.HomeUnreachable;
 import dev.driftwood.invocation.home.InvocationIds;
-import dev.driftwood.invocation.home.InvocationNumber;
-import dev.driftwood.invocation.home.PendingSubmission;
-import dev.driftwood.invocation.home.RequestDigests;
-import dev.driftwood.invocation.host.AcceptanceService;
 import dev.driftwood.invocation.host.AttemptExecutor;
-import dev.driftwood.invocation.host.CompletionNotifier;
-import dev.driftwood.invocation.host.ResendThrottle;
 import dev.driftwood.invocation.host.SlowStart;
-import dev.driftwood.invocation.statistics.InvocationStatistics;
 import dev.driftwood.invocation.tracing.Tracing;
 import dev.driftwood.invocation.wire.Blocked;
 import dev.driftwood.invocation.wire.Code;
-import dev.driftwood.invocation.wire.Entry;
 import dev.driftwood.invocation.wire.Origin;
 import dev.driftwood.invocation.wire.RenditionOrder;
 import dev.driftwood.invocation.wire.Request;
-import dev.driftwood.invocation.wire.Verdict;
 import dev.driftwood.net.identity.NodeId;
 import dev.driftwood.replication.liveness.ShardCircuitBreaker;
 import dev.driftwood.replication.map.KeyHash;
 import dev.driftwood.store.object.StoreException;
 import java.security.SecureRandom;
-import java.time.Duration;
-import java.util.Collections;
-import java.util.List;
+import java.time.InstantSource;
 import java.util.Optional;
 
 /** Decides whether this node takes a send, and makes its request. Nothing has been proposed to a home when it says no. */
@@ -47,7 +32,6 @@ final class SendAdmission {
 
     /** Arguments wait on the heap, as text, in the request, and in the record that home sends back. */
     private static final long ARGUMENT_WEIGHT = 4L * RunSupervisor.HEAP_WEIGHT;
-
 
     sealed interface Answer {}
 
@@ -68,7 +52,8 @@ final class SendAdmission {
      * @param flow empty if it is not new work
      * @param knownObstacle what stopped the same send before. If that is present, the send may only join its id's invocation
      */
-    record Permit(Request request, long arrivedAtNanos, Optional<Flow> flow, Optional<Blocked> knownObstacle, Place place)
+    record Permit(
+            Request request, long arrivedAtNanos, Optional<Flow> flow, Optional<Blocked> knownObstacle, Place place)
             implements AutoCloseable {
         @Override
         public void close() {
@@ -90,8 +75,15 @@ final class SendAdmission {
     private final MonotonicClock clock;
     private final SecureRandom seeds = new SecureRandom();
 
-    SendAdmission(NodeId self, Functions functions, ShardCircuitBreaker breaker, AttemptExecutor host, Budget memory,
-            Tracing tracing, SlowStart slowStart, MonotonicClock clock) {
+    SendAdmission(
+            NodeId self,
+            Functions functions,
+            ShardCircuitBreaker breaker,
+            AttemptExecutor host,
+            Budget memory,
+            Tracing tracing,
+            SlowStart slowStart,
+            MonotonicClock clock) {
         this.self = self;
         this.functions = functions;
         this.breaker = breaker;
@@ -106,7 +98,9 @@ final class SendAdmission {
     /** It may wait for the flow's turn. The caller must close the permit or the place in the answer. */
     Answer admit(InvocationRequest request, Optional<Origin> origin) {
         if (!slowStart.tryOpen()) {
-            return new Rejected(Reason.OVERLOADED, "this node has just started, and takes load gradually; try again, or try another");
+            return new Rejected(
+                    Reason.OVERLOADED,
+                    "this node has just started, and takes load gradually; try again, or try another");
         }
         Optional<Budget.Lease> lease = memory.tryTake(bytesToWait(request));
         Place place = () -> {
@@ -134,24 +128,24 @@ final class SendAdmission {
                 functions.lastKnown(function).map(Code::getHash).orElse(""));
     }
 
-
     /** For a send that was admitted, and whose function met the obstacle before it was accepted. */
     Rejected rejectFor(Request request, Blocked obstacle) {
         if (obstacle.getWasHeldBack()) {
             return OVERLOADED;
         } else if (obstacle.getIsOverloaded()) {
-            return new Rejected(Reason.OVERLOADED, "the disks that hold " + obstacle.getName() + " are too busy; try again later");
+            return new Rejected(
+                    Reason.OVERLOADED, "the disks that hold " + obstacle.getName() + " are too busy; try again later");
         }
         blockedSends.remember(request, obstacle);
         // Another node may have found the shard down. This one has to learn it too, to spare the next send.
         var _ = breaker.probe(new KeyHash(obstacle.getKeyHash()));
-        return new Rejected(Reason.UNAVAILABLE, "the shard of " + obstacle.getName() + " is unavailable; try again later");
+        return new Rejected(
+                Reason.UNAVAILABLE, "the shard of " + obstacle.getName() + " is unavailable; try again later");
     }
 
     static long bytesToWait(InvocationRequest request) {
         return WAITER_BYTES + ARGUMENT_WEIGHT * request.arguments().length();
     }
-
 
     private Answer resolveAndAdmit(InvocationRequest request, Optional<Origin> origin, Place place) {
         long arrivedAtNanos = clock.nanos();
@@ -162,7 +156,10 @@ final class SendAdmission {
             return new WithoutFunction(Reason.UNAVAILABLE, "cannot look the function up: " + e.getMessage(), place);
         }
         if (code.isEmpty()) {
-            return new WithoutFunction(Reason.UNKNOWN_FUNCTION, "no function is named '" + request.function() + "'; deploy it first", place);
+            return new WithoutFunction(
+                    Reason.UNKNOWN_FUNCTION,
+                    "no function is named '" + request.function() + "'; deploy it first",
+                    place);
         }
         Request described = describe(request, origin, code.get());
         Optional<Blocked> knownObstacle = blockedSends.obstacleOf(described);
@@ -170,7 +167,9 @@ final class SendAdmission {
         boolean isNewWork = knownObstacle.isEmpty() && origin.isEmpty();
         Optional<Flow> flow = isNewWork ? host.admit(described) : Optional.empty();
         boolean isAdmitted = isNewWork ? flow.isPresent() : knownObstacle.isEmpty() || host.admitQuestion();
-        return isAdmitted ? new Admitted(new Permit(described, arrivedAtNanos, flow, knownObstacle, place)) : OVERLOADED;
+        return isAdmitted
+                ? new Admitted(new Permit(described, arrivedAtNanos, flow, knownObstacle, place))
+                : OVERLOADED;
     }
 
     private Request describe(InvocationRequest request, Optional<Origin> origin, Code code) {
@@ -188,5 +187,4 @@ final class SendAdmission {
                 .setTraceparent(tracing.isOn() ? request.traceparent() : "")
                 .build();
     }
-
 }

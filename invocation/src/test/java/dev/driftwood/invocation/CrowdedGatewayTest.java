@@ -1,11 +1,9 @@
 package dev.driftwood.invocation;
 
-import dev.driftwood.base.MonotonicClock;
-import dev.driftwood.invocation.host.ResendThrottle;
-import dev.driftwood.replication.liveness.ShardCircuitBreaker;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.driftwood.base.Budget;
+import dev.driftwood.base.MonotonicClock;
 import dev.driftwood.base.load.AdmissionController;
 import dev.driftwood.continuation.Step;
 import dev.driftwood.invocation.attempt.Attempt;
@@ -18,6 +16,7 @@ import dev.driftwood.invocation.host.AttemptHeartbeats;
 import dev.driftwood.invocation.host.BacklogLimiter;
 import dev.driftwood.invocation.host.CompletionNotifier;
 import dev.driftwood.invocation.host.InvocationAdmission;
+import dev.driftwood.invocation.host.ResendThrottle;
 import dev.driftwood.invocation.host.SlowStart;
 import dev.driftwood.invocation.host.WorkerPool;
 import dev.driftwood.invocation.memory.GuestMemoryPool;
@@ -31,6 +30,7 @@ import dev.driftwood.invocation.wire.Code;
 import dev.driftwood.invocation.wire.RenditionOrder;
 import dev.driftwood.invocation.wire.Request;
 import dev.driftwood.net.transport.Transport;
+import dev.driftwood.replication.liveness.ShardCircuitBreaker;
 import dev.driftwood.store.heat.ObjectHeat;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.nio.file.Path;
@@ -118,7 +118,16 @@ class CrowdedGatewayTest {
         MonotonicClock clock = MonotonicClock.SYSTEM;
         return new Invocations(
                 new SendAdmission(LoneTransport.SELF, null, breaker, host, memory, Tracing.OFF, slowStart, clock),
-                new Submitter(homes, breaker, host, claims, new CompletionNotifier(transport, _ -> {}), null, Tracing.OFF, new SpeculationBudget(), clock),
+                new Submitter(
+                        homes,
+                        breaker,
+                        host,
+                        claims,
+                        new CompletionNotifier(transport, _ -> {}),
+                        null,
+                        Tracing.OFF,
+                        new SpeculationBudget(),
+                        clock),
                 new ResendThrottle(slowStart::isCold, memory, clock::nanos, _ -> {}));
     }
 }

@@ -1,20 +1,21 @@
 package dev.driftwood.invocation;
 
-import dev.driftwood.store.wire.Applied;
 import com.google.protobuf.ByteString;
-import dev.driftwood.store.commit.Change;
-import dev.driftwood.store.wire.Changes;
 import dev.driftwood.base.Deadline;
+import dev.driftwood.store.commit.Change;
 import dev.driftwood.store.commit.Edit;
+import dev.driftwood.store.commit.Piece;
+import dev.driftwood.store.commit.WriteEncoder;
+import dev.driftwood.store.object.ObjectName;
+import dev.driftwood.store.object.StoreException;
+import dev.driftwood.store.shard.WriteCommands;
+import dev.driftwood.store.wire.Applied;
+import dev.driftwood.store.wire.Changes;
+import dev.driftwood.store.wire.Write;
 import java.time.Instant;
 import java.util.List;
-import dev.driftwood.store.object.ObjectName;
 import java.util.Optional;
-import dev.driftwood.store.commit.Piece;
-import dev.driftwood.store.object.StoreException;
-import dev.driftwood.store.wire.Write;
-import dev.driftwood.store.shard.WriteCommands;
-import dev.driftwood.store.commit.WriteEncoder;
+
 /** Encodes changes for a store that has no buckets and no files. */
 public final class InlineEncoder implements WriteEncoder {
     public static Change append(String key, String text) {

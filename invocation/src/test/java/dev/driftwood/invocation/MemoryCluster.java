@@ -1,45 +1,46 @@
 package dev.driftwood.invocation;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import dev.driftwood.store.wire.Applied;
-import java.util.concurrent.atomic.AtomicInteger;
+
 import com.google.protobuf.ByteString;
-import dev.driftwood.store.commit.Commits;
-import dev.driftwood.store.commit.Committer;
-import java.util.function.Consumer;
 import dev.driftwood.base.Deadline;
-import java.time.Duration;
-import java.util.function.Function;
-import dev.driftwood.replication.GroupCalls;
-import dev.driftwood.replication.map.GroupRecipient;
+import dev.driftwood.base.VirtualClock;
 import dev.driftwood.invocation.home.HomeClient;
-import java.time.Instant;
-import java.util.function.IntConsumer;
 import dev.driftwood.invocation.home.InvocationRecovery;
-import dev.driftwood.replication.map.KeyHash;
 import dev.driftwood.invocation.home.LedgerTable;
-import java.util.LinkedHashMap;
-import java.util.List;
-import dev.driftwood.store.wire.Locate;
-import dev.driftwood.store.wire.Located;
-import dev.driftwood.replication.MachineId;
-import java.util.Map;
-import dev.driftwood.replication.NotApplied;
-import dev.driftwood.store.object.ObjectName;
-import java.lang.reflect.Proxy;
-import dev.driftwood.store.wire.Query;
 import dev.driftwood.invocation.home.RecordRetention;
 import dev.driftwood.invocation.home.RoundRecovery;
 import dev.driftwood.invocation.home.RoundStates;
-import dev.driftwood.store.commit.RowResolver;
-import dev.driftwood.replication.map.ShardId;
-import dev.driftwood.store.commit.ShardPort;
-import dev.driftwood.invocation.trigger.SimulatedShards;
 import dev.driftwood.invocation.home.v37.V37Closing;
-import dev.driftwood.invocation.wire.Verdict;
-import dev.driftwood.store.wire.Version;
-import dev.driftwood.base.VirtualClock;
+import dev.driftwood.invocation.trigger.SimulatedShards;
 import dev.driftwood.invocation.trigger.SimulatedShards.Shard;
+import dev.driftwood.invocation.wire.Verdict;
+import dev.driftwood.replication.GroupCalls;
+import dev.driftwood.replication.MachineId;
+import dev.driftwood.replication.NotApplied;
+import dev.driftwood.replication.map.GroupRecipient;
+import dev.driftwood.replication.map.KeyHash;
+import dev.driftwood.replication.map.ShardId;
+import dev.driftwood.store.commit.Commits;
+import dev.driftwood.store.commit.Committer;
+import dev.driftwood.store.commit.RowResolver;
+import dev.driftwood.store.commit.ShardPort;
+import dev.driftwood.store.object.ObjectName;
+import dev.driftwood.store.wire.Applied;
+import dev.driftwood.store.wire.Locate;
+import dev.driftwood.store.wire.Located;
+import dev.driftwood.store.wire.Query;
+import dev.driftwood.store.wire.Version;
+import java.lang.reflect.Proxy;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.IntConsumer;
 
 /** The real homes and the real store, on tables in memory and on one thread. Every command is applied at once. */
 public final class MemoryCluster implements GroupCalls, ShardPort {
@@ -69,7 +70,9 @@ public final class MemoryCluster implements GroupCalls, ShardPort {
 
     /** As a client reads it. It has no version if it is absent. */
     public Version read(String key) {
-        return new RowResolver(this, rounds).look(ObjectName.parse(key), deadline()).getVersion();
+        return new RowResolver(this, rounds)
+                .look(ObjectName.parse(key), deadline())
+                .getVersion();
     }
 
     /** Has each shard's leader review its invocations. Returns how many attempts they started, none of which runs. */
@@ -80,8 +83,17 @@ public final class MemoryCluster implements GroupCalls, ShardPort {
                     started.addAndGet(method.getName().equals("start") ? 1 : 0);
                     return method.getName().equals("admitRetry") ? true : Duration.ZERO;
                 });
-        var node = new InvocationRecovery.Surroundings(homes, new RoundRecovery(homes, commits(), clock), new V37Closing(homes, commits(), clock),
-                LookUps.breakerOfOneHealthyShard(), runner, Instant.EPOCH, Instant.EPOCH, _ -> {}, Runnable::run, clock::nanos);
+        var node = new InvocationRecovery.Surroundings(
+                homes,
+                new RoundRecovery(homes, commits(), clock),
+                new V37Closing(homes, commits(), clock),
+                LookUps.breakerOfOneHealthyShard(),
+                runner,
+                Instant.EPOCH,
+                Instant.EPOCH,
+                _ -> {},
+                Runnable::run,
+                clock::nanos);
         Map<Shard, InvocationRecovery> leaders = new LinkedHashMap<>();
         shards.all().forEach(shard -> leaders.put(shard, new InvocationRecovery((ShardId) shard.group(), node)));
         for (Deadline end = Deadline.after(clock, time); end.pause(Duration.ofMillis(200)); ) {
@@ -109,10 +121,12 @@ public final class MemoryCluster implements GroupCalls, ShardPort {
 
     @Override
     public ByteString propose(GroupRecipient to, MachineId machine, ByteString command, Deadline deadline) {
- assertThat(command.size()).isLessThanOrEqualTo(MAX_COMMAND_BYTES);
- var parsed = LedgerTable.parse(dev.driftwood.invocation.wire.Command.parser(), command);
+        assertThat(command.size()).isLessThanOrEqualTo(MAX_COMMAND_BYTES);
+        var parsed = LedgerTable.parse(dev.driftwood.invocation.wire.Command.parser(), command);
         countEntry();
-        return shards.of(to).apply(SimulatedShards.HOMES, parsed, Verdict.parser()).toByteString();
+        return shards.of(to)
+                .apply(SimulatedShards.HOMES, parsed, Verdict.parser())
+                .toByteString();
     }
 
     @Override
@@ -133,7 +147,11 @@ public final class MemoryCluster implements GroupCalls, ShardPort {
 
     @Override
     public Located locate(KeyHash key, Locate locate, Deadline deadline) {
-        return shards.of(key).query(SimulatedShards.OBJECTS, Query.newBuilder().setLocate(locate).build().toByteString(), Located.parser());
+        return shards.of(key)
+                .query(
+                        SimulatedShards.OBJECTS,
+                        Query.newBuilder().setLocate(locate).build().toByteString(),
+                        Located.parser());
     }
 
     @Override

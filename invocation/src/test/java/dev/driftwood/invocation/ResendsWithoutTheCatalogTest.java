@@ -1,13 +1,11 @@
 package dev.driftwood.invocation;
 
-import dev.driftwood.base.MonotonicClock;
-import dev.driftwood.invocation.host.ResendThrottle;
-import dev.driftwood.replication.liveness.ShardCircuitBreaker;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import dev.driftwood.base.Budget;
 import dev.driftwood.base.Deadline;
+import dev.driftwood.base.MonotonicClock;
 import dev.driftwood.invocation.function.CatalogOnly;
 import dev.driftwood.invocation.function.Grants;
 import dev.driftwood.invocation.home.HomeClient;
@@ -15,6 +13,7 @@ import dev.driftwood.invocation.home.HomeMachine;
 import dev.driftwood.invocation.home.HomeUnreachable;
 import dev.driftwood.invocation.home.PendingSubmission;
 import dev.driftwood.invocation.home.RecordRetention;
+import dev.driftwood.invocation.host.ResendThrottle;
 import dev.driftwood.invocation.host.SlowStart;
 import dev.driftwood.invocation.wire.Code;
 import dev.driftwood.invocation.wire.Ending;
@@ -27,6 +26,7 @@ import dev.driftwood.replication.GroupCalls;
 import dev.driftwood.replication.MachineId;
 import dev.driftwood.replication.MemoryTable;
 import dev.driftwood.replication.NotApplied;
+import dev.driftwood.replication.liveness.ShardCircuitBreaker;
 import dev.driftwood.replication.map.GroupRecipient;
 import dev.driftwood.replication.map.HashRange;
 import dev.driftwood.replication.map.ShardId;
@@ -52,7 +52,8 @@ class ResendsWithoutTheCatalogTest implements GroupCalls {
                 .build();
         new PendingSubmission(homes, sent, () -> Duration.ZERO)
                 .claim(FirstStep.newBuilder()
-                        .setEnd(dev.driftwood.invocation.wire.Command.End.newBuilder().setEnding(Ending.newBuilder().setResult("7")))
+                        .setEnd(dev.driftwood.invocation.wire.Command.End.newBuilder()
+                                .setEnding(Ending.newBuilder().setResult("7")))
                         .build());
 
         assertThat(invoke("id"))

@@ -45,7 +45,9 @@ record InvocationBody(
                 id,
                 state,
                 record.result(),
-                record.writes().stream().map(write -> new Write(write.key(), write.version(), write.size())).toList(),
+                record.writes().stream()
+                        .map(write -> new Write(write.key(), write.version(), write.size()))
+                        .toList(),
                 failure == null ? null : new Problem(failure.code(), failure.message()),
                 record.trace(),
                 record.function(),

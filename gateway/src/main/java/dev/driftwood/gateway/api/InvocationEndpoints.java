@@ -1,6 +1,5 @@
 package dev.driftwood.gateway.api;
 
-import dev.driftwood.invocation.home.InvocationDeadline;
 import dev.driftwood.base.load.Flow;
 import dev.driftwood.gateway.api.Endpoint.Audience;
 import dev.driftwood.gateway.api.InvocationBody.State;
@@ -17,6 +16,7 @@ import dev.driftwood.invocation.InvocationReply;
 import dev.driftwood.invocation.InvocationRequest;
 import dev.driftwood.invocation.Invocations;
 import dev.driftwood.invocation.home.HomeUnreachable;
+import dev.driftwood.invocation.home.InvocationDeadline;
 import java.io.IOException;
 import java.net.URI;
 import java.time.Duration;

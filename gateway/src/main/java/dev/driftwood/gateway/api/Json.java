@@ -98,7 +98,8 @@ public final class Json {
     static Optional<String> outputOf(String arguments) {
         try {
             JsonNode json = MAPPER.readTree(arguments);
-            return Optional.ofNullable(json.at(json.has("output") ? "/output" : "/renditions/0/output").textValue());
+            return Optional.ofNullable(json.at(json.has("output") ? "/output" : "/renditions/0/output")
+                    .textValue());
         } catch (JsonProcessingException e) {
             throw new IllegalArgumentException("the arguments were not checked", e);
         }

@@ -1,36 +1,37 @@
 package dev.driftwood.invocation.commit;
 
-import dev.driftwood.store.commit.ChangeSet;
-import dev.driftwood.store.commit.CommitResult;
-import dev.driftwood.store.commit.PreparedChanges;
-import dev.driftwood.base.MonotonicClock;
-import dev.driftwood.invocation.wire.AppliedWrite;
 import com.google.protobuf.ByteString;
-import dev.driftwood.store.commit.Change;
-import dev.driftwood.invocation.wire.Command;
-import dev.driftwood.invocation.wire.CommitRound;
 import dev.driftwood.base.Deadline;
-import java.time.Duration;
-import dev.driftwood.store.commit.Edit;
-import dev.driftwood.invocation.wire.Ending;
-import dev.driftwood.invocation.wire.Fault;
-import dev.driftwood.replication.GroupCalls;
-import java.util.HashMap;
+import dev.driftwood.base.MonotonicClock;
 import dev.driftwood.invocation.home.HomeUnreachable;
 import dev.driftwood.invocation.home.InvocationIds;
-import dev.driftwood.replication.map.KeyHash;
-import java.util.List;
-import java.util.function.LongSupplier;
-import java.util.Map;
-import dev.driftwood.store.ObjectCalls;
-import dev.driftwood.store.object.ObjectName;
-import java.util.Optional;
+import dev.driftwood.invocation.wire.AppliedWrite;
+import dev.driftwood.invocation.wire.Command;
+import dev.driftwood.invocation.wire.CommitRound;
+import dev.driftwood.invocation.wire.Ending;
+import dev.driftwood.invocation.wire.Fault;
 import dev.driftwood.invocation.wire.PlannedKey;
-import dev.driftwood.store.commit.Round;
-import dev.driftwood.store.object.StoreException;
-import dev.driftwood.store.commit.Turn;
 import dev.driftwood.invocation.wire.Verdict;
+import dev.driftwood.replication.GroupCalls;
+import dev.driftwood.replication.map.KeyHash;
+import dev.driftwood.store.ObjectCalls;
+import dev.driftwood.store.commit.Change;
+import dev.driftwood.store.commit.ChangeSet;
+import dev.driftwood.store.commit.CommitResult;
+import dev.driftwood.store.commit.Edit;
+import dev.driftwood.store.commit.PreparedChanges;
+import dev.driftwood.store.commit.Round;
+import dev.driftwood.store.commit.Turn;
+import dev.driftwood.store.object.ObjectName;
+import dev.driftwood.store.object.StoreException;
 import dev.driftwood.store.object.WriteResult;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.LongSupplier;
+
 /**
  * Takes the changes of one run by the shortest path that they allow. {@code CommitLedger} has the paths, and why they are safe.
  *
@@ -39,7 +40,8 @@ import dev.driftwood.store.object.WriteResult;
 record Commit(
         HomeSteps steps,
         ObjectCalls store,
-        MonotonicClock clock, LongSupplier nonces,
+        MonotonicClock clock,
+        LongSupplier nonces,
         Participant attempt,
         Ending ending,
         ChangeSet changes,
@@ -69,10 +71,10 @@ record Commit(
 
     private Optional<Command.End> inOneEntry() {
         return prepared.forOneEntryAt(home())
-                
                 .map(change -> Command.End.newBuilder()
                         .setEnding(ending)
-                        .addAllKeys(changes.changes().stream().map(Commit::planned).toList())
+                        .addAllKeys(
+                                changes.changes().stream().map(Commit::planned).toList())
                         .setChange(change)
                         .build())
                 .filter(end -> end.getSerializedSize() <= MAX_STEP_BYTES);
@@ -106,7 +108,8 @@ record Commit(
         try {
             result = prepared.commitOne(round, plan.getMark(), deadline());
         } catch (StoreException.DiskFull full) {
-            Optional<WriteResult.Written> written = store.commits().settle(round, only.name(), plan.getMark(), deadline());
+            Optional<WriteResult.Written> written =
+                    store.commits().settle(round, only.name(), plan.getMark(), deadline());
             if (written.isPresent()) {
                 return finish(round, direct, Map.of(only.name(), written.get()));
             }
@@ -161,8 +164,8 @@ record Commit(
 
     private Map<ObjectName, WriteResult.Written> apply(Round round, List<AppliedWrite> atHome) {
         Map<ObjectName, WriteResult.Written> writes = new HashMap<>();
-        atHome.forEach(write ->
-                writes.put(ObjectName.parse(write.getKey()), new WriteResult.Written(write.getVersion(), write.getSize(), "")));
+        atHome.forEach(write -> writes.put(
+                ObjectName.parse(write.getKey()), new WriteResult.Written(write.getVersion(), write.getSize(), "")));
         List<ObjectName> rest = prepared.names().stream()
                 .filter(name -> !writes.containsKey(name))
                 .toList();
@@ -195,7 +198,8 @@ record Commit(
             case CommitResult.Rejected(var name, var reason) -> Optional.of(afterRejection(name, reason));
             case CommitResult.GaveWay(var name) -> {
                 long holder = changes.turnHolder() != 0 ? changes.turnHolder() : nonces.getAsLong() | 1;
-                var _ = store.lookUpInTurn(name, new Turn(holder, TURN_LEASE, patience.dividedBy(2), false), deadline());
+                var _ = store.lookUpInTurn(
+                        name, new Turn(holder, TURN_LEASE, patience.dividedBy(2), false), deadline());
                 yield Optional.empty();
             }
             case CommitResult.Barred _ -> Optional.empty();
@@ -231,7 +235,8 @@ record Commit(
         PlannedKey.Report report = switch (change.edit()) {
             case Edit.Put _ -> PlannedKey.Report.VERSION;
             case Edit.Append _ -> PlannedKey.Report.VERSION_AND_SIZE;
-            case Edit.Delete _ -> isAbsent && change.version() == 0 ? PlannedKey.Report.NOTHING : PlannedKey.Report.VERSION;
+            case Edit.Delete _ ->
+                isAbsent && change.version() == 0 ? PlannedKey.Report.NOTHING : PlannedKey.Report.VERSION;
             case Edit.None _ -> PlannedKey.Report.NOTHING;
         };
         return PlannedKey.newBuilder()

@@ -4,6 +4,7 @@ import dev.driftwood.invocation.home.InvocationDeadline;
 import java.util.Optional;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+
 /**
  * Lets one node's large commits begin a few at a time, in the order of their arrival. If a whole burst advanced together, each
  * round would stay open until nearly all had been staged. A commit's cost is known exactly before it is planned, so this needs

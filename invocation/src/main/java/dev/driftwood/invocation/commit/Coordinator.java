@@ -1,30 +1,31 @@
 package dev.driftwood.invocation.commit;
 
-import dev.driftwood.store.commit.ChangeSet;
-import dev.driftwood.store.commit.PreparedChanges;
-import dev.driftwood.base.MonotonicClock;
-import dev.driftwood.invocation.wire.Blocked;
-import dev.driftwood.store.commit.Change;
-import dev.driftwood.invocation.wire.Command;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import dev.driftwood.base.Deadline;
-import java.time.Duration;
-import dev.driftwood.store.commit.Edit;
-import dev.driftwood.invocation.wire.Ending;
-import dev.driftwood.invocation.wire.Entry;
-import dev.driftwood.invocation.wire.Fault;
+import dev.driftwood.base.MonotonicClock;
 import dev.driftwood.invocation.home.HomeClient;
 import dev.driftwood.invocation.home.HomeUnreachable;
 import dev.driftwood.invocation.home.InvocationDeadline;
-import java.util.List;
-import java.util.function.LongSupplier;
-import dev.driftwood.store.ObjectCalls;
-import java.util.Optional;
-import dev.driftwood.store.commit.Piece;
+import dev.driftwood.invocation.wire.Blocked;
+import dev.driftwood.invocation.wire.Command;
+import dev.driftwood.invocation.wire.Ending;
+import dev.driftwood.invocation.wire.Entry;
+import dev.driftwood.invocation.wire.Fault;
 import dev.driftwood.invocation.wire.Request;
 import dev.driftwood.replication.liveness.ShardCircuitBreaker;
+import dev.driftwood.store.ObjectCalls;
+import dev.driftwood.store.commit.Change;
+import dev.driftwood.store.commit.ChangeSet;
+import dev.driftwood.store.commit.Edit;
+import dev.driftwood.store.commit.Piece;
+import dev.driftwood.store.commit.PreparedChanges;
 import dev.driftwood.store.object.StoreException;
-import java.util.stream.Stream;
-import static java.nio.charset.StandardCharsets.UTF_8;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.LongSupplier;
+
 /**
  * Ends an invocation for one of its attempts: with all of the run's changes, or with none. Thread-safe.
  *
@@ -50,12 +51,13 @@ public final class Coordinator {
             WaitingGateways gateways,
             ObjectCalls store,
             ShardCircuitBreaker breaker,
-            MonotonicClock clock, LongSupplier nonces) {
+            MonotonicClock clock,
+            LongSupplier nonces) {
         steps = new HomeSteps(homes, gateways);
         this.store = store;
         this.breaker = breaker;
         this.clock = clock;
-this.nonces = nonces;
+        this.nonces = nonces;
     }
 
     /**
@@ -111,7 +113,10 @@ this.nonces = nonces;
         if (permit.isEmpty()) {
             return stop(
                     attempt,
-                    Blocked.newBuilder().setIsOverloaded(true).setWasHeldBack(true).build());
+                    Blocked.newBuilder()
+                            .setIsOverloaded(true)
+                            .setWasHeldBack(true)
+                            .build());
         }
         try (var _ = permit.get()) {
             return new Commit(steps, store, clock, nonces, attempt, ending, changes, prepared, patience).run();

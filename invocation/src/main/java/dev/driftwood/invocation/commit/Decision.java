@@ -3,6 +3,7 @@ package dev.driftwood.invocation.commit;
 import dev.driftwood.invocation.wire.Entry;
 import dev.driftwood.store.object.ObjectName;
 import java.util.Optional;
+
 /** What came of an attempt's commit. */
 public sealed interface Decision {
     /**

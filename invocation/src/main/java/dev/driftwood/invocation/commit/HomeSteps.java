@@ -1,26 +1,33 @@
 package dev.driftwood.invocation.commit;
 
+import dev.driftwood.invocation.home.HomeClient;
+import dev.driftwood.invocation.home.HomeUnreachable;
+import dev.driftwood.invocation.home.InvocationNumber;
 import dev.driftwood.invocation.wire.Acceptance;
 import dev.driftwood.invocation.wire.Blocked;
 import dev.driftwood.invocation.wire.Command;
 import dev.driftwood.invocation.wire.Entry;
 import dev.driftwood.invocation.wire.FirstStep;
-import dev.driftwood.invocation.home.HomeClient;
-import dev.driftwood.invocation.home.HomeUnreachable;
-import dev.driftwood.invocation.home.InvocationNumber;
-import java.util.Optional;
 import dev.driftwood.invocation.wire.Verdict;
+import java.util.Optional;
+
 /** Commits an attempt's steps at its home. If it started early, the first goes by its gateway, with the acceptance. */
 record HomeSteps(HomeClient homes, WaitingGateways gateways) {
     /** Every resend of an id runs early, and its claim is copied at the gateway and at the home, though only one is accepted. */
     private static final int MAX_CLAIMED_BYTES = 136 << 10;
 
     Verdict end(Participant attempt, Command.End end) throws HomeUnreachable {
-        return take(attempt, FirstStep.newBuilder().setEnd(end), Command.newBuilder().setEnd(end));
+        return take(
+                attempt,
+                FirstStep.newBuilder().setEnd(end),
+                Command.newBuilder().setEnd(end));
     }
 
     Verdict plan(Participant attempt, Command.Plan plan) throws HomeUnreachable {
-        return take(attempt, FirstStep.newBuilder().setPlan(plan), Command.newBuilder().setPlan(plan));
+        return take(
+                attempt,
+                FirstStep.newBuilder().setPlan(plan),
+                Command.newBuilder().setPlan(plan));
     }
 
     /** Has the send refused if it is not accepted yet. Otherwise home waits for the shard before it tries again. */
@@ -64,7 +71,8 @@ record HomeSteps(HomeClient homes, WaitingGateways gateways) {
         if (attempt.isAccepted()) {
             return Optional.empty();
         }
-        Optional<Acceptance> acceptance = gateways.claim(attempt.request(), step).filter(Acceptance::hasNumber);
+        Optional<Acceptance> acceptance =
+                gateways.claim(attempt.request(), step).filter(Acceptance::hasNumber);
         acceptance.ifPresent(accepted -> attempt.acceptedAs(InvocationNumber.of(accepted.getNumber())));
         return acceptance.filter(Acceptance::hasFirstStep).map(Acceptance::getFirstStep);
     }

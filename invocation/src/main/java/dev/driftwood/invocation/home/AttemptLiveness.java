@@ -16,10 +16,8 @@ final class AttemptLiveness {
     /** The promised 30 s run from a shard's return, and its election and the probe may have used this much of them. */
     static final Duration AGE_AFTER_OUTAGE = Duration.ofSeconds(3);
 
-
     /** A home that is silent while its holders are heard may have had its majority all along. So that counts, but the age runs ahead of the log by at most this. */
     private static final long MAX_UNLOGGED_NANOS = Duration.ofSeconds(12).toNanos();
-
 
     private static final long RECENT_NANOS = Duration.ofSeconds(1).toNanos();
 
@@ -82,8 +80,6 @@ final class AttemptLiveness {
         return seenAt - handledAt < RECENT_NANOS;
     }
 
-
-
     /**
      * A replica that was paused or cut off cannot tell whether the others carried on without it, so it assumes an outage.
      * If they did carry on, they have logged more time than it has counted, and it learns that before it can lead.
@@ -106,11 +102,9 @@ final class AttemptLiveness {
         }
     }
 
-
     boolean hasSeenOutageOfHome() {
         return ofHome != null;
     }
-
 
     /** How long it has been unfinished, leaving out its home's outages. This is what the leader logs. */
     Duration age() {
@@ -119,7 +113,8 @@ final class AttemptLiveness {
 
     /** How much of the promised time it has used. That starts again after an outage that this replica saw. */
     Duration timeUsed() {
-        return Duration.ofNanos(Math.max(usedSinceRestart.toNanos(), ofHome == null ? ageNanos : ofHome.nanosUsedSince(seenAt)));
+        return Duration.ofNanos(
+                Math.max(usedSinceRestart.toNanos(), ofHome == null ? ageNanos : ofHome.nanosUsedSince(seenAt)));
     }
 
     Duration unlogged() {

@@ -1,23 +1,24 @@
 package dev.driftwood.invocation.home;
 
-import dev.driftwood.store.shard.LocalChanges;
-import dev.driftwood.store.commit.RoundHomes;
 import dev.driftwood.invocation.wire.AppliedWrite;
-import dev.driftwood.replication.ApplyContext;
 import dev.driftwood.invocation.wire.Command;
 import dev.driftwood.invocation.wire.CommitRound;
+import dev.driftwood.invocation.wire.CommitRound.Phase;
 import dev.driftwood.invocation.wire.Ending;
 import dev.driftwood.invocation.wire.Entry;
-import java.util.stream.IntStream;
-import java.util.List;
-import dev.driftwood.store.object.ObjectName;
-import java.util.Optional;
-import dev.driftwood.invocation.wire.CommitRound.Phase;
 import dev.driftwood.invocation.wire.PlannedKey;
-import dev.driftwood.store.commit.Round;
-import java.util.stream.Stream;
-import dev.driftwood.replication.Table;
 import dev.driftwood.invocation.wire.Verdict;
+import dev.driftwood.replication.ApplyContext;
+import dev.driftwood.replication.Table;
+import dev.driftwood.store.commit.Round;
+import dev.driftwood.store.commit.RoundHomes;
+import dev.driftwood.store.object.ObjectName;
+import dev.driftwood.store.shard.LocalChanges;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
 /**
  * The rules by which a home ends an invocation: with all the changes of one run, or with none. They take one of three paths.
  *
@@ -89,7 +90,8 @@ final class CommitLedger {
         LocalChanges.Answer answer = LocalChanges.commit(end.getChange(), table, context);
         Verdict.Builder verdict = Verdict.newBuilder().setStoreAnswer(answer.encoded());
         if (!answer.isDone()) {
-            answer.contested().ifPresent(name -> entries.update(entry.toBuilder().setContestedKey(name.toString())));
+            answer.contested()
+                    .ifPresent(name -> entries.update(entry.toBuilder().setContestedKey(name.toString())));
             return verdict.build();
         }
         List<AppliedWrite> writes = end.getKeysList().stream()
@@ -115,7 +117,9 @@ final class CommitLedger {
             return DENIED;
         }
         // After a split, the counters are those of a new series.
-        long mark = entry.getSeries() == entries.seriesIn(context) ? entries.counters().getMark() : 0;
+        long mark = entry.getSeries() == entries.seriesIn(context)
+                ? entries.counters().getMark()
+                : 0;
         Verdict.Builder verdict = Verdict.newBuilder()
                 .setGranted(true)
                 .setRound(planned.getRounds() - 1)
@@ -130,7 +134,9 @@ final class CommitLedger {
     Verdict decide(Entry entry, Command.Decide decide) {
         if (isAt(entry, decide.getRound(), Phase.OPEN)) {
             entries.update(entry.toBuilder()
-                    .setRound(entry.getRound().toBuilder().setPhase(Phase.COMMITTED).setEnding(decide.getEnding())));
+                    .setRound(entry.getRound().toBuilder()
+                            .setPhase(Phase.COMMITTED)
+                            .setEnding(decide.getEnding())));
         } else if (!isAt(entry, decide.getRound(), Phase.COMMITTED)) {
             return DENIED;
         }
@@ -146,7 +152,8 @@ final class CommitLedger {
     Verdict abort(Entry entry, Command.Abort abort) {
         if (isAt(entry, abort.getRound(), abort.getIsBarred() ? Phase.DIRECT : Phase.OPEN)) {
             Entry.Builder aborted = entry.toBuilder().clearRound();
-            entries.update(abort.getContestedKey().isEmpty() ? aborted : aborted.setContestedKey(abort.getContestedKey()));
+            entries.update(
+                    abort.getContestedKey().isEmpty() ? aborted : aborted.setContestedKey(abort.getContestedKey()));
         }
         return Verdict.newBuilder()
                 .setIsCommitted(isAt(entry, abort.getRound(), Phase.COMMITTED))

@@ -1,9 +1,5 @@
 package dev.driftwood.invocation.home;
 
-import dev.driftwood.store.commit.RoundHomes;
-import dev.driftwood.invocation.wire.CommitRound;
-import dev.driftwood.store.object.ObjectName;
-import dev.driftwood.store.commit.Round;
 import static dev.driftwood.invocation.home.InvocationDeadline.CALL_PATIENCE;
 
 import com.google.protobuf.ByteString;
@@ -12,9 +8,9 @@ import dev.driftwood.base.Deadline;
 import dev.driftwood.continuation.RunSupervisor;
 import dev.driftwood.invocation.wire.Blocked;
 import dev.driftwood.invocation.wire.Command;
+import dev.driftwood.invocation.wire.CommitRound;
 import dev.driftwood.invocation.wire.Ending;
 import dev.driftwood.invocation.wire.Entry;
-import dev.driftwood.invocation.wire.Fault;
 import dev.driftwood.invocation.wire.FirstStep;
 import dev.driftwood.invocation.wire.ModulesInUse;
 import dev.driftwood.invocation.wire.Request;
@@ -27,10 +23,12 @@ import dev.driftwood.replication.map.ClusterMap;
 import dev.driftwood.replication.map.GroupRecipient;
 import dev.driftwood.replication.map.KeyHash;
 import dev.driftwood.replication.map.ShardId;
+import dev.driftwood.store.commit.Round;
+import dev.driftwood.store.commit.RoundHomes;
+import dev.driftwood.store.object.ObjectName;
 import dev.driftwood.store.object.WriteResult;
 import java.time.Duration;
 import java.time.Instant;
-import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -38,7 +36,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
-import java.util.stream.Collectors;
 
 /** Every home's {@link InvocationLedger}, from any node. */
 public final class HomeClient {
@@ -99,7 +96,8 @@ public final class HomeClient {
 
     /** The id may name a later invocation by now, which this does not return. */
     public Optional<Entry> findUnfinished(String id, InvocationNumber number) throws HomeUnreachable {
-        return find(id).filter(entry -> !entry.hasEnding() && InvocationNumber.of(entry).equals(number));
+        return find(id).filter(entry ->
+                !entry.hasEnding() && InvocationNumber.of(entry).equals(number));
     }
 
     /** If the entry was withheld, makes room for it and asks again. It may have grown by then. */
@@ -230,14 +228,17 @@ public final class HomeClient {
 
     RoundHomes.State stateOf(Round round, Deadline deadline) throws HomeUnreachable {
         try {
-            return RoundHomes.State.valueOf(groups.query(round.home(), HomeMachine.ID, HomeMachine.queryFor(round), deadline).toStringUtf8());
+            return RoundHomes.State.valueOf(
+                    groups.query(round.home(), HomeMachine.ID, HomeMachine.queryFor(round), deadline)
+                            .toStringUtf8());
         } catch (NotApplied e) {
             throw new HomeUnreachable(false, e);
         }
     }
 
     /** Call it only once the round has been applied to every one of its keys. */
-    public Verdict finish(Round round, CommitRound planned, Map<ObjectName, WriteResult.Written> writes) throws HomeUnreachable {
+    public Verdict finish(Round round, CommitRound planned, Map<ObjectName, WriteResult.Written> writes)
+            throws HomeUnreachable {
         var finish = Command.Finish.newBuilder().setRound(round.number());
         for (ObjectName name : CommitLedger.namesOf(planned)) {
             WriteResult.Written written = writes.getOrDefault(name, new WriteResult.Written(0, 0, ""));
@@ -256,7 +257,10 @@ public final class HomeClient {
     }
 
     public static Blocked blockedAt(ObjectName name) {
-        return Blocked.newBuilder().setName(name.toString()).setKeyHash(name.hash().value()).build();
+        return Blocked.newBuilder()
+                .setName(name.toString())
+                .setKeyHash(name.hash().value())
+                .build();
     }
 
     /** Granted unless the invocation has ended, or has a round that may have taken effect. */
@@ -275,18 +279,14 @@ public final class HomeClient {
         var _ = propose(number, Command.newBuilder().setBlock(block));
     }
 
-
-
-
-
-
     /** Home takes as many as fit into one entry of its log, the lowest first. */
     void age(ShardId home, Map<Long, Long> millisBySequence, boolean isReset) throws HomeUnreachable {
         List<Long> left = millisBySequence.keySet().stream().sorted().toList();
         while (!left.isEmpty()) {
             var age = Command.Age.newBuilder().setIsReset(isReset);
             left.forEach(sequence -> age.putMillisBySequence(sequence, millisBySequence.getOrDefault(sequence, 0L)));
-            left = left.subList(left.size() - commit(home, Command.newBuilder().setAge(age)).getLeft(), left.size());
+            left = left.subList(
+                    left.size() - commit(home, Command.newBuilder().setAge(age)).getLeft(), left.size());
         }
     }
 
@@ -295,7 +295,6 @@ public final class HomeClient {
         var expire = Command.Expire.newBuilder().setPeriod(period).setPeriodsKept(retention.periodsKept());
         return commit(home, Command.newBuilder().setExpire(expire)).getGranted();
     }
-
 
     private Verdict commit(InvocationNumber number, Command.Builder command, Duration patience) throws HomeUnreachable {
         command.getAddresseeBuilder().setSeries(number.series()).setSequence(number.sequence());

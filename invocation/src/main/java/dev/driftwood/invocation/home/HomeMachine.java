@@ -1,21 +1,18 @@
 package dev.driftwood.invocation.home;
 
-import dev.driftwood.invocation.wire.Entry;
-import dev.driftwood.store.commit.Round;
 import com.google.protobuf.ByteString;
 import dev.driftwood.invocation.wire.Command;
+import dev.driftwood.invocation.wire.Entry;
 import dev.driftwood.invocation.wire.ModulesInUse;
 import dev.driftwood.invocation.wire.Verdict;
 import dev.driftwood.replication.ApplyContext;
 import dev.driftwood.replication.MachineId;
-import dev.driftwood.replication.RecoveryEpoch;
 import dev.driftwood.replication.ReplicatedMachine;
 import dev.driftwood.replication.Table;
 import dev.driftwood.replication.TableView;
-import dev.driftwood.store.shard.ObjectMachine;
+import dev.driftwood.store.commit.Round;
 import java.nio.ByteBuffer;
 import java.util.Optional;
-import java.util.OptionalLong;
 
 /**
  * Runs the {@link InvocationLedger} in each shard's log. No id is like the other kinds of query, which are not UTF-8.
@@ -43,7 +40,8 @@ public class HomeMachine implements ReplicatedMachine {
 
     @Override
     public final ByteString apply(ByteString command, Table state, ApplyContext context) {
-        return apply(LedgerTable.parse(Command.parser(), command), state, context).toByteString();
+        return apply(LedgerTable.parse(Command.parser(), command), state, context)
+                .toByteString();
     }
 
     protected Verdict apply(Command command, Table state, ApplyContext context) {
@@ -71,7 +69,12 @@ public class HomeMachine implements ReplicatedMachine {
     }
 
     static ByteString queryFor(Round round) {
-        return ByteString.copyFrom(ByteBuffer.allocate(ROUND_BYTES).put(ROUND).putLong(round.series()).putLong(round.sequence()).putInt(round.number()).flip());
+        return ByteString.copyFrom(ByteBuffer.allocate(ROUND_BYTES)
+                .put(ROUND)
+                .putLong(round.series())
+                .putLong(round.sequence())
+                .putInt(round.number())
+                .flip());
     }
 
     @Override
@@ -90,8 +93,10 @@ public class HomeMachine implements ReplicatedMachine {
         } else if (!query.isEmpty() && query.byteAt(0) == ROUND) {
             ByteBuffer round = query.substring(1).asReadOnlyByteBuffer();
             long series = round.getLong();
-            Optional<Entry> entry = new LedgerTable(state).unfinished(round.getLong()).filter(found -> found.getSeries() == series);
-            return ByteString.copyFromUtf8(CommitLedger.stateOf(entry, round.getInt()).name());
+            Optional<Entry> entry =
+                    new LedgerTable(state).unfinished(round.getLong()).filter(found -> found.getSeries() == series);
+            return ByteString.copyFromUtf8(
+                    CommitLedger.stateOf(entry, round.getInt()).name());
         }
         boolean isLimited = !query.isEmpty() && query.byteAt(0) == LIMITED;
         int mostBytes = isLimited ? query.substring(1).asReadOnlyByteBuffer().getInt() : Integer.MAX_VALUE;

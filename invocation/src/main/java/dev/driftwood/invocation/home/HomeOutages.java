@@ -1,13 +1,14 @@
 package dev.driftwood.invocation.home;
 
-import java.time.Duration;
+import dev.driftwood.replication.liveness.ShardCircuitBreaker;
+import dev.driftwood.replication.liveness.ShardCircuitBreaker.Status;
 import dev.driftwood.replication.map.HashRange;
 import dev.driftwood.replication.map.KeyHash;
+import dev.driftwood.replication.map.ShardId;
+import java.time.Duration;
 import java.util.Optional;
 import java.util.Set;
-import dev.driftwood.replication.liveness.ShardCircuitBreaker;
-import dev.driftwood.replication.map.ShardId;
-import dev.driftwood.replication.liveness.ShardCircuitBreaker.Status;
+
 /**
  * What one replica can tell of its own home's majority. The promised time starts again after the majority was lost, but runs on
  * while the home is merely slow, so mistaking the one for the other would make an outcome late. Its {@link InvocationRecovery}

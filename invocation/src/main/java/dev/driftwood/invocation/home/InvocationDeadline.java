@@ -1,6 +1,7 @@
 package dev.driftwood.invocation.home;
 
 import java.time.Duration;
+
 /** The one deadline of an invocation, and the times that follow from it. */
 public final class InvocationDeadline {
     /** An accepted invocation has its outcome within this time of having its majorities. */

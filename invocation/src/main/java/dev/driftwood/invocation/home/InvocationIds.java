@@ -28,7 +28,6 @@ public final class InvocationIds {
         return unique + "@" + HexFormat.of().toHexDigits(KeyHash.of(object).value());
     }
 
-
     public static boolean isAtHome(String id, String object) {
         return homeOf(id).equals(KeyHash.of(object));
     }

@@ -1,16 +1,17 @@
 package dev.driftwood.invocation.home;
 
-import dev.driftwood.replication.ApplyContext;
 import dev.driftwood.invocation.wire.Command;
 import dev.driftwood.invocation.wire.Counters;
 import dev.driftwood.invocation.wire.Entry;
 import dev.driftwood.invocation.wire.FirstStep;
-import java.util.function.Function;
-import java.util.Optional;
 import dev.driftwood.invocation.wire.Request;
 import dev.driftwood.invocation.wire.Stamp;
-import dev.driftwood.replication.Table;
 import dev.driftwood.invocation.wire.Verdict;
+import dev.driftwood.replication.ApplyContext;
+import dev.driftwood.replication.Table;
+import java.util.Optional;
+import java.util.function.Function;
+
 /**
  * The rules of an invocation's home shard: whom it accepts, how it counts attempts and time, and when it forgets. How an invocation
  * ends is in {@link CommitLedger}.
@@ -53,7 +54,8 @@ final class InvocationLedger {
             return DENIED;
         }
         return switch (command.getKindCase()) {
-            case ACCEPT -> accept(command.getAccept()).toBuilder().setStamp(stamp()).build();
+            case ACCEPT ->
+                accept(command.getAccept()).toBuilder().setStamp(stamp()).build();
             case END -> step(command, entry -> commits.end(entry, command.getEnd()));
             case PLAN -> step(command, entry -> commits.plan(entry, command.getPlan()));
             case DECIDE -> step(command, entry -> commits.decide(entry, command.getDecide()));
@@ -167,8 +169,10 @@ final class InvocationLedger {
     private Verdict block(Command.Block block) {
         running(block.getSequence()).ifPresent(entry -> {
             int failedConditions = Math.max(
-                    entry.getBlocked().getV37FailedConditions(), block.getBlocked().getV37FailedConditions());
-            entries.update(entry.toBuilder().setBlocked(block.getBlocked().toBuilder().setV37FailedConditions(failedConditions)));
+                    entry.getBlocked().getV37FailedConditions(),
+                    block.getBlocked().getV37FailedConditions());
+            entries.update(entry.toBuilder()
+                    .setBlocked(block.getBlocked().toBuilder().setV37FailedConditions(failedConditions)));
             deliveries.park(entry);
         });
         return DENIED;

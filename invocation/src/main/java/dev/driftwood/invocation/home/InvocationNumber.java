@@ -1,13 +1,12 @@
 package dev.driftwood.invocation.home;
 
-import dev.driftwood.invocation.wire.Request;
-import dev.driftwood.store.commit.Round;
 import dev.driftwood.invocation.wire.Entry;
+import dev.driftwood.invocation.wire.Request;
 import dev.driftwood.invocation.wire.WireNumber;
 import dev.driftwood.replication.RecoveryEpoch;
 import dev.driftwood.replication.map.GroupId;
 import dev.driftwood.replication.map.KeyHash;
-import dev.driftwood.store.object.WriteId;
+import dev.driftwood.store.commit.Round;
 
 /**
  * Names an accepted invocation for ever. Its id does not, since a client may use an id again once it has expired.

@@ -1,15 +1,12 @@
 package dev.driftwood.invocation.home;
 
-import java.util.Optional;
 import dev.driftwood.invocation.wire.Counters;
 import dev.driftwood.invocation.wire.Entry;
 import dev.driftwood.invocation.wire.Verdict;
 import dev.driftwood.replication.NotApplied;
 import dev.driftwood.replication.Replica;
 import dev.driftwood.replication.liveness.ShardCircuitBreaker;
-import dev.driftwood.replication.liveness.ShardCircuitBreaker.Status;
 import dev.driftwood.replication.map.HashRange;
-import dev.driftwood.replication.map.KeyHash;
 import dev.driftwood.replication.map.ShardId;
 import dev.driftwood.store.object.StoreException;
 import java.time.Duration;
@@ -19,6 +16,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.Executor;
@@ -43,12 +41,9 @@ public final class InvocationRecovery {
     /** An attempt is quiet after this long without a report, times the number of attempts so far. */
     public static final Duration QUIET = Duration.ofMillis(1500);
 
-
     static final Duration AGE_STEP = Duration.ofSeconds(1);
 
-
     private static final int MAX_IN_ONE_COMMAND = 20_000;
-
 
     private static final Logger log = LoggerFactory.getLogger(InvocationRecovery.class);
 
@@ -56,7 +51,6 @@ public final class InvocationRecovery {
     public interface Runner {
         /** What invocations of the module with this hash have lately computed. */
         Duration usualCpu(String code);
-
 
         /** Whether the share for retries covers one that computes for so long. If so, it is counted as started. */
         boolean admitRetry(Duration cpu);
@@ -77,10 +71,11 @@ public final class InvocationRecovery {
     /** What recovery needs of its node, for all the homes there. */
     public record Surroundings(
             HomeClient homes,
-            RoundRecovery rounds, FormerInvocations v37,
+            RoundRecovery rounds,
+            FormerInvocations v37,
             ShardCircuitBreaker breaker,
             Runner runner,
-            
+
             Instant bootedAt,
             Instant startedAt,
             Consumer<Entry> announce,
@@ -151,9 +146,7 @@ public final class InvocationRecovery {
         if (watch != null) {
             watch.heardAt = now();
         }
-        return watch != null
-                
-                || number.sequence() >= lastRead.counters().getNextSequence();
+        return watch != null || number.sequence() >= lastRead.counters().getNextSequence();
     }
 
     /** A shard that has never split does not know its range, but has accepted all its invocations itself. */
@@ -185,10 +178,12 @@ public final class InvocationRecovery {
     private void resetAges() {
         Map<Long, AttemptLiveness> unaware = new HashMap<>(watches);
         unaware.values().removeIf(AttemptLiveness::hasSeenOutageOfHome);
-        Map<Long, Long> ages = unaware.keySet().stream().limit(MAX_IN_ONE_COMMAND).collect(Collectors.toMap(sequence -> sequence, _ -> 0L));
+        Map<Long, Long> ages = unaware.keySet().stream()
+                .limit(MAX_IN_ONE_COMMAND)
+                .collect(Collectors.toMap(sequence -> sequence, _ -> 0L));
         outages.seeAnswer();
         if (!ages.isEmpty()) {
-isAging = true;
+            isAging = true;
             unaware.values().forEach(AttemptLiveness::beginHandling);
             spawn(() -> node.homes().age(home, ages, true), () -> {
                 isAging = false;
@@ -196,8 +191,6 @@ isAging = true;
             });
         }
     }
-
-
 
     /** Call this a few times a second. It never waits. */
     public synchronized void review(Replica replica) throws NotApplied {
@@ -222,13 +215,18 @@ isAging = true;
         outages.seeLogMove(now());
         lastRead = replica.read(HomeMachine.ID, (view, context) -> {
             var entries = new LedgerTable(view);
-            return new State(context.index(), context.range(), entries.counters(), entries.unfinished().map(UnfinishedInvocation::of).toList());
+            return new State(
+                    context.index(),
+                    context.range(),
+                    entries.counters(),
+                    entries.unfinished().map(UnfinishedInvocation::of).toList());
         });
         return lastRead;
     }
 
     private void watch(State state, boolean isFirstLead) {
-        boolean isHomeDown = outages.isDown(state.active().stream().findFirst().map(first -> first.number().home()), now());
+        boolean isHomeDown = outages.isDown(
+                state.active().stream().findFirst().map(first -> first.number().home()), now());
         Duration withMajority = outages.timeWithMajority(state.range(), now());
         // Once an outcome can no longer be on time, the invocation may as well have the time to succeed.
         boolean canBeOnTime = withMajority.compareTo(InvocationDeadline.PROMISED_ANSWER) < 0;
@@ -243,8 +241,6 @@ isAging = true;
         watches = current;
     }
 
-
-
     private void consider(UnfinishedInvocation invocation) {
         AttemptLiveness watch = Objects.requireNonNull(watches.get(invocation.sequence()));
         if (!watch.isBeingHandled && !watch.wasJustHandled()) {
@@ -252,13 +248,13 @@ isAging = true;
         }
     }
 
-
-
     private void commitAges(State state) {
         Map<Long, Long> ages = new TreeMap<>();
         for (UnfinishedInvocation invocation : state.active()) {
             AttemptLiveness watch = Objects.requireNonNull(watches.get(invocation.sequence()));
-            if (watch.unlogged().compareTo(AGE_STEP) >= 0 && !invocation.isPastAgeing() && ages.size() < MAX_IN_ONE_COMMAND) {
+            if (watch.unlogged().compareTo(AGE_STEP) >= 0
+                    && !invocation.isPastAgeing()
+                    && ages.size() < MAX_IN_ONE_COMMAND) {
                 ages.put(invocation.sequence(), watch.age().toMillis());
             }
         }

@@ -1,26 +1,23 @@
 package dev.driftwood.invocation.home;
 
-import dev.driftwood.invocation.wire.AppliedWrite;
-import dev.driftwood.replication.ApplyContext;
-import java.util.Collection;
-import dev.driftwood.invocation.wire.Command;
-import java.util.function.Consumer;
-import dev.driftwood.invocation.wire.Ending;
-import dev.driftwood.replication.RecoveryEpoch;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Parser;
+import dev.driftwood.invocation.wire.AppliedWrite;
+import dev.driftwood.invocation.wire.Command;
 import dev.driftwood.invocation.wire.Counters;
+import dev.driftwood.invocation.wire.Ending;
 import dev.driftwood.invocation.wire.Entry;
+import dev.driftwood.replication.ApplyContext;
+import dev.driftwood.replication.RecoveryEpoch;
 import dev.driftwood.replication.Table;
 import dev.driftwood.replication.TableView;
 import dev.driftwood.replication.map.HashRange;
 import java.nio.ByteBuffer;
-import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
-import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import java.util.stream.StreamSupport;
@@ -75,7 +72,8 @@ public class LedgerTable {
     Stream<Entry> unfinished() {
         Counters counters = counters();
         Stream<Entry> active = scan(ACTIVE, counters.getFirstActive(), counters.getNextSequence());
-        return counters.getV37SuspendedMicros() == 0 ? active
+        return counters.getV37SuspendedMicros() == 0
+                ? active
                 : Stream.concat(scan(V37_SUSPENDED, counters.getMark(), counters.getNextSequence()), active);
     }
 
@@ -86,7 +84,8 @@ public class LedgerTable {
 
     /** The series that new entries get. */
     public long seriesIn(ApplyContext context) {
-        return InvocationNumber.seriesOf(context.group(), RecoveryEpoch.of(context.index()), counters().getSplits());
+        return InvocationNumber.seriesOf(
+                context.group(), RecoveryEpoch.of(context.index()), counters().getSplits());
     }
 
     /** A revived home gives out the sequence numbers that it lost again, and a command for the one must not reach the other. */
@@ -94,15 +93,10 @@ public class LedgerTable {
         return RecoveryEpoch.of(context.index()).number() > 0
                 && command.hasAddressee()
                 && numbered(command.getAddressee().getSequence())
-                        .filter(entry -> entry.getSeries() != command.getAddressee().getSeries())
+                        .filter(entry ->
+                                entry.getSeries() != command.getAddressee().getSeries())
                         .isPresent();
     }
-
-
-
-
-
-
 
     public static class Editor extends LedgerTable {
         private static final int GETS_BEFORE_A_SCAN = 16;
@@ -146,9 +140,6 @@ public class LedgerTable {
             table.put(keyOf(entry), entry.toByteString());
             return entry;
         }
-
-
-
 
         /** Replaces an unfinished entry with its ended form. */
         public Entry end(Entry unfinished, Ending ending, List<AppliedWrite> writes) {
@@ -335,7 +326,6 @@ public class LedgerTable {
         return ByteString.copyFrom(
                 ByteBuffer.allocate(9).put((byte) kind).putLong(sequence).flip());
     }
-
 
     private static ByteString number(long value) {
         return ByteString.copyFrom(ByteBuffer.allocate(8).putLong(value).flip());

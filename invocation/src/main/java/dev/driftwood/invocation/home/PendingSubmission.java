@@ -41,7 +41,6 @@ public final class PendingSubmission {
     /** A client that waits cannot see when it was accepted, so a longer delay would come out of its promised 30 seconds. */
     private static final Duration LATEST_PROPOSAL = Duration.ofSeconds(5);
 
-
     /** A deferral is renewed several times in this, unless the attempt has started or is lost. */
     private static final Duration DEFERRAL = Duration.ofSeconds(1);
 
@@ -83,8 +82,10 @@ public final class PendingSubmission {
         try {
             Verdict answer = verdict();
             if (answer.getGranted()) {
-                var accepted = Acceptance.newBuilder().setNumber(InvocationNumber.of(answer.getEntry()).toWire());
-                return (carriedStep && answer.hasFirstStep() ? accepted.setFirstStep(answer.getFirstStep()) : accepted).build();
+                var accepted = Acceptance.newBuilder()
+                        .setNumber(InvocationNumber.of(answer.getEntry()).toWire());
+                return (carriedStep && answer.hasFirstStep() ? accepted.setFirstStep(answer.getFirstStep()) : accepted)
+                        .build();
             }
         } catch (HomeUnreachable _) {
             // The client is told. If the send was accepted after all, its home will start it again.

@@ -1,23 +1,24 @@
 package dev.driftwood.invocation.home;
 
-import java.util.Collections;
-import java.time.Duration;
-import dev.driftwood.invocation.wire.Entry;
-import dev.driftwood.invocation.wire.Fault;
-import dev.driftwood.replication.map.KeyHash;
-import java.util.List;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
-import java.util.Optional;
-import dev.driftwood.replication.map.ShardId;
-import dev.driftwood.replication.liveness.ShardCircuitBreaker.Status;
-import dev.driftwood.invocation.home.InvocationRecovery.Task;
-import dev.driftwood.invocation.wire.Verdict;
 import static dev.driftwood.invocation.home.InvocationDeadline.ABORT_RESERVE;
 import static dev.driftwood.invocation.home.InvocationDeadline.PROMISED_ANSWER;
 import static dev.driftwood.invocation.home.InvocationDeadline.SLOWEST_COMMIT;
 import static dev.driftwood.invocation.home.InvocationDeadline.SLOW_ABORT_RESERVE;
 import static dev.driftwood.invocation.home.InvocationRecovery.QUIET;
+
+import dev.driftwood.invocation.home.InvocationRecovery.Task;
+import dev.driftwood.invocation.wire.Entry;
+import dev.driftwood.invocation.wire.Fault;
+import dev.driftwood.invocation.wire.Verdict;
+import dev.driftwood.replication.liveness.ShardCircuitBreaker.Status;
+import dev.driftwood.replication.map.KeyHash;
+import dev.driftwood.replication.map.ShardId;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
+import java.util.Optional;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * What the leader of a home does about one unfinished invocation.
@@ -45,8 +46,11 @@ record RecoveryPolicy(ShardId home, InvocationRecovery.Surroundings node) {
         if (liveness.age().plus(liveness.usedSinceRestart).compareTo(QUIET) < 0 && !invocation.isFromV37()) {
             return Optional.empty();
         }
-        List<Status> needed = invocation.boundTo().stream().map(node.breaker()::probe).toList();
-        if (needed.contains(Status.DOWN) && invocation.isBound() && invocation.blocked().isEmpty()) {
+        List<Status> needed =
+                invocation.boundTo().stream().map(node.breaker()::probe).toList();
+        if (needed.contains(Status.DOWN)
+                && invocation.isBound()
+                && invocation.blocked().isEmpty()) {
             return Optional.of(() -> node.rounds().noteBlocked(invocation, node.breaker()::isOpen));
         } else if (needed.contains(Status.DOWN) || needed.contains(Status.UNKNOWN)) {
             return Optional.empty();
@@ -61,7 +65,8 @@ record RecoveryPolicy(ShardId home, InvocationRecovery.Surroundings node) {
         // A function may have found a way to kill a process, but a reboot is far more likely to be a power cut.
         boolean hasRebooted =
                 node.bootedAt().isAfter(invocation.bootsSeenUntil()) && invocation.attempts() <= MAX_REBOOTS;
-        boolean isLastExcused = liveness.isAttemptExcused || invocation.blocked().isPresent() || hasRebooted;
+        boolean isLastExcused =
+                liveness.isAttemptExcused || invocation.blocked().isPresent() || hasRebooted;
         int excused = Math.min(invocation.attempts(), invocation.excused() + (isLastExcused ? 1 : 0));
         int attempts = invocation.attempts() - excused;
         Duration quiet = QUIET.multipliedBy(Math.max(1, attempts));
@@ -104,7 +109,9 @@ record RecoveryPolicy(ShardId home, InvocationRecovery.Surroundings node) {
     private static Fault lateness(UnfinishedInvocation invocation, Duration limit, int attempts) {
         String late = "it could not be finished within " + limit.toSeconds() + " s: ";
         if (invocation.blocked().isPresent()) {
-            return fault("timed_out", late + "the shard of " + invocation.blocked().get().getName() + " was unavailable");
+            return fault(
+                    "timed_out",
+                    late + "the shard of " + invocation.blocked().get().getName() + " was unavailable");
         } else if (!invocation.contestedKey().isEmpty()) {
             return fault("conflict", late + "other writers kept changing " + invocation.contestedKey());
         }

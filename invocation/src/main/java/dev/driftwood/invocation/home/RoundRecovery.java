@@ -1,22 +1,23 @@
 package dev.driftwood.invocation.home;
 
-import dev.driftwood.store.commit.Commits;
+import dev.driftwood.base.Deadline;
 import dev.driftwood.base.MonotonicClock;
 import dev.driftwood.invocation.wire.Command;
 import dev.driftwood.invocation.wire.CommitRound;
-import dev.driftwood.base.Deadline;
 import dev.driftwood.invocation.wire.Ending;
 import dev.driftwood.invocation.wire.Entry;
 import dev.driftwood.invocation.wire.Fault;
+import dev.driftwood.invocation.wire.Verdict;
 import dev.driftwood.replication.map.KeyHash;
+import dev.driftwood.store.commit.Commits;
+import dev.driftwood.store.commit.Round;
+import dev.driftwood.store.object.ObjectName;
+import dev.driftwood.store.object.WriteResult;
 import java.util.List;
 import java.util.Map;
-import dev.driftwood.store.object.ObjectName;
 import java.util.Optional;
 import java.util.function.Predicate;
-import dev.driftwood.store.commit.Round;
-import dev.driftwood.invocation.wire.Verdict;
-import dev.driftwood.store.object.WriteResult;
+
 /** Carries on from where a coordinator has stopped. Anyone may do this, or do it again, also beside a coordinator that lives. */
 public record RoundRecovery(HomeClient homes, Commits commits, MonotonicClock clock) {
     /** Finishes the invocation if its round has taken effect, and otherwise aborts that round. Returns the entry if it has ended. */

@@ -1,10 +1,11 @@
 package dev.driftwood.invocation.home;
 
-import dev.driftwood.store.commit.RoundHomes;
 import dev.driftwood.base.Deadline;
-import dev.driftwood.store.commit.Round;
 import dev.driftwood.replication.liveness.ShardCircuitBreaker;
+import dev.driftwood.store.commit.Round;
+import dev.driftwood.store.commit.RoundHomes;
 import dev.driftwood.store.object.StoreException;
+
 /** Tells the store what became of the round of a row that it has met. A home that is known to be down is not waited for. */
 public record RoundStates(HomeClient homes, ShardCircuitBreaker breaker) implements RoundHomes {
     private interface Question {

@@ -2,18 +2,14 @@ package dev.driftwood.invocation.home;
 
 import com.google.protobuf.CodedOutputStream;
 import dev.driftwood.invocation.wire.AppliedWrite;
-import dev.driftwood.invocation.wire.Command;
 import dev.driftwood.invocation.wire.Entry;
-import dev.driftwood.invocation.wire.EntryOrBuilder;
 import dev.driftwood.invocation.wire.Fault;
 import dev.driftwood.invocation.wire.Origin;
 import dev.driftwood.invocation.wire.Request;
 import dev.driftwood.replication.Table;
-import dev.driftwood.replication.map.KeyHash;
 import dev.driftwood.store.outbox.Outbox;
 import dev.driftwood.store.wire.DeliveryFailure;
 import dev.driftwood.store.wire.Event;
-import java.util.Optional;
 
 /**
  * Ties a triggered invocation to the event that it delivers, within the {@link InvocationLedger}'s commands.
@@ -35,8 +31,6 @@ import java.util.Optional;
 public final class TriggerDeliveries {
     /** A function that kills its nodes looks like a failure of the platform, and must not do so for ever. */
     static final int MAX_RETRIES = 6;
-
-
 
     private static final int MAX_MESSAGE_CHARACTERS = 512;
 
@@ -61,9 +55,6 @@ public final class TriggerDeliveries {
                                         origin.getObject(),
                                         origin.getVersion()));
     }
-
-
-
 
     /** The invocation waits for a shard, so its trigger may begin another in its place. */
     public void park(Entry unfinished) {

@@ -1,15 +1,16 @@
 package dev.driftwood.invocation.home;
 
 import dev.driftwood.invocation.wire.Blocked;
-import java.time.Duration;
 import dev.driftwood.invocation.wire.Entry;
-import java.time.Instant;
-import dev.driftwood.replication.map.KeyHash;
-import java.util.List;
-import java.util.Optional;
 import dev.driftwood.invocation.wire.PlannedKey;
 import dev.driftwood.invocation.wire.Request;
+import dev.driftwood.replication.map.KeyHash;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.Optional;
 import java.util.stream.Stream;
+
 /**
  * What {@link InvocationRecovery} keeps in memory of an unfinished invocation. The arguments and the outcome stay on disk.
  *

@@ -16,7 +16,6 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 
@@ -28,8 +27,6 @@ import java.util.function.BooleanSupplier;
 public final class InvocationAdmission {
     /** With this much computing ahead of it, a node takes nothing more from anyone. */
     private static final Duration FULL_QUEUE = Duration.ofSeconds(5);
-
-
 
     private static final int MAX_FUNCTIONS = 10_000;
 
@@ -107,7 +104,7 @@ public final class InvocationAdmission {
         String code = request.getCode().getHash();
         UsualCost usual = usualCostOf(code);
         Flow flow = isShared ? Flow.ofInvocations("shared " + code) : flowOf(request);
-        if ( !backlogs.tryAdd(flow, SendId.of(request), usual.ofFunction())) {
+        if (!backlogs.tryAdd(flow, SendId.of(request), usual.ofFunction())) {
             return CompletableFuture.completedFuture(refuse("backlog"));
         }
         boolean isShort = new LegForecast(0, usual.ofFunction().toNanos()).isShort();
@@ -127,13 +124,10 @@ public final class InvocationAdmission {
                 });
     }
 
-
-
     /** Whether so many of the flow's calls are unfinished that one more should show its cost before it is accepted. */
     public boolean isInBurst(Flow flow) {
         return backlogs.isInBurst(flow);
     }
-
 
     /** For a send that was admitted, and has left nothing running. */
     public void forget(Request request) {
@@ -186,9 +180,6 @@ public final class InvocationAdmission {
                 new UsualCost(ended.getWritesCount(), (double) ended.getEnding().getCpuMicros());
         usualCosts.asMap().merge(ended.getRequest().getCode().getHash(), last, UsualCost::after);
     }
-
-
-
 
     /** What recent invocations of the module with this hash computed, or zero if this node has seen none end. */
     public Duration usualCpu(String code) {

@@ -1,12 +1,14 @@
 package dev.driftwood.invocation.commit;
 
-import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.stream.IntStream;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.util.List;
 import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
-import static org.assertj.core.api.Assertions.assertThat;
+
 @Timeout(60)
 class CommitAdmissionTest {
     private static final int SHARDS = CommitAdmission.MAX_RUNNING_COST;

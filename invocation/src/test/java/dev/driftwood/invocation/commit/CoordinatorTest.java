@@ -1,50 +1,52 @@
 package dev.driftwood.invocation.commit;
 
-import java.util.Collections;
-import dev.driftwood.invocation.function.Functions;
-import dev.driftwood.store.shard.ObjectMachine;
-import dev.driftwood.invocation.wire.TracedHop;
-import dev.driftwood.invocation.wire.AppliedWrite;
-import java.util.ArrayList;
-import dev.driftwood.store.commit.Change;
-import dev.driftwood.store.commit.ChangeSet;
-import java.util.function.Consumer;
-import dev.driftwood.store.wire.Cramped;
-import org.junit.jupiter.params.provider.CsvSource;
-import java.time.Duration;
-import dev.driftwood.store.commit.Edit;
-import dev.driftwood.invocation.wire.Ending;
-import dev.driftwood.invocation.wire.Entry;
-import dev.driftwood.invocation.wire.Fault;
-import dev.driftwood.invocation.home.HomeUnreachable;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 import dev.driftwood.invocation.InlineEncoder;
-import java.util.function.IntFunction;
-import java.util.stream.IntStream;
+import dev.driftwood.invocation.LookUps;
+import dev.driftwood.invocation.MemoryCluster;
+import dev.driftwood.invocation.function.Functions;
+import dev.driftwood.invocation.home.HomeUnreachable;
 import dev.driftwood.invocation.home.InvocationDeadline;
 import dev.driftwood.invocation.home.InvocationIds;
 import dev.driftwood.invocation.home.InvocationNumber;
 import dev.driftwood.invocation.home.InvocationRecovery;
+import dev.driftwood.invocation.home.PendingSubmission;
+import dev.driftwood.invocation.trigger.SimulatedShards;
+import dev.driftwood.invocation.wire.AppliedWrite;
+import dev.driftwood.invocation.wire.Ending;
+import dev.driftwood.invocation.wire.Entry;
+import dev.driftwood.invocation.wire.Fault;
+import dev.driftwood.invocation.wire.Request;
+import dev.driftwood.invocation.wire.TracedHop;
 import dev.driftwood.replication.map.KeyHash;
-import java.util.List;
-import dev.driftwood.invocation.LookUps;
-import java.util.Map;
-import dev.driftwood.invocation.MemoryCluster;
-import dev.driftwood.store.object.Metadata;
-import org.jspecify.annotations.Nullable;
 import dev.driftwood.store.ObjectCalls;
+import dev.driftwood.store.commit.Change;
+import dev.driftwood.store.commit.ChangeSet;
+import dev.driftwood.store.commit.Edit;
+import dev.driftwood.store.object.Metadata;
 import dev.driftwood.store.object.ObjectName;
+import dev.driftwood.store.object.StoreException;
+import dev.driftwood.store.shard.ObjectMachine;
+import dev.driftwood.store.wire.Cramped;
+import java.lang.reflect.Proxy;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import org.junit.jupiter.params.ParameterizedTest;
-import dev.driftwood.invocation.home.PendingSubmission;
-import java.lang.reflect.Proxy;
-import dev.driftwood.invocation.wire.Request;
-import dev.driftwood.invocation.trigger.SimulatedShards;
 import java.util.SplittableRandom;
-import dev.driftwood.store.object.StoreException;
+import java.util.function.Consumer;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
 /** The real coordinator, ledger, recovery and store on 64 shards, with one thing going wrong at a chosen entry. */
 class CoordinatorTest {
     private static final List<String> KEYS = List.of("box/a", "box/b", "box/c", "box/d");
@@ -97,7 +99,9 @@ class CoordinatorTest {
                 cluster.beforeEachEntry(_ -> {});
                 long size = done >= decisive ? 1 : 0;
                 if (isRead) {
-                    assertThat(sizes(keys)).as("before recovery, after %d entries", done).containsOnly(size);
+                    assertThat(sizes(keys))
+                            .as("before recovery, after %d entries", done)
+                            .containsOnly(size);
                 }
 
                 recoverFor(InvocationDeadline.PROMISED_ANSWER);
@@ -125,7 +129,9 @@ class CoordinatorTest {
                 // Its own patience has run out meanwhile.
             }
 
-            assertThat(sizes(keys)).as("after %d entries", done).containsOnly(entryOf("id").getEnding().hasFault() ? 0L : 1L);
+            assertThat(sizes(keys))
+                    .as("after %d entries", done)
+                    .containsOnly(entryOf("id").getEnding().hasFault() ? 0L : 1L);
         }
     }
 
@@ -151,7 +157,9 @@ class CoordinatorTest {
 
             new Run(ROUTED).commit(appends(4));
 
-            assertThat(entryOf(ROUTED).getWritesCount()).as("after %d entries", done).isEqualTo(4);
+            assertThat(entryOf(ROUTED).getWritesCount())
+                    .as("after %d entries", done)
+                    .isEqualTo(4);
             assertThat(sizes(4)).containsOnly(1L);
         }
     }
@@ -191,7 +199,8 @@ class CoordinatorTest {
     @Test
     void aRoundThatGivesWayIsPlannedAgainWithoutAnotherRun() throws Exception {
         killAfter(2);
-        assertThatThrownBy(() -> new Run("older").commit(withFirstChecked(2, 0))).isInstanceOf(Killed.class);
+        assertThatThrownBy(() -> new Run("older").commit(withFirstChecked(2, 0)))
+                .isInstanceOf(Killed.class);
         cluster.beforeEachEntry(_ -> {});
         whileWaitingItsTurn = () -> recoverFor(Duration.ofSeconds(2));
         cluster.clock.sleep(Duration.ofSeconds(1));
@@ -206,20 +215,27 @@ class CoordinatorTest {
     void neitherACheckNorALockThatCameAndWentIsListed() throws Exception {
         var absent = Optional.of(new dev.driftwood.store.commit.Stamp(0, false));
 
-        new Run("id").commit(List.of(
-                new Change(ObjectName.parse("box/db.lock/"), absent, new Edit.Delete(), 0),
-                new Change(ObjectName.parse("box/read"), absent, new Edit.None(), 0),
-                new Change(ObjectName.parse("box/db"), absent, new Edit.Put(InlineEncoder.piecesOf("x"), Metadata.NONE), 0)));
+        new Run("id")
+                .commit(List.of(
+                        new Change(ObjectName.parse("box/db.lock/"), absent, new Edit.Delete(), 0),
+                        new Change(ObjectName.parse("box/read"), absent, new Edit.None(), 0),
+                        new Change(
+                                ObjectName.parse("box/db"),
+                                absent,
+                                new Edit.Put(InlineEncoder.piecesOf("x"), Metadata.NONE),
+                                0)));
 
         assertThat(entryOf("id").getWritesList())
-                .containsExactly(AppliedWrite.newBuilder().setKey("box/db").setVersion(1).build());
+                .containsExactly(
+                        AppliedWrite.newBuilder().setKey("box/db").setVersion(1).build());
     }
 
     @ParameterizedTest
     @CsvSource({"true, 1", "false, 1", "true, 4", "false, 4"})
     void oneFullShardFailsItWithNothingWritten(boolean isRouted, int keys) throws Exception {
         String id = isRouted ? ROUTED : "id";
-        var full = dev.driftwood.store.wire.Command.newBuilder().setCramped(Cramped.newBuilder().setHolder("s0").setCramped(true));
+        var full = dev.driftwood.store.wire.Command.newBuilder()
+                .setCramped(Cramped.newBuilder().setHolder("s0").setCramped(true));
         var _ = cluster.propose(KeyHash.of(KEYS.get(keys - 1)), full.build(), cluster.deadline());
 
         new Run(id).commit(appends(keys));
@@ -243,18 +259,28 @@ class CoordinatorTest {
 
     @ParameterizedTest
     @CsvSource({"true, 0", "true, 1", "false, 1", "true, 4"})
-    void theLargestEndingIsCommittedBesideTheLargestInlineWriteButNotSentWithAClaim(boolean isRouted, int keys) throws Exception {
+    void theLargestEndingIsCommittedBesideTheLargestInlineWriteButNotSentWithAClaim(boolean isRouted, int keys)
+            throws Exception {
         String id = isRouted ? ROUTED : "id";
         // A byte that is not UTF-8 is decoded to this, which takes three.
         String wide = "\uFFFD";
-        TracedHop hop = TracedHop.newBuilder().setEffect("read").setKey("box/" + wide.repeat(341)).setNode("n".repeat(63)).setPlacement("local").build();
+        TracedHop hop = TracedHop.newBuilder()
+                .setEffect("read")
+                .setKey("box/" + wide.repeat(341))
+                .setNode("n".repeat(63))
+                .setPlacement("local")
+                .build();
         ending = Ending.newBuilder()
                 .setResult(wide.repeat(Functions.MAX_RESULT_BYTES))
                 .setLog(wide.repeat(8 << 10))
                 .addAllTrace(Collections.nCopies(128, hop))
                 .build();
 
-        Decision decision = new Run(id).commit(KEYS.stream().limit(keys).map(key -> InlineEncoder.append(key, "x".repeat(ObjectMachine.MAX_INLINE_BYTES))).toList());
+        Decision decision = new Run(id)
+                .commit(KEYS.stream()
+                        .limit(keys)
+                        .map(key -> InlineEncoder.append(key, "x".repeat(ObjectMachine.MAX_INLINE_BYTES)))
+                        .toList());
 
         assertThat(decision).isEqualTo(new Decision.Ended(Optional.of(entryOf(id))));
         assertThat(entryOf(id).getEnding()).isEqualTo(ending);
@@ -269,7 +295,10 @@ class CoordinatorTest {
         Run(String id) {
             this(new PendingSubmission(
                     cluster.homes,
-                    Request.newBuilder().setId(id).setTimeMillis(cluster.clock.nanos() / 1_000_000).build(),
+                    Request.newBuilder()
+                            .setId(id)
+                            .setTimeMillis(cluster.clock.nanos() / 1_000_000)
+                            .build(),
                     () -> Duration.ZERO));
         }
 
@@ -294,9 +323,9 @@ class CoordinatorTest {
             return new Coordinator(
                             cluster.homes,
                             (_, first) -> {
-        largestClaimBytes = Math.max(largestClaimBytes, first.getSerializedSize());
-        return Optional.of(send.claim(first));
-    },
+                                largestClaimBytes = Math.max(largestClaimBytes, first.getSerializedSize());
+                                return Optional.of(send.claim(first));
+                            },
                             store,
                             LookUps.breakerOfOneHealthyShard(),
                             cluster.clock,
@@ -369,7 +398,10 @@ class CoordinatorTest {
     }
 
     private static List<Change> appends(int keys) {
-        return KEYS.stream().limit(keys).map(key -> InlineEncoder.append(key, "x")).toList();
+        return KEYS.stream()
+                .limit(keys)
+                .map(key -> InlineEncoder.append(key, "x"))
+                .toList();
     }
 
     private static List<Change> withFirstChecked(int keys, long version) {

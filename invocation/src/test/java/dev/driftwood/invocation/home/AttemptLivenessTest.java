@@ -28,7 +28,8 @@ class AttemptLivenessTest {
     @Test
     void aLongSilenceOfHoldersThatLookWellLeavesTimeToFinish() {
         pass(600, Duration.ZERO, false);
-        assertThat(attemptLiveness.timeUsed()).isLessThanOrEqualTo(InvocationDeadline.GIVE_UP_AFTER.minus(Limits.MAX_CPU));
+        assertThat(attemptLiveness.timeUsed())
+                .isLessThanOrEqualTo(InvocationDeadline.GIVE_UP_AFTER.minus(Limits.MAX_CPU));
     }
 
     @Test
@@ -56,8 +57,6 @@ class AttemptLivenessTest {
         pass(2, ofSeconds(17), false);
         assertThat(attemptLiveness.timeUsed()).isEqualTo(AttemptLiveness.AGE_AFTER_OUTAGE.plusSeconds(2));
     }
-
-
 
     @Test
     void aReplicaThatWasOnlyCutOffGivesNoNewTime() {

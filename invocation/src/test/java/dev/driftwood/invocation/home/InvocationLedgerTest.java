@@ -1,20 +1,18 @@
 package dev.driftwood.invocation.home;
 
-import dev.driftwood.replication.ApplyContext;
-import dev.driftwood.replication.CommittedMembers;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.driftwood.invocation.wire.Command;
-import dev.driftwood.invocation.wire.Ending;
 import dev.driftwood.invocation.wire.Entry;
 import dev.driftwood.invocation.wire.Request;
 import dev.driftwood.invocation.wire.Verdict;
+import dev.driftwood.replication.ApplyContext;
+import dev.driftwood.replication.CommittedMembers;
 import dev.driftwood.replication.MemoryTable;
 import dev.driftwood.replication.RecoveryEpoch;
 import dev.driftwood.replication.map.HashRange;
 import dev.driftwood.replication.map.ShardId;
 import java.util.List;
-import java.util.OptionalLong;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -23,7 +21,8 @@ class InvocationLedgerTest {
     private static final long PERIODS_KEPT = RecordRetention.DEFAULT.periodsKept();
 
     private final MemoryTable table = new MemoryTable();
-    private final InvocationLedger ledger = new InvocationLedger(table, new ApplyContext(new ShardId(1), 0, CommittedMembers.UNKNOWN, HashRange.ALL));
+    private final InvocationLedger ledger =
+            new InvocationLedger(table, new ApplyContext(new ShardId(1), 0, CommittedMembers.UNKNOWN, HashRange.ALL));
 
     @Test
     void theMarkWaitsForTheOldestUnfinishedInvocation() {
@@ -95,7 +94,6 @@ class InvocationLedgerTest {
         assertThat(table.size()).isOne();
     }
 
-
     @Test
     void aRetryThatIsRepeatedExcusesAnEvictedAttemptOnce() {
         long sequence = accept("id", 1).getEntry().getSequence();
@@ -127,7 +125,8 @@ class InvocationLedgerTest {
 
     private static Command.Builder to(long sequence) {
         long series = InvocationNumber.seriesOf(new ShardId(1), RecoveryEpoch.of(0), 0);
-        return Command.newBuilder().setAddressee(Command.Addressee.newBuilder().setSeries(series).setSequence(sequence));
+        return Command.newBuilder()
+                .setAddressee(Command.Addressee.newBuilder().setSeries(series).setSequence(sequence));
     }
 
     private boolean expire(long period) {

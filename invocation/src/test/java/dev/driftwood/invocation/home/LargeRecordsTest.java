@@ -38,7 +38,8 @@ class LargeRecordsTest implements GroupCalls {
     private static final int ARGUMENT_BYTES = 64 << 10;
 
     private static final FirstStep LARGE_ENDING = FirstStep.newBuilder()
-            .setEnd(dev.driftwood.invocation.wire.Command.End.newBuilder().setEnding(Ending.newBuilder().setResult("x".repeat(RESULT_BYTES))))
+            .setEnd(dev.driftwood.invocation.wire.Command.End.newBuilder()
+                    .setEnding(Ending.newBuilder().setResult("x".repeat(RESULT_BYTES))))
             .build();
 
     private final HomeMachine machine = new HomeMachine();

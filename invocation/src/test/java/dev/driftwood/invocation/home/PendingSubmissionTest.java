@@ -1,24 +1,17 @@
 package dev.driftwood.invocation.home;
 
-import dev.driftwood.invocation.InlineEncoder;
-import dev.driftwood.store.wire.Locate;
-import dev.driftwood.store.wire.Located;
-import dev.driftwood.store.heat.ObjectHeat;
-import dev.driftwood.store.shard.ObjectMachine;
-import dev.driftwood.invocation.wire.PlannedKey;
-import dev.driftwood.store.wire.Query;
-import dev.driftwood.invocation.trigger.SimulatedShards;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
 import dev.driftwood.base.Deadline;
+import dev.driftwood.invocation.InlineEncoder;
+import dev.driftwood.invocation.trigger.SimulatedShards;
 import dev.driftwood.invocation.wire.Command;
-import dev.driftwood.invocation.wire.Ending;
 import dev.driftwood.invocation.wire.FirstStep;
+import dev.driftwood.invocation.wire.PlannedKey;
 import dev.driftwood.invocation.wire.Request;
 import dev.driftwood.replication.ApplyContext;
-import dev.driftwood.replication.CommittedMembers;
 import dev.driftwood.replication.GroupCalls;
 import dev.driftwood.replication.MachineId;
 import dev.driftwood.replication.MemoryTable;
@@ -27,11 +20,15 @@ import dev.driftwood.replication.RecoveryEpoch;
 import dev.driftwood.replication.map.GroupRecipient;
 import dev.driftwood.replication.map.HashRange;
 import dev.driftwood.replication.map.ShardId;
+import dev.driftwood.store.heat.ObjectHeat;
+import dev.driftwood.store.shard.ObjectMachine;
+import dev.driftwood.store.wire.Locate;
+import dev.driftwood.store.wire.Located;
+import dev.driftwood.store.wire.Query;
 import dev.driftwood.testing.ExpectedToFail;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.OptionalLong;
 import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -175,7 +172,8 @@ class PendingSubmissionTest {
         send("first", NOON).claim(WHOLE_CALL);
         home.proposals.clear();
 
-        assertThat(send("second", NOON).claim(WHOLE_CALL).getFirstStep().getGranted()).isTrue();
+        assertThat(send("second", NOON).claim(WHOLE_CALL).getFirstStep().getGranted())
+                .isTrue();
 
         assertThat(home.proposals).hasSize(1);
     }
@@ -222,7 +220,8 @@ class PendingSubmissionTest {
         send("early", NOON + Duration.ofDays(365).toMillis()).claim(WHOLE_CALL);
         home.forgetWhatHasEnded();
 
-        assertThat(send("id", NOON).claim(WHOLE_CALL).getFirstStep().getGranted()).isTrue();
+        assertThat(send("id", NOON).claim(WHOLE_CALL).getFirstStep().getGranted())
+                .isTrue();
         home.forgetWhatHasEnded();
         home.repeatEveryProposal();
 
@@ -251,9 +250,13 @@ class PendingSubmissionTest {
         Runnable beforeTheNextCommand = () -> {};
 
         long writes() {
-            var head = Query.newBuilder().setLocate(Locate.newBuilder().setName(OUTPUT)).build();
-            ByteString located = new ObjectMachine(new ObjectHeat(() -> 0)).query(head.toByteString(), table.of(ObjectMachine.ID), context);
-            return lostWrites + LedgerTable.parse(Located.parser(), located).getVersion().getSize();
+            var head = Query.newBuilder()
+                    .setLocate(Locate.newBuilder().setName(OUTPUT))
+                    .build();
+            ByteString located = new ObjectMachine(new ObjectHeat(() -> 0))
+                    .query(head.toByteString(), table.of(ObjectMachine.ID), context);
+            return lostWrites
+                    + LedgerTable.parse(Located.parser(), located).getVersion().getSize();
         }
 
         void reviveFromAReplicaThatSawNothing() {

@@ -1,22 +1,22 @@
 package dev.driftwood.invocation.home;
 
-import com.google.protobuf.ByteString;
-import dev.driftwood.invocation.wire.Command;
-import dev.driftwood.base.Deadline;
-import dev.driftwood.invocation.wire.Fault;
-import dev.driftwood.replication.map.GroupRecipient;
-import dev.driftwood.replication.MachineId;
-import dev.driftwood.invocation.MemoryCluster;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
+import dev.driftwood.base.Deadline;
 import dev.driftwood.invocation.LookUps;
+import dev.driftwood.invocation.MemoryCluster;
 import dev.driftwood.invocation.wire.Blocked;
+import dev.driftwood.invocation.wire.Command;
 import dev.driftwood.invocation.wire.Entry;
+import dev.driftwood.invocation.wire.Fault;
 import dev.driftwood.invocation.wire.FirstStep;
 import dev.driftwood.invocation.wire.Request;
 import dev.driftwood.invocation.wire.Stamp;
+import dev.driftwood.replication.MachineId;
 import dev.driftwood.replication.NotApplied;
 import dev.driftwood.replication.liveness.ShardCircuitBreaker;
+import dev.driftwood.replication.map.GroupRecipient;
 import dev.driftwood.replication.map.KeyHash;
 import dev.driftwood.replication.map.ShardId;
 import java.time.Duration;
@@ -33,8 +33,8 @@ class RetriesAfterAnOutageTest extends ReviewedHome {
     private final ShardCircuitBreaker breaker = new ShardCircuitBreaker(new Shards(), probes::add, () -> now);
     private InvocationRecovery recovery = recoveryOn(LookUps.breakerOfOneHealthyShard(), Instant.EPOCH);
     private boolean isOtherShardDown;
- private boolean isFull;
- private int refusedEndings;
+    private boolean isFull;
+    private int refusedEndings;
 
     private InvocationRecovery recoveryOn(ShardCircuitBreaker breaker, Instant bootedAt) {
         return recoveryOn(breaker, new MemoryCluster().commits(), bootedAt, Instant.EPOCH);
@@ -53,9 +53,6 @@ class RetriesAfterAnOutageTest extends ReviewedHome {
         reviewFor(REVIEW_INTERVAL);
         assertThat(started).containsExactly("id0", "id1", "id2");
     }
-
-
-
 
     @Test
     void anAttemptThatStoppedAtASilentShardIsNotCountedAsLost() throws Exception {
@@ -102,7 +99,8 @@ class RetriesAfterAnOutageTest extends ReviewedHome {
     }
 
     @Override
-    public ByteString propose(GroupRecipient to, MachineId machine, ByteString command, Deadline deadline) throws NotApplied {
+    public ByteString propose(GroupRecipient to, MachineId machine, ByteString command, Deadline deadline)
+            throws NotApplied {
         if (isFull) {
             refusedEndings += LedgerTable.parse(Command.parser(), command).hasEnd() ? 1 : 0;
             throw new NotApplied.NoRoom("the disks are full");
@@ -151,7 +149,6 @@ class RetriesAfterAnOutageTest extends ReviewedHome {
                 .isEqualTo("too_many_attempts");
         assertThat(started).hasSize(RecoveryPolicy.MAX_REBOOTS + RecoveryPolicy.MAX_ATTEMPTS - 1);
     }
-
 
     private InvocationNumber accept(String id) throws HomeUnreachable {
         Request request = Request.newBuilder().setId(id).build();

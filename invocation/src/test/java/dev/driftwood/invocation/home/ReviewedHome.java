@@ -1,17 +1,16 @@
 package dev.driftwood.invocation.home;
 
-import dev.driftwood.store.commit.Commits;
-import dev.driftwood.base.MonotonicClock;
-import dev.driftwood.replication.NotApplied;
-import dev.driftwood.invocation.home.v37.V37Closing;
 import com.google.protobuf.ByteString;
 import dev.driftwood.base.Deadline;
+import dev.driftwood.base.MonotonicClock;
+import dev.driftwood.invocation.home.v37.V37Closing;
 import dev.driftwood.invocation.wire.Verdict;
 import dev.driftwood.replication.ApplyContext;
 import dev.driftwood.replication.CommittedMembers;
 import dev.driftwood.replication.GroupCalls;
 import dev.driftwood.replication.MachineId;
 import dev.driftwood.replication.MemoryTable;
+import dev.driftwood.replication.NotApplied;
 import dev.driftwood.replication.Replica;
 import dev.driftwood.replication.TableView;
 import dev.driftwood.replication.liveness.ShardCircuitBreaker;
@@ -19,7 +18,7 @@ import dev.driftwood.replication.map.GroupId;
 import dev.driftwood.replication.map.GroupRecipient;
 import dev.driftwood.replication.map.HashRange;
 import dev.driftwood.replication.map.ShardId;
-import dev.driftwood.store.ObjectCalls;
+import dev.driftwood.store.commit.Commits;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -49,10 +48,10 @@ abstract class ReviewedHome implements GroupCalls, Replica, InvocationRecovery.R
                 home,
                 new InvocationRecovery.Surroundings(
                         homes,
-                        new RoundRecovery(homes, store, MonotonicClock.SYSTEM), new V37Closing(homes, store, MonotonicClock.SYSTEM),
+                        new RoundRecovery(homes, store, MonotonicClock.SYSTEM),
+                        new V37Closing(homes, store, MonotonicClock.SYSTEM),
                         breaker,
                         this,
-                        
                         bootedAt,
                         startedAt,
                         _ -> {},
@@ -64,7 +63,6 @@ abstract class ReviewedHome implements GroupCalls, Replica, InvocationRecovery.R
     public Duration usualCpu(String code) {
         return Duration.ofMillis(500);
     }
-
 
     @Override
     public boolean admitRetry(Duration cpu) {
@@ -82,7 +80,8 @@ abstract class ReviewedHome implements GroupCalls, Replica, InvocationRecovery.R
     }
 
     @Override
-    public ByteString propose(GroupRecipient to, MachineId machine, ByteString command, Deadline deadline) throws NotApplied {
+    public ByteString propose(GroupRecipient to, MachineId machine, ByteString command, Deadline deadline)
+            throws NotApplied {
         index++;
         return new HomeMachine().apply(command, table, context());
     }

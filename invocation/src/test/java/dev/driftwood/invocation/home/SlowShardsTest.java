@@ -1,18 +1,15 @@
 package dev.driftwood.invocation.home;
 
-import dev.driftwood.store.object.ObjectName;
-import dev.driftwood.invocation.wire.CommitRound;
-import dev.driftwood.store.commit.Commits;
-import java.util.Optional;
-import dev.driftwood.invocation.wire.PlannedKey;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import dev.driftwood.base.Deadline;
 import dev.driftwood.invocation.wire.Blocked;
 import dev.driftwood.invocation.wire.Command;
+import dev.driftwood.invocation.wire.CommitRound;
 import dev.driftwood.invocation.wire.Entry;
 import dev.driftwood.invocation.wire.FirstStep;
+import dev.driftwood.invocation.wire.PlannedKey;
 import dev.driftwood.invocation.wire.Request;
 import dev.driftwood.invocation.wire.Stamp;
 import dev.driftwood.replication.MachineId;
@@ -22,14 +19,15 @@ import dev.driftwood.replication.map.GroupRecipient;
 import dev.driftwood.replication.map.HashRange;
 import dev.driftwood.replication.map.KeyHash;
 import dev.driftwood.replication.map.ShardId;
-import dev.driftwood.store.ObjectCalls;
+import dev.driftwood.store.commit.Commits;
+import dev.driftwood.store.object.ObjectName;
 import dev.driftwood.store.object.StoreException;
-import dev.driftwood.store.object.WriteResult;
 import dev.driftwood.testing.ExpectedToFail;
 import java.lang.reflect.Proxy;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.Optional;
 import org.junit.jupiter.api.Test;
 
 /** An invocation that has planned its one write, and whose attempts never end. Its shards are slow, and all their holders are heard. */
@@ -67,7 +65,6 @@ class SlowShardsTest extends ReviewedHome implements ShardCircuitBreaker.Shards 
 
         assertThat(entry().hasEnding()).as("it has ended").isTrue();
     }
-
 
     @Test
     void oneWhoseWriteMayHaveAppliedWaitsForItsShardAndThenLogsNothing() throws Exception {
@@ -127,7 +124,6 @@ class SlowShardsTest extends ReviewedHome implements ShardCircuitBreaker.Shards 
         assertThat(entry().hasEnding()).as("it has ended").isFalse();
     }
 
-
     @Test
     void aHalfThatIsSplitOffAfterARestartCountsFromThatRestart() throws Exception {
         sentAt = STARTED_AT.minusSeconds(5);
@@ -182,10 +178,6 @@ class SlowShardsTest extends ReviewedHome implements ShardCircuitBreaker.Shards 
         assertThat(entry().hasEnding()).as("it has ended").isTrue();
     }
 
-
-
-
-
     @Test
     void itEndsInTimeOnNodesThatTakeEightSecondsForACommit() throws Exception {
         isStarved = true;
@@ -209,7 +201,9 @@ class SlowShardsTest extends ReviewedHome implements ShardCircuitBreaker.Shards 
     }
 
     @Test
-    @ExpectedToFail(issue = "Two slow disks under heavy writes can delay outcomes past 30 s", with = "the time to its outcome")
+    @ExpectedToFail(
+            issue = "Two slow disks under heavy writes can delay outcomes past 30 s",
+            with = "the time to its outcome")
     void andAfterAnElectionThatSlowDisksDrewOut() throws Exception {
         acceptAndBlock();
         reviewUntil(Duration.ofSeconds(3));
@@ -234,12 +228,10 @@ class SlowShardsTest extends ReviewedHome implements ShardCircuitBreaker.Shards 
         assertThat(entry().getAttempts()).as("a second attempt").isGreaterThan(1);
     }
 
-
-
-
     private void blockWhileCommitsAreSlowFor(Duration time) throws HomeUnreachable, NotApplied {
         Request request = Request.newBuilder().setId("id").build();
-        Entry entry = homes.accept(request, FirstStep.getDefaultInstance(), Stamp.getDefaultInstance()).getEntry();
+        Entry entry = homes.accept(request, FirstStep.getDefaultInstance(), Stamp.getDefaultInstance())
+                .getEntry();
         homes.block(InvocationNumber.of(entry), HomeClient.blockedAt(ObjectName.parse("test/written")));
         stepOfAnEnding = Duration.ofSeconds(3);
         reviewUntil(time);
@@ -280,7 +272,6 @@ class SlowShardsTest extends ReviewedHome implements ShardCircuitBreaker.Shards 
         reviewUntil(InvocationDeadline.PROMISED_ANSWER);
     }
 
-
     /** From here on the table is that of a half which the map has not heard of. */
     private void splitOff() throws NotApplied {
         long hash = InvocationIds.homeOf("id").value();
@@ -306,7 +297,9 @@ class SlowShardsTest extends ReviewedHome implements ShardCircuitBreaker.Shards 
     }
 
     private InvocationNumber accept(String id) throws HomeUnreachable {
-        var direct = CommitRound.newBuilder().setPhase(CommitRound.Phase.DIRECT).addKeys(PlannedKey.newBuilder().setName("test/written"));
+        var direct = CommitRound.newBuilder()
+                .setPhase(CommitRound.Phase.DIRECT)
+                .addKeys(PlannedKey.newBuilder().setName("test/written"));
         var first = FirstStep.newBuilder().setPlan(Command.Plan.newBuilder().setRound(direct));
         Request request = Request.newBuilder()
                 .setId(id)
@@ -343,7 +336,7 @@ class SlowShardsTest extends ReviewedHome implements ShardCircuitBreaker.Shards 
 
     @Override
     public boolean looksDown(ShardId shard) {
-        return areHoldersGone || shard.equals(CHILD) ;
+        return areHoldersGone || shard.equals(CHILD);
     }
 
     @Override
@@ -367,7 +360,8 @@ class SlowShardsTest extends ReviewedHome implements ShardCircuitBreaker.Shards 
     }
 
     @Override
-    public ByteString propose(GroupRecipient to, MachineId machine, ByteString command, Deadline deadline) throws NotApplied {
+    public ByteString propose(GroupRecipient to, MachineId machine, ByteString command, Deadline deadline)
+            throws NotApplied {
         Command parsed = LedgerTable.parse(Command.parser(), command);
         now += parsed.hasEnd() || parsed.hasAbort() ? stepOfAnEnding.toNanos() : 0;
         return super.propose(to, machine, command, deadline);

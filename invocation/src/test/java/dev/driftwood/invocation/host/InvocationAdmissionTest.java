@@ -11,14 +11,10 @@ import dev.driftwood.invocation.wire.Ending;
 import dev.driftwood.invocation.wire.Entry;
 import dev.driftwood.invocation.wire.Request;
 import dev.driftwood.store.heat.ObjectHeat;
-import dev.driftwood.testing.ExpectedToFail;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.time.Duration;
 import java.util.Collections;
-import java.util.List;
 import java.util.Optional;
-import java.util.OptionalLong;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -39,13 +35,6 @@ class InvocationAdmissionTest {
             () -> true,
             new HotObjects(heat),
             new SimpleMeterRegistry());
-
-
-
-
-
-
-
 
     /**
      * Each call will turn out to compute for 3 s, so the two cores finish 14 in an invocation's time. An async one that is
@@ -68,17 +57,12 @@ class InvocationAdmissionTest {
                 .hasSizeBetween(1, 14);
     }
 
-
     @Test
     void aBurstOfCallsThatAreOnlySlowIsAdmitted() {
         learn(0);
 
         assertThat(admittedOfAHundred(Duration.ofMillis(2))).isEqualTo(100);
     }
-
-
-
-
 
     private long admittedOfAHundred(Duration apart) {
         return IntStream.range(0, 100)

@@ -35,9 +35,6 @@ class SlowStartTest {
         assertThat(mostOpenAtOnce()).isEqualTo(FLOOD);
     }
 
-
-
-
     /** Calls that take turns at a lock, for a second each while the nodes are cold. They wait for no core, so no queue shows. */
     @Test
     @ExpectedToFail(issue = "Cold nodes can accept calls that write and then time out", with = "the last one's wait")

@@ -1,44 +1,35 @@
 package dev.driftwood.invocation.trigger;
 
-import dev.driftwood.store.commit.Change;
-import dev.driftwood.store.commit.ChangeSet;
-import dev.driftwood.store.commit.CommitResult;
-import dev.driftwood.invocation.wire.CommitRound;
-import dev.driftwood.invocation.wire.Ending;
-import dev.driftwood.invocation.InlineEncoder;
-import java.util.stream.IntStream;
-import dev.driftwood.invocation.MemoryCluster;
-import java.util.Optional;
-import dev.driftwood.store.commit.Round;
-import dev.driftwood.store.object.WriteResult;
 import static dev.driftwood.invocation.trigger.SimulatedShards.HOMES;
-import static dev.driftwood.invocation.trigger.SimulatedShards.OBJECTS;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.google.protobuf.ByteString;
+import dev.driftwood.invocation.InlineEncoder;
+import dev.driftwood.invocation.MemoryCluster;
 import dev.driftwood.invocation.home.InvocationIds;
 import dev.driftwood.invocation.home.InvocationNumber;
 import dev.driftwood.invocation.wire.Blocked;
 import dev.driftwood.invocation.wire.Command;
+import dev.driftwood.invocation.wire.CommitRound;
+import dev.driftwood.invocation.wire.Ending;
 import dev.driftwood.invocation.wire.Entry;
 import dev.driftwood.invocation.wire.Fault;
 import dev.driftwood.invocation.wire.Origin;
 import dev.driftwood.invocation.wire.Request;
 import dev.driftwood.invocation.wire.Verdict;
 import dev.driftwood.replication.map.KeyHash;
-import dev.driftwood.store.object.Mutation;
+import dev.driftwood.store.commit.Change;
+import dev.driftwood.store.commit.ChangeSet;
+import dev.driftwood.store.commit.CommitResult;
+import dev.driftwood.store.commit.Round;
 import dev.driftwood.store.object.ObjectName;
-import dev.driftwood.store.shard.WriteCommands;
-import dev.driftwood.store.wire.Applied;
-import java.time.Instant;
+import dev.driftwood.store.object.WriteResult;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
+import java.util.Optional;
 import java.util.random.RandomGenerator;
-import java.util.stream.LongStream;
+import java.util.stream.IntStream;
 
 /**
  * Runs accepted invocations one command at a time, through lost and rival attempts, and sometimes gives up on them. Each
@@ -58,14 +49,16 @@ final class SimulatedInvocations {
     private final MemoryCluster store;
     private final Scheduler scheduler;
     private final RandomGenerator random;
+    private final boolean appliesEarly;
     private final Map<InvocationNumber, Entry> unfinished = new LinkedHashMap<>();
     private final Map<String, Request> lastByObject = new HashMap<>();
     private double lossRate;
     private boolean meetsOutages;
 
-    SimulatedInvocations(SimulatedShards shards, Scheduler scheduler, RandomGenerator random) {
+    SimulatedInvocations(SimulatedShards shards, Scheduler scheduler, RandomGenerator random, boolean appliesEarly) {
+        this.appliesEarly = appliesEarly;
         this.shards = shards;
-store = new MemoryCluster(shards);
+        store = new MemoryCluster(shards);
         this.scheduler = scheduler;
         this.random = random;
         this.lossRate = random.nextDouble(0.5);
@@ -86,7 +79,7 @@ store = new MemoryCluster(shards);
         if (verdict.getIsStale()) {
             verdict = commit(home, Command.newBuilder().setAccept(accept.setStamp(verdict.getStamp())));
         }
-        
+
         if (verdict.getGranted() && !verdict.getEntry().hasEnding() && request.hasOrigin()) {
             checkNoneOverlaps(request);
         }
@@ -112,7 +105,7 @@ store = new MemoryCluster(shards);
 
     /** What home's leader does for each unfinished invocation, whether or not its attempt is still alive. */
     void recover() {
-        
+
         for (Entry entry : List.copyOf(unfinished.values())) {
             InvocationNumber number = InvocationNumber.of(entry);
             Entry now = shards.of(number.home())
@@ -121,8 +114,8 @@ store = new MemoryCluster(shards);
             if (now.hasEnding() || now.getSequence() != entry.getSequence() || !now.hasRequest()) {
                 unfinished.remove(number);
             } else if (now.getRound().getPhase() == CommitRound.Phase.COMMITTED) {
- applyAndFinish(now, now.getRounds() - 1);
-} else if (random.nextDouble() < 2 * lossRate) {
+                applyAndFinish(now, now.getRounds() - 1);
+            } else if (random.nextDouble() < 2 * lossRate) {
                 giveUp(number);
             } else if (meetsOutages && random.nextDouble() < 2 * lossRate) {
                 waitForAShard(now);
@@ -133,18 +126,19 @@ store = new MemoryCluster(shards);
     }
 
     private void waitForAShard(Entry entry) {
-        var block = Command.Block.newBuilder().setSequence(entry.getSequence()).setBlocked(Blocked.getDefaultInstance());
-        scheduler.soon(() -> commit(InvocationNumber.of(entry), Command.newBuilder().setBlock(block)));
+        var block =
+                Command.Block.newBuilder().setSequence(entry.getSequence()).setBlocked(Blocked.getDefaultInstance());
+        scheduler.soon(
+                () -> commit(InvocationNumber.of(entry), Command.newBuilder().setBlock(block)));
     }
 
     private void retry(Entry entry) {
         var retry = Command.Retry.newBuilder().setSequence(entry.getSequence()).setAttempt(entry.getAttempts() + 1);
-        if (commit(InvocationNumber.of(entry), Command.newBuilder().setRetry(retry)).getGranted()) {
+        if (commit(InvocationNumber.of(entry), Command.newBuilder().setRetry(retry))
+                .getGranted()) {
             attempt(entry);
         }
     }
-
-
 
     private void attempt(Entry entry) {
         InvocationNumber number = InvocationNumber.of(entry);
@@ -162,13 +156,20 @@ store = new MemoryCluster(shards);
     private void stageAndDecide(Entry entry, Verdict planned) {
         InvocationNumber number = InvocationNumber.of(entry);
         Round round = number.round(planned.getRound(), entry.getRequest());
-        List<Change> appends = keysOf(entry).stream().map(key -> InlineEncoder.append(key, "x")).toList();
+        List<Change> appends = keysOf(entry).stream()
+                .map(key -> InlineEncoder.append(key, "x"))
+                .toList();
         CommitResult staged = store.commits()
                 .prepare(new ChangeSet(appends, Map.of(), List.of(), 0), store.deadline())
                 .stage(round, planned.getMark(), Optional.empty(), store.deadline());
+        if (appliesEarly) {
+            var _ = store.commits()
+                    .apply(round, appends.stream().map(Change::name).toList(), store.deadline());
+        }
         var decide = Command.Decide.newBuilder().setRound(round.number());
         unlessLost(() -> {
-            if (staged instanceof CommitResult.Staged && commit(number, Command.newBuilder().setDecide(decide)).getGranted()) {
+            if (staged instanceof CommitResult.Staged
+                    && commit(number, Command.newBuilder().setDecide(decide)).getGranted()) {
                 applyAndFinish(entry, round.number());
             }
         });
@@ -180,15 +181,18 @@ store = new MemoryCluster(shards);
         unlessLost(() -> {
             var writes = store.commits().apply(number.round(round, entry.getRequest()), names, store.deadline());
             var finish = Command.Finish.newBuilder().setRound(round);
-            names.forEach(name -> finish.addVersions(writes.getOrDefault(name, new WriteResult.Written(0, 0, "")).version()).addSizes(0));
+            names.forEach(name -> finish.addVersions(writes.getOrDefault(name, new WriteResult.Written(0, 0, ""))
+                            .version())
+                    .addSizes(0));
             unlessLost(() -> commit(number, Command.newBuilder().setFinish(finish)));
         });
     }
 
     private static List<String> keysOf(Entry entry) {
-        return IntStream.range(0, WRITES).mapToObj(i -> entry.getRequest().getArguments() + "/" + i).toList();
+        return IntStream.range(0, WRITES)
+                .mapToObj(i -> entry.getRequest().getArguments() + "/" + i)
+                .toList();
     }
-
 
     private void giveUp(InvocationNumber number) {
         var end = Command.End.newBuilder().setEnding(Ending.newBuilder().setFault(TIMED_OUT));
@@ -199,7 +203,6 @@ store = new MemoryCluster(shards);
         command.getAddresseeBuilder().setSeries(number.series()).setSequence(number.sequence());
         return commit(number.home(), command);
     }
-
 
     private Verdict commit(KeyHash home, Command.Builder command) {
         return shards.of(home).apply(HOMES, command.build(), Verdict.parser());

@@ -1,12 +1,11 @@
 package dev.driftwood.invocation.trigger;
 
-import dev.driftwood.invocation.wire.Entry;
-import dev.driftwood.invocation.home.v37.V37HomeMachine;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.MessageLite;
 import com.google.protobuf.Parser;
-import dev.driftwood.invocation.home.HomeMachine;
+import dev.driftwood.invocation.home.v37.V37HomeMachine;
+import dev.driftwood.invocation.wire.Entry;
 import dev.driftwood.net.identity.NodeId;
 import dev.driftwood.replication.ApplyContext;
 import dev.driftwood.replication.CommittedMembers;

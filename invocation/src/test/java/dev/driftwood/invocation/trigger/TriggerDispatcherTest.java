@@ -1,22 +1,20 @@
 package dev.driftwood.invocation.trigger;
 
-import dev.driftwood.invocation.wire.V37Finish;
-import dev.driftwood.invocation.wire.V37Intend;
-import dev.driftwood.invocation.wire.V37Intent;
 import static dev.driftwood.invocation.trigger.SimulatedShards.HOMES;
 import static dev.driftwood.invocation.trigger.SimulatedShards.OBJECTS;
 import static dev.driftwood.invocation.trigger.SimulatedShards.OUTBOX;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
-import dev.driftwood.invocation.home.InvocationIds;
 import dev.driftwood.invocation.trigger.EventSender.Result;
-import dev.driftwood.invocation.wire.AppliedWrite;
 import dev.driftwood.invocation.wire.Command;
 import dev.driftwood.invocation.wire.Ending;
 import dev.driftwood.invocation.wire.Entry;
 import dev.driftwood.invocation.wire.Fault;
 import dev.driftwood.invocation.wire.Request;
+import dev.driftwood.invocation.wire.V37Finish;
+import dev.driftwood.invocation.wire.V37Intend;
+import dev.driftwood.invocation.wire.V37Intent;
 import dev.driftwood.invocation.wire.Verdict;
 import dev.driftwood.replication.map.KeyHash;
 import dev.driftwood.store.object.Mutation;
@@ -188,7 +186,7 @@ class TriggerDispatcherTest {
     }
 
     private Result block(Entry entry, List<Entry> blocked) {
-        
+
         commit(Command.newBuilder().setBlock(Command.Block.newBuilder().setSequence(entry.getSequence())));
         blocked.add(entry);
         return Result.TAKEN;
@@ -263,7 +261,8 @@ class TriggerDispatcherTest {
             long sequence = accept(subscription, event).getSequence();
             intend(sequence, keys);
             commit(Command.newBuilder()
-                    .setV37Finish(V37Finish.newBuilder().setSequence(sequence)
+                    .setV37Finish(V37Finish.newBuilder()
+                            .setSequence(sequence)
                             .setStep(keys.size())
                             .setPreviousWriteVersion(keys.size())
                             .setEnding(Ending.newBuilder()
@@ -286,9 +285,6 @@ class TriggerDispatcherTest {
         assertThat(backlog(1).getFailed()).isOne();
     }
 
-
-
-
     private void intend(long sequence, List<String> keys) {
         for (int step = 0; step < keys.size(); step++) {
             var intent = V37Intent.newBuilder().setKey(keys.get(step)).setPreviousWriteVersion(step);
@@ -299,8 +295,6 @@ class TriggerDispatcherTest {
                             .setIntent(intent)));
         }
     }
-
-
 
     @Test
     void onlyTheNewestFailuresAreKeptAndTheRestAreCounted() {
@@ -368,11 +362,13 @@ class TriggerDispatcherTest {
     }
 
     private Result end(Entry entry, Ending.Builder ending) {
-        var addressee = Command.Addressee.newBuilder().setSeries(entry.getSeries()).setSequence(entry.getSequence());
-        commit(Command.newBuilder().setAddressee(addressee).setEnd(Command.End.newBuilder().setEnding(ending)));
+        var addressee =
+                Command.Addressee.newBuilder().setSeries(entry.getSeries()).setSequence(entry.getSequence());
+        commit(Command.newBuilder()
+                .setAddressee(addressee)
+                .setEnd(Command.End.newBuilder().setEnding(ending)));
         return Result.TAKEN;
     }
-
 
     private Entry commit(Command.Builder command) {
         return shard.apply(HOMES, command.build(), Verdict.parser()).getEntry();

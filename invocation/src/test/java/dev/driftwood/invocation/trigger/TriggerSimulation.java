@@ -1,6 +1,5 @@
 package dev.driftwood.invocation.trigger;
 
-import dev.driftwood.store.wire.Result;
 import static dev.driftwood.invocation.trigger.SimulatedShards.HOMES;
 import static dev.driftwood.invocation.trigger.SimulatedShards.OBJECTS;
 import static dev.driftwood.invocation.trigger.SimulatedShards.OUTBOX;
@@ -32,6 +31,7 @@ import dev.driftwood.store.wire.OutboxQuery;
 import dev.driftwood.store.wire.OutboxReport;
 import dev.driftwood.store.wire.OutboxResult;
 import dev.driftwood.store.wire.Query;
+import dev.driftwood.store.wire.Result;
 import dev.driftwood.store.wire.Write;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -55,7 +55,7 @@ final class TriggerSimulation {
         NONE,
         /** The id alone makes a resend harmless, and the event is removed by a later command. */
         ACKNOWLEDGE_AFTER_ACCEPTING,
-        RETRY_A_FAILURE_THAT_WROTE,
+        WRITE_BEFORE_HOME_DECIDES,
         WRITE_WITH_AN_EXPIRED_LEASE,
         RETURN_BEFORE_OLD_LEASES_END,
         PURGE_LATER_EVENTS_TOO
@@ -84,7 +84,8 @@ final class TriggerSimulation {
     TriggerSimulation(long seed, Breakage breakage) {
         this.random = new SplittableRandom(seed);
         this.breakage = breakage;
-        this.invocations = new SimulatedInvocations(shards, this::soon, random);
+        this.invocations =
+                new SimulatedInvocations(shards, this::soon, random, breakage == Breakage.WRITE_BEFORE_HOME_DECIDES);
     }
 
     TriggerSimulation withOutages() {
@@ -231,7 +232,8 @@ final class TriggerSimulation {
         var expire = Command.newBuilder()
                 .setExpire(Command.Expire.newBuilder().setPeriod(now).setPeriodsKept(0));
         shards.all().forEach(shard -> shard.apply(HOMES, expire.build(), Verdict.parser()));
-        if (breakage == Breakage.RETRY_A_FAILURE_THAT_WROTE) {
+        // A failure has written nothing, so sending it again is safe.
+        if (now % 5000 == 0) {
             var all = OutboxCommand.Failures.newBuilder().setSubscription(1).setThroughSerial(Long.MAX_VALUE);
             shards.all()
                     .forEach(shard ->

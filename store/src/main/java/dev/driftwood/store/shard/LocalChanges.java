@@ -9,15 +9,15 @@ import dev.driftwood.store.object.ObjectName;
 import dev.driftwood.store.object.WriteResult;
 import dev.driftwood.store.wire.Applied;
 import dev.driftwood.store.wire.Changes;
+import dev.driftwood.store.wire.Result;
 import dev.driftwood.store.wire.RoundRows;
 import dev.driftwood.store.wire.StageRows;
-import dev.driftwood.store.wire.Result;
-import java.util.Optional;
-import java.util.stream.IntStream;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 
 /** Lets a round's home change its own shard's keys within its own commands. Each method takes that machine's table. */
 public final class LocalChanges {
@@ -28,7 +28,11 @@ public final class LocalChanges {
      * @param contested the first key that another writer has changed, or stands in the way of
      * @param encoded for the {@link PreparedChanges} that made the command
      */
-    public record Answer(boolean isDone, Map<ObjectName, WriteResult.Written> writes, Optional<ObjectName> contested, ByteString encoded) {}
+    public record Answer(
+            boolean isDone,
+            Map<ObjectName, WriteResult.Written> writes,
+            Optional<ObjectName> contested,
+            ByteString encoded) {}
 
     /** Applies all of the changes or none. They are not remembered, so the caller must not apply them twice. */
     public static Answer commit(ByteString forOneEntry, Table callers, ApplyContext context) {
@@ -69,11 +73,16 @@ public final class LocalChanges {
         return new Answer(
                 answers.getEachList().stream().allMatch(WriteResultCodec::hasSucceeded),
                 WriteResultCodec.writesAmong(names, answers),
-                IntStream.range(0, answers.getEachCount()).filter(i -> isContested(answers.getEach(i))).mapToObj(names::get).findFirst(),
-answers.toByteString());
+                IntStream.range(0, answers.getEachCount())
+                        .filter(i -> isContested(answers.getEach(i)))
+                        .mapToObj(names::get)
+                        .findFirst(),
+                answers.toByteString());
     }
 
     private static boolean isContested(Applied answer) {
-        return answer.hasBlockedBy() || answer.hasMayBeOlderThan() || answer.getResult().getKind() == Result.Kind.CONDITION_FAILED;
+        return answer.hasBlockedBy()
+                || answer.hasMayBeOlderThan()
+                || answer.getResult().getKind() == Result.Kind.CONDITION_FAILED;
     }
 }

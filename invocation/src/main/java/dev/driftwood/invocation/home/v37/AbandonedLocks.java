@@ -75,8 +75,6 @@ final class AbandonedLocks {
     /** A database has been saved since a super-journal was, and that is still there. */
     private boolean isHalfCommitted;
 
-
-
     /** Call it for each write that was applied, in order. */
     void note(AppliedWrite write, V37Intent intent) {
         String key = write.getKey();

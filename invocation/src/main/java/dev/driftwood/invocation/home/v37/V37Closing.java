@@ -1,33 +1,35 @@
 package dev.driftwood.invocation.home.v37;
 
-import dev.driftwood.store.commit.ChangeSet;
-import dev.driftwood.store.commit.Commits;
-import dev.driftwood.base.MonotonicClock;
-import dev.driftwood.store.commit.Change;
-import dev.driftwood.invocation.wire.Command;
 import dev.driftwood.base.Deadline;
-import dev.driftwood.store.commit.Edit;
-import dev.driftwood.invocation.wire.Entry;
-import dev.driftwood.invocation.wire.Fault;
+import dev.driftwood.base.MonotonicClock;
 import dev.driftwood.invocation.home.HomeClient;
 import dev.driftwood.invocation.home.HomeUnreachable;
 import dev.driftwood.invocation.home.InvocationDeadline;
 import dev.driftwood.invocation.home.InvocationNumber;
 import dev.driftwood.invocation.home.InvocationRecovery;
-import java.util.List;
-import java.util.Map;
-import dev.driftwood.store.object.ObjectName;
-import java.util.Optional;
-import dev.driftwood.store.commit.Round;
+import dev.driftwood.invocation.wire.Command;
+import dev.driftwood.invocation.wire.Entry;
+import dev.driftwood.invocation.wire.Fault;
 import dev.driftwood.invocation.wire.V37Close;
 import dev.driftwood.invocation.wire.V37Fail;
+import dev.driftwood.store.commit.Change;
+import dev.driftwood.store.commit.ChangeSet;
+import dev.driftwood.store.commit.Commits;
+import dev.driftwood.store.commit.Edit;
+import dev.driftwood.store.commit.Round;
+import dev.driftwood.store.object.ObjectName;
 import dev.driftwood.store.object.WriteResult;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+
 /**
  * Fails an invocation that had begun to write under format V37. It cannot be run again, since a fresh run would repeat its writes.
  * So its last write is confirmed or barred, its safe locks are released, and the failure lists all that it wrote. Anyone may do
  * this, or do it again.
  */
-public record V37Closing(HomeClient homes, Commits commits, MonotonicClock clock) implements InvocationRecovery.FormerInvocations {
+public record V37Closing(HomeClient homes, Commits commits, MonotonicClock clock)
+        implements InvocationRecovery.FormerInvocations {
     private static final Fault INTERRUPTED = Fault.newBuilder()
             .setCode("timed_out")
             .setMessage("it had begun to write when the cluster was stopped for an upgrade, so it cannot be run again")
@@ -36,7 +38,8 @@ public record V37Closing(HomeClient homes, Commits commits, MonotonicClock clock
     @Override
     public Optional<Entry> fail(InvocationNumber number) throws HomeUnreachable {
         var close = V37Close.newBuilder().setSequence(number.sequence()).setFault(INTERRUPTED);
-        Entry entry = homes.propose(number, Command.newBuilder().setV37Close(close)).getEntry();
+        Entry entry =
+                homes.propose(number, Command.newBuilder().setV37Close(close)).getEntry();
         while (entry.hasV37Closing()) {
             var fail = V37Fail.newBuilder()
                     .setSequence(number.sequence())
@@ -56,7 +59,8 @@ public record V37Closing(HomeClient homes, Commits commits, MonotonicClock clock
         Round write = number.round(closing.getV37Intents() - 1, closing.getRequest());
         Deadline deadline = Deadline.after(clock, InvocationDeadline.CALL_PATIENCE);
         if (closing.getV37ReleasesCount() > 0) {
-            var held = new dev.driftwood.store.commit.Stamp(closing.getV37ReleasesList().getLast().getVersion(), true);
+            var held = new dev.driftwood.store.commit.Stamp(
+                    closing.getV37ReleasesList().getLast().getVersion(), true);
             var release = new Change(name, Optional.of(held), new Edit.Delete(), 0);
             var _ = commits.prepare(new ChangeSet(List.of(release), Map.of(), List.of(), 0), deadline)
                     .commitOne(write, 0, deadline);

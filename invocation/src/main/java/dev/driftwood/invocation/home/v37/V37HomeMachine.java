@@ -1,11 +1,12 @@
 package dev.driftwood.invocation.home.v37;
 
-import dev.driftwood.replication.ApplyContext;
+import dev.driftwood.invocation.home.HomeMachine;
 import dev.driftwood.invocation.wire.Command;
 import dev.driftwood.invocation.wire.FirstStep;
-import dev.driftwood.invocation.home.HomeMachine;
-import dev.driftwood.replication.Table;
 import dev.driftwood.invocation.wire.Verdict;
+import dev.driftwood.replication.ApplyContext;
+import dev.driftwood.replication.Table;
+
 /** A home that also applies the commands of format V37. */
 public final class V37HomeMachine extends HomeMachine {
     @Override
@@ -20,5 +21,4 @@ public final class V37HomeMachine extends HomeMachine {
         }
         return verdict;
     }
-
 }

@@ -1,21 +1,13 @@
 package dev.driftwood.invocation.home.v37;
 
+import dev.driftwood.invocation.home.InvocationIds;
+import dev.driftwood.invocation.home.TriggerDeliveries;
 import dev.driftwood.invocation.wire.AppliedWrite;
-import dev.driftwood.replication.ApplyContext;
-import java.util.ArrayList;
 import dev.driftwood.invocation.wire.Command;
 import dev.driftwood.invocation.wire.Ending;
 import dev.driftwood.invocation.wire.Entry;
 import dev.driftwood.invocation.wire.FirstStep;
-import dev.driftwood.invocation.home.InvocationIds;
-import java.util.List;
-import dev.driftwood.store.shard.ObjectMachine;
-import java.util.Optional;
-import java.util.OptionalLong;
 import dev.driftwood.invocation.wire.Request;
-import java.util.Set;
-import dev.driftwood.replication.Table;
-import dev.driftwood.invocation.home.TriggerDeliveries;
 import dev.driftwood.invocation.wire.V37Close;
 import dev.driftwood.invocation.wire.V37Fail;
 import dev.driftwood.invocation.wire.V37FinalWrite;
@@ -26,6 +18,15 @@ import dev.driftwood.invocation.wire.V37Intent;
 import dev.driftwood.invocation.wire.V37Suspend;
 import dev.driftwood.invocation.wire.V37Suspension;
 import dev.driftwood.invocation.wire.Verdict;
+import dev.driftwood.replication.ApplyContext;
+import dev.driftwood.replication.Table;
+import dev.driftwood.store.shard.ObjectMachine;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.Set;
+
 /**
  * The commands that only format V37 has. Their effect on the table must never change. Only Close and Fail are still sent, so the
  * others need no verdict.
@@ -39,8 +40,13 @@ import dev.driftwood.invocation.wire.Verdict;
  * home's own, which delete {@link AbandonedLocks}.
  */
 final class V37Ledger {
-    static final Set<Command.KindCase> KINDS = Set.of(Command.KindCase.V37_INTEND, Command.KindCase.V37_FINISH, Command.KindCase.V37_CLOSE,
-        Command.KindCase.V37_FAIL, Command.KindCase.V37_SUSPEND, Command.KindCase.V37_RESUME);
+    static final Set<Command.KindCase> KINDS = Set.of(
+            Command.KindCase.V37_INTEND,
+            Command.KindCase.V37_FINISH,
+            Command.KindCase.V37_CLOSE,
+            Command.KindCase.V37_FAIL,
+            Command.KindCase.V37_SUSPEND,
+            Command.KindCase.V37_RESUME);
 
     private static final long MAX_SUSPENDED_MICROS = 2_000_000;
     private static final long REPLAY_OVERHEAD_MICROS = 80_000;
@@ -107,7 +113,8 @@ final class V37Ledger {
         running(finish.getSequence())
                 .filter(entry -> entry.getV37Intents() == finish.getStep())
                 .ifPresent(entry -> finalWrites(entry, finish)
-                        .ifPresent(last -> end(entry, finish.getPreviousWriteVersion(), last, finish.getEnding(), false)));
+                        .ifPresent(
+                                last -> end(entry, finish.getPreviousWriteVersion(), last, finish.getEnding(), false)));
     }
 
     /** Applies the command's final write, if it has one. Returns nothing if it has one that could not be applied. */
@@ -119,11 +126,14 @@ final class V37Ledger {
         OptionalLong version = InvocationIds.isAtHome(entry.getRequest().getId(), write.getKey())
                 ? ObjectMachine.applyPrepared(write.getPrepared(), table, context)
                 : OptionalLong.empty();
-        return version.isEmpty() ? Optional.empty() : Optional.of(List.of(applied(write.getKey(), version.getAsLong())));
+        return version.isEmpty()
+                ? Optional.empty()
+                : Optional.of(List.of(applied(write.getKey(), version.getAsLong())));
     }
 
     private void close(V37Close close) {
-        running(close.getSequence()).ifPresent(entry -> entries.update(entry.toBuilder().setV37Closing(close.getFault())));
+        running(close.getSequence())
+                .ifPresent(entry -> entries.update(entry.toBuilder().setV37Closing(close.getFault())));
     }
 
     private void fail(V37Fail fail) {
@@ -138,7 +148,8 @@ final class V37Ledger {
                 : Ending.newBuilder().setFault(closing.getV37Closing()).build();
         long version = settled.getPreviousWriteVersion();
         successorOf(closing, settled)
-                .filter(successor -> !settled.getIsFinal() && entries.named(successor.getId()).isEmpty())
+                .filter(successor -> !settled.getIsFinal()
+                        && entries.named(successor.getId()).isEmpty())
                 .ifPresentOrElse(
                         successor -> handOver(closing, version, ending, successor),
                         () -> end(closing, version, List.of(), ending, settled.getIsFinal()));
@@ -215,7 +226,9 @@ final class V37Ledger {
                         || entries.counters().getV37SuspendedMicros() < MAX_SUSPENDED_MICROS)
                 .ifPresent(entry -> {
                     entries.suspend(
-                            entry.toBuilder().setAgeMillis(suspend.getAgeMillis()).build(),
+                            entry.toBuilder()
+                                    .setAgeMillis(suspend.getAgeMillis())
+                                    .build(),
                             V37Suspension.newBuilder()
                                     .setKeyHash(suspend.getKeyHash())
                                     .setCostMicros(suspend.getCpuMicros() + REPLAY_OVERHEAD_MICROS));
@@ -228,7 +241,8 @@ final class V37Ledger {
     }
 
     /** A failure that would leave a lock behind does not end yet. Deleting the lock becomes its next intent. */
-    private void end(Entry entry, long lastWriteVersion, List<AppliedWrite> finalWrites, Ending ending, boolean isFinal) {
+    private void end(
+            Entry entry, long lastWriteVersion, List<AppliedWrite> finalWrites, Ending ending, boolean isFinal) {
         var locks = new AbandonedLocks();
         List<AppliedWrite> writes = writesOf(entry, lastWriteVersion, locks);
         Optional<AppliedWrite> lock =

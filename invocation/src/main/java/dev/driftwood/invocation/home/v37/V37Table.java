@@ -1,17 +1,18 @@
 package dev.driftwood.invocation.home.v37;
 
-import dev.driftwood.invocation.wire.AppliedWrite;
-import java.nio.ByteBuffer;
 import com.google.protobuf.ByteString;
+import dev.driftwood.invocation.home.LedgerTable;
+import dev.driftwood.invocation.wire.AppliedWrite;
 import dev.driftwood.invocation.wire.Counters;
 import dev.driftwood.invocation.wire.Ending;
 import dev.driftwood.invocation.wire.Entry;
-import java.util.stream.IntStream;
-import dev.driftwood.invocation.home.LedgerTable;
-import java.util.List;
-import dev.driftwood.replication.Table;
 import dev.driftwood.invocation.wire.V37Intent;
 import dev.driftwood.invocation.wire.V37Suspension;
+import dev.driftwood.replication.Table;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.stream.IntStream;
+
 /** Adds the rows that only format V37 wrote: intents, and suspended entries. */
 final class V37Table extends LedgerTable.Editor {
     private final Table table;
@@ -23,7 +24,8 @@ final class V37Table extends LedgerTable.Editor {
 
     List<V37Intent> intents(Entry entry) {
         return IntStream.range(0, entry.getV37Intents())
-                .mapToObj(step -> table.get(intentKey(entry.getSequence(), step)).orElseThrow())
+                .mapToObj(
+                        step -> table.get(intentKey(entry.getSequence(), step)).orElseThrow())
                 .map(bytes -> parse(V37Intent.parser(), bytes))
                 .toList();
     }
@@ -56,6 +58,7 @@ final class V37Table extends LedgerTable.Editor {
 
     private static ByteString intentKey(long sequence, int step) {
         return key(V37_INTENT, sequence)
-                .concat(ByteString.copyFrom(ByteBuffer.allocate(Integer.BYTES).putInt(step).flip()));
+                .concat(ByteString.copyFrom(
+                        ByteBuffer.allocate(Integer.BYTES).putInt(step).flip()));
     }
 }

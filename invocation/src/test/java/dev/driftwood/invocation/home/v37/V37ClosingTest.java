@@ -1,40 +1,42 @@
 package dev.driftwood.invocation.home.v37;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import com.google.protobuf.ByteString;
-import dev.driftwood.invocation.wire.Command;
-import org.junit.jupiter.params.provider.CsvSource;
-import dev.driftwood.store.wire.DeliveryFailure;
-import java.time.Duration;
-import dev.driftwood.invocation.wire.Entry;
-import dev.driftwood.invocation.wire.Fault;
+import dev.driftwood.invocation.MemoryCluster;
 import dev.driftwood.invocation.home.HomeUnreachable;
 import dev.driftwood.invocation.home.InvocationIds;
 import dev.driftwood.invocation.home.InvocationNumber;
-import dev.driftwood.replication.map.KeyHash;
-import java.util.List;
-import dev.driftwood.invocation.MemoryCluster;
-import dev.driftwood.store.wire.Notify;
-import dev.driftwood.invocation.wire.Origin;
-import dev.driftwood.store.outbox.OutboxMachine;
-import dev.driftwood.store.wire.OutboxQuery;
-import dev.driftwood.store.wire.OutboxReport;
-import org.junit.jupiter.params.ParameterizedTest;
 import dev.driftwood.invocation.home.PendingSubmission;
-import dev.driftwood.invocation.wire.Request;
 import dev.driftwood.invocation.trigger.SimulatedShards;
-import java.util.stream.Stream;
-import org.junit.jupiter.api.Test;
-import dev.driftwood.store.wire.Ticket;
+import dev.driftwood.invocation.wire.Command;
+import dev.driftwood.invocation.wire.Entry;
+import dev.driftwood.invocation.wire.Fault;
+import dev.driftwood.invocation.wire.Origin;
+import dev.driftwood.invocation.wire.Request;
 import dev.driftwood.invocation.wire.V37Close;
 import dev.driftwood.invocation.wire.V37Fail;
 import dev.driftwood.invocation.wire.V37Intend;
 import dev.driftwood.invocation.wire.V37Intent;
 import dev.driftwood.invocation.wire.V37Suspend;
-import org.junit.jupiter.params.provider.ValueSource;
-import dev.driftwood.store.wire.Write;
-import dev.driftwood.store.shard.WriteCommands;
+import dev.driftwood.replication.map.KeyHash;
 import dev.driftwood.store.object.WriteId;
-import static org.assertj.core.api.Assertions.assertThat;
+import dev.driftwood.store.outbox.OutboxMachine;
+import dev.driftwood.store.shard.WriteCommands;
+import dev.driftwood.store.wire.DeliveryFailure;
+import dev.driftwood.store.wire.Notify;
+import dev.driftwood.store.wire.OutboxQuery;
+import dev.driftwood.store.wire.OutboxReport;
+import dev.driftwood.store.wire.Ticket;
+import dev.driftwood.store.wire.Write;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
 /** Invocations that format V37 left unfinished, as today's recovery finds them. */
 class V37ClosingTest {
     private static final String ID = InvocationIds.routed("id", "box/source");
@@ -68,7 +70,8 @@ class V37ClosingTest {
         accept(Request.newBuilder());
         write("box/one");
         intend("box/two");
-        send(Command.newBuilder().setV37Suspend(V37Suspend.newBuilder().setAttempts(1).setIntents(2)));
+        send(Command.newBuilder()
+                .setV37Suspend(V37Suspend.newBuilder().setAttempts(1).setIntents(2)));
         assertThat(entry().hasV37Suspension()).isTrue();
 
         assertThat(recover()).isZero();
@@ -97,7 +100,8 @@ class V37ClosingTest {
     void aSuccessorThatHadNotStartedFailsWithItsPredecessorsWrites() throws Exception {
         acceptAnEvent();
         write("box/one");
-        send(Command.newBuilder().setV37Close(V37Close.newBuilder().setFault(Fault.newBuilder().setCode("timed_out"))));
+        send(Command.newBuilder()
+                .setV37Close(V37Close.newBuilder().setFault(Fault.newBuilder().setCode("timed_out"))));
         send(Command.newBuilder().setV37Fail(V37Fail.newBuilder().setPreviousWriteVersion(1)));
 
         assertThat(recover()).isZero();
@@ -127,8 +131,10 @@ class V37ClosingTest {
         recover();
 
         List<String> releases = listed().subList(keys.length, listed().size());
-        assertThat(String.join(" ", releases).replace("box/", "").replace(" 2", "")).isEqualTo(released);
-        releases.forEach(release -> assertThat(cluster.read(release.replace(" 2", "")).getNumber()).isZero());
+        assertThat(String.join(" ", releases).replace("box/", "").replace(" 2", ""))
+                .isEqualTo(released);
+        releases.forEach(release ->
+                assertThat(cluster.read(release.replace(" 2", "")).getNumber()).isZero());
     }
 
     @Test
@@ -144,8 +150,17 @@ class V37ClosingTest {
     }
 
     private void acceptAnEvent() throws HomeUnreachable {
-        put("box/source", Write.newBuilder().setTicket(Ticket.newBuilder().setNonce(1)).setNotify(Notify.newBuilder().addSubscriptions(1)));
-        accept(Request.newBuilder().setOrigin(Origin.newBuilder().setSubscription(1).setSerial(1).setObject("box/source").setVersion(1)));
+        put(
+                "box/source",
+                Write.newBuilder()
+                        .setTicket(Ticket.newBuilder().setNonce(1))
+                        .setNotify(Notify.newBuilder().addSubscriptions(1)));
+        accept(Request.newBuilder()
+                .setOrigin(Origin.newBuilder()
+                        .setSubscription(1)
+                        .setSerial(1)
+                        .setObject("box/source")
+                        .setVersion(1)));
     }
 
     private void accept(Request.Builder request) throws HomeUnreachable {
@@ -168,7 +183,8 @@ class V37ClosingTest {
                 .setPreviousWriteVersion(lastVersion)
                 .setTakesLock(key.endsWith(".lock/"))
                 .setIsSqlite(key.matches(".*\\.db(\\.lock/)?"));
-        send(Command.newBuilder().setV37Intend(V37Intend.newBuilder().setStep(steps++).setIntent(intent)));
+        send(Command.newBuilder()
+                .setV37Intend(V37Intend.newBuilder().setStep(steps++).setIntent(intent)));
     }
 
     private void apply(String key) {
@@ -178,8 +194,11 @@ class V37ClosingTest {
 
     private long put(String key, Write.Builder write) {
         write.setName(key).setPut(WriteCommands.inline(ByteString.EMPTY));
-        var command = dev.driftwood.store.wire.Command.newBuilder().setWrite(write).build();
-        return cluster.propose(KeyHash.of(key), command, cluster.deadline()).getResult().getVersion();
+        var command =
+                dev.driftwood.store.wire.Command.newBuilder().setWrite(write).build();
+        return cluster.propose(KeyHash.of(key), command, cluster.deadline())
+                .getResult()
+                .getVersion();
     }
 
     private void send(Command.Builder command) throws HomeUnreachable {
@@ -196,11 +215,17 @@ class V37ClosingTest {
 
     private List<String> listed() throws HomeUnreachable {
         assertThat(entry().getEnding().hasFault()).as("it has failed").isTrue();
-        return entry().getWritesList().stream().map(write -> write.getKey() + " " + write.getVersion()).toList();
+        return entry().getWritesList().stream()
+                .map(write -> write.getKey() + " " + write.getVersion())
+                .toList();
     }
 
     private DeliveryFailure failure() {
         var query = OutboxQuery.newBuilder().setSubscription(1).setFailures(1).build();
-        return shards.all().getFirst().query(new OutboxMachine(), query.toByteString(), OutboxReport.parser()).getFailures(0).getFailure();
+        return shards.all()
+                .getFirst()
+                .query(new OutboxMachine(), query.toByteString(), OutboxReport.parser())
+                .getFailures(0)
+                .getFailure();
     }
 }

@@ -1,41 +1,43 @@
 package dev.driftwood.invocation.home.v37;
 
-import java.util.ArrayList;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import com.google.protobuf.ByteString;
-import dev.driftwood.invocation.wire.Command;
-import dev.driftwood.store.wire.Content;
 import com.google.protobuf.Empty;
+import dev.driftwood.base.HashAlgorithm;
+import dev.driftwood.invocation.home.InvocationIds;
+import dev.driftwood.invocation.home.LedgerTable;
+import dev.driftwood.invocation.trigger.SimulatedShards;
+import dev.driftwood.invocation.trigger.SimulatedShards.Shard;
+import dev.driftwood.invocation.wire.Command;
 import dev.driftwood.invocation.wire.Ending;
 import dev.driftwood.invocation.wire.Entry;
 import dev.driftwood.invocation.wire.Fault;
 import dev.driftwood.invocation.wire.FirstStep;
-import dev.driftwood.base.HashAlgorithm;
-import java.util.HexFormat;
-import dev.driftwood.invocation.home.InvocationIds;
-import dev.driftwood.invocation.home.LedgerTable;
-import java.util.List;
-import java.security.MessageDigest;
-import dev.driftwood.store.wire.Notify;
-import java.util.Random;
 import dev.driftwood.invocation.wire.Request;
-import dev.driftwood.invocation.trigger.SimulatedShards;
-import java.util.stream.StreamSupport;
-import dev.driftwood.replication.TableView;
-import org.junit.jupiter.api.Test;
-import dev.driftwood.store.wire.Ticket;
 import dev.driftwood.invocation.wire.V37FinalWrite;
 import dev.driftwood.invocation.wire.V37Intent;
 import dev.driftwood.invocation.wire.Verdict;
+import dev.driftwood.replication.TableView;
+import dev.driftwood.store.wire.Content;
+import dev.driftwood.store.wire.Notify;
+import dev.driftwood.store.wire.Ticket;
 import dev.driftwood.store.wire.Write;
-import static org.assertj.core.api.Assertions.assertThat;
-import dev.driftwood.invocation.trigger.SimulatedShards.Shard;
+import java.security.MessageDigest;
+import java.util.ArrayList;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.StreamSupport;
+import org.junit.jupiter.api.Test;
 
 /**
  * A random log of every command that a home had in format V37, with splits. The digest is that of the homes' tables after each
  * command, when the release 9bf91d57 applies the same log. So it must never be changed to make this pass, and nor may the log.
  */
 class V37LogTest {
-    private static final String DIGEST_IN_THE_RELEASE = "53a226baad84387b2f7a15edfcd468f74682bf60aeaa0cce484316fd6749e53e";
+    private static final String DIGEST_IN_THE_RELEASE =
+            "53a226baad84387b2f7a15edfcd468f74682bf60aeaa0cce484316fd6749e53e";
     private static final List<String> KEYS = List.of("b/a.lock/", "b/a", "b/a-journal", "b/c.lock/", "b/other");
 
     private final Random random = new Random(37);
@@ -82,11 +84,23 @@ class V37LogTest {
 
     private void accept(Shard shard) {
         String object = "b/source" + accepted.size();
-        var request = Request.newBuilder().setId(InvocationIds.routed("id", object)).setAccount(pick(List.of("", "key")));
+        var request =
+                Request.newBuilder().setId(InvocationIds.routed("id", object)).setAccount(pick(List.of("", "key")));
         if (shards.all().size() == 1 && random.nextBoolean()) {
-            var write = put(object).setTicket(Ticket.newBuilder().setNonce(++events)).setNotify(Notify.newBuilder().addSubscriptions(events));
-            var _ = shard.apply(SimulatedShards.OBJECTS, dev.driftwood.store.wire.Command.newBuilder().setWrite(write).build(), Empty.parser());
-            request.getOriginBuilder().setSubscription(events).setSerial(events).setObject(object).setVersion(1);
+            var write = put(object)
+                    .setTicket(Ticket.newBuilder().setNonce(++events))
+                    .setNotify(Notify.newBuilder().addSubscriptions(events));
+            var _ = shard.apply(
+                    SimulatedShards.OBJECTS,
+                    dev.driftwood.store.wire.Command.newBuilder()
+                            .setWrite(write)
+                            .build(),
+                    Empty.parser());
+            request.getOriginBuilder()
+                    .setSubscription(events)
+                    .setSerial(events)
+                    .setObject(object)
+                    .setVersion(1);
         }
         FirstStep.Builder first = switch (random.nextInt(5)) {
             case 0 -> FirstStep.newBuilder().setV37Intent(intent());
@@ -95,8 +109,16 @@ class V37LogTest {
             default -> FirstStep.newBuilder();
         };
         var accept = Command.Accept.newBuilder().setRequest(request).setFirst(first);
-        accept.setStamp(shard.apply(SimulatedShards.HOMES, Command.newBuilder().setAccept(accept).build(), Verdict.parser()).getStamp());
-        accepted.add(shard.apply(SimulatedShards.HOMES, Command.newBuilder().setAccept(accept).build(), Verdict.parser()).getEntry());
+        accept.setStamp(shard.apply(
+                        SimulatedShards.HOMES,
+                        Command.newBuilder().setAccept(accept).build(),
+                        Verdict.parser())
+                .getStamp());
+        accepted.add(shard.apply(
+                        SimulatedShards.HOMES,
+                        Command.newBuilder().setAccept(accept).build(),
+                        Verdict.parser())
+                .getEntry());
     }
 
     private Command.Builder commandFor(Entry entry) {
@@ -105,21 +127,56 @@ class V37LogTest {
         Command.Builder command = Command.newBuilder();
         switch (random.nextInt(14)) {
             case 0 -> {
-                var finish = command.getV37FinishBuilder().setSequence(sequence).setStep(step).setEnding(ending()).setPreviousWriteVersion(random.nextInt(3));
+                var finish = command.getV37FinishBuilder()
+                        .setSequence(sequence)
+                        .setStep(step)
+                        .setEnding(ending())
+                        .setPreviousWriteVersion(random.nextInt(3));
                 if (random.nextBoolean()) {
                     finish.setFinalWrite(finalWrite("b/source" + sequence));
                 }
             }
             case 1 -> command.getV37CloseBuilder().setSequence(sequence).setFault(fault());
-            case 2, 3 -> command.getV37FailBuilder().setSequence(sequence).setReleases(entry.getV37ReleasesCount()).setPreviousWriteVersion(random.nextInt(3)).setPreviousWriteSize(5);
-            case 4 -> command.getV37SuspendBuilder().setSequence(sequence).setAttempts(entry.getAttempts()).setIntents(step).setKeyHash(7)
-                    .setCouldFailInstead(random.nextBoolean()).setCpuMicros(random.nextInt(4_000_000)).setAgeMillis(3000);
+            case 2, 3 ->
+                command.getV37FailBuilder()
+                        .setSequence(sequence)
+                        .setReleases(entry.getV37ReleasesCount())
+                        .setPreviousWriteVersion(random.nextInt(3))
+                        .setPreviousWriteSize(5);
+            case 4 ->
+                command.getV37SuspendBuilder()
+                        .setSequence(sequence)
+                        .setAttempts(entry.getAttempts())
+                        .setIntents(step)
+                        .setKeyHash(7)
+                        .setCouldFailInstead(random.nextBoolean())
+                        .setCpuMicros(random.nextInt(4_000_000))
+                        .setAgeMillis(3000);
             case 5 -> command.getV37ResumeBuilder().addSequences(sequence);
-            case 6 -> command.getRetryBuilder().setSequence(sequence).setAttempt(random.nextInt(5)).setExcused(random.nextInt(3)).setBootMillis(random.nextInt(9));
-            case 7 -> command.getAgeBuilder().putMillisBySequence(sequence, random.nextInt(9000)).setIsReset(random.nextBoolean());
-            case 8 -> command.getBlockBuilder().setSequence(sequence).getBlockedBuilder().setKeyHash(9).setV37IsWrite(true).setV37CpuMicros(5).setV37FailedConditions(random.nextInt(3));
+            case 6 ->
+                command.getRetryBuilder()
+                        .setSequence(sequence)
+                        .setAttempt(random.nextInt(5))
+                        .setExcused(random.nextInt(3))
+                        .setBootMillis(random.nextInt(9));
+            case 7 ->
+                command.getAgeBuilder()
+                        .putMillisBySequence(sequence, random.nextInt(9000))
+                        .setIsReset(random.nextBoolean());
+            case 8 ->
+                command.getBlockBuilder()
+                        .setSequence(sequence)
+                        .getBlockedBuilder()
+                        .setKeyHash(9)
+                        .setV37IsWrite(true)
+                        .setV37CpuMicros(5)
+                        .setV37FailedConditions(random.nextInt(3));
             case 9 -> command.getExpireBuilder().setPeriod(++period).setPeriodsKept(3);
-            default -> command.getV37IntendBuilder().setSequence(sequence).setStep(step).setIntent(intent());
+            default ->
+                command.getV37IntendBuilder()
+                        .setSequence(sequence)
+                        .setStep(step)
+                        .setIntent(intent());
         }
         return command;
     }
@@ -137,7 +194,9 @@ class V37LogTest {
     }
 
     private Ending.Builder ending() {
-        return random.nextBoolean() ? Ending.newBuilder().setResult("done") : Ending.newBuilder().setFault(fault());
+        return random.nextBoolean()
+                ? Ending.newBuilder().setResult("done")
+                : Ending.newBuilder().setFault(fault());
     }
 
     private Fault.Builder fault() {
@@ -145,7 +204,9 @@ class V37LogTest {
     }
 
     private static V37FinalWrite.Builder finalWrite(String key) {
-        return V37FinalWrite.newBuilder().setKey(key).setPrepared(put(key).build().toByteString());
+        return V37FinalWrite.newBuilder()
+                .setKey(key)
+                .setPrepared(put(key).build().toByteString());
     }
 
     private static Write.Builder put(String key) {
@@ -153,7 +214,11 @@ class V37LogTest {
     }
 
     private static List<TableView.Entry> rowsOf(Shard shard) {
-        return shard.read(SimulatedShards.HOMES.id(), (view, _) -> StreamSupport.stream(view.scan(ByteString.EMPTY, ByteString.EMPTY).spliterator(), false).toList());
+        return shard.read(
+                SimulatedShards.HOMES.id(),
+                (view, _) -> StreamSupport.stream(
+                                view.scan(ByteString.EMPTY, ByteString.EMPTY).spliterator(), false)
+                        .toList());
     }
 
     private static Entry parse(ByteString row) {
