@@ -71,6 +71,11 @@ class Fleet:
             self.await_ready(node, process)
         print(f"{time.time():.1f}")
 
+    def init(self) -> None:
+        """Found the cluster: once, on one machine, while every machine's first start waits."""
+        command = [self.options.release / "bin/driftwood", "init", "--url", f"http://{self.nodes[0].http}", "--wait", "600"]
+        subprocess.run(command, env=os.environ | {"DRIFTWOOD_TOKEN": self.secret("token")}, check=True)
+
     def kill(self):
         """End this machine's nodes with SIGKILL."""
         for node in self.here:
@@ -164,7 +169,7 @@ class Fleet:
 
 
 def main():
-    actions = {action.__name__: action for action in (Fleet.describe, Fleet.start, Fleet.kill, Fleet.churn, Fleet.watch)}
+    actions = {action.__name__: action for action in (Fleet.describe, Fleet.start, Fleet.init, Fleet.kill, Fleet.churn, Fleet.watch)}
     parser = argparse.ArgumentParser(
         description=__doc__,
         epilog="\n".join(f"{name:9} {action.__doc__}" for name, action in actions.items()),

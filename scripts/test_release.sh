@@ -46,12 +46,16 @@ ask() {
     --cacert certs/ca.pem --header "Authorization: Bearer $(cat token)" "${@:3}" "https://$subnet.$1:7400$2"
 }
 
+DRIFTWOOD_TOKEN=$(cat token) && export DRIFTWOOD_TOKEN
+DRIFTWOOD_CA=certs/ca.pem bin/driftwood init --url "https://$subnet.2:7400" --wait 180 >/dev/null
+if DRIFTWOOD_CA=certs/ca.pem bin/driftwood init --url "https://$subnet.1:7400" 2>refusal; then exit 1; fi
+grep -q 'a cluster already' refusal
+
 head -c 3000000 /dev/urandom >original
 ask 1 /photos -X PUT
 ask 2 /photos/original -T original
 
 export DRIFTWOOD_URL=https://$subnet.3:7400
-DRIFTWOOD_TOKEN=$(cat token) && export DRIFTWOOD_TOKEN
 if bin/driftwood status 2>refusal; then exit 1; fi
 grep -q DRIFTWOOD_CA refusal
 DRIFTWOOD_CA=certs/ca.pem bin/driftwood deploy sample functions/sample.wasm >/dev/null

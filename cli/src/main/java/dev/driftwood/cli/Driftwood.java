@@ -8,6 +8,7 @@ import dev.driftwood.cli.client.DeployCommand;
 import dev.driftwood.cli.client.DrainCommand;
 import dev.driftwood.cli.client.FunctionsCommand;
 import dev.driftwood.cli.client.GetCommand;
+import dev.driftwood.cli.client.InitCommand;
 import dev.driftwood.cli.client.InvocationCommand;
 import dev.driftwood.cli.client.InvokeCommand;
 import dev.driftwood.cli.client.KeyCommand;
@@ -59,6 +60,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
             UpCommand.class,
             DownCommand.class,
             NodeCommand.class,
+            InitCommand.class,
             StatusCommand.class,
             DrainCommand.class,
             TrustCommand.class,

@@ -1,6 +1,7 @@
 package dev.driftwood.cli.client;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.driftwood.base.Deadline;
 import dev.driftwood.cli.DirOption;
 import dev.driftwood.lab.LabException;
 import dev.driftwood.lab.client.ClusterFile;
@@ -22,6 +23,8 @@ import picocli.CommandLine.Spec;
 public final class Connection {
     /** Long enough for a cold JVM's first TLS handshake on a busy machine. */
     private static final Duration HEALTH_WAIT = Duration.ofSeconds(5);
+
+    private static final Duration STARTING_PAUSE = Duration.ofSeconds(1);
 
     @Spec(Spec.Target.MIXEE)
     CommandSpec command;
@@ -87,6 +90,11 @@ public final class Connection {
 
     /** A node that is ready, or else one that at least answers and can say what is wrong. */
     DriftwoodClient client() {
+        return awaitClient(Deadline.after(Duration.ZERO));
+    }
+
+    /** The same, for nodes that may still be starting. */
+    DriftwoodClient awaitClient(Deadline deadline) {
         boolean local = isLocal();
         List<DriftwoodClient> nodes = nodes();
         DriftwoodClient unready = null;
@@ -103,6 +111,9 @@ public final class Connection {
         }
         if (unready != null) {
             return unready;
+        }
+        if (deadline.pause(STARTING_PAUSE)) {
+            return awaitClient(deadline);
         }
         throw new LabException(silences + "\n"
                 + (local

@@ -1,40 +1,31 @@
 package dev.driftwood.cluster.membership;
 
 import dev.driftwood.base.Deadline;
-import dev.driftwood.cluster.balance.InitialLayout;
-import dev.driftwood.cluster.balance.RebalancePlanner;
 import dev.driftwood.cluster.membership.wire.Knock;
 import dev.driftwood.cluster.membership.wire.KnockReply;
-import dev.driftwood.net.identity.NodeId;
 import dev.driftwood.net.transport.Address;
 import dev.driftwood.net.transport.CallFailed;
 import dev.driftwood.net.transport.Rpc;
 import dev.driftwood.net.transport.TrafficClass;
 import dev.driftwood.net.transport.Transport;
-import dev.driftwood.replication.map.ClusterMap;
 import dev.driftwood.replication.map.MapCache;
 import dev.driftwood.replication.map.MapUpdates;
 import dev.driftwood.replication.map.Member;
-import java.nio.file.Path;
-import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.Comparator;
-import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * How a node with no map gets one: from any node that has one, or else by founding a cluster.
- *
- * <p>Why there is never a second cluster: only the first seed founds, and only when <em>every</em> seed has just said
- * that it has the same list of seeds and has never had a map. A seed that lost its disk therefore waits while any other
- * seed is out of reach, and joins as soon as one answers. A majority of the seeds would not do, since empty disks do not
- * remember their votes. For the same reason one seed alone founds nothing, unless told that it is the whole cluster.
- * If every seed is emptied at once and no member calls, only a {@link FoundingMark} or their settings can still know better.
+ * How a node with no map gets one: from any node that has one. It never founds a cluster by itself, because an empty
+ * disk cannot know whether it is new, or stands in for one that is not mounted. That takes a {@link ClusterFounder}.
  */
 final class ClusterDiscovery {
     private static final Logger log = LoggerFactory.getLogger(ClusterDiscovery.class);
@@ -45,53 +36,38 @@ final class ClusterDiscovery {
     /** Nodes that dialled this one are asked too. They are how an empty disk finds a cluster whose seeds are gone. */
     private static final int MAX_ACQUAINTANCES_ASKED = 3;
 
-    /** A node that has stopped knocking for this long is left out of the founding. */
-    private static final Duration CANDIDACY = Duration.ofSeconds(10);
-
-    /** Unless told how many to expect, the founder waits until no new node has come for this long. */
-    private static final Duration GATHERING = Duration.ofSeconds(5);
-
-    private record Candidate(Member member, Deadline expiry) {}
-
     private final Member self;
-    private final Membership.Settings settings;
     private final List<Address> seeds;
     private final Transport transport;
     private final MapCache maps;
     private final MapGossip gossip;
-    private final Optional<FoundingMark> mark;
-    private final Map<String, Candidate> candidates = new HashMap<>();
-    private Deadline gathered = Deadline.after(GATHERING);
 
-    ClusterDiscovery(Member self, Membership.Settings settings, Transport transport, MapCache maps, MapGossip gossip) {
+    /** The nodes that have knocked here while this one had no map. */
+    private final Set<Address> waiting = ConcurrentHashMap.newKeySet();
+
+    ClusterDiscovery(Member self, List<Address> seeds, Transport transport, MapCache maps, MapGossip gossip) {
         this.self = self;
-        this.settings = settings;
-        this.seeds = settings.seeds().stream()
+        this.seeds = seeds.stream()
                 .distinct()
                 .sorted(Comparator.comparing(Address::toString))
                 .toList();
         this.transport = transport;
         this.maps = maps;
         this.gossip = gossip;
-        this.mark = settings.foundingMark().map(path -> new FoundingMark(path, seeds));
     }
 
     void serve() {
-        mark.ifPresent(own -> {
-            maps.onChange(_ -> own.follow(maps.current()));
-            own.follow(maps.current());
-        });
-        transport.serve(KNOCK, (knock, _) -> answer(knock));
+        transport.serve(KNOCK, (_, caller) -> answer(caller.address()));
     }
 
     /** Tries once to get a map, and returns what is in the way, if anything is. */
     Optional<String> search() {
         var addresses = new LinkedHashSet<>(seeds);
         transport.acquaintances().stream()
-                .filter(address -> !isCandidate(address))
+                .filter(address -> !waiting.contains(address))
                 .limit(MAX_ACQUAINTANCES_ASKED)
                 .forEach(addresses::add);
-        Map<Address, KnockReply> replies = FanOut.ask(addresses, this::knock);
+        Map<Address, KnockReply> replies = knockAt(addresses);
         List<Address> sources = replies.entrySet().stream()
                 .filter(reply -> reply.getValue().getHasCluster())
                 .map(Map.Entry::getKey)
@@ -100,96 +76,57 @@ final class ClusterDiscovery {
             MapGossip.anyOf(sources).ifPresent(gossip::compareWith);
             return maps.current().isFounded() ? Optional.empty() : Optional.of("fetching the map");
         }
-        for (Address seed : seeds) {
-            KnockReply reply = replies.get(seed);
-            if (reply == null) {
-                return Optional.of("no cluster was found, and founding one takes every seed, but " + seed
-                        + " does not answer. Is it running, with the same secret?");
-            }
-            if (!reply.getFoundingMark().isEmpty()) {
-                return Optional.of(
-                        ("%s was a seed of a cluster that has other storage nodes, so this node waits for one of them"
-                                        + " to call. To found a new cluster instead, delete %s there")
-                                .formatted(seed, reply.getFoundingMark()));
-            }
-            if (!reply.getSeedsList().equals(seedNames())) {
-                return Optional.of(
-                        "no cluster was found, and " + seed + " has another list of seeds: " + reply.getSeedsList());
-            }
-        }
-        KnockReply first = replies.get(seeds.getFirst());
-        return first != null && first.getNode().equals(self.id().toString())
-                ? found()
-                : Optional.of("waiting for " + seeds.getFirst() + " to found the cluster");
+        return silentSeed(replies)
+                .or(() -> Optional.of("no seed belongs to a cluster. If they once did, see that their data folders are"
+                        + " mounted. If this is a new cluster, run `driftwood init` once"));
     }
 
-    private Optional<KnockReply> knock(Address address) {
-        var knock = Knock.newBuilder()
-                .setNode(self.id().toString())
-                .setProfile(MapUpdates.profileOf(self))
-                .build();
-        try {
-            return Optional.of(transport.call(address, KNOCK, knock, Deadline.after(CALL_TIMEOUT)));
-        } catch (CallFailed e) {
-            log.debug("{}", e.getMessage());
-            return Optional.empty();
-        }
+    /** In the same order on every node that has the same ones. */
+    List<Address> seeds() {
+        return seeds;
     }
 
-    private synchronized KnockReply answer(Knock knock) {
+    List<String> seedNames() {
+        return seeds.stream().map(Address::toString).toList();
+    }
+
+    /** The replies of the seeds, and of every node that has called this one. */
+    Map<Address, KnockReply> knockEverywhere() {
+        var addresses = new HashSet<>(seeds);
+        addresses.addAll(waiting);
+        addresses.addAll(transport.acquaintances());
+        return knockAt(addresses);
+    }
+
+    Optional<String> silentSeed(Map<Address, KnockReply> replies) {
+        return seeds.stream()
+                .filter(seed -> !replies.containsKey(seed))
+                .findFirst()
+                .map(seed -> "the seed " + seed + " does not answer. Is it running, with the same secret?");
+    }
+
+    private Map<Address, KnockReply> knockAt(Set<Address> addresses) {
+        return FanOut.ask(addresses, address -> {
+            try {
+                return Optional.of(
+                        transport.call(address, KNOCK, Knock.getDefaultInstance(), Deadline.after(CALL_TIMEOUT)));
+            } catch (CallFailed e) {
+                log.debug("{}", e.getMessage());
+                return Optional.empty();
+            }
+        });
+    }
+
+    private KnockReply answer(Address caller) {
         boolean hasCluster = maps.current().isFounded();
         if (!hasCluster) {
-            Member member = MapUpdates.memberOf(NodeId.parse(knock.getNode()), knock.getProfile());
-            if (candidates.put(member.name(), new Candidate(member, Deadline.after(CANDIDACY))) == null) {
-                gathered = Deadline.after(GATHERING);
-            }
+            waiting.add(caller);
         }
         return KnockReply.newBuilder()
                 .setNode(self.id().toString())
+                .setProfile(MapUpdates.profileOf(self))
                 .setHasCluster(hasCluster)
                 .addAllSeeds(seedNames())
-                .setFoundingMark(mark.flatMap(FoundingMark::ifPresent)
-                        .map(Path::toString)
-                        .orElse(""))
                 .build();
-    }
-
-    private synchronized boolean isCandidate(Address address) {
-        return candidates.values().stream()
-                .anyMatch(candidate -> candidate.member().address().equals(address)
-                        && !candidate.expiry().hasPassed());
-    }
-
-    private synchronized Optional<String> found() {
-        candidates.values().removeIf(candidate -> candidate.expiry().hasPassed());
-        List<Member> founders =
-                candidates.values().stream().map(Candidate::member).toList();
-        int storage = (int) founders.stream().filter(Member::takesReplicas).count();
-        int needed = settings.foundingNodes().orElse(RebalancePlanner.REPLICAS);
-        if (needed == 0) {
-            return Optional.of("no cluster was found, and cluster.founding_nodes=0 forbids founding another");
-        }
-        if (seeds.size() == 1 && needed > 1) {
-            return Optional.of(
-                    "one seed cannot found a cluster safely. List at least two, or set cluster.founding_nodes to 1 for a cluster of one");
-        }
-        if (storage < needed) {
-            return Optional.of("founding takes " + needed + " storage nodes (cluster.founding_nodes), and " + storage
-                    + " have come");
-        }
-        if (settings.foundingNodes().isEmpty() && !gathered.hasPassed()) {
-            return Optional.of("waiting a moment for more founders");
-        }
-        int shards = settings.shards().orElse(storage * InitialLayout.SHARDS_PER_NODE);
-        ClusterMap first = InitialLayout.of(new SecureRandom().nextLong(), founders, shards);
-        maps.offer(first);
-        log.info(
-                "Founded a cluster: {}. Now set cluster.founding_nodes=0 on the seeds, so that none founds another",
-                first);
-        return Optional.empty();
-    }
-
-    private List<String> seedNames() {
-        return seeds.stream().map(Address::toString).toList();
     }
 }

@@ -22,7 +22,6 @@ import dev.driftwood.replication.map.Role;
 import dev.driftwood.replication.witness.WitnessAdmin;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
@@ -35,22 +34,22 @@ import java.util.stream.Stream;
  * This node's part in keeping the cluster together.
  *
  * <pre>
- * Discovery   a node with no map finds one, or founds the cluster
- * Enrolment   it asks the map's group to list it
- * Steward     the map's leader calls the roll, and plans where replicas should be
- * Gossip      each new map spreads to every node, and each group's leader makes its part come true
- * Splitter    they also split their shards, once the map shows that the cluster has outgrown them
- * Reporter    those leaders tell the map what they have done, and the controller plans again
+ * ClusterFounder        at an operator's word, the first seed makes the first map
+ * ClusterDiscovery      a node with no map finds one
+ * NodeRegistration      it asks the map's group to list it
+ * ClusterController     the map's leader calls the roll, and plans where replicas should be
+ * MapGossip             each new map spreads to every node, and each group's leader makes its part come true
+ * ShardSplitter         they also split their shards, once the map shows that the cluster has outgrown them
+ * GroupStatusReporter   those leaders tell the map what they have done, and the controller plans again
  * </pre>
  */
 public final class Membership implements AutoCloseable {
     private static final Duration STATUS_WAIT = Duration.ofSeconds(1);
 
     /**
-     * @param foundingNodes the storage nodes that a new cluster waits for, if the operator said
+     * @param foundingNodes the storage nodes without which no cluster is founded, if the operator said
      * @param shards how many shards a new cluster gets, if the operator said
      * @param lostAfter how long a member may be silent before its replicas are made again elsewhere
-     * @param foundingMark a file outside the data folder, in which a seed notes that it must found no other cluster
      */
     public record Settings(
             Role role,
@@ -58,24 +57,14 @@ public final class Membership implements AutoCloseable {
             List<Address> seeds,
             Optional<Integer> foundingNodes,
             Optional<Integer> shards,
-            Duration lostAfter,
-            Optional<Path> foundingMark) {
-        public Settings(
-                Role role,
-                String rack,
-                List<Address> seeds,
-                Optional<Integer> foundingNodes,
-                Optional<Integer> shards,
-                Duration lostAfter) {
-            this(role, rack, seeds, foundingNodes, shards, lostAfter, Optional.empty());
-        }
-    }
+            Duration lostAfter) {}
 
     private final Transport transport;
     private final MapCache maps;
     private final MapClient mapLog;
     private final MapGossip gossip;
     private final ClusterDiscovery discovery;
+    private final ClusterFounder founder;
     private final NodeRegistration enrolment;
     private final ClusterController clusterController;
     private final GroupStatusReporter reporter;
@@ -94,7 +83,8 @@ public final class Membership implements AutoCloseable {
         this.maps = maps;
         this.mapLog = new MapClient(groups, maps);
         this.gossip = new MapGossip(transport, maps, settings.seeds(), groups::isWaitingForWitnesses, groups::holding);
-        this.discovery = new ClusterDiscovery(self, settings, transport, maps, gossip);
+        this.discovery = new ClusterDiscovery(self, settings.seeds(), transport, maps, gossip);
+        this.founder = new ClusterFounder(settings, discovery, transport, maps);
         this.enrolment = new NodeRegistration(self, identity, discovery, gossip, mapLog);
         this.clusterController = new ClusterController(mapLog, gossip, settings.lostAfter());
         this.reporter = new GroupStatusReporter(mapLog);
@@ -107,10 +97,21 @@ public final class Membership implements AutoCloseable {
     public void start() {
         enrolment.start();
         discovery.serve();
+        founder.serve();
         gossip.start();
         clusterController.start(transport);
         reporter.start();
         splitter.start();
+    }
+
+    /**
+     * Founds the cluster of this node's seeds. It is safe to ask again, and at several nodes at once.
+     *
+     * @return the names of its first storage nodes, or nothing if there is a cluster already
+     * @throws NotApplied if a seed does not answer, or too few nodes have come
+     */
+    public Optional<List<String>> found(Deadline deadline) throws NotApplied, OutcomeUnknown {
+        return founder.request(deadline);
     }
 
     /** Whether this node's map lists it, and the replicas that are counted on here are running. It needs no majority. */

@@ -26,9 +26,10 @@ import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/** For operators: the cluster's state, where an object lives, splitting its shard, and draining, trusting or giving up nodes. */
+/** For operators: founding the cluster, its state, where an object lives, splitting its shard, and draining, trusting or giving up nodes. */
 public record ClusterEndpoints(Membership membership, MapCache maps, Groups groups, WitnessAdmin witnesses) {
     private static final Duration REVIVAL_WAIT = Duration.ofSeconds(25);
+    private static final Duration FOUNDING_WAIT = Duration.ofSeconds(15);
     private static final Duration ELECTION_WAIT = Duration.ofSeconds(4);
 
     /** @param leader null while the shard has none */
@@ -38,12 +39,29 @@ public record ClusterEndpoints(Membership membership, MapCache maps, Groups grou
         return List.of(
                 Endpoint.of("cluster", "GET", "/v1/cluster", _ -> Json.response(200, membership.status()))
                         .openTo(Audience.MONITORS),
+                Endpoint.of("init", "POST", "/v1/cluster/init", _ -> found()),
                 Endpoint.of("drain", "POST", "/v1/nodes/{name}/drain", call -> drain(call.variable())),
                 Endpoint.of("revive", "POST", "/v1/nodes/{names}/gone", call -> revive(call.variable())),
                 Endpoint.of("trust", "POST", "/v1/nodes/{names}/trust", call -> trust(call.variable())),
                 Endpoint.of("split", "POST", "/v1/objects/{name}/split", call -> split(call.variable())),
                 Endpoint.of("replicas", "GET", "/v1/objects/{name}/replicas", call -> replicas(call.variable()))
                         .openTo(Audience.READERS));
+    }
+
+    private Response found() throws RequestFailure {
+        try {
+            List<String> storage = membership
+                    .found(Deadline.after(FOUNDING_WAIT))
+                    .orElseThrow(
+                            () -> ErrorCode.CLUSTER_EXISTS.because(
+                                    "These seeds have a cluster already, which the other nodes join by themselves. Nothing was changed."));
+            return Json.response(200, Map.of("storage", storage));
+        } catch (NotApplied e) {
+            throw ErrorCode.SERVICE_UNAVAILABLE.because("No cluster was founded: " + e.getMessage());
+        } catch (OutcomeUnknown e) {
+            throw ErrorCode.OUTCOME_UNKNOWN.because(
+                    "The cluster may have been founded, and it is safe to ask again: " + e.getMessage());
+        }
     }
 
     /** A key has its shard whether or not it has been written. */

@@ -8,6 +8,7 @@ public enum ErrorCode {
     BUCKET_NOT_EMPTY(409, "BucketNotEmpty"),
     CONTENT_SHA256_MISMATCH(400, "XAmzContentSHA256Mismatch"),
     CORS_FORBIDDEN(403, "AccessForbidden"),
+    CLUSTER_EXISTS(409, "ClusterExists"),
     DEPLOYMENT_OVERTAKEN(409, "DeploymentOvertaken"),
     ENTITY_TOO_LARGE(400, "EntityTooLarge"),
     ENTITY_TOO_SMALL(400, "EntityTooSmall"),

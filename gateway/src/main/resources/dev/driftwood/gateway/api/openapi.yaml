@@ -451,6 +451,24 @@ paths:
               schema: {$ref: "#/components/schemas/Cluster"}
         default: {$ref: "#/components/responses/Error"}
 
+  /v1/cluster/init:
+    post:
+      operationId: init
+      summary: Found the cluster of this node's seeds
+      description: It gets 409 if there is a cluster already, and 503 while a seed does not answer. It is safe to ask again.
+      responses:
+        "200":
+          description: The storage nodes that the new cluster begins with
+          content:
+            application/json:
+              schema:
+                type: object
+                additionalProperties: false
+                required: [storage]
+                properties:
+                  storage: {type: array, items: {type: string}}
+        default: {$ref: "#/components/responses/Error"}
+
   /v1/nodes/{name}/drain:
     post:
       operationId: drain

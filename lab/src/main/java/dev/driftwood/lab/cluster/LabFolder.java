@@ -23,6 +23,7 @@ import java.util.function.UnaryOperator;
  * <pre>
  *   cluster.json          for clients
  *   lab.json, lab.lock    see LabRecord
+ *   unfounded             from the making of this folder until its cluster has been founded
  *   s0/data/              the node's disk
  *   s0/node.properties    its configuration, written at each start
  *   s0/node.log           its output, from all its lives
@@ -116,6 +117,10 @@ record LabFolder(Path root) {
 
     void recordProcess(Member member, HostProcess process) {
         Json.write(processFile(member), process);
+    }
+
+    Path unfoundedMark() {
+        return root.resolve("unfounded");
     }
 
     Path home(Member member) {

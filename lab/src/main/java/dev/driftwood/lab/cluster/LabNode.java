@@ -3,6 +3,8 @@ package dev.driftwood.lab.cluster;
 import dev.driftwood.base.Deadline;
 import dev.driftwood.lab.LabException;
 import dev.driftwood.lab.client.DriftwoodClient;
+import dev.driftwood.lab.client.NoReplyException;
+import dev.driftwood.lab.client.Response;
 import dev.driftwood.lab.host.ByteSize;
 import dev.driftwood.lab.host.ControlGroup;
 import dev.driftwood.lab.host.Cores;
@@ -170,6 +172,18 @@ public final class LabNode {
     /** Waits until it answers HTTP at all, which needs no majority. */
     public LabNode awaitListening() {
         return await("listening", () -> client.health().isPresent());
+    }
+
+    /** Returns once there is a cluster, which an earlier start may have founded just before it was cut short. */
+    void foundCluster() {
+        await("able to found the cluster", () -> {
+            try {
+                Response response = client.send("POST", "/v1/cluster/init");
+                return response.ok() || response.status() == 409;
+            } catch (NoReplyException _) {
+                return false;
+            }
+        });
     }
 
     /** SIGKILL. Returns once the process is gone. */

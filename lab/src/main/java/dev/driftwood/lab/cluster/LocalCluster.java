@@ -15,6 +15,7 @@ import dev.driftwood.lab.network.Firewall;
 import dev.driftwood.lab.network.Firewall.Flow;
 import dev.driftwood.lab.network.LinkRate;
 import dev.driftwood.lab.network.Racks;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -120,9 +121,17 @@ public final class LocalCluster implements AutoCloseable {
                 : lab.cores().without(lab.cores().share(0, each * lab.members().size()));
     }
 
-    /** Starts every node that is down, and returns once all are ready. */
+    /**
+     * Starts every node that is down, and returns once all are ready. Only a folder's first start founds a cluster, so
+     * nodes whose data is missing at a later one wait for it.
+     */
     public LocalCluster start() {
         folder.change(() -> nodes().forEach(LabNode::start));
+        if (Files.exists(folder.unfoundedMark())) {
+            Parallel.forEach(nodes(), LabNode::awaitListening);
+            nodes().getFirst().foundCluster();
+            Folders.delete(folder.unfoundedMark());
+        }
         Parallel.forEach(nodes(), LabNode::awaitReady);
         return this;
     }
@@ -260,6 +269,9 @@ public final class LocalCluster implements AutoCloseable {
             LabRecord earlier = folder.holdsLab() ? folder.read() : LabRecord.found(spec);
             requireRoomFor(earlier, spec);
             NodeLaunch.checkSettings(folder, earlier.withSpec(spec, earlier.cores()));
+            if (!folder.holdsLab()) {
+                Folders.replace(folder.unfoundedMark(), "");
+            }
             folder.write(earlier);
             if (earlier.spec().canGrowInto(spec) && !processes().isEmpty()) {
                 folder.update(lab -> lab.withSpec(spec, lab.cores()));

@@ -91,15 +91,7 @@ public record NodeConfig(
                 file.required(Setting.SEEDS, SettingParsers.listOf(SettingParsers::reachable)),
                 file.optional(Setting.FOUNDING_NODES, text -> text.equals("0") ? 0 : SettingParsers.count(text)),
                 file.optional(Setting.SHARDS, SettingParsers::count),
-                file.valueOr("10m", Setting.LOST_AFTER, SettingParsers::duration),
-                Optional.of(foundingMark(file, name)));
-    }
-
-    /** It is beside the settings, except under systemd, which keeps those read-only. */
-    private static Path foundingMark(ConfigFile file, String name) {
-        String provided = System.getenv("CACHE_DIRECTORY");
-        Path folder = provided != null ? Path.of(provided.split(":", -1)[0]) : file.resolve(".");
-        return folder.resolve(name + ".founded");
+                file.valueOr("10m", Setting.LOST_AFTER, SettingParsers::duration));
     }
 
     private static StoreSettings store(ConfigFile file, Path dataDir, MemoryPlan memory) throws BadConfiguration {

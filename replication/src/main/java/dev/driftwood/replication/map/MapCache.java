@@ -66,6 +66,16 @@ public final class MapCache implements Transport.Directory {
         doubtListeners.add(listener);
     }
 
+    /** Adopts a new cluster's first map, unless this node has a map. No other node can see it before it is on the disk. */
+    public synchronized boolean beginWith(ClusterMap first) throws IOException {
+        if (current.isFounded()) {
+            return false;
+        }
+        file.replace(MapUpdates.whole(first).toByteArray());
+        offer(first);
+        return true;
+    }
+
     /** Adopts the map if it is a newer one of the same cluster. */
     public synchronized void offer(ClusterMap map) {
         if (map.epoch() <= current.epoch() || (current.isFounded() && map.cluster() != current.cluster())) {
