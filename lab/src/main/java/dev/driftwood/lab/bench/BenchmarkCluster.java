@@ -245,7 +245,7 @@ public final class BenchmarkCluster {
         if (LocalCluster.existsIn(dir)) {
             LocalCluster cluster = LocalCluster.open(dir);
             cluster.close();
-            cluster.nodes().forEach(LabNode::wipe);
+            cluster.discard();
         }
         Folders.delete(plan.folder().resolve("corpus"));
     }

@@ -18,7 +18,6 @@ import dev.driftwood.lab.chaos.workload.Workload;
 import dev.driftwood.lab.cluster.ClusterSpec;
 import dev.driftwood.lab.cluster.LocalCluster;
 import dev.driftwood.lab.host.ByteSize;
-import dev.driftwood.lab.host.Folders;
 import dev.driftwood.lab.host.HostPrivileges;
 import java.time.Duration;
 import java.util.List;
@@ -80,7 +79,7 @@ public record Campaign(Recording recording, ClusterSpec spec, Set<FaultKind> kin
                 recording.audit(workload, history);
                 stage.inspect();
             }
-            cluster.nodes().forEach(node -> Folders.delete(node.dataDir()));
+            cluster.discard();
         }
         return Report.on(recording.dir());
     }

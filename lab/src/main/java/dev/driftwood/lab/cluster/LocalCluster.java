@@ -189,6 +189,13 @@ public final class LocalCluster implements AutoCloseable {
         folder.change(() -> Parallel.forEach(processes(), HostProcess::kill));
     }
 
+    /** Kills every node and deletes all data on purpose, so the next {@link #start} founds a new cluster. The logs stay. */
+    public void discard() {
+        killAll();
+        nodes().forEach(LabNode::wipe);
+        Folders.replace(folder.unfoundedMark(), "");
+    }
+
     /** Like {@link #killAll}, and every machine reboots. */
     public void powerOffAll() {
         killAll();

@@ -62,8 +62,7 @@ public final class Demo {
             try {
                 new Demo(folder, cluster).tell();
             } finally {
-                cluster.killAll();
-                cluster.nodes().forEach(LabNode::wipe);
+                cluster.discard();
             }
         }
     }

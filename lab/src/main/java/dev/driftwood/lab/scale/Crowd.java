@@ -10,7 +10,6 @@ import dev.driftwood.lab.chaos.history.Span;
 import dev.driftwood.lab.cluster.ClusterSpec;
 import dev.driftwood.lab.cluster.LabNode;
 import dev.driftwood.lab.cluster.LocalCluster;
-import dev.driftwood.lab.host.Folders;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
@@ -51,8 +50,7 @@ public record Crowd(ClusterSpec spec, Catalogue catalogue, Traffic traffic, doub
             List<LabNode> dead =
                     cluster.nodes().stream().filter(node -> !node.isRunning()).toList();
             dead.forEach(node -> progress.accept(node.name() + " died; see " + node.logFile()));
-            cluster.killAll();
-            cluster.nodes().forEach(node -> Folders.delete(node.dataDir()));
+            cluster.discard();
             boolean passed = keptPromises(dir, progress) && results.wrong() == 0 && dead.isEmpty();
             return new Findings(cluster.nodes().size(), founding, crashes.size(), results, passed);
         }

@@ -53,8 +53,7 @@ public record SoakBenchmark(Duration length, int functions, int rate, Consumer<S
             try {
                 return run(cluster.start());
             } finally {
-                cluster.killAll();
-                cluster.nodes().forEach(LabNode::wipe);
+                cluster.discard();
                 Folders.delete(dir.resolve("prepared"));
             }
         }
