@@ -11,7 +11,9 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 import java.util.zip.CRC32C;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -25,13 +27,31 @@ import org.slf4j.LoggerFactory;
  * +-----------------+----------+-------------------------------+
  * </pre>
  *
- * @param format the version of the contents' layout. A file of another version is refused, not misread
+ * @param format the version of the contents' layout
+ * @param earlierFormats versions that have the same layout, and are read too. Any other is refused, not misread
  */
-public record ChecksummedFile(Path path, int format) {
+public record ChecksummedFile(Path path, int format, List<Integer> earlierFormats) {
     private static final Logger log = LoggerFactory.getLogger(ChecksummedFile.class);
+
+    public ChecksummedFile(Path path, int format) {
+        this(path, format, List.of());
+    }
 
     /** The contents, or empty if the file is missing or damaged. */
     public Optional<byte[]> read() throws IOException {
+        return readWhole().map(ChecksummedFile::contentsOf);
+    }
+
+    /** Seals a file of an earlier format with the present one, and returns the format that it had. Any other is left alone. */
+    public Optional<Integer> upgrade() throws IOException {
+        Optional<byte[]> earlier = readWhole().filter(file -> formatOf(file) != format);
+        if (earlier.isPresent()) {
+            replace(contentsOf(earlier.get()));
+        }
+        return earlier.map(ChecksummedFile::formatOf);
+    }
+
+    private Optional<byte[]> readWhole() throws IOException {
         ByteBuffer file;
         try {
             file = ByteBuffer.wrap(Files.readAllBytes(path));
@@ -43,13 +63,25 @@ public record ChecksummedFile(Path path, int format) {
             log.warn("Ignoring {}, which fails its checksum", path);
             return Optional.empty();
         }
-        if (file.getInt(0) != format) {
+        if (file.getInt(0) != format && !earlierFormats.contains(file.getInt(0))) {
             throw new IOException(
-                    ("%s has format %d, and this release knows only format %d. Nothing was changed. Run the release"
+                    ("%s has format %d, and this release reads only the formats %s. Nothing was changed. Run the release"
                                     + " that wrote this data folder, or start with an empty one")
-                            .formatted(path, file.getInt(0), format));
+                            .formatted(
+                                    path,
+                                    file.getInt(0),
+                                    Stream.concat(earlierFormats.stream(), Stream.of(format))
+                                            .toList()));
         }
-        return Optional.of(Arrays.copyOfRange(file.array(), Integer.BYTES, end));
+        return Optional.of(file.array());
+    }
+
+    private static int formatOf(byte[] file) {
+        return ByteBuffer.wrap(file).getInt();
+    }
+
+    private static byte[] contentsOf(byte[] file) {
+        return Arrays.copyOfRange(file, Integer.BYTES, file.length - Integer.BYTES);
     }
 
     /** Returns once the new contents would survive a power cut. If it fails, the old or the new contents remain. */

@@ -1,11 +1,14 @@
 package dev.driftwood.base;
 
+import java.nio.file.Path;
+import java.util.List;
+
 /**
  * One number for everything that a node writes to its disk or sends to a peer: schemas, table rows, the layouts and
  * names of files, and continuations. There is one number because a log entry is a message and a file at once.
  *
- * <p>A node seals the number into its data folder and states it in every handshake, and it refuses a folder or a peer
- * that has another. Versions are only ever appended. {@code FormatVersionTest} fails when a format differs from the
+ * <p>A node seals the number into its data folder and states it in every handshake, and it refuses a peer that has
+ * another. It opens a folder of the present version or of an earlier one that was released, and no other. Versions are only ever appended. {@code FormatVersionTest} fails when a format differs from the
  * last version's fingerprint, and prints the line to append.
  */
 public enum FormatVersion {
@@ -58,7 +61,11 @@ public enum FormatVersion {
     V37(
             "a1165cfcdcec",
             "A clock in replies, claims of names, former holders in revivals, and appends that drop digests"),
+    V38("b1e8d2aae5e3", "Commands newer than V37 say so, only init founds, and V37 is upgraded"),
     ;
+
+    /** Each was a release's, so every later release opens what it stored. None is ever removed. */
+    private static final List<FormatVersion> RELEASED = List.of(V37);
 
     private final String fingerprint;
     private final String change;
@@ -68,9 +75,18 @@ public enum FormatVersion {
         this.change = change;
     }
 
-    /** The only version that this release reads and writes. */
+    /** The only version that this release writes, and speaks to its peers. */
     public static FormatVersion current() {
         return values()[values().length - 1];
+    }
+
+    /** A file that is written with the present version's number, and whose layout is the same in every released version. */
+    public static ChecksummedFile checksummedFile(Path path) {
+        List<Integer> earlier = RELEASED.stream()
+                .filter(version -> version != current())
+                .map(FormatVersion::number)
+                .toList();
+        return new ChecksummedFile(path, current().number(), earlier);
     }
 
     public int number() {

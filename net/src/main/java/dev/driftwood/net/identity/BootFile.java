@@ -22,7 +22,6 @@ import org.slf4j.LoggerFactory;
  */
 public final class BootFile {
     private static final Logger log = LoggerFactory.getLogger(BootFile.class);
-    private static final int FORMAT = FormatVersion.current().number();
     private static final Set<String> IN_MEMORY = Set.of("tmpfs", "ramfs");
     private static final int OWNER_ONLY = 0700;
     private static final int PERMISSION_BITS = 0777;
@@ -32,7 +31,7 @@ public final class BootFile {
 
     public BootFile(NodeId member) {
         Path path = pathOf(member.toString());
-        this.file = new ChecksummedFile(path, FORMAT);
+        this.file = FormatVersion.checksummedFile(path);
         try {
             prepare(path.resolveSibling(""));
             isUsable = true;

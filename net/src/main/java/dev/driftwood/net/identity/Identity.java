@@ -35,7 +35,6 @@ import org.slf4j.LoggerFactory;
  */
 public final class Identity {
     private static final Logger log = LoggerFactory.getLogger(Identity.class);
-    private static final int FORMAT = FormatVersion.current().number();
     private static final String RETIRED = "retired";
     private static final String RETIRED_SEAL = "identity.retired";
 
@@ -52,7 +51,7 @@ public final class Identity {
 
     /**
      * Takes up the folder's identity, or makes one. Sets aside what an earlier member left. The identity is sealed with
-     * the {@link FormatVersion}, so a folder of another version is refused here, before anything in it is changed.
+     * the {@link FormatVersion}, so a folder that this release cannot read is refused here, before anything in it is changed.
      */
     public static Identity open(Path dataDir, String name) throws IOException {
         Path members = Files.createDirectories(dataDir.resolve("members"));
@@ -73,7 +72,7 @@ public final class Identity {
             }
         }
         if (sealed.size() == 1) {
-            return sealed.getFirst().checkNamed(name, dataDir);
+            return sealed.getFirst().checkNamed(name, dataDir).upgrade();
         }
         if (!sealed.isEmpty() || !copies.isEmpty()) {
             sealed.forEach(identity -> copies.add(identity.stateDir));
@@ -93,6 +92,21 @@ public final class Identity {
         ChecksummedFile.syncFolder(members);
         ChecksummedFile.syncFolder(dataDir);
         return new Identity(id, stateDir, true);
+    }
+
+    /**
+     * This is the first change to an earlier release's folder, and from then on that release refuses it. So it never meets
+     * a migration that is half done. Each part migrates its own files later, and knows from them whether that is due.
+     */
+    private Identity upgrade() throws IOException {
+        sealIn(stateDir)
+                .upgrade()
+                .ifPresent(earlier -> log.warn(
+                        "Upgrading {} from format V{} to {}. The release that wrote it cannot open it any more",
+                        stateDir,
+                        earlier,
+                        FormatVersion.current()));
+        return this;
     }
 
     private Identity checkNamed(String name, Path dataDir) throws IOException {
@@ -130,7 +144,7 @@ public final class Identity {
         var found = new ArrayList<Path>();
         for (Path folder : retiredFolders()) {
             try {
-                if (idIn(new ChecksummedFile(folder.resolve(RETIRED_SEAL), FORMAT))
+                if (idIn(FormatVersion.checksummedFile(folder.resolve(RETIRED_SEAL)))
                         .filter(members::contains)
                         .isPresent()) {
                     found.add(folder);
@@ -170,6 +184,6 @@ public final class Identity {
     }
 
     private static ChecksummedFile sealIn(Path stateDir) {
-        return new ChecksummedFile(stateDir.resolve("identity"), FORMAT);
+        return FormatVersion.checksummedFile(stateDir.resolve("identity"));
     }
 }

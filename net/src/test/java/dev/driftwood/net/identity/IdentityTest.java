@@ -9,10 +9,13 @@ import dev.driftwood.base.FileTree;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class IdentityTest {
+    private static final String OLD_ID = "s0-00c0ffee12345678";
+
     @TempDir
     Path disk;
 
@@ -99,6 +102,37 @@ class IdentityTest {
     }
 
     @Test
+    void aReleasedFormatsDiskKeepsItsIdentityAndIsThenRefusedByThatRelease() throws IOException {
+        ChecksummedFile asV37 = sealAs(37, "members/" + OLD_ID + "/identity");
+        // As a kill in the middle of an earlier try leaves it.
+        Files.writeString(asV37.path().resolveSibling("identity.draft"), "half");
+
+        Identity upgraded = Identity.open(disk, "s0");
+
+        assertThat(upgraded.id()).hasToString(OLD_ID);
+        assertThat(upgraded.isNew()).isFalse();
+        assertThat(Identity.open(disk, "s0").id()).isEqualTo(upgraded.id());
+        assertThatIOException().isThrownBy(asV37::read);
+    }
+
+    @Test
+    void anotherNodesDiskIsNotUpgraded() throws IOException {
+        ChecksummedFile asV37 = sealAs(37, "members/" + OLD_ID + "/identity");
+
+        assertThatIOException().isThrownBy(() -> Identity.open(disk, "s1"));
+
+        assertThat(asV37.read()).isPresent();
+    }
+
+    @Test
+    void aCopyThatAReleasedFormatRetiredIsStillFound() throws IOException {
+        sealAs(37, "retired/identity.retired");
+
+        assertThat(Identity.open(disk, "s0").foldersLeftBy(List.of(NodeId.parse(OLD_ID))))
+                .containsExactly(disk.resolve("retired"));
+    }
+
+    @Test
     void aLaterReleasesDiskIsRefused() throws IOException {
         new ChecksummedFile(Identity.open(disk, "s0").stateDir().resolve("identity"), 99).replace(new byte[3]);
 
@@ -114,5 +148,12 @@ class IdentityTest {
                 .isThrownBy(() -> Identity.open(disk, "s0"))
                 .withMessageContainingAll("has format 1", "Run the release that wrote this data folder");
         assertThat(member.resolve("identity")).exists();
+    }
+
+    private ChecksummedFile sealAs(int format, String path) throws IOException {
+        var seal = new ChecksummedFile(disk.resolve(path), format);
+        Files.createDirectories(seal.path().resolveSibling(""));
+        seal.replace(OLD_ID.getBytes(UTF_8));
+        return seal;
     }
 }

@@ -23,7 +23,6 @@ import org.slf4j.LoggerFactory;
  */
 public final class MapCache implements Transport.Directory {
     private static final Logger log = LoggerFactory.getLogger(MapCache.class);
-    private static final int FORMAT = FormatVersion.current().number();
 
     /** A peer that has one of the last few maps is sent only the difference. */
     private static final int REMEMBERED_MAPS = 8;
@@ -38,7 +37,7 @@ public final class MapCache implements Transport.Directory {
     private MapUpdate whole = MapUpdates.whole(current);
 
     public MapCache(Path dataDir) throws IOException {
-        this.file = new ChecksummedFile(dataDir.resolve("map"), FORMAT);
+        this.file = FormatVersion.checksummedFile(dataDir.resolve("map"));
         Optional<byte[]> saved = file.read();
         if (saved.isPresent()) {
             whole = MapUpdate.parseFrom(saved.get());

@@ -49,7 +49,6 @@ public record DiscardedCopyCollector(ReplicaHost host, ReplicaMaintenance.Inquir
     private static final Duration KEPT_FOR = Duration.ofDays(1);
     private static final Duration CALL_TIMEOUT = Duration.ofSeconds(2);
     private static final int LEAST_SOUND_COPIES = 2;
-    private static final int FORMAT = FormatVersion.current().number();
 
     @Override
     public void run() throws IOException {
@@ -138,6 +137,6 @@ public record DiscardedCopyCollector(ReplicaHost host, ReplicaMaintenance.Inquir
     }
 
     private static ChecksummedFile clusterFile(Path stateDir) {
-        return new ChecksummedFile(stateDir.resolve("cluster"), FORMAT);
+        return FormatVersion.checksummedFile(stateDir.resolve("cluster"));
     }
 }
