@@ -1,0 +1,50 @@
+package dev.driftwood.lab.upgrade;
+
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import dev.driftwood.lab.Checkout;
+import dev.driftwood.lab.host.ExternalCommand;
+import dev.driftwood.lab.host.Folders;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+
+/** An earlier release, built from this clone's history. The names of its classes and options are its own, and never change. */
+record OldRelease(Path root) {
+    /** The last that wrote format V37. */
+    static OldRelease v37() {
+        return build("9bf91d57");
+    }
+
+    private static OldRelease build(String commit) {
+        Path checkout = Checkout.root();
+        assumeTrue(
+                ExternalCommand.of("git", "-C", checkout.toString(), "cat-file", "-e", commit + "^{commit}")
+                        .succeeds(),
+                "only a full clone has the commit " + commit);
+        ExternalCommand.of(
+                        "bash", checkout.resolve("scripts/build_old_release.sh").toString(), commit)
+                .run();
+        return new OldRelease(checkout.resolve("build/releases").resolve(commit));
+    }
+
+    /** A function as this release's SDK builds it. */
+    byte[] module(String name) {
+        return Folders.readBytes(root.resolve("modules").resolve(name + ".wasm"));
+    }
+
+    /** It is killed when the platform thread that started it ends. */
+    ExternalCommand node(Path config, String... jvmOptions) {
+        var command = new ArrayList<>(List.of(
+                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                "@" + root.resolve("jvm.options"),
+                "@" + root.resolve("lab/crowded.options"),
+                "-XX:CompilerDirectivesFile=" + root.resolve("lab/crowded.json"),
+                "-XX:MaxRAM=3g",
+                "-XX:ActiveProcessorCount=4",
+                "-Ddriftwood.prepared.cache=" + root.resolve("build/prepared")));
+        command.addAll(List.of(jvmOptions));
+        command.addAll(List.of("-cp", root + "/jars/*", "dev.driftwood.node.Main", "--config", config.toString()));
+        return new ExternalCommand(command).inside(ExternalCommand.of("setpriv", "--pdeathsig", "KILL"));
+    }
+}
