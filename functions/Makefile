@@ -50,7 +50,7 @@ INCLUDES_clip := ffmpeg
 INCLUDES_picture := $(READING_PICTURES) avif
 INCLUDES_sound := ffmpeg opusenc opus mp3lame
 
-.PHONY: all sdk scripts native tested
+.PHONY: all sdk scripts native tested prefixes
 all: sdk scripts $(FUNCTIONS:%=$(BUILD)/functions/%.wasm) $(BUILD)/chaos/probe.wasm $(BUILD)/chaos/soak.wasm $(BUILD)/examples/resize_ppm.wasm
 sdk: $(BUILD)/sdk/libdriftwood_picture.a
 scripts: $(BUILD)/sdk/javascript.wasm $(BUILD)/sdk/javascript-pictures.wasm
@@ -70,6 +70,10 @@ hash = $(shell { cat $(COMMON_RECIPE) $(patsubst %,codecs/%.mk,$1 $(NEEDS_$1)) $
   | sha256sum | cut -c -12)
 $(foreach codec,$(CODECS),$(eval PREFIX_$(codec) := $(CACHE)/$(codec)-$(call hash,$(codec))))
 prefixes = $(foreach codec,$1,$(PREFIX_$(codec)))
+
+# For the lint, which needs their headers.
+prefixes:
+	@echo $(call prefixes,$(CODECS))
 
 define codec_rule
 $(PREFIX_$1): | $(call prefixes,$(NEEDS_$1))

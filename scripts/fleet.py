@@ -32,14 +32,14 @@ class Node:
     rack: str
 
     @property
-    def http(self):
+    def http(self) -> str:
         return f"{self.host}:{FIRST_PORT + 2 * self.slot}"
 
     @property
-    def peer(self):
+    def peer(self) -> str:
         return f"{self.host}:{FIRST_PORT + 2 * self.slot + 1}"
 
-    def is_ready(self):
+    def is_ready(self) -> bool:
         try:
             with urllib.request.urlopen(f"http://{self.http}/v1/health", timeout=2):
                 return True
@@ -48,7 +48,7 @@ class Node:
 
 
 class Fleet:
-    def __init__(self, options):
+    def __init__(self, options: argparse.Namespace) -> None:
         self.options = options
         self.nodes = [
             Node(f"s{machine * options.each + slot}", machine, slot, host, f"r{machine % options.racks}")
@@ -57,15 +57,15 @@ class Fleet:
         ]
         self.here = [node for node in self.nodes if node.machine == options.machine]
 
-    def secret(self, purpose):
+    def secret(self, purpose: str) -> str:
         return hashlib.sha256(purpose.encode() + self.options.secret_file.read_bytes()).hexdigest()
 
-    def describe(self):
+    def describe(self) -> None:
         """Print the cluster.json that `driftwood load` takes."""
         nodes = [{"name": n.name, "role": "storage", "rack": n.rack, "url": f"http://{n.http}"} for n in self.nodes]
         print(json.dumps({"token": self.secret("token"), "nodes": nodes}))
 
-    def start(self):
+    def start(self) -> None:
         """Start this machine's nodes, and print when all of them served, in seconds since 1970."""
         for node, process in [(node, self.launch(node)) for node in self.here]:
             self.await_ready(node, process)
@@ -76,12 +76,12 @@ class Fleet:
         command = [self.options.release / "bin/driftwood", "init", "--url", f"http://{self.nodes[0].http}", "--wait", "600"]
         subprocess.run(command, env=os.environ | {"DRIFTWOOD_TOKEN": self.secret("token")}, check=True)
 
-    def kill(self):
+    def kill(self) -> None:
         """End this machine's nodes with SIGKILL."""
         for node in self.here:
             self.end(node)
 
-    def churn(self):
+    def churn(self) -> None:
         """Crash 2% of all nodes each minute, from --start for --seconds, and print this machine's faults.jsonl."""
         victims = random.Random(self.options.start).sample(self.nodes, len(self.nodes))
         interval = 60 / (0.02 * len(self.nodes))
@@ -90,7 +90,7 @@ class Fleet:
                 delay = self.options.start + turn * interval - time.time()
                 threading.Timer(delay, self.crash, [victim]).start()
 
-    def watch(self):
+    def watch(self) -> None:
         """Print what each node here, and the whole machine, has used: every 5 s for --seconds, as CSV."""
         tick_ms = 1000 // os.sysconf("SC_CLK_TCK")
         end = time.time() + self.options.seconds
@@ -111,14 +111,14 @@ class Fleet:
                     pass
             print(end="", flush=True)
 
-    def crash(self, node):
+    def crash(self, node: Node) -> None:
         began = time.time()
         self.end(node)
         time.sleep(ABSENCE_SECONDS)
         self.await_ready(node, self.launch(node))
         print(json.dumps({"start": began, "end": time.time(), "kind": "kill", "nodes": [node.name]}), flush=True)
 
-    def launch(self, node):
+    def launch(self, node: Node) -> subprocess.Popen[bytes]:
         settings = {
             "name": node.name,
             "rack": node.rack,
@@ -148,27 +148,27 @@ class Fleet:
         partial.rename(partial.with_suffix(""))
         return child
 
-    def await_ready(self, node, process):
+    def await_ready(self, node: Node, process: subprocess.Popen[bytes]) -> None:
         while not node.is_ready():
             if process.poll() is not None:
                 raise SystemExit(f"{node.name} has ended; see its log in {self.options.dir}")
             time.sleep(0.5)
 
-    def pid(self, node):
+    def pid(self, node: Node) -> int:
         return int((self.options.dir / f"{node.name}.pid").read_text())
 
-    def is_running(self, node):
+    def is_running(self, node: Node) -> bool:
         try:
             return f"{node.name}.properties".encode() in Path(f"/proc/{self.pid(node)}/cmdline").read_bytes()
         except OSError:
             return False
 
-    def end(self, node):
+    def end(self, node: Node) -> None:
         if self.is_running(node):
             os.kill(self.pid(node), signal.SIGKILL)
 
 
-def main():
+def main() -> None:
     actions = {action.__name__: action for action in (Fleet.describe, Fleet.start, Fleet.init, Fleet.kill, Fleet.churn, Fleet.watch)}
     parser = argparse.ArgumentParser(
         description=__doc__,

@@ -8,7 +8,7 @@ from statistics import median
 
 SECONDS = 10
 
-samples = defaultdict(dict)
+samples: dict[int, dict[str, dict[str, str]]] = defaultdict(dict)
 for path in sys.argv[1:]:
     with open(path) as file:
         for row in csv.DictReader(file):

@@ -7,38 +7,42 @@ share of the shards that have a majority of live, connected replicas, and yet do
 """
 import itertools
 import random
+from collections.abc import Callable
 
 SHAPES = [(3, 3), (4, 4), (5, 5), (6, 3), (6, 6), (9, 3), (10, 6), (12, 3), (100, 6), (600, 15)]
 SAMPLES = 500
 
+Quorum = Callable[[set[int], list[int]], bool]
+Rule = Callable[["Cluster", int], Quorum]
+
 
 class Cluster:
-    def __init__(self, size, racks):
+    def __init__(self, size: int, racks: int) -> None:
         self.nodes = range(size)
         self.racks = [{node for node in self.nodes if node % racks == rack} for rack in range(racks)]
-        self.shards = []
+        self.shards: list[list[int]] = []
         load = [0] * size
         for _ in range(4 * size):
             emptiest_first = sorted(self.nodes, key=lambda node: (load[node], random.random()))
-            emptiest_of_each_rack = {}
+            emptiest_of_each_rack: dict[int, int] = {}
             for node in emptiest_first:
                 emptiest_of_each_rack.setdefault(self.rack(node), node)
             self.shards.append(list(emptiest_of_each_rack.values())[:3])
             for node in self.shards[-1]:
                 load[node] += 1
 
-    def rack(self, node):
+    def rack(self, node: int) -> int:
         return node % len(self.racks)
 
-    def others(self, node, most):
+    def others(self, node: int, most: int) -> set[int]:
         """The voters of shard after shard, with two from every rack before a third from any."""
         ring = list(dict.fromkeys(v for s in random.sample(self.shards, len(self.shards)) for v in s if v != node))[:72]
         rank = {v: sum(self.rack(u) == self.rack(v) for u in ring[:i]) for i, v in enumerate(ring)}
         return set(sorted(ring, key=lambda v: max(1, rank[v]))[:most])
 
 
-def counted(most, quorum):
-    def rule(cluster, node):
+def counted(most: int, quorum: Callable[[int], int]) -> Rule:
+    def rule(cluster: Cluster, node: int) -> Quorum:
         witnesses = cluster.others(node, most)
         needed = min(quorum(len(witnesses)), max(1, len(witnesses) - 1))
         return lambda told, shard: len(witnesses & told) >= needed
@@ -46,17 +50,17 @@ def counted(most, quorum):
     return rule
 
 
-def two_racks(cluster, node):
+def two_racks(cluster: Cluster, node: int) -> Quorum:
     witnesses = cluster.others(node, 12)
     needed = 2 if len(witnesses) > 2 else 1
     return lambda told, shard: len({cluster.rack(each) for each in witnesses & told}) >= needed
 
 
-def shard_peers(cluster, node):
+def shard_peers(cluster: Cluster, node: int) -> Quorum:
     return lambda told, shard: any(peer != node and peer in told for peer in shard)
 
 
-RULES = {
+RULES: dict[str, Rule] = {
     "Half of 6": counted(6, lambda size: (size + 1) // 2),
     "Shard peers": shard_peers,
     "2 of 12": counted(12, lambda size: 2),
@@ -66,13 +70,13 @@ RULES = {
 }
 
 
-def subsets(cluster, size):
+def subsets(cluster: Cluster, size: int) -> list[set[int]]:
     if len(cluster.nodes) <= 12:
         return [set(each) for each in itertools.combinations(cluster.nodes, size)]
     return [set(random.sample(cluster.nodes, size)) for _ in range(SAMPLES * 20 // len(cluster.nodes))]
 
 
-def faults(cluster):
+def faults(cluster: Cluster) -> dict[str, tuple[list[set[int]], bool]]:
     """For each kind of fault, the sets of nodes that are away, and whether the others have restarted."""
     size = len(cluster.nodes)
     uneven = [away for k in range(1, size - 1) for away in subsets(cluster, k)] if size <= 12 else []
@@ -85,7 +89,7 @@ def faults(cluster):
     }
 
 
-def share_stopped(cluster, quorums, aways, has_restarted):
+def share_stopped(cluster: Cluster, quorums: list[Quorum], aways: list[set[int]], has_restarted: bool) -> str:
     stopped = possible = 0
     for away in aways:
         here = set(cluster.nodes) - away
@@ -98,7 +102,7 @@ def share_stopped(cluster, quorums, aways, has_restarted):
     return f"{100 * stopped / possible:.2g}".replace("1e+02", "100") if possible else "-"
 
 
-def main():
+def main() -> None:
     random.seed(1)
     clusters = [Cluster(*shape) for shape in SHAPES]
     quorums = {name: [[rule(c, node) for node in c.nodes] for c in clusters] for name, rule in RULES.items()}

@@ -23,7 +23,8 @@ export class RefusedError extends Error {
   name = "RefusedError";
   constructor(status, code, message) {
     super(`${message} (${code})`);
-    Object.assign(this, { status, code });
+    this.status = status;
+    this.code = code;
   }
 }
 
@@ -49,7 +50,10 @@ export class DriftwoodClient {
     this.#timeoutMs = timeoutMs;
   }
 
-  /** A new id. Its home is in the shard of the arguments' output, so that one log entry can commit the whole call. */
+  /**
+   * A new id. Its home is in the shard of the arguments' output, so that one log entry can commit the whole call.
+   * @param {{output?: unknown}} [args]
+   */
   newId({ output } = {}) {
     // Calls that keep naming one output are spread out, or a day of their records would pile up in its shard.
     if (typeof output !== "string" || this.#recentOutputs.has(output)) return randomUUID();

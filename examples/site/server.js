@@ -5,13 +5,14 @@ import { readFile } from "node:fs/promises";
 import { createServer } from "node:http";
 import { Gallery } from "./gallery.js";
 
-const site = JSON.parse(await readFile(process.argv[2]));
+const site = JSON.parse(await readFile(process.argv[2], "utf8"));
 const gallery = new Gallery(site);
 
 const json = async (value) => ({ type: "application/json", body: JSON.stringify(await value) });
 const file = async (name, type) => ({ type, body: await readFile(new URL(`public/${name}`, import.meta.url)) });
 
 const ID = "(\\d{13}-[0-9a-f]{16}-(?:photo|clip))";
+/** @type {[string, (part: string) => Promise<{status?: number, type?: string, body: string | Buffer}>][]} */
 const ROUTES = [
   ["GET /", () => file("index.html", "text/html")],
   ["GET /style\\.css", () => file("style.css", "text/css")],
@@ -21,11 +22,12 @@ const ROUTES = [
   [`GET /api/uploads/${ID}`, (id) => json(gallery.progress(id))],
   [`GET /api/items(?:\\?after=${ID})?`, (after) => json(gallery.page(after))],
   [`GET /api/items/${ID}/facts`, (id) => json(gallery.facts(id))],
-].map(([pattern, action]) => [new RegExp(`^${pattern}$`), action]);
+];
 
+/** @param {import("node:http").IncomingMessage} request */
 async function answer({ method, url }) {
   for (const [pattern, action] of ROUTES) {
-    const match = pattern.exec(`${method} ${url}`);
+    const match = new RegExp(`^${pattern}$`).exec(`${method} ${url}`);
     if (match) return action(match[1]);
   }
   return { status: 404, body: "There is no such page." };
@@ -35,7 +37,7 @@ const { hostname, port } = new URL(site.origin);
 createServer(async (request, response) => {
   const { status = 200, type = "text/plain", body } = await answer(request).catch((error) => {
     console.error(`${request.method} ${request.url}: ${error.message}`);
-    return { status: 503, body: "The cluster did not answer." };
+    return { status: 503, type: "text/plain", body: "The cluster did not answer." };
   });
   response.writeHead(status, { "Content-Type": `${type}; charset=utf-8`, "Cache-Control": "no-store" }).end(body);
-}).listen(port || 80, hostname, () => console.log(`The gallery is at ${site.origin}`));
+}).listen(Number(port || 80), hostname, () => console.log(`The gallery is at ${site.origin}`));

@@ -8,7 +8,7 @@ import { Cluster } from "./cluster.js";
 import { CLIPS, PHOTOS, SIDES, SIZES, tileKey } from "./layout.js";
 
 const [clusterFile, siteFile, origin] = process.argv.slice(2);
-const owner = JSON.parse(await readFile(clusterFile));
+const owner = JSON.parse(await readFile(clusterFile, "utf8"));
 const nodes = owner.nodes.map((node) => node.url);
 const cluster = new Cluster(nodes);
 
@@ -27,7 +27,7 @@ await Promise.all([
 ]);
 
 // Keys from an earlier run are kept, because revoking one would end the URLs that it has signed.
-const saved = await readFile(siteFile).then(JSON.parse, () => ({}));
+const saved = await readFile(siteFile, "utf8").then(JSON.parse, () => ({}));
 const { keys } = await cluster.api(owner, "GET", "/v1/keys");
 const keptOrNew = (old, grants) =>
   keys.some((key) => key.access_key === old?.access_key) ? old : cluster.api(owner, "POST", "/v1/keys", grants);

@@ -23,7 +23,7 @@ function plain(object) {
   if (object instanceof Error) return String(object);
   if (object instanceof RegExp) return String(object);
   const isList = object instanceof Map || object instanceof Set || (ArrayBuffer.isView(object) && "length" in object);
-  return isList ? Array.from(object) : object;
+  return isList ? Array.from(/** @type {Iterable<unknown>} */ (object)) : object;
 }
 
 function show(value) {

@@ -47,6 +47,7 @@ function addSegment(segment, fields) {
 
 // The frames of a stack that are in the script's own sources, innermost first, each as "NAME (FILE:LINE:COLUMN)".
 function framesOf(stack) {
+  /** @type {{name: string, line: number, column: number, source?: string}[]} */
   const positions = [];
   for (const [, name, line, column = 1] of String(stack).matchAll(/at (?:(.*) \()?script:(\d+)(?::(\d+))?/g)) {
     if (positions.push({ name, line: Number(line), column: Number(column) }) === MAX_FRAMES) break;

@@ -67,6 +67,11 @@ function checked({ width, height, channels, pixels }) {
 // Upright and in sRGB. It has 1 channel for grey, 3 for RGB, or 4 for RGBA whose colours are multiplied by their alpha.
 export class Picture {
   // From any object with a width, a height, channels and pixels, such as a picture that a task of a fork returned.
+  /** @type {number} */ width;
+  /** @type {number} */ height;
+  /** @type {number} */ channels;
+  /** @type {Uint8Array} */ pixels;
+
   constructor(parts) {
     Object.assign(this, checked(parts));
   }

@@ -104,7 +104,7 @@ class Multipart(Case):
         one.upload_fileobj(io.BytesIO(body), BUCKET, "clip", {"ContentType": "video/mp4", "Metadata": {"a": "b"}})
         other.copy({"Bucket": BUCKET, "Key": "clip"}, BUCKET, "clip copy")
 
-        digests = b"".join(hashlib.md5(body[at : at + 8 * MIB]).digest() for at in range(0, len(body), 8 * MIB))
+        digests = b"".join(hashlib.md5(body[at:at + 8 * MIB]).digest() for at in range(0, len(body), 8 * MIB))
         head = other.head_object(Bucket=BUCKET, Key="clip")
         self.assertEqual(head["ETag"], '"%s-3"' % hashlib.md5(digests).hexdigest())
         self.assertEqual((head["ContentType"], head["Metadata"]), ("video/mp4", {"a": "b"}))

@@ -180,7 +180,7 @@ static void tiles(void) {
     uint8_t *bytes = NULL;
     size_t length = 0;
     for (size_t capacity = 1 << 20; !feof(file); capacity *= 2) {
-      bytes = realloc(bytes, capacity);
+      if (!(bytes = realloc(bytes, capacity))) abort(); // NOLINT(bugprone-suspicious-realloc-usage): nothing outlives it.
       void *volatile obstacle = malloc(2000);
       (void)obstacle;
       length += fread(bytes + length, 1, capacity - length, file);

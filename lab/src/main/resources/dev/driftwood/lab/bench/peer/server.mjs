@@ -13,7 +13,7 @@ import {crc32} from 'node:zlib';
 import sharp from 'sharp';
 
 // `originals` gives each object's nearest copies: a file on this machine, or else URLs that are equally near.
-const {host, port, cache_bytes, originals, result_stores} = JSON.parse(fs.readFileSync(process.argv[2]));
+const {host, port, cache_bytes, originals, result_stores} = JSON.parse(fs.readFileSync(process.argv[2], 'utf8'));
 
 // Requests already fill the cores, and libvips' cache of operations would be result reuse.
 sharp.concurrency(1);
@@ -98,7 +98,7 @@ async function thumbnail({source, output, max_side}) {
 }
 
 async function answer(request) {
-  if (request.method === 'POST') return thumbnail(await json(request));
+  if (request.method === 'POST') return thumbnail(/** @type {any} */ (await json(request)));
   // The nginx in front of it keeps the result.
   const [, source, side] = request.url.match(/^\/v1\/render\/thumbnail\/(.*)\?max_side=(\d+)/) ?? [];
   if (source) return shrink(decodeURIComponent(source), Number(side));
