@@ -35,7 +35,7 @@ function scaled(magnitude, power) {
  */
 function formatNumber(value, locales, options) {
   requireLocale("toLocaleString", locales, /^en(-US|-GB)?$/i, "It has en-US and en-GB");
-  const chosen = requireSupportedOptions("toLocaleString", options, NUMBER_OPTIONS);
+  const chosen = /** @type {Intl.NumberFormatOptions} */ (requireSupportedOptions("toLocaleString", options, NUMBER_OPTIONS));
   const isPercent = chosen.style === "percent";
   const least = chosen.minimumFractionDigits ?? 0;
   const most = chosen.maximumFractionDigits ?? Math.max(least, isPercent ? 0 : 3);
