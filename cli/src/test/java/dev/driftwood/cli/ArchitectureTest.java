@@ -1,11 +1,16 @@
 package dev.driftwood.cli;
 
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
+import static org.assertj.core.api.Assertions.assertThat;
 
 import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.List;
+import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 
 class ArchitectureTest {
@@ -23,6 +28,9 @@ class ArchitectureTest {
             "client",
             "lab",
             "cli");
+    private static final Pattern REAL_CLOCK = Pattern.compile(
+            ".*\\.(System\\.(nanoTime|currentTimeMillis)\\(\\)|Instant\\.now\\(\\)|(Clock|InstantSource)\\.system.*"
+                    + "|MonotonicClock\\.SYSTEM|Deadline\\.(at\\(long\\)|(after|atNextMultipleOf)\\(java.*))");
     private static final JavaClasses PRODUCT = new ClassFileImporter()
             .withImportOption(ImportOption.Predefined.DO_NOT_INCLUDE_TESTS)
             .withImportOption(location -> !location.contains("-tests.jar"))
@@ -60,6 +68,27 @@ class ArchitectureTest {
     @Test
     void classesAreNamedForWhatTheyDo() {
         noClasses().should().haveNameMatching(".*(Utils?|Manager|Helper)").check(PRODUCT);
+    }
+
+    /** Such a class cannot run in virtual time. A new one is given a {@code MonotonicClock} or a {@code Deadline}. */
+    @Test
+    void onlyTheListedClassesOfANodeReadTheRealClock() throws IOException {
+        List<String> wiring = List.of("node", "client", "lab", "cli");
+        var readers = PRODUCT.stream()
+                .filter(type -> !wiring.contains(type.getPackageName().split("\\.")[2]))
+                .filter(type -> type.getAccessesFromSelf().stream()
+                        .anyMatch(access -> REAL_CLOCK
+                                .matcher(access.getTarget().getFullName())
+                                .matches()))
+                .map(type -> type.getName().replaceAll("^dev\\.driftwood\\.|\\$.*", ""))
+                .distinct()
+                .sorted()
+                .toList();
+        Path found = Files.write(Path.of("target", "real-clock.txt").toAbsolutePath(), readers);
+
+        assertThat(readers)
+                .as("the list may only shrink. Today's is in %s", found)
+                .isEqualTo(Files.readAllLines(Path.of("src/test/resources/real-clock.txt")));
     }
 
     private static void forbid(String user, String... used) {
