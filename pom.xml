@@ -180,6 +180,8 @@
     <profile>
       <id>lint</id>
       <build>
+        <!-- So that it can run beside the tests. -->
+        <directory>${project.basedir}/target/lint</directory>
         <plugins>
           <plugin>
             <artifactId>maven-compiler-plugin</artifactId>

@@ -1,51 +1,96 @@
 #!/usr/bin/env bash
-# run_tests.sh [PATTERN]: runs the test classes whose MODULE/CLASS matches, after Maven's profile `suite` has built them.
+# run_tests.sh [--quick | PATTERN]: runs the test classes, after Maven's profile `suite` has built them: all, those that
+# need no cluster and no codec, or those whose MODULE/CLASS matches.
 #
 # Maven would finish one module's tests before it began the next one's, and most cores would wait for each module's
-# slowest class. Here all the classes share one queue. Each gets its own JVM, and its module's class path and folder.
+# slowest class. Here the classes of all modules share two queues, and each runs with its module's class path and folder.
 set -euo pipefail
 
 root=$(dirname "$(dirname "$(readlink -f "${BASH_SOURCE[0]}")")")
 reports=$root/build/test-reports
-# A cluster of real processes passes on two cores. Twice that leaves room for the moments when all of them start.
-readonly CORES_FOR_EACH_CLASS=4
 
-# The last modules have the slowest tests, so they go first, and the quick ones fill the gaps at the end.
+# What a class needs is told by the fixtures that it names.
+readonly NEEDS_PROCESSES='\b(ClusterFixture|LocalCluster|Campaign|Terminal|Workbench|Corpus|lab\.invocation)\b'
+readonly NEEDS_CLUSTER_OR_CODEC='\b(TestCluster|StoreRig|StoreScenario|Scripts|(Trigger)?Simulation|RealCodecTest)\b|build/(examples|functions)'
+# It measures its JVM, which other classes would disturb.
+readonly NEEDS_OWN_JVM='\b(Heap|ManagementFactory|System\.gc|totalMemory|/proc/self|FairScheduler|SpareCarriers|Logging)\b'
+
+# A cluster of real processes passes on two cores, and needs more only for the moments when all of its nodes start.
+readonly CORES_FOR_PROCESSES=3
+# The other queue runs beside that one, and most of its time goes to waiting for elections and leases.
+readonly CORES_FOR_OTHERS=5
+readonly CLASSES_IN_A_JVM=6
+
+# Prints KIND MODULE CLASS. The last modules have the slowest tests, so they go first.
 list_classes() {
-  local module
+  local module source kind
   for module in $(sed -nE 's|.*<module>(.*)</module>.*|\1|p' "$root/pom.xml" | tac); do
     [ -d "$root/$module/src/test/java" ] || continue
-    find "$root/$module/src/test/java" -name '*Test.java' -printf '%P\n' | sort | sed -E "s|/|.|g; s|(.*)\.java|$module/\1|"
+    cd "$root/$module/src/test/java"
+    find dev -name '*Test.java' | sort | while read -r source; do
+      local class=${source%.java} && class=${class//\//.}
+      [[ $module/$class =~ $1 ]] || continue
+      if grep -qE "$NEEDS_PROCESSES" "$source"; then kind=processes
+      elif grep -qE "$NEEDS_CLUSTER_OR_CODEC" "$source"; then kind=slow
+      elif grep -qE "$NEEDS_OWN_JVM" "$source"; then kind=alone
+      else kind=shared
+      fi
+      echo "$kind $module $class"
+    done
   done
 }
 
-run_class() {
-  local module=${1%/*} class=${1#*/} status=0
-  local log=$reports/$class.log target=$root/$module/target
-  cd "$root/$module"
-  SECONDS=0
-  "$JAVA_HOME/bin/java" @"$root/jvm.options" -ea -Ddriftwood.home="$root" \
+# jvms KINDS: prints MODULE CLASS... for each JVM that the classes of those kinds need.
+jvms() {
+  awk -v kinds="^($1)$" -v most="$CLASSES_IN_A_JVM" '
+    function flush() { if (count) print module batch; batch = ""; count = 0 }
+    $1 !~ kinds { next }
+    $1 != "shared" { print $2, $3; next }
+    $2 != module || count == most { flush() }
+    { module = $2; batch = batch " " $3; count++ }
+    END { flush() }' <<<"$classes"
+}
+
+# run_jvm MODULE CLASS...
+run_jvm() {
+  local target=$root/$1/target name=$2 status=0 verdict=ok TIMEFORMAT='%0R %0U %0S' wall user system
+  cd "$root/$1" && shift
+  [ $# -eq 1 ] || name+=+$(($# - 1))
+  local log=$reports/$name.log
+  { time "$JAVA_HOME/bin/java" @"$root/jvm.options" -ea -Ddriftwood.home="$root" \
     -cp "$target/test-classes:$target/classes:$(<"$target/test-classpath")" org.junit.platform.console.ConsoleLauncher \
-    execute --select-class="$class" --fail-if-no-tests --disable-banner --disable-ansi-colors --details=tree \
-    --reports-dir="$reports/$class" >"$log" 2>&1 || status=$?
+    execute "${@/#/--select-class=}" --fail-if-no-tests --disable-banner --disable-ansi-colors --details=tree \
+    --reports-dir="$reports/$name" >"$log" 2>&1; } 2>"$log.time" || status=$?
   # Code under test that exits with 0 leaves no summary.
-  if [ "$status" -eq 0 ] && grep -q '^Test run finished' "$log"; then
-    printf 'ok      %4d s  %s\n' "$SECONDS" "$class"
-  else
-    printf 'FAILED  %4d s  %s\n' "$SECONDS" "$class"
+  if [ "$status" -ne 0 ] || ! grep -q '^Test run finished' "$log"; then
+    verdict=FAILED
     echo "$log" >>"$reports/failed"
   fi
+  read -r wall user system < <(tail -n 1 "$log.time")
+  printf '%-6s %4d s %5d s of CPU  %s\n' "$verdict" "$wall" "$((user + system))" "$name"
 }
+
+# queue CORES_FOR_EACH: runs the JVMs that are named on its input.
+queue() { xargs -r -L 1 -P "$((($(nproc) + $1 - 1) / $1))" bash -c 'run_jvm "$@"' run_jvm; }
 
 total() { sed -nE "s/^\[ +([0-9]+) $1 +\]$/\1/p" "$reports"/*.log | awk '{ sum += $1 } END { print sum + 0 }'; }
 
-classes=$(list_classes | grep -E -e "${1:-.}") || { echo "No test class matches '$1'." >&2; exit 2; }
+pattern=${1:-.}
+[ "$pattern" != --quick ] || pattern=.
+classes=$(list_classes "$pattern")
+[ -n "$classes" ] || { echo "No test class matches '$1'." >&2; exit 2; }
 rm -rf "$reports" && mkdir -p "$reports" && touch "$reports/failed"
-at_once=$(($(nproc) / CORES_FOR_EACH_CLASS))
 export root reports
-export -f run_class
-# shellcheck disable=SC2016
-xargs -n 1 -P "$((at_once > 0 ? at_once : 1))" bash -c 'run_class "$1"' run_class <<<"$classes"
+export -f run_jvm
+if [ "${1:-}" = --quick ]; then
+  jvms 'alone|shared' | tac | queue 1
+else
+  jvms processes | queue "$CORES_FOR_PROCESSES" &
+  # On a small machine, the second queue would take the cores that the first one's nodes need.
+  [ "$(nproc)" -ge $((CORES_FOR_PROCESSES + CORES_FOR_OTHERS)) ] || wait $!
+  { jvms slow; jvms 'alone|shared' | tac; } | queue "$CORES_FOR_OTHERS"
+  wait $!
+fi
 
 unexplained=0
 while read -r log; do
@@ -56,7 +101,7 @@ done <"$reports/failed"
 # JUnit reports a test that is marked ExpectedToFail as aborted, with these words.
 sed -nE 's/.* Failed as expected: //p' "$reports"/*.log | sort >"$reports/known-issues"
 expected=$(wc -l <"$reports/known-issues")
-printf '\n%d failed as expected, each for a known issue in the README\n' "$expected"
+printf '\n%d failed as expected, each for an entry of docs/known-issues.md\n' "$expected"
 uniq -c "$reports/known-issues"
 printf '%d passed, %d failed, %d skipped\n' "$(total 'tests successful')" \
   "$(($(total 'tests failed') + unexplained))" "$(($(total '(tests|containers) (skipped|aborted)') - expected))"

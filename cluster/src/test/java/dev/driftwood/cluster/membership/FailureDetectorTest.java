@@ -59,6 +59,8 @@ class FailureDetectorTest {
         for (Member member : members) {
             nodes.add(start(member, Files.createDirectory(dir.resolve(member.name()))));
         }
+        // A node that dials before its peer listens would fail its next calls without dialling again.
+        nodes.forEach(node -> node.gossip.start());
         Node leader = nodes.getFirst();
         var failureDetector =
                 new FailureDetector(1, Duration.ofMinutes(10), leader.gossip, new MapClient(NO_GROUPS, leader.maps));
@@ -80,7 +82,6 @@ class FailureDetectorTest {
                 self.address(), self.address(), new ClusterSecret("the cluster's own secret"), 1 << 24);
         var transport = new Transport(self.id(), network, maps, new SimpleMeterRegistry());
         var gossip = new MapGossip(transport, maps, List.of(), () -> false, () -> ReplicaHealthReport.WELL);
-        gossip.start();
         return new Node(maps, transport, gossip);
     }
 }
