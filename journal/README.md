@@ -162,7 +162,7 @@ If you read only five, read [the starting design](00-the-starting-design.md), [w
 
 ## Bugs
 
-From 133 on, each entry is one bug: how it showed, its cause, its fix, its test and its cost. The [README](../README.md#known-issues) says which are open.
+From 133 on, each entry is one bug: how it showed, its cause, its fix, its test and its cost. The [README](../docs/known-issues.md) says which are open.
 
 ### Saved data: consensus, old disks and full disks
 

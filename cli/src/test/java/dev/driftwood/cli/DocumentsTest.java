@@ -65,9 +65,7 @@ class DocumentsTest {
 
     @Test
     void theKnownIssuesAreThoseThatTestsShow() {
-        String section = Folders.read(ROOT.resolve("README.md"))
-                .split("\n## Known issues\n")[1]
-                .split("\n## ")[0];
+        String section = Folders.read(ROOT.resolve("docs/known-issues.md"));
         Stream<String> shown = Stream.of(ROOT.toFile().list())
                 .filter(module -> !module.equals("testing"))
                 .flatMap(module -> filesIn(module + "/src/test", ".java"))

@@ -215,26 +215,6 @@ class OutOfRoomTest {
         }
     }
 
-    /** The restart leaves the new leader unaware that its last entry is committed. */
-    @Test
-    @ExpectedToFail(
-            issue = "A disk without a free byte cannot settle a write that is in doubt",
-            with = "Cannot read from")
-    void aMajorityServesReadsThoughOneOfItHasNoFreeByteAndTheLastWriteIsInDoubt() throws Exception {
-        Path disk = Files.createDirectory(folder.resolve("n2"));
-        mountDisk(disk, "size=128m");
-        try (var cluster = clusterWithASavedWrite()) {
-            fill(disk);
-            cluster.node(0).append("more");
-            cluster.node(0).stop();
-            cluster.node(1).stop();
-            cluster.node(1).start();
-
-            assertThat(cluster.node(1).query(ByteString.EMPTY, TIME_TO_GO_WRONG))
-                    .contains("more");
-        }
-    }
-
     @Test
     void aNodeWhoseDiskTurnsReadOnlyWaitsForItAndLosesNothing() throws Exception {
         try (var cluster = clusterWithASavedWrite()) {

@@ -14,7 +14,7 @@ import org.junit.jupiter.api.extension.ExtendWith;
 @Retention(RetentionPolicy.RUNTIME)
 @ExtendWith(FailureExpectation.class)
 public @interface ExpectedToFail {
-    /** The bold title of the bug's entry under "Known issues" in the README, without its full stop. */
+    /** The bold title of the bug's entry in docs/known-issues.md, without its full stop. */
     String issue();
 
     /** Text that the message of the failure, or of one of its causes, must contain. */

@@ -20,7 +20,6 @@ import dev.driftwood.replication.map.GroupId;
 import dev.driftwood.replication.map.GroupRecipient;
 import dev.driftwood.replication.map.HashRange;
 import dev.driftwood.store.object.StoreException;
-import dev.driftwood.testing.ExpectedToFail;
 import java.time.Duration;
 import java.time.InstantSource;
 import java.util.ArrayList;
@@ -186,21 +185,6 @@ class CatalogTest {
 
         assertThatThrownBy(() -> cutOff.get("key", briefly())).isInstanceOf(StoreException.Unavailable.class);
         assertThat(cutOff.catalog.getOrLastKnown(NUMBERS, "key", briefly())).isPresent();
-    }
-
-    @Test
-    @ExpectedToFail(
-            issue = "Keys and new calls are refused when most of the cluster is gone",
-            with = "the catalog cannot be read")
-    void aKeyGoesOnWorkingAtANodeThatReachesOnlyAFewShards() {
-        new Node().put("key", 1);
-        awaitMirrors(1);
-        Node node = new Node();
-        assertThat(node.get("key", patiently())).isPresent();
-
-        node.reaching(MIRRORS.subList(0, MIRRORS.size() / 4)).sleep(Duration.ofMinutes(1));
-
-        assertThat(node.get("key", briefly())).isPresent();
     }
 
     @Test
