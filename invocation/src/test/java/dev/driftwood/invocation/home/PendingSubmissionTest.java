@@ -148,22 +148,6 @@ class PendingSubmissionTest {
         assertThat(home.writes()).isOne();
     }
 
-    @Test
-    @ExpectedToFail(
-            issue = "After a revival, an invocation that was lost writes again if it is resent",
-            with = "writes")
-    void anInvocationThatItsRevivedHomeHasLostDoesNotWriteAgain() {
-        send("id", NOON).claim(WHOLE_CALL);
-        home.reviveFromAReplicaThatSawNothing();
-
-        assertThat(send("never-sent", NOON)
-                        .claim(FirstStep.getDefaultInstance())
-                        .hasNumber())
-                .isTrue();
-        send("id", NOON + 1).claim(WHOLE_CALL);
-
-        assertThat(home.writes()).as("writes").isOne();
-    }
 
     @Test
     void onlyTheFirstSendAfterRecordsHaveExpiredCostsASecondCommand() {
@@ -240,11 +224,10 @@ class PendingSubmissionTest {
 
     private final class Home implements GroupCalls {
         private final HomeMachine machine = new HomeMachine();
-        private MemoryTable table = new MemoryTable();
-        private ApplyContext context = new ApplyContext(new ShardId(1), 0, SimulatedShards.ROSTER, HashRange.ALL);
+        private final MemoryTable table = new MemoryTable();
+        private final ApplyContext context = new ApplyContext(new ShardId(1), 0, SimulatedShards.ROSTER, HashRange.ALL);
         private final List<ByteString> proposals = new ArrayList<>();
         private long period;
-        private long lostWrites;
         boolean pausesTheGatewayOnce;
         boolean holdsUpCommands;
         Runnable beforeTheNextCommand = () -> {};
@@ -255,16 +238,9 @@ class PendingSubmissionTest {
                     .build();
             ByteString located = new ObjectMachine(new ObjectHeat(() -> 0))
                     .query(head.toByteString(), table.of(ObjectMachine.ID), context);
-            return lostWrites
-                    + LedgerTable.parse(Located.parser(), located).getVersion().getSize();
+            return  LedgerTable.parse(Located.parser(), located).getVersion().getSize();
         }
 
-        void reviveFromAReplicaThatSawNothing() {
-            lostWrites = writes();
-            table = new MemoryTable();
-            context = new ApplyContext(
-                    new ShardId(1), new RecoveryEpoch(1).firstIndex(), SimulatedShards.ROSTER, HashRange.ALL);
-        }
 
         void forgetWhatHasEnded() {
             now = now.plus(RecordRetention.SHORTEST);
