@@ -5,8 +5,7 @@ import dev.driftwood.invocation.home.HomeMachine;
 import dev.driftwood.invocation.wire.Allowance;
 import dev.driftwood.invocation.wire.Code;
 import dev.driftwood.invocation.wire.Ending;
-import dev.driftwood.invocation.wire.FirstStep;
-import dev.driftwood.invocation.wire.Intent;
+import dev.driftwood.invocation.wire.CommitRound;
 import dev.driftwood.invocation.wire.Request;
 import dev.driftwood.invocation.wire.TracedHop;
 import dev.driftwood.lab.LabException;
@@ -73,11 +72,13 @@ final class Filling implements AutoCloseable {
     private final Map<ShardId, Feed> feeds = new HashMap<>();
 
     private final class Feed {
+        final ShardId shard;
         final ReplicaDatabase state;
         final List<Command> commands = new ArrayList<>();
         long nextSequence;
 
-        Feed(ReplicaDatabase state) {
+        Feed(ShardId shard, ReplicaDatabase state) {
+            this.shard = shard;
             this.state = state;
         }
 
@@ -107,7 +108,7 @@ final class Filling implements AutoCloseable {
         for (Shard shard : map.shards()) {
             feeds.put(
                     shard.id(),
-                    new Feed(new ReplicaDatabase(
+                    new Feed(shard.id(), new ReplicaDatabase(
                             shard.id(), groups.resolve(shard.id().value() + "/state"), memory)));
         }
     }
@@ -198,7 +199,7 @@ final class Filling implements AutoCloseable {
         String output = "thumbnails/" + hex(random, 16) + ".jpg";
         var accept = dev.driftwood.invocation.wire.Command.newBuilder();
         accept.getAcceptBuilder()
-                .setFirst(FirstStep.newBuilder().setIntent(Intent.newBuilder().setKey(output)))
+                
                 .setRequest(Request.newBuilder()
                         .setId(holdings.id(number))
                         .setArguments(source + output)
@@ -212,7 +213,7 @@ final class Filling implements AutoCloseable {
                                 .setLimits(Allowance.newBuilder()
                                         .setMemoryBytes(256 << 20)
                                         .setCpuMillis(10_000))));
-        feed.add(HOME, accept);
+        
 
         var ending = Ending.newBuilder().setResult(holdings.result(number)).setCpuMicros(random.nextInt(200_000));
         Map.of("open", source, "read", source, "write", output)
@@ -223,12 +224,17 @@ final class Filling implements AutoCloseable {
                         .setPlacement("ship")
                         .setContinuationBytes(random.nextInt(300_000))
                         .setAtMicros(random.nextInt(300_000))));
+        accept.getAcceptBuilder().getFirstBuilder().getPlanBuilder().getRoundBuilder()
+                .setPhase(CommitRound.Phase.DIRECT)
+                .setEnding(ending)
+                .addKeysBuilder()
+                .setName(output);
+        feed.add(HOME, accept);
+
         var finish = dev.driftwood.invocation.wire.Command.newBuilder();
-        finish.getFinishBuilder()
-                .setSequence(feed.nextSequence++)
-                .setStep(1)
-                .setPreviousWriteVersion(1)
-                .setEnding(ending);
+        // A shard that has neither split nor been revived names its series by its own number.
+        finish.getAddresseeBuilder().setSeries(feed.shard.value()).setSequence(feed.nextSequence++);
+        finish.getFinishBuilder().addVersions(1).addSizes(0);
         feed.add(HOME, finish);
     }
 

@@ -2,7 +2,7 @@ package dev.driftwood.lab.chaos.fault;
 
 import com.google.protobuf.ByteString;
 import dev.driftwood.cluster.membership.MapMachine;
-import dev.driftwood.invocation.home.HomeMachine;
+import dev.driftwood.invocation.home.v37.V37HomeMachine;
 import dev.driftwood.lab.LabException;
 import dev.driftwood.lab.chaos.history.Digest;
 import dev.driftwood.lab.chaos.history.Event;
@@ -69,7 +69,7 @@ final class ReplicaFiles {
                         new ObjectMachine(new ObjectHeat(() -> 0)),
                         new CatalogMachine(),
                         new OutboxMachine(),
-                        new HomeMachine())
+                        new V37HomeMachine())
                 .forEach(machines::register);
     }
 
