@@ -24,10 +24,9 @@ class DeadShardTest {
     @RegisterExtension
     static final ClusterFixture LAB = new ClusterFixture();
 
-    private static final Duration LONGER_THAN_THE_PROMISE = Duration.ofSeconds(35);
 
     @Test
-    void workForADeadShardIsRefusedOrWaitsWithoutRerunsAndIsFinishedWhenTheShardReturns() throws IOException {
+    void workForADeadShardIsRefusedOrFailsWithoutRerunsOrWritesAndCanBeSentAgainWhenTheShardReturns() throws IOException {
         var cluster = TestCluster.on(LAB.start(ClusterSpec.of(5, 0)));
         cluster.deployGuest("two-writes", "two_writes");
         cluster.deployGuest("gated-write", "gated_write");
@@ -80,22 +79,23 @@ class DeadShardTest {
                 cluster.invoke(survivor, alive.get(13), "is-folder", Map.of("path", "/" + alive.get(13)));
         assertThat(isFolder.json().path("result").asText()).as("%s", isFolder).isEqualTo("true");
 
-        await().during(LONGER_THAN_THE_PROMISE)
-                .atMost(PATIENCE)
-                .pollInterval(Duration.ofSeconds(1))
-                .until(() -> !client.find(between.id()).ended());
-        InvocationReply failed = client.find(unwritten.id());
-        assertThat(failed.errorCode()).isEqualTo("timed_out");
-        assertThat(failed.errorMessage()).contains("test/dead");
-        assertThat(failed.json().path("attempts").asInt()).isOne();
+        for (InvocationReply accepted : List.of(between, unwritten)) {
+            InvocationReply failed = await().atMost(PATIENCE).until(() -> client.find(accepted.id()), InvocationReply::ended);
+            assertThat(failed.errorCode()).as("%s", failed).isEqualTo("timed_out");
+            assertThat(failed.errorMessage()).contains("test/dead");
+            assertThat(failed.json().path("attempts").asInt()).isOne();
+            assertThat(failed.writes()).isEmpty();
+        }
+        assertThat(client.get(healthy).text()).isEqualTo("once\nonce\nbystander\n");
 
         victims.forEach(name -> cluster.nodes().node(name).start());
-        InvocationReply finished =
-                await().atMost(PATIENCE).until(() -> client.find(between.id()), InvocationReply::ended);
+        assertThat(cluster.text("test/dead")).isEqualTo("old\n");
+        var again = Map.of("first", healthy, "gate", alive.get(8), "second", "test/dead");
+        InvocationReply finished = cluster.invoke(survivor, "again", "gated-write", again);
+
         assertThat(finished.state()).as("%s", finished).isEqualTo("succeeded");
         assertThat(finished.writes()).extracting(InvocationReply.Write::key).containsExactly(healthy, "test/dead");
-        assertThat(finished.json().path("attempts").asInt()).isLessThanOrEqualTo(3);
-        assertThat(cluster.text(healthy)).doesNotContain("never");
+        assertThat(cluster.text(healthy)).isEqualTo("once\nonce\nbystander\nonce\n");
         assertThat(Retrying.untilOk(PATIENCE, () -> client.get("test/dead")).text())
                 .isEqualTo("old\nonce\n");
     }
@@ -105,9 +105,6 @@ class DeadShardTest {
         var arguments = Map.of("first", first, "gate", gate, "second", "test/dead");
         InvocationReply accepted = await().atMost(PATIENCE)
                 .until(() -> client.submitAs(id, "gated-write", arguments), reply -> reply.status() == 202);
-        if (!first.isEmpty()) {
-            await().atMost(PATIENCE).until(() -> client.get(first).text().equals("once\n".repeat(3)));
-        }
         Retrying.untilOk(PATIENCE, () -> client.put(gate, ""));
         return accepted;
     }

@@ -43,7 +43,7 @@ class OneEntryTest {
 
     @ParameterizedTest
     @CsvSource({"end,100", "end,300000", "close,100"})
-    void aRoutedCallNeedsNeitherAnIntentNorAnEntryForItsWrite(String then, int size) {
+    void aRoutedCallNeedsNeitherAPlanNorAnEntryForItsWrite(String then, int size) {
         double routed = commandsFor(then, size, OneEntryTest::routedTo);
         double plain = commandsFor(then, size, _ -> UUID.randomUUID().toString());
 
@@ -63,6 +63,9 @@ class OneEntryTest {
         assertThat(reply.result()).isEqualTo(printed);
         assertThat(reply.writes()).containsExactly(new InvocationReply.Write(output, 2));
         assertThat(cluster.text(output)).hasSize(size).startsWith("new");
+        if (!then.equals("close")) {
+            assertThat(cluster.client().head(output).header("Content-Type")).contains("text/x-blind");
+        }
         assertThat(invoke(id, output, then, size).json()).isEqualTo(reply.json());
         assertThat(invoke(routedTo(output), output, then, size).writes())
                 .containsExactly(new InvocationReply.Write(output, 3));
@@ -74,14 +77,14 @@ class OneEntryTest {
     }
 
     @Test
-    void aFailureAfterTheWriteListsIt() {
+    void aFailureAfterTheWriteHasWrittenNothing() {
         String output = newOutput();
 
         InvocationReply reply = invoke(routedTo(output), output, "fail", SMALL);
 
         assertThat(reply.errorCode()).isEqualTo("gave_up");
-        assertThat(reply.writes()).extracting(InvocationReply.Write::key).containsExactly(output);
-        assertThat(cluster.client().head(output).header("Content-Type")).contains("text/x-blind");
+        assertThat(reply.writes()).isEmpty();
+        assertThat(cluster.client().head(output).status()).isEqualTo(404);
     }
 
     @Test

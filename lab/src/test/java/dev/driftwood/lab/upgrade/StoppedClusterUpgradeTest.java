@@ -47,7 +47,7 @@ class StoppedClusterUpgradeTest {
             old.upgrade(lab.nodes());
             api = Api.of(lab.node("s0"));
             InvocationReply ended = suspended.assertEndsAt(api);
-            assertThat(ended.state()).as("%s", ended).isIn("succeeded", "failed");
+            assertThat(ended.state()).as("%s", ended).isEqualTo("failed");
             JsonNode after = api.awaitSettled();
             assertThat(after.path("shards").asInt())
                     .isEqualTo(before.path("shards").asInt() + 1);

@@ -1,0 +1,54 @@
+# An invocation commits all or nothing
+
+## The problem
+
+A write was public before anybody knew whether its function could finish. On three nodes with no fault at all, 30 calls of 200 writes were all left
+half done, 24 calls that each read a number and put the next all succeeded and left 1, and a contested `rename` left three copies in 39 rounds of 40.
+Replay, suspension, dry runs, gates, successors and the guessing of locks all tried to make up for that, and still left 14 known issues.
+
+## The options
+
+| Design | Why not, or why |
+|---|---|
+| Keep intents, and undo a failure's writes | Readers and triggers have already seen them. An undo needs the same shards that made the invocation fail |
+| Make every call serializable | A row on each source turns the main job's one entry into five, and a long run over a changing source never commits. Not built |
+| A `commit()` call beside today's writes | What follows a commit must be replayed, so all the old machinery stays. Not built |
+| **Two-phase commit, with the invocation's record as the decision** | Home is replicated already, and its leader already watches every unfinished invocation. Readers can ask it, so they never wait |
+
+Only the last was built. A model of it had no wrong history in 100,000 schedules, and each of six shortcuts broke it.
+
+## Decisions within it
+
+**Three paths, not one.** Five steps for every call would cost the main job five entries where it has one. `CoordinatorTest` counts them on 64 shards:
+
+| Keys | Routed id | Plain id | Before, routed |
+|---|---|---|---|
+| 1 | 1 | 3 | 1 |
+| 2 | 5 | 7 | 5 |
+| 4 | 9 | 11 | 9 by the protocol, and 15 measured, since a call in four sizes was not routed and ran long enough to be accepted alone |
+
+The one-key path keeps the old trade: once its plan is granted, only the key's shard can say whether it wrote, so the invocation is pending while that
+shard is down. Staging the one key would let home fail it alone, but costs five entries for three, and leaves a row.
+
+**My first design never staged home's key.** It was to be checked and applied inside Decide, which needs no row at home. The store's side staged it in
+Plan instead, and that is better: it covers every key of home's shard and not only the one with the id's hash, and a conflict there shows before any other
+shard has been asked. It also lets several keys in home's shard take one entry.
+
+**The outcome rides in Decide, and the keys in Plan.** The largest ending is about 935 KiB and the names may take 768 KiB, so one command could not hold both.
+Finish carries only numbers, in the order of the plan's keys.
+
+**Home numbers the rounds, and a nonce tells a repeat.** In the model the attempt names the next round. An attempt that is run again on another node does not
+know that number, and would pay an entry to be denied first. A plan that arrives very late can open a round that nobody coordinates. It writes nothing, and the
+next retry aborts it.
+
+**An abort never ends an attempt.** A coordinator whose round was aborted, or gave way to an older one, plans the same changes again. Only a changed
+version runs the function again. So a late repeat of Retry, or an impatient plain put, costs three entries and no computing.
+
+**Admission of large commits is at Plan,** where their cost is known. `BurstGate` and `WriteTrials` guessed it from earlier calls and dry runs, and three known
+issues were bursts that they guessed wrong. The limit of 256 commands at a time is a guess, and has not been tuned on many shards.
+
+## What it costs
+
+- A home that is down blocks the keys of its staged rounds, on shards that are well.
+- An invocation that needs a shard which stays down for 22 s now fails, where one that had written used to be suspended and finished. It has written nothing, so it can be sent again.
+- A program can no longer show progress through an object.
