@@ -21,11 +21,14 @@ Only the last was built. A model of it had no wrong history in 100,000 schedules
 
 **Three paths, not one.** Five steps for every call would cost the main job five entries where it has one. `CoordinatorTest` counts them on 64 shards:
 
-| Keys | Routed id | Plain id | Before, routed |
+| Keys | Routed id | Plain id | Before: routed to the last, and plain |
 |---|---|---|---|
-| 1 | 1 | 3 | 1 |
-| 2 | 5 | 7 | 5 |
-| 4 | 9 | 11 | 9 by the protocol, and 15 measured, since a call in four sizes was not routed and ran long enough to be accepted alone |
+| 1 | 1 | 3 | 1 and 3 |
+| 2 | 5 | 7 | 3 and 5 |
+| 4 | 9 | 11 | 7 and 9 |
+
+So several keys on different shards cost two entries more than they did, though in five steps however many they are. A thumbnail in four sizes still falls from 15
+to 9, because it first made three conditional deletes to learn that its later writes would be allowed, and its id was not routed.
 
 The one-key path keeps the old trade: once its plan is granted, only the key's shard can say whether it wrote, so the invocation is pending while that
 shard is down. Staging the one key would let home fail it alone, but costs five entries for three, and leaves a row.
