@@ -1,5 +1,8 @@
 package dev.driftwood.invocation.commit;
 
+import dev.driftwood.store.commit.ChangeSet;
+import dev.driftwood.store.commit.CommitResult;
+import dev.driftwood.store.commit.PreparedChanges;
 import dev.driftwood.base.MonotonicClock;
 import dev.driftwood.invocation.wire.AppliedWrite;
 import com.google.protobuf.ByteString;
@@ -66,10 +69,10 @@ record Commit(
 
     private Optional<Command.End> inOneEntry() {
         return prepared.forOneEntryAt(home())
-                .filter(_ -> changes.changes().size() == 1)
+                
                 .map(change -> Command.End.newBuilder()
                         .setEnding(ending)
-                        .setKey(planned(changes.changes().getFirst()))
+                        .addAllKeys(changes.changes().stream().map(Commit::planned).toList())
                         .setChange(change)
                         .build())
                 .filter(end -> end.getSerializedSize() <= MAX_STEP_BYTES);

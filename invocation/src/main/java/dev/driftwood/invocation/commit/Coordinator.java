@@ -1,5 +1,7 @@
 package dev.driftwood.invocation.commit;
 
+import dev.driftwood.store.commit.ChangeSet;
+import dev.driftwood.store.commit.PreparedChanges;
 import dev.driftwood.base.MonotonicClock;
 import dev.driftwood.invocation.wire.Blocked;
 import dev.driftwood.store.commit.Change;
@@ -146,11 +148,7 @@ this.nonces = nonces;
 
     private static long bytesOf(ChangeSet changes) {
         return changes.changes().stream()
-                .flatMap(change -> switch (change.edit()) {
-                    case Edit.Put put -> put.pieces().stream();
-                    case Edit.Append append -> append.pieces().stream();
-                    case Edit.Delete _, Edit.None _ -> Stream.<Piece>empty();
-                })
+                .flatMap(change -> change.pieces().stream())
                 .mapToLong(Piece::size)
                 .sum();
     }
