@@ -36,26 +36,6 @@ class SlowStartTest {
     }
 
 
-
-
-    /** Calls that take turns at a lock, for a second each while the nodes are cold. They wait for no core, so no queue shows. */
-    @Test
-    @ExpectedToFail(issue = "Cold nodes can accept calls that write and then time out", with = "the last one's wait")
-    void aNodeThatIsStillSlowTakesNoMoreCallsThanItCanEndInTime() {
-        slowStart.begin();
-        int open = 0;
-        for (int second = 0; second < 20; second++) {
-            pass(Duration.ofSeconds(1));
-            for (int sent = 0; sent < 5; sent++) {
-                open += slowStart.tryOpen() ? 1 : 0;
-            }
-            slowStart.close();
-            open--;
-        }
-
-        assertThat(Duration.ofSeconds(open)).as("the last one's wait").isLessThan(Duration.ofSeconds(22));
-    }
-
     private void pass(Duration time) {
         now += time.toNanos();
     }

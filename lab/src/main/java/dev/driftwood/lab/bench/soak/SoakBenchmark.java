@@ -53,8 +53,7 @@ public record SoakBenchmark(Duration length, int functions, int rate, Consumer<S
             try {
                 return run(cluster.start());
             } finally {
-                cluster.killAll();
-                cluster.nodes().forEach(LabNode::wipe);
+                cluster.discard();
                 Folders.delete(dir.resolve("prepared"));
             }
         }
@@ -120,7 +119,8 @@ public record SoakBenchmark(Duration length, int functions, int rate, Consumer<S
         var nextDue = new AtomicLong(System.nanoTime());
         Parallel.forEach(Collections.nCopies(threads, action), _ -> {
             while (!Thread.currentThread().isInterrupted()) {
-                Duration wait = Deadline.at(nextDue.getAndAdd(interval.toNanos())).remaining();
+                Duration wait =
+                        Deadline.at(nextDue.getAndAdd(interval.toNanos())).remaining();
                 if (!end.pause(wait)) {
                     return;
                 }
