@@ -1,4 +1,4 @@
-// Appends "line" to the objects "prefix"0 to "prefix"9: one acceptance, and then twenty commits.
+// Appends "line" to the objects "prefix"0 to "prefix"9, which is a staged commit at up to ten shards.
 
 #include <driftwood.h>
 
@@ -7,6 +7,6 @@ int main(void) {
   for (int i = 0; i < 10; i++) {
     char key[256];
     snprintf(key, sizeof key, "%s%d", prefix, i);
-    dw_append(key, line, strlen(line));
+    dw_append_blind(key, line, strlen(line));
   }
 }

@@ -110,6 +110,7 @@ public final class InvocationService implements AutoCloseable {
             AdmissionController admission,
             ClusterSecret secret) {}
 
+    private final MonotonicClock clock = MonotonicClock.SYSTEM;
     private final ObjectHeat heat;
     private final GuestMemoryPool guestMemoryPool;
     private final SwitchablePlacement placement;
@@ -130,7 +131,7 @@ public final class InvocationService implements AutoCloseable {
 
     public InvocationService(Settings settings, Cluster cluster, MeterRegistry metrics) throws IOException {
         Transport transport = cluster.transport();
-        MonotonicClock clock = MonotonicClock.SYSTEM;
+
         long reuseBytes = settings.memoryBytes() / MEMORY_OVER_REUSE;
         var memory = new Budget("functions", settings.memoryBytes() - reuseBytes);
         var workers = new WorkerPool(settings.cores());
@@ -314,7 +315,7 @@ public final class InvocationService implements AutoCloseable {
 
     private void tick() {
         try {
-            attemptHeartbeats.send();
+            attemptHeartbeats.send(clock.nanos());
             breaker.tick();
             localHomes.review(isWarm);
         } catch (RuntimeException | Error e) {

@@ -21,6 +21,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
@@ -81,6 +82,20 @@ class TurnsTest extends StoreScenario {
         KeyState key = c.store().lookUpInTurn(NAME, new Turn(2, Turn.LONGEST_LEASE, Duration.ZERO, false), deadline());
 
         assertThat(append(c, key, 2)).isInstanceOf(CommitResult.Applied.class);
+    }
+
+    @Test
+    void aWaiterWhoseTurnIsEndedLeavesTheQueueWithoutTakingIt() {
+        var _ = take(b, 1, false);
+        var second = CompletableFuture.supplyAsync(() -> take(c, 2, true), Thread::startVirtualThread);
+
+        eventually().until(() -> {
+            var _ = take(b, 1, false);
+            c.store().endTurn(NAME, 2);
+            return second.isDone();
+        });
+
+        assertThat(rig.log.view(ShardView::stagedKeys)).as("its reservation").isEmpty();
     }
 
     private static KeyState take(Node node, long holder, boolean barsOthers) {

@@ -50,7 +50,7 @@ public final class Attempt implements Participant {
     private final AttemptTrace journey;
     private volatile @Nullable InvocationNumber number;
     private Overlay overlay;
-    private Turns turns = new Turns(PackedTurns.getDefaultInstance());
+    private volatile Turns turns = new Turns(PackedTurns.getDefaultInstance());
     private boolean hasListed;
     private CaptureProgress capture = CaptureProgress.getDefaultInstance();
     private Prefix.@Nullable Builder leading;
@@ -176,6 +176,16 @@ public final class Attempt implements Participant {
     /** Whether rivals may be queueing behind it. Any thread may ask. */
     public boolean holdsTurn() {
         return turns.isHolding();
+    }
+
+    /** The key at which it is queueing with its rivals. Any thread may ask. */
+    public Optional<String> awaitedKey() {
+        return turns.awaited();
+    }
+
+    /** For an attempt that has been cancelled, so that it holds up no rival. Any thread may call it. */
+    public void leaveQueue() {
+        turns.leaveQueue();
     }
 
     void stopAtSilence() {

@@ -7,6 +7,7 @@ import dev.driftwood.invocation.wire.PackedTurns;
 import dev.driftwood.store.commit.Turn;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.TreeSet;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.Stream;
@@ -30,6 +31,9 @@ final class Turns {
 
     private final PackedTurns.Builder state;
     private volatile boolean isHolding;
+    private volatile Optional<Wait> awaited = Optional.empty();
+
+    private record Wait(String key, Runnable leave) {}
 
     Turns(PackedTurns packed) {
         state = packed.toBuilder();
@@ -48,6 +52,16 @@ final class Turns {
     /** Any thread may ask. */
     boolean isHolding() {
         return isHolding;
+    }
+
+    /** The key whose turn it is waiting for. Any thread may ask. */
+    Optional<String> awaited() {
+        return awaited.map(Wait::key);
+    }
+
+    /** Gives up its place, if it is waiting. Any thread may call it. */
+    void leaveQueue() {
+        awaited.ifPresent(wait -> wait.leave().run());
     }
 
     StoredKey lookUp(String key, Effect effect, StoreEffects store) {
@@ -73,7 +87,13 @@ final class Turns {
             isHolding = true;
         }
         state.addHeld(key);
-        return store.lookUpInTurn(key, new Turn(state.getHolder(), lease, MAX_WAIT, barsOthers));
+        long holder = state.getHolder();
+        awaited = Optional.of(new Wait(key, () -> store.endTurn(key, holder)));
+        try {
+            return store.lookUpInTurn(key, new Turn(state.getHolder(), lease, MAX_WAIT, barsOthers));
+        } finally {
+            awaited = Optional.empty();
+        }
     }
 
     /** Its next run will queue for this key, unless the key is an input that it only has to read again. */

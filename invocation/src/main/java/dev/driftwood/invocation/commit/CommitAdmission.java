@@ -15,10 +15,10 @@ final class CommitAdmission {
     private static final int KEYS_FOR_A_COMMAND = 16;
 
     /** A commit of at most this cost never waits, so no burst of large ones delays it. */
-    private static final int SMALL_COST = 8;
+    private static final int SMALL_COST = 4;
 
-    static final int MAX_RUNNING_COST = 256;
-    static final int MAX_WAITING_COST = 16 * MAX_RUNNING_COST;
+    static final int MAX_RUNNING_COST = 96;
+    static final int MAX_WAITING_COST = 8 * MAX_RUNNING_COST;
 
     interface Permit extends AutoCloseable {
         @Override

@@ -23,6 +23,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 
 /**
@@ -43,6 +44,7 @@ public final class AttemptHeartbeats {
     private final WorkerPool workers;
     private final Set<LocalAttempt> visits = ConcurrentHashMap.newKeySet();
     private final Set<InvocationNumber> due = ConcurrentHashMap.newKeySet();
+    private final ContestedFunctions contested = new ContestedFunctions();
     private final ExcusedAttempts excused = new ExcusedAttempts();
 
     public AttemptHeartbeats(
@@ -68,21 +70,22 @@ public final class AttemptHeartbeats {
         }
     }
 
-    /** Whether calls of the module with this hash fill this node, so that an attempt of one may be late to report. */
+    /** Whether calls of the module with this hash fill this node or its queues for keys, so that an attempt of one may be late to report. */
     boolean isCrowdedBy(String code) {
-        return workers.crowding().codes().contains(code);
+        return contested.isContested(code) || workers.crowding().codes().contains(code);
     }
 
     public int attemptsHere() {
         return visits.size();
     }
 
-    /** Call this a few times a second. It never waits. */
-    public void send() {
+    /** Call this a few times a second, from one thread. It never waits. */
+    public void send(long nowNanos) {
+        Predicate<LocalAttempt> isLateAtAKey = contested.review(visits, nowNanos);
         WorkerPool.Crowding crowding = workers.crowding();
         for (LocalAttempt localAttempt : visits) {
             Attempt attempt = localAttempt.attempt();
-            if (!crowding.holdsBack(attempt)
+            if (!(crowding.holdsBack(attempt) || isLateAtAKey.test(localAttempt))
                     || attempt.isAccepted()
                     || attempt.task().isPresent()) {
                 noteIfDue(localAttempt);

@@ -172,6 +172,11 @@ public final class AttemptTrace {
         queues = observer;
     }
 
+    /** Tells admission that the attempt is in a queue which no leg has forecast. Any thread may call it. */
+    public void reportQueue(Duration delay) {
+        queues.joinedQueue(delay, new LegForecast(0, 0));
+    }
+
     /** Tells admission how long this leg is expected to wait for other work. */
     public void joinsQueue(Duration delay) {
         queues.joinedQueue(delay, forecast());

@@ -109,14 +109,25 @@ class InvocationLedgerTest {
     @Test
     void aNumberThatARevivedHomeHasLostDoesNotEndTheInvocationThatGetsItsSequence() {
         long lost = accept("lost", 1).getEntry().getSequence();
-        var revived = new InvocationLedger(new MemoryTable(),
-                new ApplyContext(new ShardId(1), new RecoveryEpoch(1).firstIndex(), CommittedMembers.UNKNOWN, HashRange.ALL));
-        var accept = Command.newBuilder().setAccept(Command.Accept.newBuilder().setRequest(Request.newBuilder().setId("next"))).build();
+        var revived = new InvocationLedger(
+                new MemoryTable(),
+                new ApplyContext(
+                        new ShardId(1), new RecoveryEpoch(1).firstIndex(), CommittedMembers.UNKNOWN, HashRange.ALL));
+        var accept = Command.newBuilder()
+                .setAccept(Command.Accept.newBuilder()
+                        .setRequest(Request.newBuilder().setId("next")))
+                .build();
         Entry next = revived.apply(accept).getEntry();
         assertThat(next.getSequence()).isEqualTo(lost);
 
-        assertThat(revived.apply(to(lost).setEnd(Command.End.getDefaultInstance()).build()).hasEntry()).isFalse();
-        assertThat(revived.apply(to(lost).setRetry(Command.Retry.newBuilder().setAttempt(2)).build()).hasEntry()).isFalse();
+        assertThat(revived.apply(to(lost).setEnd(Command.End.getDefaultInstance())
+                                .build())
+                        .hasEntry())
+                .isFalse();
+        assertThat(revived.apply(to(lost).setRetry(Command.Retry.newBuilder().setAttempt(2))
+                                .build())
+                        .hasEntry())
+                .isFalse();
 
         assertThat(revived.apply(accept).getEntry()).isEqualTo(next);
     }

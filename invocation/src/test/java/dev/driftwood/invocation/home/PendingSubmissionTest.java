@@ -16,7 +16,6 @@ import dev.driftwood.replication.GroupCalls;
 import dev.driftwood.replication.MachineId;
 import dev.driftwood.replication.MemoryTable;
 import dev.driftwood.replication.OutcomeUnknown;
-import dev.driftwood.replication.RecoveryEpoch;
 import dev.driftwood.replication.map.GroupRecipient;
 import dev.driftwood.replication.map.HashRange;
 import dev.driftwood.replication.map.ShardId;
@@ -25,7 +24,6 @@ import dev.driftwood.store.shard.ObjectMachine;
 import dev.driftwood.store.wire.Locate;
 import dev.driftwood.store.wire.Located;
 import dev.driftwood.store.wire.Query;
-import dev.driftwood.testing.ExpectedToFail;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -148,7 +146,6 @@ class PendingSubmissionTest {
         assertThat(home.writes()).isOne();
     }
 
-
     @Test
     void onlyTheFirstSendAfterRecordsHaveExpiredCostsASecondCommand() {
         send("forgotten", NOON).claim(WHOLE_CALL);
@@ -238,9 +235,8 @@ class PendingSubmissionTest {
                     .build();
             ByteString located = new ObjectMachine(new ObjectHeat(() -> 0))
                     .query(head.toByteString(), table.of(ObjectMachine.ID), context);
-            return  LedgerTable.parse(Located.parser(), located).getVersion().getSize();
+            return LedgerTable.parse(Located.parser(), located).getVersion().getSize();
         }
-
 
         void forgetWhatHasEnded() {
             now = now.plus(RecordRetention.SHORTEST);

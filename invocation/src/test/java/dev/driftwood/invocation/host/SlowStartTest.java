@@ -2,7 +2,6 @@ package dev.driftwood.invocation.host;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.driftwood.testing.ExpectedToFail;
 import java.time.Duration;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -34,7 +33,6 @@ class SlowStartTest {
 
         assertThat(mostOpenAtOnce()).isEqualTo(FLOOD);
     }
-
 
     private void pass(Duration time) {
         now += time.toNanos();

@@ -116,7 +116,7 @@ class WorkerPoolTest {
                 GuestMemoryLease lease = guestMemoryPool.newLodger(0, early::heapBytes)) {
             var attemptHeartbeats = new AttemptHeartbeats(transport, null, gateway, null, pool);
             attemptHeartbeats.add(new LocalAttempt(early, lease));
-            attemptHeartbeats.send();
+            attemptHeartbeats.send(0);
 
             assertThat(heldBack).succeedsWithin(Duration.ofSeconds(30)).isEqualTo(early.request());
         }

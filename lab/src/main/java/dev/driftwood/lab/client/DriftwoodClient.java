@@ -207,7 +207,8 @@ public record DriftwoodClient(URI url, String token, Duration timeout, HttpClien
         String unique = UUID.randomUUID().toString();
         try {
             JsonNode parsed = Json.parse(arguments instanceof String json ? json : Json.compact(arguments));
-            String output = parsed.at(parsed.has("output") ? "/output" : "/renditions/0/output").textValue();
+            String output = parsed.at(parsed.has("output") ? "/output" : "/renditions/0/output")
+                    .textValue();
             return output == null ? unique : InvocationIds.routed(unique, output);
         } catch (LabException _) {
             // The cluster will say what is wrong with them.

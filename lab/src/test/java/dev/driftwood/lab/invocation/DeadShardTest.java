@@ -11,7 +11,6 @@ import dev.driftwood.lab.cluster.ClusterFixture;
 import dev.driftwood.lab.cluster.ClusterSpec;
 import dev.driftwood.lab.cluster.LabNode;
 import java.io.IOException;
-import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
@@ -24,9 +23,9 @@ class DeadShardTest {
     @RegisterExtension
     static final ClusterFixture LAB = new ClusterFixture();
 
-
     @Test
-    void workForADeadShardIsRefusedOrFailsWithoutRerunsOrWritesAndCanBeSentAgainWhenTheShardReturns() throws IOException {
+    void workForADeadShardIsRefusedOrFailsWithoutRerunsOrWritesAndCanBeSentAgainWhenTheShardReturns()
+            throws IOException {
         var cluster = TestCluster.on(LAB.start(ClusterSpec.of(5, 0)));
         cluster.deployGuest("two-writes", "two_writes");
         cluster.deployGuest("gated-write", "gated_write");
@@ -80,7 +79,8 @@ class DeadShardTest {
         assertThat(isFolder.json().path("result").asText()).as("%s", isFolder).isEqualTo("true");
 
         for (InvocationReply accepted : List.of(between, unwritten)) {
-            InvocationReply failed = await().atMost(PATIENCE).until(() -> client.find(accepted.id()), InvocationReply::ended);
+            InvocationReply failed =
+                    await().atMost(PATIENCE).until(() -> client.find(accepted.id()), InvocationReply::ended);
             assertThat(failed.errorCode()).as("%s", failed).isEqualTo("timed_out");
             assertThat(failed.errorMessage()).contains("test/dead");
             assertThat(failed.json().path("attempts").asInt()).isOne();

@@ -5,6 +5,8 @@ import dev.driftwood.store.commit.Turn;
 import dev.driftwood.store.wire.Located;
 import java.time.Duration;
 import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.LongPredicate;
@@ -18,6 +20,7 @@ final class TurnQueue {
 
     private final ReentrantLock firstInQueue = new ReentrantLock(true);
     private final LongSupplier lastVersionHere;
+    private final Set<Long> waiting = ConcurrentHashMap.newKeySet();
     private volatile Optional<Grant> current = Optional.empty();
 
     private record Grant(long holder, long version, Deadline leaseEnd) {}
@@ -28,28 +31,38 @@ final class TurnQueue {
 
     /**
      * @param look finds the state of the key from which the turn starts
-     * @return that state, or nothing if the turn did not come in time
+     * @return that state, or nothing if the turn did not come in time, or was ended before it came
      */
     Optional<Located> take(Turn turn, Supplier<Located> look, Deadline wait) throws InterruptedException {
         if (isHeldBy(holder -> holder == turn.holder())) {
             return Optional.of(grant(turn, look.get(), wait));
         }
+        waiting.add(turn.holder());
+        try {
+            return await(turn, look, wait);
+        } finally {
+            waiting.remove(turn.holder());
+        }
+    }
+
+    private Optional<Located> await(Turn turn, Supplier<Located> look, Deadline wait) throws InterruptedException {
         if (!firstInQueue.tryLock(wait.remainingNanos(), TimeUnit.NANOSECONDS)) {
             return Optional.empty();
         }
         try {
-            while (isHeldBy(_ -> true)) {
+            while (waiting.contains(turn.holder()) && isHeldBy(_ -> true)) {
                 if (!wait.pause(LOOK_INTERVAL)) {
                     return Optional.empty();
                 }
             }
-            return Optional.of(grant(turn, look.get(), wait));
+            return waiting.contains(turn.holder()) ? Optional.of(grant(turn, look.get(), wait)) : Optional.empty();
         } finally {
             firstInQueue.unlock();
         }
     }
 
     synchronized void end(long holder) {
+        waiting.remove(holder);
         current = current.filter(grant -> grant.holder() != holder);
     }
 

@@ -40,6 +40,10 @@ public final class TurnService {
     /** Beyond its wait in the queue, a leader gets this long to clear the key's rows. */
     private static final Duration LOOK_PATIENCE = Duration.ofSeconds(2);
 
+    /** The pauses between so many calls add up to a few seconds. */
+    private static final int MAX_CALLS = 8;
+
+    private static final Duration FIRST_PAUSE = Duration.ofMillis(100);
     private static final Duration IDLE_QUEUE_MEMORY = Duration.ofSeconds(30);
     private static final int MAX_QUEUES = 2048;
 
@@ -75,17 +79,28 @@ public final class TurnService {
         transport.serve(END, (turn, caller) -> endHere(turn, caller.deadline()));
     }
 
-    /** Returns nothing if no leader gave the turn in time. */
+    /**
+     * Returns nothing if no leader answered. It outlasts a change of leader, or all who were waiting would go ahead at once, and all
+     * but one of them in vain.
+     */
     public Optional<KeyState> take(ObjectName name, Turn turn, Deadline deadline) {
-        TurnRequest request = TurnRequest.newBuilder()
+        Deadline wait = deadline.atMost(turn.maxWait());
+        TurnRequest.Builder request = TurnRequest.newBuilder()
                 .setName(name.toString())
                 .setHolder(turn.holder())
                 .setLeaseMillis(turn.lease().toMillis())
-                .setMaxWaitMillis(turn.maxWait().toMillis())
-                .setBarsOthers(turn.barsOthers())
-                .build();
-        return callLeader(name, TAKE, request, deadline.atMost(turn.maxWait().plus(LOOK_PATIENCE)))
-                .map(key -> KeyState.of(name, key));
+                .setBarsOthers(turn.barsOthers());
+        for (int calls = 1; ; calls++) {
+            request.setMaxWaitMillis(wait.remaining().toMillis());
+            Optional<Located> key = callLeader(
+                    name,
+                    TAKE,
+                    request.build(),
+                    deadline.atMost(wait.remaining().plus(LOOK_PATIENCE)));
+            if (key.isPresent() || calls == MAX_CALLS || !wait.pause(FIRST_PAUSE.multipliedBy(calls))) {
+                return key.map(located -> KeyState.of(name, located));
+            }
+        }
     }
 
     public void end(ObjectName name, long holder) {
@@ -127,13 +142,16 @@ public final class TurnService {
         try {
             return queues.get(name)
                     .take(turn, () -> lookAsWriter(name, turn, deadline), deadline.atMost(turn.maxWait()))
-                    .orElseThrow(() -> new CallFailed.Refused("the key's turn did not come in time"));
+                    .orElseGet(() -> rows.look(name, deadline));
         } catch (StoreException failure) {
             throw new CallFailed.Refused("the key could not be looked up: " + failure.getMessage());
         }
     }
 
     private Located lookAsWriter(ObjectName name, Turn turn, Deadline deadline) {
+        if (!shards.isLedHere(shards.of(name.hash()))) {
+            throw new StoreException.Unavailable("its queue has moved to another leader", null);
+        }
         if (turn.barsOthers()) {
             propose(name, Command.newBuilder().setReserve(reservation(name, turn.holder())), deadline);
         }

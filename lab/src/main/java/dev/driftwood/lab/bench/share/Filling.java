@@ -4,8 +4,8 @@ import com.google.protobuf.MessageLite;
 import dev.driftwood.invocation.home.HomeMachine;
 import dev.driftwood.invocation.wire.Allowance;
 import dev.driftwood.invocation.wire.Code;
-import dev.driftwood.invocation.wire.Ending;
 import dev.driftwood.invocation.wire.CommitRound;
+import dev.driftwood.invocation.wire.Ending;
 import dev.driftwood.invocation.wire.Request;
 import dev.driftwood.invocation.wire.TracedHop;
 import dev.driftwood.lab.LabException;
@@ -108,8 +108,10 @@ final class Filling implements AutoCloseable {
         for (Shard shard : map.shards()) {
             feeds.put(
                     shard.id(),
-                    new Feed(shard.id(), new ReplicaDatabase(
-                            shard.id(), groups.resolve(shard.id().value() + "/state"), memory)));
+                    new Feed(
+                            shard.id(),
+                            new ReplicaDatabase(
+                                    shard.id(), groups.resolve(shard.id().value() + "/state"), memory)));
         }
     }
 
@@ -199,7 +201,6 @@ final class Filling implements AutoCloseable {
         String output = "thumbnails/" + hex(random, 16) + ".jpg";
         var accept = dev.driftwood.invocation.wire.Command.newBuilder();
         accept.getAcceptBuilder()
-                
                 .setRequest(Request.newBuilder()
                         .setId(holdings.id(number))
                         .setArguments(source + output)
@@ -213,7 +214,6 @@ final class Filling implements AutoCloseable {
                                 .setLimits(Allowance.newBuilder()
                                         .setMemoryBytes(256 << 20)
                                         .setCpuMillis(10_000))));
-        
 
         var ending = Ending.newBuilder().setResult(holdings.result(number)).setCpuMicros(random.nextInt(200_000));
         Map.of("open", source, "read", source, "write", output)
@@ -224,7 +224,10 @@ final class Filling implements AutoCloseable {
                         .setPlacement("ship")
                         .setContinuationBytes(random.nextInt(300_000))
                         .setAtMicros(random.nextInt(300_000))));
-        accept.getAcceptBuilder().getFirstBuilder().getPlanBuilder().getRoundBuilder()
+        accept.getAcceptBuilder()
+                .getFirstBuilder()
+                .getPlanBuilder()
+                .getRoundBuilder()
                 .setPhase(CommitRound.Phase.DIRECT)
                 .setEnding(ending)
                 .addKeysBuilder()
