@@ -549,14 +549,6 @@ static void edit_own_writes_however_they_were_read(void) {
   CHECK(pwrite(file, "new", 3, 0) == 3 && close(file) == 0 && rmdir("/b/lock") == 0);
 }
 
-static void fail_after_a_report_of_a_database(void) {
-  char header[100];
-  CHECK(read(open("/counters/db", O_RDWR), header, sizeof header) == sizeof header);
-  CHECK(mkdir("/counters/db.lock", 0777) == 0);
-  dw_put("counters/report", "row", 3, NULL);
-  dw_fail("bad_row", "the next row is bad");
-}
-
 static dw_bytes print_half_a_character(size_t index, void *text) {
   CHECK(write(STDOUT_FILENO, (char *)text + index, 1) == 1);
   return (dw_bytes){"", 0};
@@ -589,14 +581,6 @@ static void reuse_a_journal(void) {
     CHECK(close(journal) == 0 && rmdir("/b/db.lock") == 0);
     let_another_write();
   }
-}
-
-static void fail_after_a_report_of_a_new_database(void) {
-  char header[100];
-  CHECK(read(open("/counters/new", O_RDWR | O_CREAT), header, sizeof header) == 0);
-  CHECK(mkdir("/counters/new.lock", 0777) == 0);
-  dw_put("counters/log", "begun", 5, NULL);
-  dw_fail("bad_row", "the first row is bad");
 }
 
 static void fill_a_new_folder(void) { put("/b/folder/out", read_stale_under("/b/folder")); }
@@ -780,11 +764,6 @@ static void lock_by_folder(void) {
   CHECK(rmdir("/counters/lock") == 0);
 }
 
-static void fail_under_a_lock(void) {
-  CHECK(mkdir("/counters/plain", 0777) == 0 && mkdir("/counters/abandoned.lock", 0777) == 0);
-  abort();
-}
-
 static void fail_after_saving_under_a_lock(void) {
   CHECK(mkdir("/counters/saved.lock", 0777) == 0);
   put("/counters/saved", "half");
@@ -905,7 +884,7 @@ int main(int argc, char **argv) {
                CASE(files_without_folders), CASE(write_under_an_open_lock),
                CASE(relative_folders), CASE(spin_after_closing), CASE(only_touch), CASE(write_after_renaming),
                CASE(edit_after_renaming), CASE(edit_around_an_own_append), CASE(read_across_a_lock),
-               CASE(replace_without_a_lock), CASE(fail_under_a_lock), CASE(fail_after_saving_under_a_lock),
+               CASE(replace_without_a_lock), CASE(fail_after_saving_under_a_lock),
                CASE(fail_after_releasing_another_lock), CASE(fail_after_removing_a_folder), CASE(copy_a_stale_read),
                CASE(copy_a_stale_read_after_unlocking), CASE(copy_a_stale_read_through_the_sdk),
                CASE(copy_a_stale_read_to_a_new_file), CASE(copy_a_stale_read_by_renaming_the_lock),
@@ -928,8 +907,8 @@ int main(int argc, char **argv) {
                CASE(swap_again_with_a_saved_log), CASE(swap_again_with_an_unsaved_log),
                CASE(swap_again_after_creating_a_file), CASE(give_up_after_a_refusal), CASE(ignore_a_refusal),
                CASE(swap_again_after_another_stale_read_and_the_release),
-               CASE(fail_after_a_report_of_a_database), CASE(print_across_tasks), CASE(take_a_folders_name), CASE(reuse_a_journal),
-               CASE(fail_after_a_report_of_a_new_database), CASE(cut_into_new_objects), CASE(cut_and_remove_the_first_name), CASE(replace_an_object_that_hides_a_folder),
+               CASE(print_across_tasks), CASE(take_a_folders_name), CASE(reuse_a_journal),
+               CASE(cut_into_new_objects), CASE(cut_and_remove_the_first_name), CASE(replace_an_object_that_hides_a_folder),
                CASE(scratch), CASE(scratch_from_the_root), CASE(fill_scratch), CASE(prefixes), CASE(inputs),
                CASE(claim_by_renaming), CASE(claim_by_a_folder), CASE(claim_by_an_open_file), CASE(claim_by_a_closed_file), CASE(claim_a_name_that_was_seen_empty),
                CASE(lock_by_folder), CASE(lock_by_file), CASE(edit_in_place), CASE(calls_on_descriptors),

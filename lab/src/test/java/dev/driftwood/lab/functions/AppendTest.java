@@ -21,8 +21,8 @@ class AppendTest {
         var again = bench.run("append", "'key': 'b/log', 'line': 'caf\\u00e9', 'live_state_kib': 64");
 
         assertThat(bench.read("log")).asString(StandardCharsets.UTF_8).isEqualTo("café\ncafé\n");
-        assertThat(again.result().path("size").asInt()).isEqualTo(12);
-        assertThat(again.effects()).singleElement().isInstanceOf(Effect.Append.class);
+        assertThat(again.result().path("appended").asInt()).isEqualTo(6);
+        assertThat(again.effects()).singleElement().isInstanceOfSatisfying(Effect.Append.class, append -> assertThat(append.isBlind()).isTrue());
     }
 
     @Test

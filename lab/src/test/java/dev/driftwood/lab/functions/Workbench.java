@@ -95,8 +95,8 @@ final class Workbench {
         var result = LocalRunner.moving(LOADED.computeIfAbsent(moduleOf(function), Workbench::load), objects)
                 .run(new Inputs(json(arguments), 0, Instant.EPOCH), limits);
         assertThat(result.usage().looks()).doesNotContain(InputQuery.ENTROPY);
-        for (Effect effect : result.effects()) {
-            switch (effect) {
+        for (Effect effect : result.outcome() instanceof Outcome.Succeeded ? result.effects() : List.<Effect>of()) {
+switch (effect) {
                 case Effect.Write write -> save(objects, write.key());
                 case Effect.Append append -> save(objects, append.key());
                 default -> {}

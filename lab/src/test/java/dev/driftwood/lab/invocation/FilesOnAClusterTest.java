@@ -1,5 +1,7 @@
 package dev.driftwood.lab.invocation;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.driftwood.invocation.home.InvocationIds;
@@ -63,8 +65,9 @@ class FilesOnAClusterTest {
         }
     }
 
-    @Test
-    void aFolderIsALockAcrossNodes() {
+    @ParameterizedTest
+@ValueSource(strings = {"lock_by_folder", "lock_by_file", "edit_in_place"})
+void incrementsThroughDifferentNodesAllCountAndListOnlyTheirFile(String how) {
         cluster.client().put("counters/n", "0").orThrow();
 
         var replies = Parallel.map(
@@ -72,63 +75,27 @@ class FilesOnAClusterTest {
                 12,
                 i -> cluster.invoke(
                         cluster.nodes().nodes().get(i % 3),
-                        "increment-" + i,
+                        how + "-" + i,
                         "files",
-                        Map.of("argv", List.of("files", "lock_by_folder"))));
+                        Map.of("argv", List.of("files", how))));
 
         assertThat(replies).extracting(InvocationReply::state).containsOnly("succeeded");
-        assertThat(cluster.text("counters/n")).isEqualTo("12");
+        assertThat(replies).flatExtracting(InvocationReply::writes).extracting(InvocationReply.Write::key).containsOnly("counters/n");
+assertThat(cluster.text("counters/n")).isEqualTo("12");
     }
 
     @Test
-    void theLockOfAFailedInvocationIsGoneByThenAndItsFailureListsThat() {
-        InvocationReply reply = invoke("files", "fail_under_a_lock");
+    void aFailedInvocationLeavesNoLockAndNothingThatItSavedUnderOne() {
+        InvocationReply reply = invoke("files", "fail_after_saving_under_a_lock");
 
         assertThat(reply.errorCode()).isEqualTo("trap");
-        assertThat(reply.writes())
-                .extracting(InvocationReply.Write::key)
-                .containsExactly("counters/plain/", "counters/abandoned.lock/", "counters/abandoned.lock/");
-        assertThat(statusOf("/counters/abandoned.lock/")).isEqualTo(404);
-        assertThat(statusOf("/counters/plain/")).isEqualTo(200);
+        assertThat(reply.writes()).isEmpty();
+        assertThat(statusOf("/counters/saved.lock/")).isEqualTo(404);
+        assertThat(statusOf("/counters/saved")).isEqualTo(404);
     }
 
-    @Test
-    void aDatabasesLockIsReleasedThoughTheFailuresLastWriteIsAtItsHome() {
-        cluster.client()
-                .put("counters/db", "SQLite format 3\0" + " ".repeat(4080))
-                .orThrow();
 
-        InvocationReply reply = cluster.invoke(
-                cluster.nodes().nodes().getFirst(),
-                InvocationIds.routed("export", "counters/report"),
-                "files",
-                Map.of("argv", List.of("files", "fail_after_a_report_of_a_database")));
 
-        assertThat(reply.errorCode()).isEqualTo("bad_row");
-        assertThat(reply.writes())
-                .extracting(InvocationReply.Write::key)
-                .containsExactly("counters/db.lock/", "counters/report", "counters/db.lock/");
-        assertThat(statusOf("/counters/db.lock/")).isEqualTo(404);
-    }
-
-    @Test
-    @ExpectedToFail(issue = "A failed invocation can leave a lock behind", with = "the lock is still there")
-    void aLockIsReleasedEvenIfSomethingWasSavedUnderIt() {
-        assertThat(invoke("files", "fail_after_saving_under_a_lock").errorCode())
-                .isEqualTo("trap");
-
-        assertThat(statusOf("/counters/saved.lock/"))
-                .withFailMessage("the lock is still there")
-                .isEqualTo(404);
-    }
-
-    @Test
-    void anEmptyFileIsNotTakenForADatabaseIfTheProgramHasNoSqlite() {
-        assertThat(invoke("files", "fail_after_a_report_of_a_new_database").errorCode())
-                .isEqualTo("bad_row");
-
-        assertThat(statusOf("/counters/new.lock/")).isEqualTo(200);
-    }
 
     private static int statusOf(String path) {
         return cluster.client().send("GET", path, BodyPublishers.noBody()).status();

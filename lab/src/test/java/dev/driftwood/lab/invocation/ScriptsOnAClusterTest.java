@@ -88,9 +88,9 @@ class ScriptsOnAClusterTest {
                 .isEqualTo("{\"a\":1}\n");
     }
 
-    /** A replay that drew another number would write another line, and home would refuse it or the log would have both. */
+    /** Each run draws another number, so the log shows it if any line is of a run that did not count. */
     @Test
-    void scriptsThatLoseTheirNodeAreReplayedFromTheSameImageAndWriteOnce() {
+    void scriptsThatLoseTheirNodeAreRunAgainFromTheSameImageAndWriteOnce() {
         deploy("lines", """
                 const line = `${driftwood.args.id} ${Math.random()} ${Date.now()}`;
                 for (const part of ["begun", "ended"]) driftwood.append("test/log", `${part} ${line}\\n`);

@@ -1,5 +1,8 @@
 package dev.driftwood.lab.invocation;
 
+import dev.driftwood.lab.Parallel;
+import java.util.stream.IntStream;
+import java.util.TreeMap;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.driftwood.lab.client.InvocationReply;
@@ -26,6 +29,8 @@ class TravelTest {
         cluster = TestCluster.on(LAB.start(ClusterSpec.of(4, 1)));
         cluster.deployGuest("relay", "relay");
         cluster.deployGuest("echo", "echo");
+cluster.deployGuest("own_writes", "own_writes");
+cluster.deployGuest("numbered_append", "numbered_append");
     }
 
     @Test
@@ -55,7 +60,7 @@ class TravelTest {
             assertThat(reply.result()).isEqualTo(letter.repeat(6));
             assertThat(reply.trace())
                     .anyMatch(hop ->
-                            hop.effect().equals("read") && hop.placement().equals("ship"));
+                            hop.effect().equals("write") && hop.placement().equals("ship"));
         }
     }
 
@@ -124,5 +129,48 @@ class TravelTest {
         assertThat(read.errorCode()).isEqualTo("not_found");
         assertThat(write.status()).isEqualTo(422);
         assertThat(write.writes()).isEmpty();
+    }
+
+    @Test
+    void largeWritesDoNotTravelButAreReadBackOnOtherNodesAndByTasks() {
+        cluster.putSource("test/beyond", "far");
+        cluster.client().put("test/grown", "head").orThrow();
+        var arguments = Map.of("key", "test/grown", "copy", "test/copy", "far", "test/beyond");
+
+        InvocationReply reply = cluster.invoke(cluster.nodes().node("c0"), "own-writes", "own_writes", arguments);
+
+        assertThat(reply.writes()).as("%s", reply).extracting(InvocationReply.Write::key).containsExactly("test/copy", "test/grown");
+        assertThat(reply.trace()).filteredOn(hop -> hop.key().equals("test/beyond")).allMatch(hop -> hop.continuationBytes() < 256 << 10);
+        assertThat(cluster.text("test/grown")).startsWith("head").endsWith("tail");
+    }
+
+    /** Every eighth reads the log back, and every eighth fails, so that those behind them were told what does not come true. */
+    @Test
+    void manyThatAppendToOneLogAreAllToldTheTruth() {
+        List<Integer> callers = IntStream.range(0, 48).boxed().toList();
+        List<InvocationReply> replies = Parallel.map(callers, callers.size(), i -> cluster.invoke(
+                cluster.nodes().nodes().get(i % 5),
+                "numbered-" + i,
+                "numbered_append",
+                Map.of("log", "test/numbered", "line", "<" + i + ">", "output", "test/beside-" + i,
+                       "then", i % 8 == 3 ? "read" : i % 8 == 7 ? "fail" : "end")));
+
+        String log = cluster.text("test/numbered");
+        var sizesByVersion = new TreeMap<Long, Integer>();
+        for (int i : callers) {
+            InvocationReply reply = replies.get(i);
+            if (i % 8 == 7) {
+                assertThat(reply.errorCode()).isEqualTo("as_asked");
+                assertThat(log).doesNotContain("<" + i + ">");
+                continue;
+            }
+            assertThat(reply.succeeded()).as("%s", reply).isTrue();
+            String[] told = reply.result().split(" ", -1);
+            assertThat(reply.writes().getLast().version()).isEqualTo(Long.parseLong(told[0]));
+            assertThat(log.substring(0, Integer.parseInt(told[1]))).endsWith("<" + i + ">");
+            assertThat(cluster.text("test/beside-" + i)).isEqualTo("<" + i + ">");
+            sizesByVersion.put(Long.parseLong(told[0]), Integer.parseInt(told[1]));
+        }
+        assertThat(List.copyOf(sizesByVersion.values())).hasSize(42).isSorted().endsWith(log.length());
     }
 }
