@@ -1,4 +1,4 @@
-// Overwrites large objects and reads each back, which takes it to their holders.
+// Overwrites large objects and reads each back once another object has taken it to that one's holder.
 
 #include <driftwood.h>
 
@@ -14,6 +14,7 @@ int main(void) {
     dw_write(key, bytes, BYTES);
     free(bytes);
 
+    dw_read(dw_open(dw_arg_string("far")), 0, &seen, 1);
     dw_object object = dw_open(key);
     dw_read(object, 0, &seen, 1);
     dw_close(object);

@@ -183,7 +183,8 @@ public final class Overlay {
                 Optional.of(draft.content()).filter(_ -> isWritten),
                 sightings
                         .latest(draft.key())
-                        .filter(_ -> !cameAndWent(draft)).map(draft::version)
+                        .filter(_ -> !cameAndWent(draft))
+                        .map(draft::version)
                         .orElse(0L));
     }
 

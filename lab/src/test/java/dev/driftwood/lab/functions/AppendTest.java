@@ -22,7 +22,11 @@ class AppendTest {
 
         assertThat(bench.read("log")).asString(StandardCharsets.UTF_8).isEqualTo("café\ncafé\n");
         assertThat(again.result().path("appended").asInt()).isEqualTo(6);
-        assertThat(again.effects()).singleElement().isInstanceOfSatisfying(Effect.Append.class, append -> assertThat(append.isBlind()).isTrue());
+        assertThat(again.effects())
+                .singleElement()
+                .isInstanceOfSatisfying(
+                        Effect.Append.class,
+                        append -> assertThat(append.isBlind()).isTrue());
     }
 
     @Test

@@ -96,7 +96,7 @@ final class Workbench {
                 .run(new Inputs(json(arguments), 0, Instant.EPOCH), limits);
         assertThat(result.usage().looks()).doesNotContain(InputQuery.ENTROPY);
         for (Effect effect : result.outcome() instanceof Outcome.Succeeded ? result.effects() : List.<Effect>of()) {
-switch (effect) {
+            switch (effect) {
                 case Effect.Write write -> save(objects, write.key());
                 case Effect.Append append -> save(objects, append.key());
                 default -> {}

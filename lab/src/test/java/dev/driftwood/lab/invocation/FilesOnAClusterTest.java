@@ -1,17 +1,13 @@
 package dev.driftwood.lab.invocation;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.driftwood.invocation.home.InvocationIds;
 import dev.driftwood.lab.Checkout;
 import dev.driftwood.lab.Parallel;
 import dev.driftwood.lab.client.InvocationReply;
 import dev.driftwood.lab.client.Retrying;
 import dev.driftwood.lab.cluster.ClusterFixture;
 import dev.driftwood.lab.cluster.ClusterSpec;
-import dev.driftwood.testing.ExpectedToFail;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.time.Instant;
 import java.util.List;
@@ -21,6 +17,8 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What an ordinary program's files need of a real store: folders within grants, times, and locks. */
 class FilesOnAClusterTest {
@@ -66,8 +64,8 @@ class FilesOnAClusterTest {
     }
 
     @ParameterizedTest
-@ValueSource(strings = {"lock_by_folder", "lock_by_file", "edit_in_place"})
-void incrementsThroughDifferentNodesAllCountAndListOnlyTheirFile(String how) {
+    @ValueSource(strings = {"lock_by_folder", "lock_by_file", "edit_in_place"})
+    void incrementsThroughDifferentNodesAllCountAndListOnlyTheirFile(String how) {
         cluster.client().put("counters/n", "0").orThrow();
 
         var replies = Parallel.map(
@@ -80,8 +78,11 @@ void incrementsThroughDifferentNodesAllCountAndListOnlyTheirFile(String how) {
                         Map.of("argv", List.of("files", how))));
 
         assertThat(replies).extracting(InvocationReply::state).containsOnly("succeeded");
-        assertThat(replies).flatExtracting(InvocationReply::writes).extracting(InvocationReply.Write::key).containsOnly("counters/n");
-assertThat(cluster.text("counters/n")).isEqualTo("12");
+        assertThat(replies)
+                .flatExtracting(InvocationReply::writes)
+                .extracting(InvocationReply.Write::key)
+                .containsOnly("counters/n");
+        assertThat(cluster.text("counters/n")).isEqualTo("12");
     }
 
     @Test
@@ -93,9 +94,6 @@ assertThat(cluster.text("counters/n")).isEqualTo("12");
         assertThat(statusOf("/counters/saved.lock/")).isEqualTo(404);
         assertThat(statusOf("/counters/saved")).isEqualTo(404);
     }
-
-
-
 
     private static int statusOf(String path) {
         return cluster.client().send("GET", path, BodyPublishers.noBody()).status();

@@ -1,10 +1,8 @@
 package dev.driftwood.lab.invocation;
 
-import dev.driftwood.lab.Parallel;
-import java.util.stream.IntStream;
-import java.util.TreeMap;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.driftwood.lab.Parallel;
 import dev.driftwood.lab.client.InvocationReply;
 import dev.driftwood.lab.client.InvocationReply.Hop;
 import dev.driftwood.lab.cluster.ClusterFixture;
@@ -13,6 +11,8 @@ import dev.driftwood.lab.cluster.LabNode;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -29,8 +29,8 @@ class TravelTest {
         cluster = TestCluster.on(LAB.start(ClusterSpec.of(4, 1)));
         cluster.deployGuest("relay", "relay");
         cluster.deployGuest("echo", "echo");
-cluster.deployGuest("own_writes", "own_writes");
-cluster.deployGuest("numbered_append", "numbered_append");
+        cluster.deployGuest("own_writes", "own_writes");
+        cluster.deployGuest("numbered_append", "numbered_append");
     }
 
     @Test
@@ -52,15 +52,16 @@ cluster.deployGuest("numbered_append", "numbered_append");
 
     @Test
     void aFunctionReadsItsOwnWriteAfterMoving() {
+        cluster.putSource("test/elsewhere", "far");
         for (String letter : List.of("a", "b", "c")) {
-            var arguments = Map.of("prefix", "test/echo", "letter", letter);
+            var arguments = Map.of("prefix", "test/echo", "letter", letter, "far", "test/elsewhere");
 
             InvocationReply reply = cluster.invoke(cluster.nodes().node("c0"), "echo-" + letter, "echo", arguments);
 
             assertThat(reply.result()).isEqualTo(letter.repeat(6));
             assertThat(reply.trace())
                     .anyMatch(hop ->
-                            hop.effect().equals("write") && hop.placement().equals("ship"));
+                            hop.effect().equals("read") && hop.placement().equals("ship"));
         }
     }
 
@@ -139,8 +140,13 @@ cluster.deployGuest("numbered_append", "numbered_append");
 
         InvocationReply reply = cluster.invoke(cluster.nodes().node("c0"), "own-writes", "own_writes", arguments);
 
-        assertThat(reply.writes()).as("%s", reply).extracting(InvocationReply.Write::key).containsExactly("test/copy", "test/grown");
-        assertThat(reply.trace()).filteredOn(hop -> hop.key().equals("test/beyond")).allMatch(hop -> hop.continuationBytes() < 256 << 10);
+        assertThat(reply.writes())
+                .as("%s", reply)
+                .extracting(InvocationReply.Write::key)
+                .containsExactly("test/copy", "test/grown");
+        assertThat(reply.trace())
+                .filteredOn(hop -> hop.key().equals("test/beyond"))
+                .allMatch(hop -> hop.continuationBytes() < 256 << 10);
         assertThat(cluster.text("test/grown")).startsWith("head").endsWith("tail");
     }
 
@@ -148,12 +154,22 @@ cluster.deployGuest("numbered_append", "numbered_append");
     @Test
     void manyThatAppendToOneLogAreAllToldTheTruth() {
         List<Integer> callers = IntStream.range(0, 48).boxed().toList();
-        List<InvocationReply> replies = Parallel.map(callers, callers.size(), i -> cluster.invoke(
-                cluster.nodes().nodes().get(i % 5),
-                "numbered-" + i,
-                "numbered_append",
-                Map.of("log", "test/numbered", "line", "<" + i + ">", "output", "test/beside-" + i,
-                       "then", i % 8 == 3 ? "read" : i % 8 == 7 ? "fail" : "end")));
+        List<InvocationReply> replies = Parallel.map(
+                callers,
+                callers.size(),
+                i -> cluster.invoke(
+                        cluster.nodes().nodes().get(i % 5),
+                        "numbered-" + i,
+                        "numbered_append",
+                        Map.of(
+                                "log",
+                                "test/numbered",
+                                "line",
+                                "<" + i + ">",
+                                "output",
+                                "test/beside-" + i,
+                                "then",
+                                i % 8 == 3 ? "read" : i % 8 == 7 ? "fail" : "end")));
 
         String log = cluster.text("test/numbered");
         var sizesByVersion = new TreeMap<Long, Integer>();
