@@ -142,6 +142,7 @@ public final class Attempt implements Participant {
         overlay = new Overlay(OverlayState.getDefaultInstance(), whole.getTimeMillis());
         payForOverlay();
         journey.restart();
+        capture = CaptureProgress.getDefaultInstance();
         reused = false;
         hasListed = false;
     }

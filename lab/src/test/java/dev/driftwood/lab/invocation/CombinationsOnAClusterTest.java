@@ -31,7 +31,7 @@ import org.junit.jupiter.api.extension.RegisterExtension;
 
 /**
  * Many callers run a function that checks itself, on nodes that have too little memory for all of them. It is shipped at each
- * read, it forks, and callers share its first half. Slow calls are hedged, and a dead shard brings dry runs.
+ * read, it forks, and callers share its first half. Slow calls are hedged, and a shard is dead.
  */
 class CombinationsOnAClusterTest {
     @RegisterExtension
@@ -117,9 +117,9 @@ class CombinationsOnAClusterTest {
         assertThat(reply.state()).as("seed %d: %s", seed, reply).isEqualTo("succeeded");
         String saved =
                 Retrying.untilOk(PATIENCE, () -> gateway.client().get(log)).text();
-        assertThat(reply.result())
-                .as("seed %d", seed)
-                .isEqualTo(saved + reply.writes().size())
+        // Both of its keys are new, and each write raises a version by one.
+assertThat(reply.result()).as("seed %d", seed)
+                .isEqualTo(saved + reply.writes().stream().mapToLong(InvocationReply.Write::version).sum())
                 .isEqualTo(resultsByInputs.computeIfAbsent(check.arguments(seed, late, "", ""), _ -> reply.result()));
         note("move", reply.trace().stream().anyMatch(hop -> hop.placement().equals("ship")));
         note("fork", reply.trace().stream().anyMatch(hop -> hop.task() > 0));
