@@ -140,10 +140,11 @@ public final class ReplicatedStore implements ObjectStore, AutoCloseable {
         commits = new Committer(port, encoder, homes);
         turns = new TurnService(transport, groups, shards, port, rows, MonotonicClock.SYSTEM);
         turns.serve();
-        staleRows = new PeriodicTask(
-                "store-rows",
-                StaleRowResolver.INTERVAL,
-                new StaleRowResolver(shards, port, rows, MonotonicClock.SYSTEM));
+        var resolver = new StaleRowResolver(shards, port, rows, MonotonicClock.SYSTEM);
+        staleRows = new PeriodicTask("store-rows", StaleRowResolver.INTERVAL, resolver);
+        Gauge.builder("driftwood.store.blocked.keys", resolver::blockedKeys)
+                .description("Keys of the shards that this node leads, whose commit's home does not answer")
+                .register(meters);
         new FileService(shelf, deletionFence, upkeep, remote, new Budget("served ranges", 2 * sixteenth), meters)
                 .serveOn(transport);
         transport.mentionDiskLoad(shelf::diskLoad);

@@ -198,13 +198,16 @@ class StagedContentTest extends StoreScenario {
     }
 
     @Test
-    void theLeaderResolvesRowsThatNobodyMeets() {
+    void theLeaderResolvesRowsThatNobodyMeetsOnceTheirHomesAnswer() {
         rig.homes.commit(stage(prepare(LARGE)));
         var other = new Change(OTHER, Optional.empty(), new Edit.Put(List.of(LARGE), Metadata.NONE), 0);
         rig.homes.end(stage(outsider.store().commits().prepare(ChangeSet.of(List.of(other)), deadline())));
+        rig.homes.isDown = true;
         a.groups().lead();
-
         a.store().start();
+        eventually().until(() -> a.meters().get("driftwood.store.blocked.keys").gauge().value() == 2);
+
+        rig.homes.isDown = false;
 
         eventually().until(() -> rig.log.view(ShardView::stagedKeys).isEmpty());
         rig.homes.isDown = true;

@@ -36,8 +36,11 @@ public final class StaleRowResolver implements PeriodicTask.Round {
     private final RowResolver rows;
     private final MonotonicClock clock;
     private final Map<ShardId, Long> serialsAtLastLook = new HashMap<>();
+    private volatile int blockedKeys;
 
     private record Sight(long lastSerial, List<KeyRows> keys) {}
+
+    private record Step(int keys, Consumer<Deadline> resolve) {}
 
     public StaleRowResolver(ShardClient shards, ShardPort port, RowResolver rows, MonotonicClock clock) {
         this.shards = shards;
@@ -50,7 +53,7 @@ public final class StaleRowResolver implements PeriodicTask.Round {
     public void run() {
         List<ShardId> led = shards.here().stream().filter(shards::isLedHere).toList();
         serialsAtLastLook.keySet().retainAll(led);
-        List<Consumer<Deadline>> steps = new ArrayList<>();
+        List<Step> steps = new ArrayList<>();
         for (ShardId shard : led) {
             shards.readHere(shard, (view, _) -> new Sight(view.state().getLastSerial(), view.stagedKeys()))
                     .ifPresent(sight -> {
@@ -58,18 +61,25 @@ public final class StaleRowResolver implements PeriodicTask.Round {
                         serialsAtLastLook.put(shard, sight.lastSerial());
                     });
         }
-        var _ = port.inParallel(steps, this::attempt);
+        blockedKeys = port.inParallel(steps, this::keysLeftBy).stream()
+                .mapToInt(Integer::intValue)
+                .sum();
     }
 
-    private List<Consumer<Deadline>> stepsFor(List<KeyRows> keys, long lastOldSerial) {
-        List<Consumer<Deadline>> steps = new ArrayList<>();
+    /** The keys whose rows the last look could not resolve. A key counts once for each round. */
+    public int blockedKeys() {
+        return blockedKeys;
+    }
+
+    private List<Step> stepsFor(List<KeyRows> keys, long lastOldSerial) {
+        List<Step> steps = new ArrayList<>();
         RowRules.byRound(keys.stream()
                         .map(key -> RowRules.only(key, row -> row.getSerial() <= lastOldSerial))
                         .toList())
-                .forEach(round -> steps.add(deadline -> rows.resolve(round, deadline)));
+                .forEach(round -> steps.add(new Step(round.getNamesCount(), deadline -> rows.resolve(round, deadline))));
         keys.stream()
                 .filter(key -> key.getReservedFor() != 0 && key.getReservedAtSerial() <= lastOldSerial)
-                .forEach(key -> steps.add(deadline -> unreserve(key, deadline)));
+                .forEach(key -> steps.add(new Step(1, deadline -> unreserve(key, deadline))));
         return steps;
     }
 
@@ -80,13 +90,13 @@ public final class StaleRowResolver implements PeriodicTask.Round {
     }
 
     /** One home that is down must not keep the rounds of the others from being resolved. */
-    private boolean attempt(Consumer<Deadline> step) {
+    private int keysLeftBy(Step step) {
         try {
-            step.accept(Deadline.after(clock, INTERVAL));
-            return true;
+            step.resolve().accept(Deadline.after(clock, INTERVAL));
+            return 0;
         } catch (StoreException failure) {
             log.debug("A staged row is left to the next look: {}", failure.getMessage());
-            return false;
+            return step.keys();
         }
     }
 }
