@@ -132,7 +132,10 @@ class StagedContentTest extends StoreScenario {
 
         a.store().commits().drop(aborted, List.of(NAME), deadline());
 
+        rig.ageEverything();
         assertThat(namedFiles()).hasSize(1);
+        assertThat(rig.log.<List<Ticket>>view(shard -> shard.garbageAmong(namedFiles())))
+                .isEmpty();
         assertThat(a.read(NAME)).isEqualTo(CONTENT);
     }
 
@@ -205,7 +208,9 @@ class StagedContentTest extends StoreScenario {
         rig.homes.isDown = true;
         a.groups().lead();
         a.store().start();
-        eventually().until(() -> a.meters().get("driftwood.store.blocked.keys").gauge().value() == 2);
+        eventually()
+                .until(() ->
+                        a.meters().get("driftwood.store.blocked.keys").gauge().value() == 2);
 
         rig.homes.isDown = false;
 

@@ -76,7 +76,8 @@ public final class StaleRowResolver implements PeriodicTask.Round {
         RowRules.byRound(keys.stream()
                         .map(key -> RowRules.only(key, row -> row.getSerial() <= lastOldSerial))
                         .toList())
-                .forEach(round -> steps.add(new Step(round.getNamesCount(), deadline -> rows.resolve(round, deadline))));
+                .forEach(
+                        round -> steps.add(new Step(round.getNamesCount(), deadline -> rows.resolve(round, deadline))));
         keys.stream()
                 .filter(key -> key.getReservedFor() != 0 && key.getReservedAtSerial() <= lastOldSerial)
                 .forEach(key -> steps.add(new Step(1, deadline -> unreserve(key, deadline))));
