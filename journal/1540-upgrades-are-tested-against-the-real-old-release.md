@@ -27,6 +27,11 @@ The second was chosen. The old nodes get their own settings file, so the lab's w
 As one class, with nothing compiled yet, the two tests took 145 and 81 s on four cores of a host with a load of 80. They are now two classes, which took 85
 and 84 s with the old release's modules cached.
 
+Run together on those four cores, they took 128 and 120 s, and 202 s each while the host's load was 150. A build of the old release from nothing took 56 s.
+
+Two deliberate breakages each failed `KilledClusterUpgradeTest`. In one, only the replica that was behind changed one letter of the content type in V37's entries, and a
+read through it showed that. In the other, V37's boot record was not read, and the two nodes waited for the third.
+
 ## The mechanism
 
 | Option | Verdict |
