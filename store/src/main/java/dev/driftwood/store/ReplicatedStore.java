@@ -128,8 +128,7 @@ public final class ReplicatedStore implements ObjectStore, AutoCloseable {
                         Budget.forClients("uploads", 9 * sixteenth, 6 * sixteenth)),
                 settings.uploadLife(),
                 new BucketWritePermits(catalog),
-                catalog::leased,
-                transport.clock()::earliest);
+                catalog::leased);
         new FileService(shelf, deletionFence, upkeep, remote, new Budget("served ranges", 2 * sixteenth), meters)
                 .serveOn(transport);
         transport.mentionDiskLoad(shelf::diskLoad);

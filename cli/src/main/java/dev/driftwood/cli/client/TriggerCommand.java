@@ -129,9 +129,13 @@ public final class TriggerCommand {
         @Option(names = "--limit", paramLabel = "N", description = "How many to list. Default: ${DEFAULT-VALUE}.")
         int limit = 100;
 
+        @Option(names = "--from", paramLabel = "POSITION", description = "Go on where an earlier listing stopped.")
+        String from = "";
+
         @Override
         public void run() {
-            JsonNode reply = connection.ask("GET", path() + "/failures?limit=" + limit);
+            JsonNode reply = connection.ask(
+                    "GET", path() + "/failures?limit=" + limit + "&from=" + DriftwoodClient.escape(from));
             output.print(reply, () -> printTable(reply));
         }
 
@@ -148,6 +152,10 @@ public final class TriggerCommand {
                         failure.path("error").path("message").asText());
             }
             table.print();
+            if (reply.hasNonNull("next")) {
+                System.err.println(
+                        "There are more. Add --from " + reply.path("next").asText());
+            }
             warnOfUnreachableShards(reply);
         }
     }

@@ -1,5 +1,6 @@
 package dev.driftwood.gateway.api;
 
+import com.google.protobuf.InvalidProtocolBufferException;
 import dev.driftwood.base.Budget;
 import dev.driftwood.base.load.Flow;
 import dev.driftwood.gateway.api.Endpoint.Audience;
@@ -20,11 +21,13 @@ import dev.driftwood.invocation.trigger.TriggerCatalog;
 import dev.driftwood.invocation.trigger.TriggerCatalog.PutResult;
 import dev.driftwood.invocation.trigger.TriggerService;
 import dev.driftwood.store.ObjectStore;
+import dev.driftwood.store.outbox.FailurePage;
 import dev.driftwood.store.outbox.Outboxes;
 import dev.driftwood.store.wire.Backlog;
-import dev.driftwood.store.wire.Event;
+import dev.driftwood.store.wire.FailurePosition;
 import java.io.IOException;
 import java.time.InstantSource;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -64,7 +67,7 @@ public final class TriggerEndpoints {
         // A variable may hold slashes, so the longer paths come first.
         return Stream.of(
                         Endpoint.of("list_trigger_failures", "GET", one + "/failures", surveying(this::failures))
-                                .accepting(AcceptedInputs.NONE.withParameters("limit")),
+                                .accepting(AcceptedInputs.NONE.withParameters("limit", "from")),
                         Endpoint.of(
                                         "retry_trigger_failures",
                                         "POST",
@@ -121,9 +124,9 @@ public final class TriggerEndpoints {
             case PutResult.Saved(Trigger saved) -> Json.response(200, Description.of(saved, Optional.empty(), null));
             case PutResult.NameTaken() ->
                 throw ErrorCode.ACCESS_DENIED.because("A trigger of this name was made with other credentials.");
-            case PutResult.FormerPrefixesNeeded _ ->
-                throw ErrorCode.SERVICE_UNAVAILABLE.because("This trigger has no room for more of its former prefixes,"
-                        + " and some writes may still need them; try again once every shard is in touch.");
+            case PutResult.PrefixStillNeeded(String prefix) ->
+                throw ErrorCode.PREFIX_CHANGED.because("This trigger covers '" + prefix + "', and a prefix can only be"
+                        + " widened, or writes under it could be missed. Make a second trigger, and delete this one.");
             case PutResult.TooMany() ->
                 throw ErrorCode.STORAGE_FULL.because(
                         "A cluster has at most " + TriggerCatalog.MAX_TRIGGERS + " triggers; delete some.");
@@ -170,12 +173,25 @@ public final class TriggerEndpoints {
         if (!limit.matches("[1-9]\\d{0,8}") || Integer.parseInt(limit) > MAX_FAILURES_LISTED) {
             throw ErrorCode.INVALID_ARGUMENT.because("'limit' is a number from 1 to " + MAX_FAILURES_LISTED + ".");
         }
-        Partial<List<Event>> failed =
-                triggers.backlogs().failures(named(call, controlledBy(call.caller())), Integer.parseInt(limit));
-        List<Failure> failures = failed.value().stream()
+        Optional<FailurePosition> from = positionIn(call.request().target().parameter("from"));
+        Partial<FailurePage> page =
+                triggers.backlogs().failures(named(call, controlledBy(call.caller())), Integer.parseInt(limit), from);
+        List<Failure> failures = page.value().events().stream()
                 .map(event -> Failure.of(event, call.caller().invocationPrefix()))
                 .toList();
-        return Json.response(200, new TriggerReplies.Failures(failures, failed.unreachableShards()));
+        Optional<String> next =
+                page.value().next().map(position -> HexFormat.of().formatHex(position.toByteArray()));
+        return Json.response(200, new TriggerReplies.Failures(failures, next.orElse(null), page.unreachableShards()));
+    }
+
+    private static Optional<FailurePosition> positionIn(Optional<String> token) throws RequestFailure {
+        try {
+            return token.filter(text -> !text.isEmpty()).isEmpty()
+                    ? Optional.empty()
+                    : Optional.of(FailurePosition.parseFrom(HexFormat.of().parseHex(token.get())));
+        } catch (IllegalArgumentException | InvalidProtocolBufferException _) {
+            throw ErrorCode.INVALID_ARGUMENT.because("'from' is the 'next' of an earlier reply.");
+        }
     }
 
     private Response changeFailures(

@@ -81,5 +81,6 @@ final class TriggerReplies {
         }
     }
 
-    record Failures(List<Failure> failures, int unreachableShards) {}
+    /** @param next where the next page begins, or null after the last */
+    record Failures(List<Failure> failures, @Nullable String next, int unreachableShards) {}
 }

@@ -57,6 +57,7 @@ public enum ErrorCode {
     SIGNATURE_DOES_NOT_MATCH(403, "SignatureDoesNotMatch"),
     SLOW_DOWN(503, "SlowDown"),
     STORAGE_FULL(507, "InsufficientStorage"),
+    PREFIX_CHANGED(409, "PrefixChanged"),
     TOO_FEW_NODES(409, "TooFewNodes"),
     UNAUTHENTICATED(401, "Unauthenticated"),
     UNKNOWN_KEY(404, "UnknownKey");

@@ -232,7 +232,7 @@ paths:
       - {name: name, in: path, required: true, schema: {type: string}}
     put:
       operationId: put_trigger
-      summary: Make or replace a trigger, and return once it covers every write that begins on any node
+      summary: Make or replace a trigger, and return once it covers every write that begins on any node. A prefix can only be widened
       requestBody:
         required: true
         content:
@@ -286,6 +286,7 @@ paths:
       summary: The versions whose invocation failed, the most recently written first
       parameters:
         - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 1000, default: 100}}
+        - {name: from, in: query, description: The `next` of the page before, schema: {type: string}}
       responses:
         "200":
           description: The failures in the shards that answered
@@ -294,9 +295,10 @@ paths:
               schema:
                 type: object
                 additionalProperties: false
-                required: [failures, unreachable_shards]
+                required: [failures, next, unreachable_shards]
                 properties:
                   failures: {type: array, items: {$ref: "#/components/schemas/TriggerFailure"}}
+                  next: {type: [string, "null"], description: Null after the last page}
                   unreachable_shards: {type: integer}
         default: {$ref: "#/components/responses/Error"}
     delete:
@@ -761,7 +763,7 @@ components:
             running: {type: integer}
             age_seconds: {type: number}
             failed: {type: integer}
-            dropped_failures: {type: integer}
+            dropped_failures: {type: integer, description: Those that format V37 dropped before an upgrade}
             unreachable_shards: {type: integer, description: How many shards these counts leave out}
     TriggerFailure:
       type: object

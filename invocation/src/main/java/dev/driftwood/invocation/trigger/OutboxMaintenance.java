@@ -28,7 +28,7 @@ import org.slf4j.LoggerFactory;
  *
  * <p><b>Why it loses no event.</b> It reads the outbox <em>first</em> and the catalog second, and its commands touch only the
  * events that it read. A trigger that this catalog lacks has been deleted, or was made after those writes began.
- * One that has been replaced since {@linkplain Trigger#covers remembers} its earlier prefixes.
+ * One that has been replaced since still {@linkplain Trigger#covers covers} them.
  */
 final class OutboxMaintenance {
     private static final Logger log = LoggerFactory.getLogger(OutboxMaintenance.class);

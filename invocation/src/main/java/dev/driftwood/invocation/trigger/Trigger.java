@@ -23,7 +23,7 @@ import java.util.regex.Pattern;
  * @param id of its subscription. It stays when the trigger is replaced, and so does the backlog
  * @param arguments JSON in which braces and letters are not escaped, with placeholders in its strings
  * @param accessKey the key that made it, unless the cluster's owner did
- * @param formerPrefixes those that it had before it was replaced
+ * @param v37Prefixes those that it had before V37 replaced it
  */
 public record Trigger(
         String name,
@@ -33,10 +33,7 @@ public record Trigger(
         String arguments,
         Optional<String> accessKey,
         Instant modified,
-        List<FormerPrefix> formerPrefixes) {
-    /** A replacement takes longer than this to return, so two nodes' times may be this far apart at no cost. */
-    private static final long CLOCK_ALLOWANCE_MILLIS = 2000;
-
+        List<String> v37Prefixes) {
     /** Outside a string, none of these is valid JSON. */
     private static final Pattern PLACEHOLDER = Pattern.compile("\\{(object|key|version)}");
 
@@ -62,21 +59,18 @@ public record Trigger(
                     definition.getArguments(),
                     Optional.of(definition.getAccessKey()).filter(key -> !key.isEmpty()),
                     entry.modified(),
-                    entry.value().getFormerPrefixesList());
+                    entry.value().getFormerPrefixesList().stream()
+                            .map(FormerPrefix::getPrefix)
+                            .toList());
         } catch (InvalidProtocolBufferException e) {
             throw new IllegalStateException("the trigger " + entry.value().getName() + " is malformed", e);
         }
     }
 
-    /**
-     * For an unmatched event. Its writer was cut off, so only clocks can tell whether it came before a replacement. Both times are
-     * by a {@code MedianClock}, so a minority of wrong clocks does no harm.
-     */
+    /** For an unmatched event. A prefix only ever widens, so the present one covers all that it did when the write began. */
     boolean covers(Event event) {
         return event.getObject().startsWith(prefix)
-                || formerPrefixes.stream()
-                        .anyMatch(former -> event.getObject().startsWith(former.getPrefix())
-                                && event.getWrittenMillis() <= former.getReplacedMillis() + CLOCK_ALLOWANCE_MILLIS);
+                || (!event.getAfterV37() && v37Prefixes.stream().anyMatch(event.getObject()::startsWith));
     }
 
     /**

@@ -1,26 +1,21 @@
 package dev.driftwood.invocation.trigger;
 
 import dev.driftwood.replication.map.MapCache;
-import dev.driftwood.store.outbox.Outbox;
+import dev.driftwood.store.outbox.FailurePage;
 import dev.driftwood.store.outbox.Outboxes;
 import dev.driftwood.store.outbox.Outboxes.Survey;
 import dev.driftwood.store.wire.Backlog;
-import dev.driftwood.store.wire.Event;
+import dev.driftwood.store.wire.FailurePosition;
 import dev.driftwood.store.wire.OutboxCommand;
 import dev.driftwood.store.wire.OutboxQuery;
 import java.time.Duration;
 import java.time.InstantSource;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
-import java.util.concurrent.atomic.AtomicLong;
-import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BiFunction;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
-import java.util.stream.Stream;
 
 /** The backlogs and failures of the whole cluster. Each call asks every shard, and does without those that are down. */
 public final class TriggerBacklogs {
@@ -45,29 +40,20 @@ public final class TriggerBacklogs {
         return new Partial<>(sum(survey.answers()), survey.unreachableShards());
     }
 
-    /** Whether every shard answers, and none has an unmatched event. */
-    boolean areAllMatched() {
-        Survey<Boolean> survey = outboxes.survey(
-                maps.current(),
-                OutboxQuery.getDefaultInstance(),
-                (_, report) -> report.getBacklogsList().stream()
-                        .noneMatch(backlog -> backlog.getSubscription() == Outbox.UNMATCHED));
-        return survey.unreachableShards() == 0 && !survey.answers().contains(false);
-    }
-
-    /** The failed events, the most recently written first. */
-    public Partial<List<Event>> failures(Trigger trigger, int limit) {
-        var query = OutboxQuery.newBuilder()
-                .setSubscription(trigger.id())
-                .setFailures(limit)
-                .build();
+    /** A page of the failed events, the most recently written first. */
+    public Partial<FailurePage> failures(Trigger trigger, int limit, Optional<FailurePosition> from) {
+        var query = OutboxQuery.newBuilder().setSubscription(trigger.id()).setFailures(limit);
+        from.ifPresent(query::setFrom);
         // The answers are merged as they arrive, so that those of thousands of shards are never all in memory.
-        var newest = new AtomicReference<List<Event>>(List.of());
-        Survey<Integer> survey = outboxes.survey(maps.current(), query, (_, report) -> {
-            newest.updateAndGet(known -> newestOf(known, report.getFailuresList(), limit));
+        var page = new FailurePage(limit, MAX_FAILURES_BYTES, from);
+        Survey<Integer> survey = outboxes.survey(maps.current(), query.build(), (_, report) -> {
+            if (report.hasNext()) {
+                page.endBefore(report.getNext());
+            }
+            report.getFailuresList().forEach(page::offer);
             return report.getFailuresCount();
         });
-        return new Partial<>(Objects.requireNonNull(newest.get()), survey.unreachableShards());
+        return new Partial<>(page, survey.unreachableShards());
     }
 
     /** Has the events that have failed so far wait again, or only those of one object. Returns how many. */
@@ -119,14 +105,5 @@ public final class TriggerBacklogs {
                         .min()
                         .orElse(0))
                 .build();
-    }
-
-    private static List<Event> newestOf(List<Event> these, List<Event> those, int limit) {
-        var bytes = new AtomicLong();
-        return Stream.concat(these.stream(), those.stream())
-                .sorted(Comparator.comparingLong(Event::getWrittenMillis).reversed())
-                .limit(limit)
-                .takeWhile(event -> bytes.addAndGet(event.getSerializedSize()) <= MAX_FAILURES_BYTES)
-                .toList();
     }
 }

@@ -9,18 +9,13 @@ import dev.driftwood.store.catalog.CatalogTransaction;
 import dev.driftwood.store.outbox.Outbox;
 import dev.driftwood.store.outbox.Subscriptions;
 import dev.driftwood.store.wire.Subscription;
-import dev.driftwood.store.wire.Subscription.FormerPrefix;
 import java.security.SecureRandom;
 import java.time.Duration;
-import java.time.InstantSource;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.function.BooleanSupplier;
-import java.util.function.Function;
 import java.util.function.Predicate;
-import java.util.stream.Stream;
 
 /**
  * Makes, finds and deletes triggers. Methods throw a {@code StoreException} if too little of the cluster can be reached.
@@ -33,9 +28,6 @@ public final class TriggerCatalog {
 
     /** So that no one key can use up the cluster's. The owner has no such limit. */
     public static final int MAX_TRIGGERS_OF_A_KEY = 32;
-
-    /** Four of these leave half of a segment to the owner. */
-    private static final int MAX_ENTRY_BYTES = 16_000;
 
     private static final Duration PATIENCE = Duration.ofSeconds(3);
     private static final Duration CHANGE_PATIENCE = Duration.ofSeconds(8);
@@ -52,21 +44,16 @@ public final class TriggerCatalog {
 
         record TooManyOfKey() implements PutResult {}
 
-        /** The entry has no room for these, and a shard may have events that they cover. */
-        record FormerPrefixesNeeded(List<FormerPrefix> prefixes) implements PutResult {}
+        /** A node that is cut off may have confirmed writes under this, which can only be matched later. */
+        record PrefixStillNeeded(String prefix) implements PutResult {}
     }
 
     private final Catalog catalog;
-    private final InstantSource clock;
-    private final BooleanSupplier areAllEventsMatched;
     private final Subscriptions subscriptions = new Subscriptions();
     private final SecureRandom ids = new SecureRandom();
 
-    /** @param areAllEventsMatched asks every shard */
-    TriggerCatalog(Catalog catalog, InstantSource clock, BooleanSupplier areAllEventsMatched) {
+    TriggerCatalog(Catalog catalog) {
         this.catalog = catalog;
-        this.clock = clock;
-        this.areAllEventsMatched = areAllEventsMatched;
     }
 
     /** If it saves the trigger, it returns once every write that begins on any node is covered. */
@@ -78,26 +65,19 @@ public final class TriggerCatalog {
         return result;
     }
 
-    /** A prefix that was replaced before every shard was found without unmatched events has nothing left to cover. */
     PutResult save(String name, Draft draft, Predicate<Trigger> mayReplace) {
-        Function<List<FormerPrefix>, PutResult> without = needless -> catalog.change(
-                Deadline.after(CHANGE_PATIENCE), transaction -> put(transaction, name, draft, mayReplace, needless));
-        PutResult result = without.apply(List.of());
-        return result instanceof PutResult.FormerPrefixesNeeded(var prefixes) && areAllEventsMatched.getAsBoolean()
-                ? without.apply(prefixes)
-                : result;
+        return catalog.change(
+                Deadline.after(CHANGE_PATIENCE), transaction -> put(transaction, name, draft, mayReplace));
     }
 
-    private PutResult put(
-            CatalogTransaction transaction,
-            String name,
-            Draft draft,
-            Predicate<Trigger> mayReplace,
-            List<FormerPrefix> needless) {
+    private PutResult put(CatalogTransaction transaction, String name, Draft draft, Predicate<Trigger> mayReplace) {
         Optional<Entry<Subscription>> entry = find(transaction, name);
         Optional<Trigger> old = entry.map(Trigger::of);
         if (old.isPresent() && !mayReplace.test(old.get())) {
             return new PutResult.NameTaken();
+        }
+        if (old.isPresent() && !old.get().prefix().startsWith(draft.prefix())) {
+            return new PutResult.PrefixStillNeeded(old.get().prefix());
         }
         Optional<String> slot =
                 entry.map(Entry::name).or(() -> transaction.freeSlot(Subscriptions.SECTION, MAX_TRIGGERS));
@@ -119,30 +99,12 @@ public final class TriggerCatalog {
                         .setAccessKey(draft.accessKey().orElse(""))
                         .build()
                         .toByteString());
-        if (old.isPresent()) {
-            keepPrefixesOf(old.get(), subscription, needless);
-            int room = Math.max(MAX_ENTRY_BYTES, entry.orElseThrow().value().getSerializedSize());
-            if (subscription.build().getSerializedSize() > room
-                    && !needless.containsAll(old.get().formerPrefixes())) {
-                return new PutResult.FormerPrefixesNeeded(old.get().formerPrefixes());
-            }
-        }
+        entry.ifPresent(
+                replaced -> subscription.addAllFormerPrefixes(replaced.value().getFormerPrefixesList()));
         removeAllBut(slot, name, transaction);
         long revision = transaction.put(Subscriptions.SECTION, slot.get(), subscription.build());
         return new PutResult.Saved(
                 Trigger.of(new Entry<>(slot.get(), subscription.build(), revision, transaction.now())));
-    }
-
-    /** Those that the new prefix covers are not needed either. */
-    private void keepPrefixesOf(Trigger replaced, Subscription.Builder next, List<FormerPrefix> needless) {
-        var last = FormerPrefix.newBuilder()
-                .setPrefix(replaced.prefix())
-                .setReplacedMillis(clock.millis())
-                .build();
-        Stream.concat(replaced.formerPrefixes().stream(), Stream.of(last))
-                .filter(former ->
-                        !needless.contains(former) && !former.getPrefix().startsWith(next.getPrefix()))
-                .forEach(next::addFormerPrefixes);
     }
 
     private static Optional<Entry<Subscription>> find(CatalogTransaction transaction, String name) {

@@ -51,8 +51,7 @@ public final class TriggerService implements AutoCloseable {
         functions = invocations.functions();
         var outboxes = new Outboxes(groups);
         backlogs = new TriggerBacklogs(outboxes, cluster.maps());
-        catalog = new TriggerCatalog(
-                cluster.store().catalog(), cluster.transport().clock()::latest, backlogs::areAllMatched);
+        catalog = new TriggerCatalog(cluster.store().catalog());
         invoker = new TriggerInvoker(catalog, grantsOfKey, invocations.invocations(), outboxes);
         dispatcher = new TriggerDispatcher(invoker, cores, Thread::startVirtualThread, System::nanoTime);
         upkeep = new OutboxMaintenance(

@@ -18,10 +18,12 @@ import dev.driftwood.replication.map.Member;
 import dev.driftwood.replication.map.Role;
 import dev.driftwood.store.object.Mutation;
 import dev.driftwood.store.object.ObjectName;
+import dev.driftwood.store.outbox.FailurePage;
 import dev.driftwood.store.outbox.Outboxes;
 import dev.driftwood.store.shard.WriteCommands;
 import dev.driftwood.store.wire.Applied;
 import dev.driftwood.store.wire.Command;
+import dev.driftwood.store.wire.FailurePosition;
 import dev.driftwood.store.wire.OutboxCommand;
 import dev.driftwood.store.wire.OutboxReport;
 import dev.driftwood.store.wire.OutboxResult;
@@ -29,8 +31,10 @@ import dev.driftwood.store.wire.Write;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -45,18 +49,49 @@ class TriggerBacklogsTest {
     @ValueSource(booleans = {true, false})
     void aRetryOrADiscardReachesTheHalvesThatAreSplitOffMeanwhile(boolean isRetry, @TempDir Path folder)
             throws IOException {
-        var maps = new MapCache(folder);
-        var only = new Member(new NodeId("s0", 1), Role.STORAGE, "rack", new Address("machine", 1));
-        maps.offer(InitialLayout.of(1, List.of(only), 1));
-        for (int serial = 1; serial <= FAILURES; serial++) {
-            failAnEvent(serial);
-        }
-        var backlogs = new TriggerBacklogs(new Outboxes(new SplitsBeforeCommands()), maps);
+        TriggerBacklogs backlogs = withFailures(FAILURES, folder);
 
         var changed = isRetry ? backlogs.retry(TRIGGER, Optional.empty()) : backlogs.discard(TRIGGER, Optional.empty());
 
         assertThat(changed).isEqualTo(new TriggerBacklogs.Partial<>(FAILURES, 0));
-        assertThat(backlogs.failures(TRIGGER, FAILURES).value()).isEmpty();
+        assertThat(listAll(backlogs, FAILURES)).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {97, 1000})
+    void thousandsOfFailuresAreEachListedOnceAndAllSentAgain(int limit, @TempDir Path folder) throws IOException {
+        int failures = 9000;
+        TriggerBacklogs backlogs = withFailures(failures, folder);
+
+        assertThat(backlogs.discard(TRIGGER, Optional.of("box/k" + failures)).value())
+                .isOne();
+        assertThat(listAll(backlogs, limit))
+                .isEqualTo(IntStream.range(1, failures)
+                        .mapToObj(serial -> "box/k" + serial)
+                        .toList()
+                        .reversed());
+        assertThat(backlogs.retry(TRIGGER, Optional.empty()).value()).isEqualTo(failures - 1);
+        assertThat(listAll(backlogs, limit)).isEmpty();
+    }
+
+    private static List<String> listAll(TriggerBacklogs backlogs, int limit) {
+        List<String> objects = new ArrayList<>();
+        Optional<FailurePosition> from = Optional.empty();
+        do {
+            FailurePage page = backlogs.failures(TRIGGER, limit, from).value();
+            assertThat(page.events()).hasSizeLessThanOrEqualTo(limit);
+            page.events().forEach(event -> objects.add(event.getObject()));
+            from = page.next();
+        } while (from.isPresent());
+        return objects;
+    }
+
+    private TriggerBacklogs withFailures(int count, Path folder) throws IOException {
+        var maps = new MapCache(folder);
+        var only = new Member(new NodeId("s0", 1), Role.STORAGE, "rack", new Address("machine", 1));
+        maps.offer(InitialLayout.of(1, List.of(only), 1));
+        IntStream.rangeClosed(1, count).forEach(this::failAnEvent);
+        return new TriggerBacklogs(new Outboxes(new SplitsBeforeCommands()), maps);
     }
 
     private void failAnEvent(int serial) {
@@ -69,6 +104,8 @@ class TriggerBacklogsTest {
         // The event takes one serial to wait, and another to fail.
         var reject =
                 OutboxCommand.Reject.newBuilder().setSubscription(TRIGGER.id()).setSerial(2L * serial - 1);
+        // At this size a shard's answer is full before a page of 1,000 is.
+        reject.getFailureBuilder().setMessage("x".repeat(500));
         shard.apply(OUTBOX, OutboxCommand.newBuilder().setReject(reject).build(), OutboxResult.parser());
     }
 

@@ -11,14 +11,16 @@ import dev.driftwood.base.Deadline;
 import dev.driftwood.invocation.MemoryCatalog;
 import dev.driftwood.invocation.trigger.TriggerCatalog.Draft;
 import dev.driftwood.invocation.trigger.TriggerCatalog.PutResult;
+import dev.driftwood.replication.MemoryTable;
 import dev.driftwood.store.catalog.Catalog;
 import dev.driftwood.store.catalog.CatalogSection;
 import dev.driftwood.store.catalog.CatalogTransaction;
 import dev.driftwood.store.object.StoreException;
+import dev.driftwood.store.outbox.Outbox;
 import dev.driftwood.store.outbox.Subscriptions;
 import dev.driftwood.store.wire.Event;
+import dev.driftwood.store.wire.Stage;
 import java.time.Duration;
-import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
@@ -33,9 +35,7 @@ class TriggerCatalogTest {
 
     private final MemoryCatalog groups = new MemoryCatalog();
     private final Catalog catalog = groups.onANewNode();
-    private final TriggerCatalog triggers = triggersIn(catalog);
-    private Instant medianTime = Instant.now();
-    private boolean areAllEventsMatched;
+    private final TriggerCatalog triggers = new TriggerCatalog(catalog);
 
     @Test
     void whateverTheirNamesTriggersLeaveHalfOfEachSegmentToTheOwner() {
@@ -95,80 +95,52 @@ class TriggerCatalogTest {
     void norIfItIsDeletedThroughANodeThatHasNeverSeenTheLostOne() {
         loseAndMakeAgain("lost");
 
-        assertThat(triggersIn(groups.onANewNode()).delete("lost", _ -> true)).isTrue();
+        assertThat(new TriggerCatalog(groups.onANewNode()).delete("lost", _ -> true))
+                .isTrue();
 
         assertThat(triggers.list()).isEmpty();
     }
 
     @Test
-    void aWriteThatIsMatchedLateIsCoveredByThePrefixThatWasInForce() {
-        moveTo("box/first/");
-        moveTo("box/second/");
-        moveTo("box/third/");
-        Trigger last = moveTo("box/third/");
+    void aPrefixMayWidenButNeverLeaveOutWhatItHasCovered() {
+        save("box/first/");
 
-        assertThat(last.covers(written("box/first/key", medianTime))).isTrue();
-        assertThat(last.covers(written("box/second/key", medianTime))).isTrue();
-        assertThat(last.covers(written("box/other/key", medianTime))).isFalse();
-        assertThat(last.covers(written("box/first/key", medianTime.plusSeconds(3))))
-                .isFalse();
-    }
-
-    @Test
-    void soIsOneThatCameBeforeTheReplacementByMostClocksThoughTheReplacersIsBehind() {
-        medianTime = medianTime.plusSeconds(3600);
-        moveTo("box/first/");
-
-        assertThat(moveTo("box/second/").covers(written("box/first/key", medianTime)))
+        assertThat(List.of("box/second/", "box/first/part", "other/").stream().map(this::save))
+                .containsOnly(new PutResult.PrefixStillNeeded("box/first/"));
+        assertThat(triggers.list()).extracting(Trigger::prefix).containsExactly("box/first/");
+        assertThat(save("box/")).isInstanceOf(PutResult.Saved.class);
+        assertThat(triggers.list().getFirst().covers(unmatched("box/first/key", false)))
                 .isTrue();
     }
 
     @Test
-    void aReplacementIsRefusedRatherThanForgetAPrefixThatAnEventMayNeed() {
-        moveTo("box/first/");
-        IntStream.range(0, 40).forEach(i -> moveTo(longPrefix(i)));
+    void aPrefixThatV37ReplacedCoversOnlyTheUnmatchedEventsOfV37() {
+        save("box/second/");
+        change(transaction -> {
+            var entry = transaction.list(Subscriptions.SECTION).getFirst();
+            var moved = entry.value().toBuilder();
+            moved.addFormerPrefixesBuilder().setPrefix("box/first/");
+            return transaction.put(Subscriptions.SECTION, entry.name(), moved.build());
+        });
 
-        assertThat(triggers.list().getFirst().covers(written("box/first/key", medianTime)))
-                .isTrue();
-        assertThat(save(longPrefix(40))).isInstanceOf(PutResult.FormerPrefixesNeeded.class);
-        assertThat(triggers.list().getFirst().formerPrefixes()).hasSizeBetween(10, 15);
-    }
+        save("box/second/");
 
-    @Test
-    void formerPrefixesMakeRoomOnceAllEventsAreMatchedButForTheOneThatWasInForce() {
-        areAllEventsMatched = true;
-        moveTo(longPrefix(0));
-
-        for (int i = 1; i < 40; i++) {
-            Trigger moved = moveTo(longPrefix(i));
-            assertThat(moved.prefix()).isEqualTo(longPrefix(i));
-            assertThat(moved.covers(written(longPrefix(i - 1), medianTime))).isTrue();
-            assertThat(moved.formerPrefixes()).hasSizeLessThan(16);
-        }
-    }
-
-    private TriggerCatalog triggersIn(Catalog copy) {
-        return new TriggerCatalog(copy, () -> medianTime, () -> areAllEventsMatched);
-    }
-
-    private static String longPrefix(int number) {
-        return "box/" + number + "x".repeat(1000);
-    }
-
-    private Trigger moveTo(String prefix) {
-        save(prefix);
-        return triggers.list().getFirst();
+        Trigger replaced = triggers.list().getFirst();
+        assertThat(replaced.covers(unmatched("box/first/key", true))).isTrue();
+        assertThat(replaced.covers(unmatched("box/first/key", false))).isFalse();
+        assertThat(replaced.covers(unmatched("box/other/key", true))).isFalse();
     }
 
     private PutResult save(String prefix) {
         return triggers.save("moved", new Draft(prefix, "f", "{}", Optional.empty()), _ -> true);
     }
 
-    private static Event written(String object, Instant at) {
-        return Event.newBuilder()
-                .setObject(object)
-                .setWrittenMillis(at.toEpochMilli())
-                .build();
+    private static Event unmatched(String object, boolean isFromV37) {
+        var table = new MemoryTable();
+        table.setCommandsFromV37(isFromV37);
+        Outbox outbox = Outbox.beside(table);
+        outbox.publish(Event.newBuilder().setObject(object).build(), List.of(Outbox.UNMATCHED));
+        return outbox.events(Outbox.UNMATCHED, Stage.WAITING, 0).findFirst().orElseThrow();
     }
 
     private void loseAndMakeAgain(String name) {
@@ -177,7 +149,7 @@ class TriggerCatalogTest {
         put(name, "key", "{}");
         groups.reviveEmpty();
         var draft = new Draft("box/", "f", "again", Optional.of("key"));
-        triggersIn(groups.onANewNode()).save(name, draft, _ -> true);
+        new TriggerCatalog(groups.onANewNode()).save(name, draft, _ -> true);
     }
 
     private PutResult put(String name, String key, String arguments) {

@@ -19,7 +19,6 @@ import dev.driftwood.invocation.wire.Verdict;
 import dev.driftwood.replication.map.KeyHash;
 import dev.driftwood.store.object.Mutation;
 import dev.driftwood.store.object.ObjectName;
-import dev.driftwood.store.outbox.Outbox;
 import dev.driftwood.store.shard.WriteCommands;
 import dev.driftwood.store.wire.Applied;
 import dev.driftwood.store.wire.Backlog;
@@ -357,11 +356,11 @@ class TriggerDispatcherTest {
     }
 
     @Test
-    void onlyTheNewestFailuresAreKeptAndTheRestAreCounted() {
-        IntStream.range(0, Outbox.MAX_FAILURES + 5).forEach(key -> write("box/" + key, 1, 1L));
+    void everyFailureIsKept() {
+        IntStream.range(0, 1005).forEach(key -> write("box/" + key, 1, 1L));
 
-        assertThat(backlog(1).getFailed()).isEqualTo(Outbox.MAX_FAILURES);
-        assertThat(backlog(1).getDroppedFailures()).isEqualTo(5);
+        assertThat(backlog(1).getFailed()).isEqualTo(1005);
+        assertThat(backlog(1).getDroppedFailures()).isZero();
     }
 
     @Test

@@ -243,7 +243,7 @@ final class TriggerSimulation {
         for (Made made : triggers) {
             var query = OutboxQuery.newBuilder()
                     .setSubscription(made.trigger().id())
-                    .setFailures(Outbox.MAX_FAILURES);
+                    .setFailures(1000);
             for (Shard shard : shards.all()) {
                 OutboxReport report = shard.query(OUTBOX, query.build().toByteString(), OutboxReport.parser());
                 assertThat(report.getBacklogsList()).allMatch(left -> left.getWaiting() + left.getRunning() == 0);

@@ -40,7 +40,6 @@ final class ClientConnection extends PeerConnection {
     private final ConnectionTimer ticker;
     private final SchedulingDelayMonitor schedulingDelayMonitor;
     private final FlapDetector flaps;
-    private final MedianClock clock;
     private final AtomicLong lastCall = new AtomicLong();
     private final Map<Long, Call> calls = new ConcurrentHashMap<>();
     private final AtomicBoolean watching = new AtomicBoolean();
@@ -52,7 +51,6 @@ final class ClientConnection extends PeerConnection {
     /** Written by the event loop, and read by the caller once {@code ended} opens. */
     private static final class Call {
         final CountDownLatch ended = new CountDownLatch(1);
-        final long askedAt = System.nanoTime();
         final Deadline patience;
         final Deadline deadline;
         Head head = Head.getDefaultInstance();
@@ -90,15 +88,13 @@ final class ClientConnection extends PeerConnection {
             Peer peer,
             ConnectionTimer ticker,
             SchedulingDelayMonitor schedulingDelayMonitor,
-            FlapDetector flaps,
-            MedianClock clock) {
+            FlapDetector flaps) {
         super(channel);
         this.node = node;
         this.peer = peer;
         this.ticker = ticker;
         this.schedulingDelayMonitor = schedulingDelayMonitor;
         this.flaps = flaps;
-        this.clock = clock;
         // Once this end has closed, or its process has died, the kernel would retransmit its requests for minutes.
         trySet(ChannelOption.SO_LINGER, 0);
     }
@@ -169,7 +165,6 @@ final class ClientConnection extends PeerConnection {
         schedulingDelayMonitor.waitedAtPeer(call.head.getWaitedNanos());
         schedulingDelayMonitor.heardOfPeer(call.head.getLagNanos(), call.head.getSwamped());
         peer.said(call.head, call.repliedAt);
-        clock.heard(node, call.head.getWallMillis(), call.askedAt, call.repliedAt);
         return switch (call.head.getStatus()) {
             case ANSWERED -> call.reply.open(rpc.replies());
             case REFUSED -> throw new CallFailed.Refused(call.head.getReason());

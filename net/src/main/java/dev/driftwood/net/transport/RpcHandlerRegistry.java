@@ -12,7 +12,6 @@ import io.micrometer.core.instrument.MeterRegistry;
 import java.lang.management.ManagementFactory;
 import java.nio.ByteBuffer;
 import java.time.Duration;
-import java.time.InstantSource;
 import java.util.EnumMap;
 import java.util.Locale;
 import java.util.Map;
@@ -47,7 +46,6 @@ final class RpcHandlerRegistry implements AutoCloseable {
             ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class)::getProcessCpuTime,
             StarvationDetector::spinInBackground);
     private final FlapDetector flaps = new FlapDetector(System::nanoTime);
-    private final MedianClock clock = new MedianClock(InstantSource.system(), System::nanoTime);
     private final SlowDiskDetector ownDisk = new SlowDiskDetector(System::nanoTime);
     private final ExecutorService threads =
             Executors.newThreadPerTaskExecutor(Thread.ofVirtual().name("call").factory());
@@ -163,10 +161,6 @@ final class RpcHandlerRegistry implements AutoCloseable {
 
     SlowDiskDetector ownDisk() {
         return ownDisk;
-    }
-
-    MedianClock clock() {
-        return clock;
     }
 
     FlapDetector flaps() {

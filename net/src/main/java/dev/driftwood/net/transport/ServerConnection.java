@@ -130,7 +130,6 @@ final class ServerConnection extends PeerConnection {
                 .setStarved(services.lag().isStarved())
                 .setFlapping(services.flaps().isHeldDown())
                 .setSlowDisk(services.ownDisk().isSlow())
-                .setWallMillis(System.currentTimeMillis())
                 .setLagNanos(services.lag().ownNanos());
     }
 

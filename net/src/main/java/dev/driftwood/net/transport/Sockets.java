@@ -171,8 +171,7 @@ final class Sockets implements AutoCloseable {
                         peer,
                         tickers.computeIfAbsent(channel.eventLoop(), loop -> new ConnectionTimer(loop, services.lag())),
                         services.lag(),
-                        services.flaps(),
-                        services.clock());
+                        services.flaps());
                 channel.pipeline().addLast(connection);
                 peer.answeredAs(other.node());
                 result.complete(connection);

@@ -97,10 +97,6 @@ public final class Transport implements AutoCloseable {
         return services.lag();
     }
 
-    public MedianClock clock() {
-        return services.clock();
-    }
-
     public Address address() {
         return sockets.self().address();
     }

@@ -15,7 +15,6 @@ import java.net.Socket;
 import java.net.SocketException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
-import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -71,18 +70,6 @@ class TransportTest {
         backlog.set(Optional.empty());
         client.call(server.self(), BULK_ECHO, HELLO, soon());
         assertThat(client.backlogOf(server.self())).isEmpty();
-    }
-
-    @Test
-    void aReplyTellsTheCallerItsSendersTime() {
-        Instant start = Instant.now();
-        long nanos = System.nanoTime();
-        client.clock().heard(server.self(), 0, nanos, nanos);
-
-        await().atMost(PATIENCE).untilAsserted(() -> {
-            client.call(server.self(), ECHO, HELLO, soon());
-            assertThat(client.clock().earliest()).isAfter(start.minus(PATIENCE));
-        });
     }
 
     @Test

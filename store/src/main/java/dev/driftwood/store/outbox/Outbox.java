@@ -12,6 +12,8 @@ import dev.driftwood.store.wire.OutboxCommand;
 import dev.driftwood.store.wire.OutboxResult;
 import dev.driftwood.store.wire.Stage;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
 import java.util.TreeMap;
@@ -53,11 +55,14 @@ public final class Outbox extends OutboxView {
 
     public static final int MAX_CAUSES = 8;
 
-    /** For each subscription, in each shard. Beyond it the oldest are dropped, and counted. */
-    public static final int MAX_FAILURES = 1000;
+    /** A command that V37 logged drops a queue's oldest failure beyond this many, as it did where V37 applied it. */
+    static final int MAX_FAILURES_IN_V37 = 1000;
 
     /** Bounds how long a command holds up the writes behind it. */
     static final int MAX_EVENTS_AT_ONCE = 512;
+
+    /** Bounds a command's search among the failures. No queue of V37 has as many, so its commands never stop here. */
+    static final int MAX_FAILURES_SEARCHED = 2048;
 
     private final Table table;
 
@@ -201,17 +206,27 @@ public final class Outbox extends OutboxView {
     }
 
     private OutboxResult takeFailures(OutboxCommand.Failures chosen, HashRange range, Consumer<Event> next) {
-        List<Event> batch = events(chosen.getSubscription(), Stage.FAILED, 0)
+        Iterator<Event> failures = events(chosen.getSubscription(), Stage.FAILED, chosen.getAfterSerial())
                 .takeWhile(event -> event.getSerial() <= chosen.getThroughSerial())
-                .filter(event ->
-                        chosen.getObject().isEmpty() || chosen.getObject().equals(event.getObject()))
-                .filter(event -> range.contains(KeyHash.of(event.getObject())))
-                .limit(MAX_EVENTS_AT_ONCE)
-                .map(Outbox::withoutFailure)
-                .toList();
+                .iterator();
+        List<Event> batch = new ArrayList<>();
+        long searchedThrough = 0;
+        for (int searched = 0;
+                searched < MAX_FAILURES_SEARCHED && batch.size() < MAX_EVENTS_AT_ONCE && failures.hasNext();
+                searched++) {
+            Event event = failures.next();
+            searchedThrough = event.getSerial();
+            if ((chosen.getObject().isEmpty() || chosen.getObject().equals(event.getObject()))
+                    && range.contains(KeyHash.of(event.getObject()))) {
+                batch.add(withoutFailure(event));
+            }
+        }
+        OutboxResult result = result(batch.size(), failures.hasNext()).toBuilder()
+                .setAfterSerial(searchedThrough)
+                .build();
         batch.forEach(next);
         batch.reversed().forEach(event -> remove(chosen.getSubscription(), Stage.FAILED, event.getSerial()));
-        return result(batch.size(), batch.size() == MAX_EVENTS_AT_ONCE);
+        return result;
     }
 
     /** A failure may list thousands of writes, so a batch does not keep them. */
@@ -259,7 +274,7 @@ public final class Outbox extends OutboxView {
         append(subscription, Stage.FAILED, event.toBuilder().setFailure(failure));
         EventQueue queue = queue(subscription);
         EventQueue.Extent failed = queue.getStages(Stage.FAILED_VALUE);
-        if (failed.getCount() > MAX_FAILURES) {
+        if (table.isCommandFromV37() && failed.getCount() > MAX_FAILURES_IN_V37) {
             save(queue.toBuilder().setDroppedFailures(queue.getDroppedFailures() + 1));
             remove(subscription, Stage.FAILED, failed.getHead());
         }
@@ -269,6 +284,7 @@ public final class Outbox extends OutboxView {
         long serial = lastSerial() + 1;
         table.put(STATE, state().toBuilder().setLastSerial(serial).build().toByteString());
         if (stage == Stage.WAITING) {
+            event.setAfterV37(subscription == UNMATCHED && !table.isCommandFromV37());
             event.setBehind(lastWaiting(subscription, event.getObject()));
             table.put(lastWaitingKey(subscription, event.getObject()), number(serial));
         }

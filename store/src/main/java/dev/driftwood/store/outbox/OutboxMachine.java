@@ -6,16 +6,13 @@ import dev.driftwood.replication.MachineId;
 import dev.driftwood.replication.ReplicatedMachine;
 import dev.driftwood.replication.Table;
 import dev.driftwood.replication.TableView;
-import dev.driftwood.replication.map.HashRange;
 import dev.driftwood.replication.map.KeyHash;
-import dev.driftwood.store.wire.Event;
 import dev.driftwood.store.wire.OutboxCommand;
 import dev.driftwood.store.wire.OutboxQuery;
 import dev.driftwood.store.wire.OutboxReport;
 import dev.driftwood.store.wire.OutboxResult;
 import dev.driftwood.store.wire.Stage;
-import java.util.ArrayDeque;
-import java.util.List;
+import java.util.Optional;
 
 /** Runs the commands that concern a shard's {@link Outbox} alone. Writes and deliveries change it from their own commands. */
 public final class OutboxMachine implements ReplicatedMachine {
@@ -52,31 +49,22 @@ public final class OutboxMachine implements ReplicatedMachine {
     public ByteString query(ByteString encoded, TableView table, ApplyContext context) {
         OutboxQuery query = OutboxView.parse(OutboxQuery.parser(), encoded);
         var outbox = new OutboxView(table);
-        return OutboxReport.newBuilder()
+        var report = OutboxReport.newBuilder()
                 .addAllBacklogs(outbox.backlogs())
-                .addAllFailures(query.getFailures() == 0 ? List.of() : newestFailures(outbox, query, context.range()))
                 .setLastSerial(outbox.lastSerial())
-                .setLastHash(context.range().last())
-                .build()
-                .toByteString();
-    }
-
-    private static List<Event> newestFailures(OutboxView outbox, OutboxQuery query, HashRange range) {
-        var newest = new ArrayDeque<Event>();
-        long bytes = 0;
-        for (var failed =
-                        outbox.events(query.getSubscription(), Stage.FAILED, 0).iterator();
-                failed.hasNext(); ) {
-            Event event = failed.next();
-            if (range.contains(KeyHash.of(event.getObject()))) {
-                newest.addFirst(event);
-                bytes += event.getSerializedSize();
-            }
-            while (newest.size() > query.getFailures() || bytes > MAX_FAILURES_BYTES) {
-                bytes -= newest.removeLast().getSerializedSize();
-            }
+                .setLastHash(context.range().last());
+        if (query.getFailures() > 0) {
+            var page = new FailurePage(
+                    query.getFailures(),
+                    MAX_FAILURES_BYTES,
+                    Optional.of(query.getFrom()).filter(_ -> query.hasFrom()));
+            outbox.events(query.getSubscription(), Stage.FAILED, 0)
+                    .filter(event -> context.range().contains(KeyHash.of(event.getObject())))
+                    .forEach(page::offer);
+            report.addAllFailures(page.events());
+            page.next().ifPresent(report::setNext);
         }
-        return List.copyOf(newest);
+        return report.build().toByteString();
     }
 
     @Override

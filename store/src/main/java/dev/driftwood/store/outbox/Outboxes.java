@@ -40,12 +40,17 @@ public record Outboxes(GroupCalls groups) {
     /** Proposes the command until it has nothing more to do, and returns how many events it changed. */
     public int apply(GroupRecipient shard, OutboxCommand.Builder command) throws NotApplied, OutcomeUnknown {
         int events = 0;
+        OutboxCommand.Builder rest = command.clone();
         OutboxResult result;
         do {
             result = OutboxView.parse(
                     OutboxResult.parser(),
-                    groups.propose(shard, OutboxMachine.ID, command.build().toByteString(), Deadline.after(PATIENCE)));
+                    groups.propose(shard, OutboxMachine.ID, rest.build().toByteString(), Deadline.after(PATIENCE)));
             events += result.getEvents();
+            if (rest.hasRedrive() || rest.hasDiscard()) {
+                (rest.hasRedrive() ? rest.getRedriveBuilder() : rest.getDiscardBuilder())
+                        .setAfterSerial(result.getAfterSerial());
+            }
         } while (result.getMore());
         return events;
     }

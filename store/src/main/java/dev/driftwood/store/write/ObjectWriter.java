@@ -31,7 +31,6 @@ import java.nio.channels.Channels;
 import java.nio.channels.ReadableByteChannel;
 import java.time.Duration;
 import java.time.Instant;
-import java.time.InstantSource;
 import java.util.Optional;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
@@ -45,16 +44,13 @@ public final class ObjectWriter {
     private final ContentDeduplicator deduplicator = new ContentDeduplicator();
     private final BucketGate buckets;
     private final Supplier<Optional<CatalogSnapshot>> leasedCatalog;
-    private final InstantSource medianClock;
     private final Subscriptions subscriptions = new Subscriptions();
 
     public ObjectWriter(
             UploadResources uploads,
             Duration ticketLife,
             BucketGate buckets,
-            Supplier<Optional<CatalogSnapshot>> leasedCatalog,
-            InstantSource medianClock) {
-        this.medianClock = medianClock;
+            Supplier<Optional<CatalogSnapshot>> leasedCatalog) {
         this.leasedCatalog = leasedCatalog;
         this.uploads = uploads;
         this.tickets = new UploadTicketIssuer(uploads.shards(), ticketLife);
@@ -192,9 +188,7 @@ public final class ObjectWriter {
                             catalog -> subscriptions
                                     .matching(catalog, write.getName())
                                     .forEach(id -> write.getNotifyBuilder().addSubscriptions(id)),
-                            () -> write.getNotifyBuilder()
-                                    .addSubscriptions(Outbox.UNMATCHED)
-                                    .setWrittenMillis(medianClock.millis()));
+                            () -> write.getNotifyBuilder().addSubscriptions(Outbox.UNMATCHED));
         }
         return write;
     }

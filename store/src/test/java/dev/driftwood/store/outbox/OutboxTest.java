@@ -8,9 +8,28 @@ import dev.driftwood.store.wire.Notify;
 import dev.driftwood.store.wire.OutboxCommand;
 import dev.driftwood.store.wire.Stage;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class OutboxTest {
+    @Test
+    void onlyACommandOfV37DropsAFailure() {
+        var table = new MemoryTable();
+        var outbox = new Outbox(table);
+        Event looping = Event.newBuilder().setObject("bucket/key").addCauses(7).build();
+
+        table.setCommandsFromV37(true);
+        IntStream.range(0, 1002).forEach(_ -> outbox.publish(looping, List.of(7L)));
+        table.setCommandsFromV37(false);
+        IntStream.range(0, 5).forEach(_ -> outbox.publish(looping, List.of(7L)));
+
+        assertThat(outbox.events(7, Stage.FAILED, 0))
+                .map(Event::getSerial)
+                .hasSize(1005)
+                .startsWith(3L);
+        assertThat(outbox.backlogs().getFirst().getDroppedFailures()).isEqualTo(2);
+    }
+
     @Test
     void aMatchStopsWhenItsEntryIsFullAndItsRepeatsQueueEachEventOnce() {
         var table = new MemoryTable();

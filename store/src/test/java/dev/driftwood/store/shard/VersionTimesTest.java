@@ -59,7 +59,7 @@ class VersionTimesTest {
     }
 
     @Test
-    void anUnmatchedEventIsDatedByMostClocksAndNotByItsWriters() {
+    void anUnmatchedEventOfV37KeepsTheTimeThatItsEntryNames() {
         var notify = Notify.newBuilder().addSubscriptions(Outbox.UNMATCHED).setWrittenMillis(60_000);
 
         writeAt(3_660_000, putting("key", "text", Condition.ALWAYS).setNotify(notify));
