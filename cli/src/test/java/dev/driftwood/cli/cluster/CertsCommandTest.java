@@ -18,14 +18,14 @@ class CertsCommandTest {
     @Test
     void anAuthorityThatHasLostItsSerialsRevokesWhatItKnowsOfEachNode() throws Exception {
         certs("s1=host", "s2=host");
-        Files.move(dir.resolve("serials"), dir.resolve("lost"));
+        Files.move(dir.resolve("issued.txt"), dir.resolve("lost"));
         certs("s1=host", "s2=host");
 
         assertThatThrownBy(() -> certs("--revoke", "s1", "--revoke", "s2")).hasMessageContaining("still valid");
 
         try (var list = Files.newInputStream(dir.resolve("revoked.pem"))) {
             assertThat(((X509CRL) CertificateFactory.getInstance("X.509").generateCRL(list)).getRevokedCertificates())
-                    .hasSize(2);
+                    .hasSize(4);
         }
     }
 

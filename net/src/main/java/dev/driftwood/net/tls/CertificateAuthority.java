@@ -1,7 +1,6 @@
 package dev.driftwood.net.tls;
 
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
-import static java.nio.file.StandardOpenOption.APPEND;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.SYNC;
 import static java.nio.file.StandardOpenOption.WRITE;
@@ -10,6 +9,7 @@ import dev.driftwood.base.ChecksummedFile;
 import dev.driftwood.net.identity.NodeId;
 import io.netty.util.NetUtil;
 import java.io.IOException;
+import java.io.StringWriter;
 import java.math.BigInteger;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -26,6 +26,8 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.Date;
 import java.util.List;
+import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.bouncycastle.asn1.pkcs.PrivateKeyInfo;
 import org.bouncycastle.asn1.x500.X500Name;
 import org.bouncycastle.asn1.x509.BasicConstraints;
@@ -49,6 +51,7 @@ import org.bouncycastle.operator.OperatorCreationException;
 import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
 import org.bouncycastle.util.io.pem.PemObject;
 import org.bouncycastle.util.io.pem.PemWriter;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A small certificate authority in a folder, for teams that have none of their own.
@@ -60,8 +63,7 @@ import org.bouncycastle.util.io.pem.PemWriter;
  * revoked.pem       for every node, and again whenever it changes
  * nodes/NAME.pem    for that node
  * nodes/NAME.key
- * serials/NAME      the numbers of all the certificates that it has been given, one a line
- * serials.lost      exists if that folder had to be begun again
+ * issued.txt        every certificate that it has signed. See {@link IssuedCertificates}
  * lock              held while the authority or its list is changed
  * </pre>
  */
@@ -102,7 +104,7 @@ public final class CertificateAuthority {
         // Nothing is signed for a node before the key has its name, so until then an empty list is true.
         if (!hasKey && Files.exists(newKey)) {
             addToRevocations(List.of(), newKey);
-            Files.createDirectories(folder.resolve("serials"));
+            write(folder.resolve(IssuedCertificates.FILE), "", FOR_ALL);
             Files.move(newKey, keyFile, ATOMIC_MOVE);
             ChecksummedFile.syncFolder(folder);
         }
@@ -119,22 +121,29 @@ public final class CertificateAuthority {
 
     /** Revokes every certificate that these nodes have been given so far. They may be given new ones afterwards. */
     public void revoke(String... nodes) throws IOException {
-        for (String node : nodes) {
-            if (!Files.exists(serialsOf(node))) {
-                throw new IOException("this authority has made no certificate for " + node);
+        underLock(() -> {
+            IssuedCertificates issued = readIssued();
+            save(issued);
+            addToRevocations(
+                    Stream.of(nodes)
+                            .flatMap(node -> issued.serialsOf(node).stream())
+                            .distinct()
+                            .toList(),
+                    keyFile);
+            List<String> uncertain =
+                    Stream.of(nodes).filter(issued::mayLackSomeOf).toList();
+            if (!uncertain.isEmpty()) {
+                throw new IOException("some serial numbers of " + String.join(", ", uncertain)
+                        + " were once lost. Those"
+                        + " that are known are now in " + revocations() + ", and any other is still valid. Add them to "
+                        + IssuedCertificates.FILE + " in place of its lines that say 'lost', or change the authority");
             }
-            List<BigInteger> serials = Files.readAllLines(serialsOf(node)).stream()
-                    .map(BigInteger::new)
-                    .toList();
-            underLock(() -> addToRevocations(serials, keyFile));
-        }
-        if (Files.exists(noteOfLostSerials())) {
-            throw new IOException("the folder serials was once lost. Only the certificates of "
-                    + String.join(", ", nodes)
-                    + " that were made since are now in " + revocations()
-                    + ", and any earlier one is still valid. Add the lost lines and delete " + noteOfLostSerials()
-                    + ", or change the authority");
-        }
+            for (String node : nodes) {
+                if (issued.serialsOf(node).isEmpty()) {
+                    throw new IOException("this authority has made no certificate for " + node);
+                }
+            }
+        });
     }
 
     /** Makes a new key and certificate for the node, in place of any that it had. Clients may call it by these hosts. */
@@ -161,13 +170,12 @@ public final class CertificateAuthority {
                                     .map(CertificateAuthority::nameOf)
                                     .toArray(GeneralName[]::new)));
             X509CertificateHolder signed = draft.build(signer(keyIn(keyFile)));
-            if (!Files.exists(serialsOf(node).resolveSibling(""))) {
-                Files.writeString(noteOfLostSerials(), "", CREATE, SYNC);
-                Files.createDirectories(serialsOf(node).resolveSibling(""));
-            }
-            Files.writeString(serialsOf(node), signed.getSerialNumber() + "\n", CREATE, APPEND, SYNC);
-            ChecksummedFile.syncFolder(serialsOf(node).resolveSibling(""));
-            save(signed, keys, files.certificate(), files.key());
+            underLock(() -> {
+                IssuedCertificates issued = readIssued();
+                issued.add(node, signed.getSerialNumber());
+                save(issued);
+                save(signed, keys, files.certificate(), files.key());
+            });
             return files;
         } catch (GeneralSecurityException | OperatorCreationException e) {
             throw new IOException("cannot sign for " + node + ": " + e.getMessage(), e);
@@ -218,12 +226,32 @@ public final class CertificateAuthority {
         }
     }
 
-    private Path noteOfLostSerials() {
-        return certificateFile.resolveSibling("serials.lost");
+    private IssuedCertificates readIssued() throws IOException {
+        X500Name own = read(certificateFile, X509CertificateHolder.class).getSubject();
+        var newest = new TreeMap<String, BigInteger>();
+        try (var files =
+                Files.newDirectoryStream(Files.createDirectories(certificateFile.resolveSibling("nodes")), "*.pem")) {
+            for (Path file : files) {
+                if (firstIn(file) instanceof X509CertificateHolder certificate
+                        && certificate.getIssuer().equals(own)
+                        && !certificate.getSubject().equals(own)) {
+                    newest.put(
+                            certificate
+                                    .getSubject()
+                                    .getRDNs()[0]
+                                    .getFirst()
+                                    .getValue()
+                                    .toString(),
+                            certificate.getSerialNumber());
+                }
+            }
+        }
+        return IssuedCertificates.read(certificateFile.resolveSibling(""), newest);
     }
 
-    private Path serialsOf(String node) {
-        return certificateFile.resolveSibling("serials").resolve(NodeId.checkName(node));
+    private void save(IssuedCertificates issued) throws IOException {
+        write(certificateFile.resolveSibling(IssuedCertificates.FILE), issued.text(), FOR_ALL);
+        IssuedCertificates.deleteFilesOfV37(certificateFile.resolveSibling(""));
     }
 
     private static PrivateKey keyIn(Path file) throws IOException {
@@ -268,22 +296,32 @@ public final class CertificateAuthority {
     }
 
     private static void write(Path file, PemObject contents, String permissions) throws IOException {
-        var attribute = PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString(permissions));
-        Path draft = Files.createTempFile(file.toAbsolutePath().resolveSibling(""), "draft", null, attribute);
-        try (var out = new PemWriter(Files.newBufferedWriter(draft, WRITE, SYNC))) {
+        var text = new StringWriter();
+        try (var out = new PemWriter(text)) {
             out.writeObject(contents);
         }
+        write(file, text.toString(), permissions);
+    }
+
+    private static void write(Path file, String text, String permissions) throws IOException {
+        var attribute = PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString(permissions));
+        Path draft = Files.createTempFile(file.toAbsolutePath().resolveSibling(""), "draft", null, attribute);
+        Files.writeString(draft, text, WRITE, SYNC);
         Files.move(draft, file, ATOMIC_MOVE);
         ChecksummedFile.syncFolder(file.toAbsolutePath().resolveSibling(""));
     }
 
     private static <T> T read(Path file, Class<T> type) throws IOException {
+        Object contents = firstIn(file);
+        if (!type.isInstance(contents)) {
+            throw new IOException(file + " is not as this command left it");
+        }
+        return type.cast(contents);
+    }
+
+    private static @Nullable Object firstIn(Path file) throws IOException {
         try (var in = new PEMParser(Files.newBufferedReader(file))) {
-            Object contents = in.readObject();
-            if (!type.isInstance(contents)) {
-                throw new IOException(file + " is not as this command left it");
-            }
-            return type.cast(contents);
+            return in.readObject();
         }
     }
 }

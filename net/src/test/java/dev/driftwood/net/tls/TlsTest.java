@@ -219,12 +219,52 @@ class TlsTest {
     @Test
     void anAuthorityThatHasLostItsSerialsDoesNotClaimToHaveRevokedThemAll() throws IOException {
         issue("ours", "s1");
-        Files.move(dir.resolve("ours/serials"), dir.resolve("lost"));
+        Files.move(dir.resolve("ours/issued.txt"), dir.resolve("lost"));
         issue("ours", "s1");
 
         assertThatIOException()
                 .isThrownBy(() -> new CertificateAuthority(dir.resolve("ours")).revoke("s1"))
                 .withMessageContaining("still valid");
+    }
+
+    @Test
+    void norDoesOneWhoseListIsAnOldCopy() throws IOException {
+        issue("ours", "s0");
+        String old = Files.readString(dir.resolve("ours/issued.txt"));
+        issue("ours", "s1");
+        issue("ours", "s1");
+        Files.writeString(dir.resolve("ours/issued.txt"), old);
+        issue("ours", "s1");
+
+        assertThatIOException()
+                .isThrownBy(() -> new CertificateAuthority(dir.resolve("ours")).revoke("s1"))
+                .withMessageContaining("still valid");
+    }
+
+    @Test
+    void aFolderOfV37KeepsItsSerialsAndIsSeenToHaveLostOneNodes() throws Exception {
+        for (String node : List.of("s0", "s0", "s1")) {
+            issue("ours", node);
+        }
+        Path list = dir.resolve("ours/issued.txt");
+        List<String> serials = Files.readAllLines(list).stream()
+                .filter(line -> line.startsWith("s0 "))
+                .map(line -> line.substring("s0 ".length()))
+                .toList();
+        Files.write(Files.createDirectory(dir.resolve("ours/serials")).resolve("s0"), serials);
+        Files.delete(list);
+
+        issue("ours", "s1");
+        var authority = new CertificateAuthority(dir.resolve("ours"));
+        authority.revoke("s0");
+
+        try (var revoked = Files.newInputStream(authority.revocations())) {
+            assertThat(((X509CRL) CertificateFactory.getInstance("X.509").generateCRL(revoked))
+                            .getRevokedCertificates())
+                    .map(entry -> entry.getSerialNumber().toString())
+                    .containsExactlyInAnyOrderElementsOf(serials);
+        }
+        assertThatIOException().isThrownBy(() -> authority.revoke("s1")).withMessageContaining("still valid");
     }
 
     @Test
