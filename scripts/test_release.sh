@@ -33,7 +33,7 @@ bin/driftwood certs "s1=$subnet.1" "s2=$subnet.2" "s3=$subnet.3" >/dev/null
 for secret in secret token secret_key; do head -c 32 /dev/urandom | base64 >"$secret"; done
 for n in 1 2 3; do
   mkdir "s$n" && cp -t "s$n" secret token secret_key certs/{ca,revoked}.pem "certs/nodes/s$n".{pem,key}
-  sed -E "s/s0/s$n/; s/r0/r$n/; s#/var/lib/driftwood#data#; /^peer/s/10.0.0.1/$subnet.$n/" etc/node.properties >"s$n/node.properties"
+  sed -E "s/s0/s$n/; s/r0/r$n/; s#/var/lib/driftwood#data#; /^cluster.seeds/d; /^peer/s/10.0.0.1/$subnet.$n/" etc/node.properties >"s$n/node.properties"
   echo "cluster.seeds = $subnet.1:7401, $subnet.2:7401, $subnet.3:7401" >>"s$n/node.properties"
   echo "log.json = on" >>"s$n/node.properties"
   bin/driftwood node --config "s$n/node.properties" >"s$n/log" 2>&1 &

@@ -1,33 +1,36 @@
 package dev.driftwood.node.config;
 
 import java.io.IOException;
+import java.nio.charset.CharacterCodingException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
-import java.util.Properties;
-import java.util.TreeSet;
 import java.util.function.Function;
 
 /** A file in Java's properties format, whose every key is a {@link Setting}. */
 final class ConfigFile {
     private final Path path;
-    private final Properties properties = new Properties();
+    private final Map<String, SettingLine> lines = new HashMap<>();
 
     ConfigFile(Path path) throws BadConfiguration {
         this.path = path;
-        try (var reader = Files.newBufferedReader(path)) {
-            properties.load(reader);
-        } catch (IOException | IllegalArgumentException e) {
-            throw mistake("cannot be read: " + e);
-        }
-        for (String key : new TreeSet<>(properties.stringPropertyNames())) {
-            if (Setting.keys().contains(key)) {
-                continue;
+        try {
+            for (SettingLine line : SettingLine.allIn(Files.readString(path))) {
+                SettingLine earlier = lines.putIfAbsent(line.key(), line);
+                if (earlier != null && !earlier.value().equals(line.value())) {
+                    throw mistake("line %d: '%s' has another value on line %d. Remove one of them"
+                            .formatted(line.number(), line.key(), earlier.number()));
+                }
             }
-            // A word alone on a line may be a secret that an editor wrapped.
-            throw properties.getProperty(key).isEmpty()
-                    ? mistake("a line is not of the form SETTING = VALUE")
-                    : mistake("there is no setting '%s'. Did you mean '%s'?".formatted(key, Setting.nearestTo(key)));
+        } catch (CharacterCodingException _) {
+            throw mistake("save it as UTF-8");
+        } catch (IOException e) {
+            throw mistake("cannot be read: " + e);
+        } catch (SettingLine.Unclear e) {
+            throw mistake(String.valueOf(e.getMessage()));
         }
     }
 
@@ -46,7 +49,9 @@ final class ConfigFile {
             return text.map(parser);
         } catch (IllegalArgumentException e) {
             String quoted = setting.kind == Setting.Kind.SECRET ? "that" : "'" + text.orElseThrow() + "'";
-            throw mistake("'%s' cannot be %s: %s".formatted(setting.key, quoted, e.getMessage()));
+            throw mistakeIn(
+                    has(setting) ? setting.key : setting.fileKey(),
+                    "'%s' cannot be %s: %s".formatted(setting.key, quoted, e.getMessage()));
         }
     }
 
@@ -72,17 +77,31 @@ final class ConfigFile {
         if (inline.isPresent()) {
             throw mistake("set '%s' or '%s', not both".formatted(setting.key, setting.fileKey()));
         }
+        return Optional.of(secretIn(setting.fileKey(), resolve(file.get()))).filter(text -> !text.isEmpty());
+    }
+
+    private String secretIn(String key, Path file) throws BadConfiguration {
+        String subject = "the file that '" + key + "' names";
         try {
-            return Optional.of(Files.readString(resolve(file.get())).strip()).filter(text -> !text.isEmpty());
+            String secret = Files.readString(file)
+                    .replace(SettingLine.BYTE_ORDER_MARK, "")
+                    .strip();
+            if (secret.matches("(?s)[" + SettingLine.QUOTES + "].*[" + SettingLine.QUOTES + "]")) {
+                throw mistakeIn(key, subject + " has quotes, which would be part of the secret");
+            }
+            return secret;
+        } catch (CharacterCodingException _) {
+            throw mistakeIn(key, subject + " must be saved as UTF-8");
         } catch (IOException e) {
-            throw mistake("the file that '%s' names cannot be read (%s)"
-                    .formatted(setting.fileKey(), e.getClass().getSimpleName()));
+            throw mistakeIn(key, subject + " cannot be read (" + e.getClass().getSimpleName() + ")");
         }
     }
 
+    private BadConfiguration mistakeIn(String key, String what) {
+        return mistake("line " + Objects.requireNonNull(lines.get(key)).number() + ": " + what);
+    }
+
     private Optional<String> value(String key) {
-        return Optional.ofNullable(properties.getProperty(key))
-                .map(String::strip)
-                .filter(text -> !text.isEmpty());
+        return Optional.ofNullable(lines.get(key)).map(SettingLine::value).filter(text -> !text.isEmpty());
     }
 }

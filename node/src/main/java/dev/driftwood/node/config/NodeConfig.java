@@ -60,7 +60,7 @@ public record NodeConfig(
         var file = new ConfigFile(path);
         String name = file.required(Setting.NAME, NodeId::checkName);
         Address peerAddress = file.required(Setting.PEER_ADDRESS, SettingParsers::reachable);
-        Path dataDir = file.required(Setting.DATA_DIR, file::resolve);
+        Path dataDir = file.required(Setting.DATA_DIR, text -> SettingParsers.dataFolder(file.resolve(text)));
         MemoryPlan memory = file.valueOr("3g", Setting.MEMORY, text -> memory(text, heapWithin));
 
         Address peerListen = file.optional(Setting.PEER_LISTEN, Address::parse).orElse(peerAddress);
@@ -138,8 +138,8 @@ public record NodeConfig(
         Address listen = file.optional(Setting.HTTP_LISTEN, Address::parse)
                 .orElse(new Address(peerAddress.host(), DEFAULT_HTTP_PORT));
         var credentials = new Credentials(
-                file.required(Setting.TOKEN, identity()),
-                file.required(Setting.ACCESS_KEY, identity()),
+                file.required(Setting.TOKEN, SettingParsers::headerText),
+                file.required(Setting.ACCESS_KEY, SettingParsers::headerText),
                 file.required(Setting.SECRET_KEY, identity()));
         List<String> domains = file.optional(Setting.HTTP_DOMAINS, SettingParsers.listOf(SettingParsers::domain))
                 .orElse(List.of());

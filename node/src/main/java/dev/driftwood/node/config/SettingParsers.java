@@ -4,6 +4,7 @@ import static java.util.stream.Collectors.joining;
 
 import dev.driftwood.net.transport.Address;
 import java.net.URI;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
@@ -71,6 +72,22 @@ final class SettingParsers {
             throw new IllegalArgumentException("other nodes must be able to dial it, so it needs a real host and port");
         }
         return address;
+    }
+
+    /** Ratis is given its folder as a setting, which it splits at commas and in which it expands variables. */
+    static Path dataFolder(Path folder) {
+        if (folder.toString().contains(",") || folder.toString().contains("${")) {
+            throw new IllegalArgumentException(
+                    "a node has one folder, whose whole path (" + folder + ") has no comma and no '${'");
+        }
+        return folder;
+    }
+
+    static String headerText(String text) {
+        if (!text.matches("[ -~]+")) {
+            throw new IllegalArgumentException("clients send it in a header, so it is one line of ASCII");
+        }
+        return text;
     }
 
     static String domain(String text) {

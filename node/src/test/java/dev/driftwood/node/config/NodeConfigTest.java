@@ -11,12 +11,14 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class NodeConfigTest {
     private static final String LEAST = """
@@ -103,6 +105,80 @@ class NodeConfigTest {
     }
 
     @Test
+    void filesAreReadAsEditorsSaveThem() throws Exception {
+        Files.writeString(dir.resolve("token"), "\uFEFFfrom-a-file \r\n");
+        String text = LEAST.replace("auth.token = hush-token", "auth.token_file = token")
+                .replace("7401, ", "7401, \\\n    ")
+                .replace("= data", "= \\\"a#b \\# c\\\\d\\\"");
+
+        NodeConfig config = readAsIs("\uFEFF# A comment\\\n" + text.replace("\n", "\r\n") + "name = s0");
+
+        assertThat(config.gateway().credentials().token()).isEqualTo("from-a-file");
+        assertThat(config.membership().seeds()).hasSize(2);
+        assertThat(config.dataDir()).isEqualTo(dir.resolve("\"a#b # c\\d\""));
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "\"hush\"",
+                "'hush'",
+                "“hush”",
+                "hush # note",
+                "hush\t; note",
+                "hush // note",
+                "# note",
+                "hush;",
+                "= hush",
+                "${HUSH}",
+                "$HOME/hush",
+                "~/hush",
+                "C:\\hush",
+                "C:\\users",
+                "hush\\",
+                "hush\u00a0",
+                "\u200bhush",
+                "disk1, disk2"
+            })
+    void aValueThatWouldBeMisreadIsRefusedWithItsLine(String value) {
+        assertThatThrownBy(() -> readAsIs(LEAST.replace("= data", "= " + value)))
+                .isInstanceOf(BadConfiguration.class)
+                .hasMessageContaining("line 2: ")
+                .hasMessageNotContaining("hush");
+    }
+
+    @Test
+    void aSettingWithTwoValuesIsRefusedWithBothLines() {
+        assertThatThrownBy(() -> readAsIs(LEAST + "data_dir = other"))
+                .hasMessageContaining("line 10: 'data_dir' has another value on line 2");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"\"hush\"", "hush\n# note", "h\0u\0s\0h\0"})
+    void soIsATokensFileThatHoldsMoreThanTheToken(String contents) throws Exception {
+        Files.writeString(dir.resolve("token"), contents);
+
+        assertThatThrownBy(() -> readAsIs(LEAST.replace("auth.token = hush-token", "auth.token_file = token")))
+                .hasMessageContainingAll("line 7: ", "auth.token")
+                .hasMessageNotContaining("hush");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"\uFEFFmemory = 1g\r\n", "# memory = 2g \\\rmemory : 1 GiB\r", "memory = \\\r\n  1G\n"})
+    void theLaunchersReadTheMemoryThatTheNodeDoes(String start) throws Exception {
+        assertThat(readAsIs(start + LEAST).memory().totalBytes()).isEqualTo(1L << 30);
+
+        Process shell = new ProcessBuilder(
+                        "bash",
+                        "-c",
+                        ". \"$0\"; size_node \"$1\"; echo \"${options[0]}\"",
+                        System.getProperty("driftwood.home") + "/scripts/size_node.sh",
+                        dir.resolve("node.properties").toString())
+                .start();
+        assertThat(shell.inputReader().readLine()).isEqualToIgnoringCase("-XX:MaxRAM=1g");
+    }
+
+    @Test
     void listeningBeyondLoopbackWithoutTlsMustBeAskedFor() throws Exception {
         assertThatThrownBy(() -> read(LEAST + "tls.plaintext = clients"))
                 .hasMessageContaining("peers on 10.0.0.1:7401 without TLS");
@@ -169,7 +245,14 @@ class NodeConfigTest {
                         .toList());
     }
 
+    /** A later line replaces an earlier one of the same setting. */
     private NodeConfig read(String text) throws IOException, BadConfiguration {
+        var byKey = new LinkedHashMap<String, String>();
+        text.lines().forEach(line -> byKey.put(line.split(" ", 2)[0], line));
+        return readAsIs(String.join("\n", byKey.values()));
+    }
+
+    private NodeConfig readAsIs(String text) throws IOException, BadConfiguration {
         return NodeConfig.preview(Files.writeString(dir.resolve("node.properties"), text));
     }
 }

@@ -1,0 +1,106 @@
+package dev.driftwood.node.config;
+
+import java.io.IOException;
+import java.io.StringReader;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Properties;
+import java.util.regex.Pattern;
+
+/**
+ * One line of Java's properties format. That format takes nearly anything as part of a value, such as the quotes and comments
+ * of other formats. A node may have been running with such a value, as its folder or its token, so the line is refused rather than
+ * read in another way. A backslash before the character says that it is meant. No complaint quotes a value, which may be a secret.
+ *
+ * @param number of its first line in the file, from 1
+ */
+record SettingLine(int number, String key, String value) {
+    static final String BYTE_ORDER_MARK = "\uFEFF";
+    static final String QUOTES = "\"'`‘’“”„";
+
+    private static final Pattern KEY_AND_SEPARATOR = Pattern.compile("^[^=:\\s]*\\s*[=:]?\\s*");
+    private static final Pattern ESCAPE = Pattern.compile("\\\\(u\\p{XDigit}{4}|[^\\p{L}\\p{N}])");
+    private static final Pattern SETTING = Pattern.compile("\\s*[a-z_.]+\\s*=.*");
+
+    private record Doubt(Pattern pattern, String advice) {
+        Doubt(String pattern, String advice) {
+            this(Pattern.compile(pattern), advice);
+        }
+    }
+
+    private static final List<Doubt> DOUBTS = List.of(
+            new Doubt("^[" + QUOTES + "]|[" + QUOTES + "]$", "a quote would be part of the value"),
+            new Doubt("(^|\\s)(#|;|//)", "a comment would be part of the value, unless it has a line of its own"),
+            new Doubt("[;,]$", "the last character would be part of the value"),
+            new Doubt("^[=>]", "the sign after the first '=' would be part of the value"),
+            new Doubt("\\$[{(]|(^|/)\\$[A-Z_]+(/|$)|^~(/|$)", "variables and '~' are not expanded"),
+            new Doubt("\\\\", "a single backslash would be dropped"));
+
+    /** Thrown for a line that cannot be taken as it is. */
+    static final class Unclear extends Exception {
+        Unclear(int number, String why) {
+            super("line " + number + ": " + why);
+        }
+    }
+
+    static List<SettingLine> allIn(String text) throws Unclear {
+        List<String> lines = text.replace(BYTE_ORDER_MARK, "").lines().toList();
+        List<SettingLine> settings = new ArrayList<>();
+        for (int next = 0; next < lines.size(); ) {
+            String line = lines.get(next++).stripLeading();
+            int number = next;
+            if (line.isEmpty() || line.startsWith("#") || line.startsWith("!")) {
+                continue;
+            }
+            while (line.replace("\\\\", "").endsWith("\\")) {
+                if (next == lines.size()
+                        || lines.get(next).isBlank()
+                        || SETTING.matcher(lines.get(next)).matches()) {
+                    throw new Unclear(
+                            next, "its last backslash would join it to the next line. Remove it, or double it");
+                }
+                line = line.substring(0, line.length() - 1) + lines.get(next++).stripLeading();
+            }
+            settings.add(parse(number, line));
+        }
+        return settings;
+    }
+
+    private static SettingLine parse(int number, String line) throws Unclear {
+        var invisible = Pattern.compile("[\\p{Cc}\\p{Cf}\\p{Z}&&[^ \\t]]").matcher(line.strip());
+        if (invisible.find()) {
+            throw new Unclear(
+                    number,
+                    "it has the invisible character U+%04X"
+                            .formatted(invisible.group().codePointAt(0)));
+        }
+        var one = new Properties();
+        try {
+            one.load(new StringReader(line));
+        } catch (IOException | IllegalArgumentException _) {
+            throw new Unclear(number, "a single backslash begins an escape. Double it");
+        }
+        String key = one.stringPropertyNames().iterator().next();
+        String value = one.getProperty(key).strip();
+        if (!Setting.keys().contains(key)) {
+            // A word alone on a line may be a secret that an editor wrapped.
+            throw value.isEmpty() || !key.matches("[\\w.-]+") || value.matches("=+")
+                    ? new Unclear(number, "it is not of the form SETTING = VALUE. A comment begins with '#'")
+                    : new Unclear(
+                            number,
+                            "there is no setting '%s'. Did you mean '%s'?".formatted(key, Setting.nearestTo(key)));
+        }
+        String unescaped = ESCAPE.matcher(KEY_AND_SEPARATOR.matcher(line).replaceFirst(""))
+                .replaceAll("x")
+                .strip();
+        for (Doubt doubt : DOUBTS) {
+            if (doubt.pattern().matcher(unescaped).find()) {
+                throw new Unclear(
+                        number,
+                        "in '%s', %s. If you mean that character, put a backslash before it"
+                                .formatted(key, doubt.advice()));
+            }
+        }
+        return new SettingLine(number, key, value);
+    }
+}
