@@ -30,7 +30,8 @@ import picocli.CommandLine.Parameters;
                 "Returns once it has been compiled to native code and started up, and can be invoked. Until then the older version"
                         + " serves, and invocations that were accepted earlier keep theirs. If this command is interrupted, the"
                         + " deployment goes on."
-                        + " Without --read or --write, it may reach every bucket.",
+                        + " It keeps each limit that is not named, and its grants unless --read or --write is given. A new"
+                        + " function may then reach every bucket.",
         footer = {
             "",
             "Examples:",

@@ -12,6 +12,7 @@ import dev.driftwood.gateway.route.AcceptedInputs;
 import dev.driftwood.invocation.function.Deployment;
 import dev.driftwood.invocation.function.DeploymentStage;
 import dev.driftwood.invocation.function.EngineChoice;
+import dev.driftwood.invocation.function.FunctionSettings;
 import dev.driftwood.invocation.function.FunctionVersion;
 import dev.driftwood.invocation.function.Functions;
 import dev.driftwood.invocation.function.Grants;
@@ -24,7 +25,9 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** Deploys, lists and deletes functions. A deployment's limits and grants are query parameters, named as its reply names them. */
@@ -97,12 +100,11 @@ public record FunctionEndpoints(Functions functions) {
 
     /** The module goes to the disk as it arrives. What is admitted bounds how many do so at once. */
     private Deployment begin(Endpoint.Call call) throws IOException {
-        Limits limits = limitsIn(call.request().target());
-        Grants grants = grantsIn(call.request().target());
+        UnaryOperator<FunctionSettings> change = changeIn(call.request().target());
         InputStream body = call.request().bodyOfAtMost(Functions.MAX_UPLOAD_BYTES);
         long length = call.request().length();
         try (var _ = call.admission().admit(length < 0 ? MOST_ADMITTED_BYTES : Math.min(length, MOST_ADMITTED_BYTES))) {
-            return functions.beginDeployment(call.variable(), StrippedModule.read(body), limits, grants);
+            return functions.beginDeployment(call.variable(), StrippedModule.read(body), change);
         } catch (InvalidModuleException e) {
             throw ErrorCode.INVALID_FUNCTION.because(String.valueOf(e.getMessage()));
         }
@@ -150,30 +152,30 @@ public record FunctionEndpoints(Functions functions) {
                         functions.list().stream().map(Description::of).toList()));
     }
 
-    /** A function that names no grant may reach every bucket; one that names any may reach only what it names. */
-    private static Grants grantsIn(RequestTarget query) throws RequestFailure {
-        return query.has("read") || query.has("write")
-                ? Permissions.parseGrants(query.all("read"), query.all("write"))
-                : Grants.ALL;
-    }
-
-    private static Limits limitsIn(RequestTarget query) throws RequestFailure {
-        Map<String, Long> limits = byName(Limits.DEFAULT);
+    /** Each limit stays unless it is named. The grants stay unless one is named, and are then only what is named. */
+    private static UnaryOperator<FunctionSettings> changeIn(RequestTarget query) throws RequestFailure {
+        Optional<Grants> grants = query.has("read") || query.has("write")
+                ? Optional.of(Permissions.parseGrants(query.all("read"), query.all("write")))
+                : Optional.empty();
         try {
-            for (RequestTarget.Parameter parameter : query.parameters()) {
-                if (limits.containsKey(parameter.name())) {
-                    limits.put(parameter.name(), Long.parseLong(parameter.value()));
-                }
-            }
-            return new Limits(
-                    limits.getOrDefault(MEMORY, 0L),
-                    Duration.ofMillis(limits.getOrDefault(CPU, 0L)),
-                    Math.toIntExact(limits.getOrDefault(OUTPUT, 0L)),
-                    Math.toIntExact(limits.getOrDefault(WRITTEN, 0L)),
-                    Math.toIntExact(limits.getOrDefault(EFFECTS, 0L)));
+            // Each limit has bounds of its own, so what fits the defaults fits any function.
+            var _ = limitsIn(query, Limits.DEFAULT);
         } catch (IllegalArgumentException | ArithmeticException e) {
             throw ErrorCode.INVALID_ARGUMENT.because("Bad limit: " + e.getMessage() + ".");
         }
+        return before -> new FunctionSettings(limitsIn(query, before.limits()), grants.orElse(before.grants()));
+    }
+
+    private static Limits limitsIn(RequestTarget query, Limits before) {
+        Map<String, Long> limits = byName(before);
+        limits.replaceAll(
+                (name, limit) -> query.parameter(name).map(Long::parseLong).orElse(limit));
+        return new Limits(
+                limits.getOrDefault(MEMORY, 0L),
+                Duration.ofMillis(limits.getOrDefault(CPU, 0L)),
+                Math.toIntExact(limits.getOrDefault(OUTPUT, 0L)),
+                Math.toIntExact(limits.getOrDefault(WRITTEN, 0L)),
+                Math.toIntExact(limits.getOrDefault(EFFECTS, 0L)));
     }
 
     private static Map<String, Long> byName(Limits limits) {

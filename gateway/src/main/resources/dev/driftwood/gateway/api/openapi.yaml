@@ -36,7 +36,8 @@ paths:
       summary: Deploy a wasm32-wasi module as a new version, and return once every node would invoke it
       description: >-
         It waits for the module to be compiled to native code, which can take minutes, and goes on if the client leaves.
-        It ends in 409 if a deployment or a deletion of the same name began later and finished first.
+        It ends in 409 if a deployment or a deletion of the same name finished first, and began later or changed what this one was to keep.
+        A limit that is left out stays as it is. The defaults are for a new function.
       parameters:
         - {name: memory_bytes, in: query, schema: {type: integer, maximum: 536870912, default: 536870912}}
         - {name: cpu_ms, in: query, schema: {type: integer, maximum: 10000, default: 10000}}
@@ -45,7 +46,7 @@ paths:
         - {name: effects, in: query, schema: {type: integer, default: 10000}}
         - name: read
           in: query
-          description: Prefixes that it may read. With neither `read` nor `write`, it may reach every bucket
+          description: Prefixes that it may read. Either of `read` and `write` replaces both. With neither, its grants stay, and a new function may reach every bucket
           schema: {$ref: "#/components/schemas/Prefixes"}
         - {name: write, in: query, schema: {$ref: "#/components/schemas/Prefixes"}}
       requestBody:

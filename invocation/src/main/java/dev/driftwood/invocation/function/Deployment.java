@@ -20,6 +20,7 @@ import dev.driftwood.wasm.job.JobMemory;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
 
 /**
  * A new version of a function, which nobody can invoke yet. It takes over only once its code
@@ -27,7 +28,8 @@ import java.util.function.Consumer;
  * here alone, and every node fetches the image that it leaves, so nodes cannot disagree on it.
  *
  * <p>Compiling can take minutes, and goes on if the client goes away. So each deployment and each deletion is numbered
- * when it begins, and a deployment never replaces the work of one that has a higher number.
+ * when it begins, and a deployment never replaces the work of one that has a higher number. Nor does it
+ * bring back grants or limits that it took over from a version that has since been replaced.
  */
 public final class Deployment {
     /** A deployment that has not taken over by then fails. */
@@ -36,7 +38,7 @@ public final class Deployment {
     private static final Duration PATIENCE = Duration.ofSeconds(8);
     private static final int MAX_ERROR_CHARS = 500;
 
-    /** A deployment or a deletion of the same name began later than this one, and finished first. */
+    /** A deployment or a deletion of the same name finished first, and began later or changed what this one was to keep. */
     public static final class Overtaken extends Exception {
         private Overtaken(String name) {
             super("'" + name + "' was deployed again or deleted while this deployment was under way");
@@ -59,10 +61,17 @@ public final class Deployment {
     /** It names no image yet. */
     private final FunctionRecord draft;
 
+    private final UnaryOperator<FunctionSettings> change;
     private final ModuleParts parts;
     private final Deadline deadline;
 
-    Deployment(Services services, FunctionRecord draft, ModuleParts parts, Deadline deadline) {
+    Deployment(
+            Services services,
+            FunctionRecord draft,
+            UnaryOperator<FunctionSettings> change,
+            ModuleParts parts,
+            Deadline deadline) {
+        this.change = change;
         this.services = services;
         this.draft = draft;
         this.parts = parts;
@@ -136,13 +145,20 @@ public final class Deployment {
 
     private Takeover point(CatalogTransaction transaction, FunctionRecord record, AwaitedPart image) {
         Optional<FunctionRecord> current = transaction.get(FUNCTIONS, name()).map(Entry::value);
-        boolean isNewest = current.isEmpty() || current.get().getVersion() < record.getVersion();
-        if (isNewest) {
+        boolean takesOver = mayReplace(current, record, change);
+        if (takesOver) {
             FunctionCatalog.point(transaction, name(), record);
         }
         // This fails the transaction if the image has been collected, so a name never points at nothing.
         image.stopAwaiting(transaction);
-        return new Takeover(isNewest ? record : current.orElseThrow(), current.isPresent());
+        return new Takeover(takesOver ? record : current.orElseThrow(), current.isPresent());
+    }
+
+    static boolean mayReplace(
+            Optional<FunctionRecord> current, FunctionRecord record, UnaryOperator<FunctionSettings> change) {
+        return current.isEmpty()
+                || (current.get().getVersion() < record.getVersion()
+                        && change.apply(FunctionSettings.of(current)).equals(FunctionSettings.of(Optional.of(record))));
     }
 
     /**

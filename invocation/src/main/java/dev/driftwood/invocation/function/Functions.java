@@ -22,6 +22,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.UnaryOperator;
 import java.util.regex.Pattern;
 
 /**
@@ -46,13 +47,20 @@ public final class Functions {
         this.services = services;
     }
 
-    /** Numbers a new version. The name keeps its meaning for now. */
-    public Deployment beginDeployment(String name, StrippedModule module, Limits limits, Grants grants)
+    /**
+     * Numbers a new version. The name keeps its meaning for now.
+     *
+     * @param change makes its settings from those that the name has
+     */
+    public Deployment beginDeployment(String name, StrippedModule module, UnaryOperator<FunctionSettings> change)
             throws InvalidModuleException {
         if (!NAME.matcher(name).matches()) {
             throw new InvalidModuleException("a function's name is 1 to 128 letters, digits, dots, dashes and"
                     + " underscores, and starts with a letter or a digit");
         }
+        FunctionSettings settings = change.apply(FunctionSettings.of(
+                live(catalog.latest(Deadline.after(CHANGE_PATIENCE)).get(FUNCTIONS, name))));
+        Limits limits = settings.limits();
         if (limits.outputBytes() > MAX_RESULT_BYTES) {
             throw new InvalidModuleException(
                     "a function may print at most " + MAX_RESULT_BYTES + " bytes; write anything larger to an object");
@@ -62,14 +70,15 @@ public final class Functions {
         ModuleParts parts = ModuleParts.of(module);
         FunctionRecord record = FunctionRecord.newBuilder()
                 .setVersion(version)
-                .setCode(grants.applyTo(Code.newBuilder()
-                        .setFunction(name)
-                        .setVersion(version)
-                        .setLimits(allowance(limits))
-                        .build()))
+                .setCode(settings.grants()
+                        .applyTo(Code.newBuilder()
+                                .setFunction(name)
+                                .setVersion(version)
+                                .setLimits(allowance(limits))
+                                .build()))
                 .setSha256(HexFormat.of().formatHex(module.sha256().toByteArray()))
                 .build();
-        return new Deployment(services, record, parts, deadline);
+        return new Deployment(services, record, change, parts, deadline);
     }
 
     /** The engine of each node that answers in time. */
@@ -158,7 +167,7 @@ public final class Functions {
         return entry.map(Entry::value).filter(FunctionRecord::hasCode);
     }
 
-    private static Allowance.Builder allowance(Limits limits) {
+    static Allowance.Builder allowance(Limits limits) {
         return Allowance.newBuilder()
                 .setMemoryBytes(limits.memoryBytes())
                 .setCpuMillis(limits.cpu().toMillis())

@@ -145,6 +145,26 @@ class JsonApiTest {
     }
 
     @Test
+    void aDeploymentKeepsTheGrantsAndEachLimitThatItDoesNotName() {
+        JsonNode first = deploy(200, "/v1/functions/kept?read=box&write=box/out&cpu_ms=500&effects=9")
+                .json();
+
+        JsonNode second = deploy(200, "/v1/functions/kept?effects=8").json();
+        JsonNode third = deploy(200, "/v1/functions/kept?read=*").json();
+        one.send("DELETE", "/v1/functions/kept").orThrow();
+        JsonNode anew = deploy(200, "/v1/functions/kept").json();
+        one.send("DELETE", "/v1/functions/kept").orThrow();
+
+        assertThat(second.path("grants")).isEqualTo(first.path("grants"));
+        assertThat(second.at("/limits/cpu_ms").asInt()).isEqualTo(500);
+        assertThat(second.at("/limits/effects").asInt()).isEqualTo(8);
+        assertThat(third.path("limits")).isEqualTo(second.path("limits"));
+        assertThat(third.path("grants")).isEqualTo(Json.parse("{\"read\": [\"*\"], \"write\": []}"));
+        assertThat(anew.at("/grants/write/0").asText()).isEqualTo("*");
+        assertThat(anew.at("/limits/cpu_ms").asInt()).isEqualTo(10_000);
+    }
+
+    @Test
     void aBadDeploymentIsRefusedAndNamesNothing() {
         api.check("deploy", 400, one.deploy("bad", new byte[] {1, 2, 3}));
         api.check("deploy", 413, one.deploy("bad", new byte[257 << 20]));
