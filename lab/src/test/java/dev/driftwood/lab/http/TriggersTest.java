@@ -26,6 +26,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -83,6 +84,26 @@ class TriggersTest {
                 .isEqualTo(412);
 
         assertThat(linesOnceDrained("routes")).containsExactlyInAnyOrderElementsOf(expected);
+    }
+
+    @Test
+    void aPrefixCannotBeMovedAndFailuresComeInPages() {
+        put(owner, "paged", body("inbox/paged/", "append", Map.of()), 200);
+        put(owner, "paged", body("inbox/elsewhere/", "append", Map.of()), 409);
+        List.of("a", "b", "c")
+                .forEach(key -> owner.put("inbox/paged/" + key, "x").orThrow());
+        drained("paged");
+
+        String target = "/v1/triggers/paged/failures?limit=2&from=";
+        JsonNode first = api.check("list_trigger_failures", 200, owner.send("GET", target))
+                .json();
+        JsonNode last = owner.send("GET", target + first.path("next").asText()).json();
+
+        assertThat(Stream.of(first, last).flatMap(page -> page.findValuesAsText("object").stream()))
+                .containsExactlyInAnyOrder("inbox/paged/a", "inbox/paged/b", "inbox/paged/c");
+        assertThat(last.path("next").isNull()).isTrue();
+        assertThat(owner.send("GET", target + "nonsense").status()).isEqualTo(400);
+        owner.send("DELETE", "/v1/triggers/paged").orThrow();
     }
 
     @Test
