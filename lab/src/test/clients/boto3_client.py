@@ -1,5 +1,6 @@
 """boto3 against a running cluster. RealClientsTest provides the addresses and the keys."""
 
+import contextlib
 import hashlib
 import io
 import json
@@ -148,6 +149,50 @@ class Multipart(Case):
             one.abort_multipart_upload(Bucket=BUCKET, **upload)
         self.assertEqual(listed(), [])
         self.assert_fails("NoSuchUpload", one.upload_part, PartNumber=4, **uploads[0])
+
+
+class SelfCopyInParts(Case):
+    def begin(self, key, last=9, **metadata):
+        """Copies an object of ten bytes onto itself, and returns what completes that."""
+        name = {"Bucket": BUCKET, "Key": key}
+        one.put_object(**name, Body=b"0123456789", ContentType="a/b", Metadata={"by": "me"})
+        upload = {**name, "UploadId": one.create_multipart_upload(**name, **metadata)["UploadId"]}
+        part = one.upload_part_copy(**upload, PartNumber=1, CopySource=name, CopySourceRange=f"bytes=0-{last}")
+        self.addCleanup(one.delete_object, **name)
+        self.addCleanup(self.abort, upload)
+        parts = {"Parts": [{"PartNumber": 1, "ETag": part["CopyPartResult"]["ETag"]}]}
+        return lambda node=other: node.complete_multipart_upload(**upload, MultipartUpload=parts)
+
+    def abort(self, upload):
+        with contextlib.suppress(ClientError):
+            one.abort_multipart_upload(**upload)
+
+    def test_it_must_change_something(self):
+        for same in {}, {"ContentType": "a/b"}, {"ContentType": "a/b", "Metadata": {"by": "me"}}:
+            with self.assertRaisesRegex(ClientError, "needs new metadata"):
+                self.begin("self/a.mp4", **same)()
+        with self.assertRaisesRegex(ClientError, "only the content type"):
+            self.begin("self/a.mp4", ContentType="video/mp4")(client("STORAGE_NODE", user_agent="aws-cli/1.45.11"))
+
+        for changed in {"ContentType": "video/mp4"}, {"Metadata": {"by": "you"}}, {"last": 4}:
+            complete = self.begin("self/a.mp4", **changed)
+            self.assertEqual(complete()["ETag"], complete()["ETag"])
+        self.assertEqual(read("self/a.mp4"), b"01234")
+
+    def test_it_undoes_neither_a_put_nor_a_delete(self):
+        complete = self.begin("self/b", ContentType="c/d")
+        one.put_object(Bucket=BUCKET, Key="self/b", Body=b"newer")
+        with self.assertRaisesRegex(ClientError, "PreconditionFailed"):
+            complete()
+        self.assertEqual(read("self/b"), b"newer")
+
+        one.delete_object(Bucket=BUCKET, Key="self/b")
+        with self.assertRaisesRegex(ClientError, "NoSuchKey"):
+            complete()
+
+    def test_a_completion_has_the_objects_url(self):
+        location = self.begin("self/é +1", ContentType="c/d")()["Location"]
+        self.assertEqual(location, os.environ["COMPUTE_NODE"] + "/boto/self/%C3%A9%20%2B1")
 
 
 class KeysThatXmlCannotHold(Case):

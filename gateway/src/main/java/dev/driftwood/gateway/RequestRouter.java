@@ -127,6 +127,7 @@ final class RequestRouter implements HttpHandler {
     }
 
     private Request addressed(HttpExchange exchange, Optional<String> bucketInHost, Api api) throws RequestFailure {
+        exchange.requireOneHost();
         Request request = exchange.request();
         if (bucketInHost.isPresent()) {
             RequestTarget target = request.target().inBucket(ObjectName.checkBucket(bucketInHost.get()));

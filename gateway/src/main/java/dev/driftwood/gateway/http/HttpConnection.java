@@ -7,6 +7,7 @@ import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.TooLongHttpHeaderException;
 import io.netty.handler.codec.http.TooLongHttpLineException;
+import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.timeout.ReadTimeoutException;
 import io.netty.util.AttributeKey;
 import io.netty.util.ReferenceCountUtil;
@@ -97,7 +98,8 @@ final class HttpConnection implements Runnable {
         }
         var body = new RequestBody(request, inbox, outbox, limits.stall());
         try {
-            var exchange = new HttpExchange(request, body, outbox, client, isFinishing);
+            boolean isEncrypted = channel.pipeline().get(SslHandler.class) != null;
+            var exchange = new HttpExchange(request, isEncrypted, body, outbox, client, isFinishing);
             handler.handle(exchange);
             return exchange.leavesConnectionReusable();
         } finally {

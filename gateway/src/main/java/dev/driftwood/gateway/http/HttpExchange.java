@@ -12,9 +12,11 @@ import io.netty.handler.codec.http.LastHttpContent;
 import java.io.IOException;
 import java.time.Instant;
 import java.util.HexFormat;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.BooleanSupplier;
+import java.util.regex.Pattern;
 
 /** One request and the means to answer it. It belongs to the connection's thread, but see {@link #canBeAnsweredInChunks}. */
 public final class HttpExchange {
@@ -26,7 +28,11 @@ public final class HttpExchange {
     /** Errors, and the replies that confirm a write, are smaller than this, and so never lack room. */
     private static final int UNCHARGED_REPLY_BYTES = 12 << 10;
 
+    private static final Pattern HOST_AND_PORT =
+            Pattern.compile("([\\w.~-]+|\\[[\\p{XDigit}:.]+(%[\\w.-]+)?])(:\\d{0,5})?");
+
     private final HttpRequest head;
+    private final boolean isEncrypted;
     private final RequestBody body;
     private final BlockingSocketWriter outbox;
     private final ClientMemoryAccount client;
@@ -38,6 +44,7 @@ public final class HttpExchange {
 
     HttpExchange(
             HttpRequest head,
+            boolean isEncrypted,
             RequestBody body,
             BlockingSocketWriter outbox,
             ClientMemoryAccount client,
@@ -45,6 +52,7 @@ public final class HttpExchange {
         this.client = client;
         this.isLast = isLast;
         this.head = head;
+        this.isEncrypted = isEncrypted;
         this.body = body;
         this.outbox = outbox;
     }
@@ -57,13 +65,25 @@ public final class HttpExchange {
 
     /** The request, unless its path or query cannot be decoded. */
     public Request request() throws RequestFailure {
-        return new Request(
-                method(),
-                RequestTarget.parse(head.uri()),
-                head.headers(),
-                body.declaredLength(),
-                body,
-                body::awaitedNanos);
+        // A signature must cover the host that decides the bucket.
+        RequestTarget.authorityIn(head.uri())
+                .ifPresent(authority -> head.headers().set("Host", authority));
+        boolean isHttps = isEncrypted || head.headers().contains("X-Forwarded-Proto", "https", true);
+        RequestTarget target =
+                RequestTarget.parse(head.uri()).at(host().isEmpty() ? "" : (isHttps ? "https://" : "http://") + host());
+        return new Request(method(), target, head.headers(), body.declaredLength(), body, body::awaitedNanos);
+    }
+
+    /** As in RFC 9112, section 3.2. A host can name a bucket, so a proxy and this node must not read it in two ways. */
+    public void requireOneHost() throws RequestFailure {
+        List<String> hosts = head.headers().getAll("Host");
+        if (hosts.size() > 1 || (hosts.isEmpty() && !head.protocolVersion().equals(HttpVersion.HTTP_1_0))) {
+            throw ErrorCode.INVALID_REQUEST.because("A request needs exactly one Host header.");
+        }
+        if (!hosts.stream().allMatch(HOST_AND_PORT.asMatchPredicate())
+                || !RequestTarget.authorityIn(head.uri()).stream().allMatch(HOST_AND_PORT.asMatchPredicate())) {
+            throw ErrorCode.INVALID_REQUEST.because("A request's host is a name or an address, and perhaps a port.");
+        }
     }
 
     /** Random. The response carries it, and so does whatever the node logs about the request. */
@@ -80,14 +100,15 @@ public final class HttpExchange {
         return head.method().name();
     }
 
-    /** The {@code Host} header, which an old client may leave out. */
+    /** The host of an absolute target, or else the {@code Host} header, which HTTP/1.0 may leave out. */
     public String host() {
-        return head.headers().get("Host", "");
+        return RequestTarget.authorityIn(head.uri())
+                .orElseGet(() -> head.headers().get("Host", ""));
     }
 
     /** The path as it was sent, for when the request cannot be decoded. */
     public String rawPath() {
-        return head.uri().split("\\?", 2)[0];
+        return RequestTarget.withoutOrigin(head.uri()).split("\\?", 2)[0];
     }
 
     /** The status that was sent, or 0 while the response can still be chosen. */

@@ -13,17 +13,18 @@ import java.util.regex.Pattern;
  * @param path the decoded path, which starts with a slash, and then with the bucket if the host named one
  * @param parameters the decoded query, in the order sent
  * @param hostPrefix what the host's name added to the front of the path: a slash and a bucket, or nothing
+ * @param origin the scheme, host and port at which the client reached this node, or nothing if it named no host
  */
 public record RequestTarget(
-        String rawPath, String rawQuery, String path, List<Parameter> parameters, String hostPrefix) {
+        String rawPath, String rawQuery, String path, List<Parameter> parameters, String hostPrefix, String origin) {
     /** What a client puts in front of the path when it takes us for a proxy. */
-    private static final Pattern ORIGIN = Pattern.compile("^https?://[^/?]*");
+    private static final Pattern ORIGIN = Pattern.compile("(?i)^https?://([^/?]*)/?");
 
     /** One part of a query. A name that stands alone has an empty value. */
     public record Parameter(String name, String value) {}
 
     public static RequestTarget parse(String uri) throws RequestFailure {
-        String[] pathAndQuery = (uri.startsWith("/") ? uri : ORIGIN.matcher(uri).replaceFirst("")).split("\\?", 2);
+        String[] pathAndQuery = withoutOrigin(uri).split("\\?", 2);
         String rawPath = pathAndQuery[0];
         if (!rawPath.startsWith("/")) {
             throw ErrorCode.INVALID_URI.because("The path must start with a slash.");
@@ -47,16 +48,37 @@ public record RequestTarget(
                 pathAndQuery.length == 2 ? pathAndQuery[1] : "",
                 PercentEncoding.decode(rawPath),
                 List.copyOf(parameters),
+                "",
                 "");
+    }
+
+    /** The host and port of an absolute target. */
+    static Optional<String> authorityIn(String uri) {
+        return uri.startsWith("/")
+                ? Optional.empty()
+                : ORIGIN.matcher(uri).results().findFirst().map(origin -> origin.group(1));
+    }
+
+    static String withoutOrigin(String uri) {
+        return uri.startsWith("/") ? uri : ORIGIN.matcher(uri).replaceFirst("/");
+    }
+
+    RequestTarget at(String origin) {
+        return new RequestTarget(rawPath, rawQuery, path, parameters, hostPrefix, origin);
+    }
+
+    /** Where the same client finds an object of the bucket that it addressed. */
+    public String urlOf(String bucket, String key) {
+        return origin + "/" + PercentEncoding.encodePath(hostPrefix.isEmpty() ? bucket + "/" + key : key);
     }
 
     /** For a request whose host names its bucket. */
     public RequestTarget inBucket(String bucket) {
-        return new RequestTarget(rawPath, rawQuery, "/" + bucket + path, parameters, "/" + bucket);
+        return new RequestTarget(rawPath, rawQuery, "/" + bucket + path, parameters, "/" + bucket, origin);
     }
 
     public RequestTarget withParameters(List<Parameter> others) {
-        return new RequestTarget(rawPath, rawQuery, path, List.copyOf(others), hostPrefix);
+        return new RequestTarget(rawPath, rawQuery, path, List.copyOf(others), hostPrefix, origin);
     }
 
     public Optional<String> parameter(String name) {

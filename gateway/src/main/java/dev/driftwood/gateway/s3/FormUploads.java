@@ -129,8 +129,7 @@ record FormUploads(S3StoreAdapter storage, Authenticator authenticator) {
     }
 
     private static Response confirm(String status, Request request, ObjectName name, WriteResult.Written written) {
-        boolean hostNamesBucket = !request.target().hostPrefix().isEmpty();
-        String location = "/" + PercentEncoding.encodePath(hostNamesBucket ? name.key() : name.toString());
+        String location = request.target().urlOf(name.bucket(), name.key());
         Response response = switch (status) {
             case "200" -> Response.empty(200);
             case "201" ->

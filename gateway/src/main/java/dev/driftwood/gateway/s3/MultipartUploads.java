@@ -94,9 +94,8 @@ final class MultipartUploads {
         Deadline deadline = Api.deadline();
         ObjectName part = partName(name, request, caller);
         ObjectSlice source = CopySource.open(storage, request, deadline);
-        return CopySource.result(
-                "CopyPartResult",
-                copies.copy(request, new PutRequest(part, Metadata.NONE, Condition.ALWAYS), source, deadline));
+        var put = new PutRequest(part, SelfCopyInParts.notesOn(source, name), Condition.ALWAYS);
+        return CopySource.result("CopyPartResult", copies.copy(request, put, source, deadline));
     }
 
     Response complete(ObjectName name, Request request, Caller caller) throws IOException {
@@ -142,17 +141,19 @@ final class MultipartUploads {
             // Another send of this completion may have ended the upload, and removed its parts.
             WriteResult end = staging.endSeenBy(caller, name, uploadId(request), deadline.get())
                     .orElseThrow(() -> missing);
-            return completed(name, etag, S3StoreAdapter.written(name, end));
+            return completed(request, name, etag, S3StoreAdapter.written(name, end));
         }
         requireAnnouncedSize(request, parts);
+        Condition guarded = SelfCopyInParts.guard(
+                request, upload, parts, condition, () -> storage.store().open(name, deadline.get()));
         request.hold(DeleteOperations.bytesWhileDeleting(parts.size()));
         var checksums = new MultipartChecksums(
                 request, named.stream().map(NamedPart::elements).toList(), parts);
         var completion = new PutRequest.Completion(MultipartStaging.parse(upload.id()), upload.bucketId(), etag);
-        var put = new PutRequest(name, upload.metadata(), condition, Optional.of(completion));
+        var put = new PutRequest(name, upload.metadata(), guarded, Optional.of(completion));
         WriteResult.Written written = storage.join(put, parts, checksums::verifying, deadline.get());
         staging.remove(upload, () -> parts.stream().map(ObjectSlice::object));
-        return completed(name, etag, written);
+        return completed(request, name, etag, written);
     }
 
     Response abort(ObjectName name, Request request, Caller caller) throws RequestFailure {
@@ -225,11 +226,13 @@ final class MultipartUploads {
     }
 
     /** The upload may have been completed by another request, from other parts. */
-    private static Response completed(ObjectName name, String etag, WriteResult.Written written) throws RequestFailure {
+    private static Response completed(Request request, ObjectName name, String etag, WriteResult.Written written)
+            throws RequestFailure {
         if (!written.etag().equals(etag)) {
             throw MultipartStaging.noSuchUpload();
         }
         Response response = XmlDocument.about("CompleteMultipartUploadResult", name)
+                .add("Location", request.target().urlOf(name.bucket(), name.key()))
                 .add("ETag", EntityTags.quote(written.etag()))
                 .toResponse();
         return ObjectHeaders.describe(response, written);

@@ -13,6 +13,7 @@ import dev.driftwood.store.object.ObjectVersion;
 import dev.driftwood.store.object.WriteResult;
 import java.util.HashMap;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -83,6 +84,13 @@ final class ObjectHeaders {
                         + entry.getKey().length()
                         + entry.getValue().length())
                 .sum();
+    }
+
+    /** The stored headers but for the content type. */
+    static Map<String, String> withoutNotes(Metadata metadata) {
+        return metadata.user().entrySet().stream()
+                .filter(entry -> !entry.getKey().startsWith(NOTE_PREFIX))
+                .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue));
     }
 
     private static String withoutAwsChunked(String codings) {

@@ -422,12 +422,52 @@ class ObjectApiTest {
                 .contains("gzip");
     }
 
+    @ParameterizedTest
+    @CsvSource({
+        "400, /box?location HTTP/1.1",
+        "400, /v1/health HTTP/1.1",
+        "400, /box?location HTTP/1.1|Host:",
+        "400, /box?location HTTP/1.1|Host: localhost|Host: localhost",
+        "400, /box?location HTTP/1.0|Host: localhost|Host: box.localhost",
+        "400, /box?location HTTP/1.1|Host: local host",
+        "400, /box?location HTTP/1.1|Host: localhost:port",
+        "400, /box?location HTTP/1.1|Host: localhost/box",
+        "400, http://me@localhost/box?location HTTP/1.1|Host: localhost",
+        "400, http:///box?location HTTP/1.1|Host: localhost",
+        "400, http://localhost/box?location HTTP/1.1",
+        "200, /box?location HTTP/1.0",
+        "200, /box?location HTTP/1.1|Host: [::1]:7400",
+        "200, HTTP://box.localhost?location HTTP/1.1|Host: other.localhost",
+        "200, http://localhost/v1/health HTTP/1.1|Host: box.localhost"
+    })
+    void aRequestNamesOneValidHost(int status, String head) throws IOException {
+        assertThat(statusOf("GET " + head.replace("|", "\r\n"))).isEqualTo(status);
+    }
+
+    @Test
+    void anAbsoluteTargetOverridesTheHostHeader() throws IOException {
+        assertThat(statusOf("PUT http://box.localhost/box/absolute HTTP/1.1\r\nHost: localhost\r\nContent-Length: 0"))
+                .isEqualTo(200);
+
+        assertThat(holder.get("box/box/absolute").status()).isEqualTo(200);
+        assertThat(holder.get("box/absolute").status()).isEqualTo(404);
+    }
+
+    private static int statusOf(String head) throws IOException {
+        try (var raw = new RawClient(
+                new InetSocketAddress(holder.url().getHost(), holder.url().getPort()))) {
+            return raw.head(head, "Authorization: Bearer " + holder.token())
+                    .replyHead()
+                    .status();
+        }
+    }
+
     @Test
     void anUploadWithoutALengthLeavesTheObjectAlone() throws IOException {
         holder.put("box/no-length", "old").orThrow();
         try (var raw = new RawClient(
                 new InetSocketAddress(holder.url().getHost(), holder.url().getPort()))) {
-            raw.head("PUT /box/no-length HTTP/1.1", "Authorization: Bearer " + holder.token());
+            raw.head("PUT /box/no-length HTTP/1.1", "Host: node", "Authorization: Bearer " + holder.token());
 
             assertThat(raw.reply().status()).isEqualTo(411);
         }
@@ -517,6 +557,7 @@ class ObjectApiTest {
                         holder.url().getHost(), holder.url().getPort()))
                 .head(
                         "PUT " + path + " HTTP/1.1",
+                        "Host: node",
                         "Authorization: Bearer " + holder.token(),
                         "Content-Length: " + length);
     }

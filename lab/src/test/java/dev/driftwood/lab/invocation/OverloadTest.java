@@ -113,7 +113,9 @@ class OverloadTest {
         try {
             for (int i = 0; i < 2000; i++) {
                 dawdlers.add(new Socket(node.url().getHost(), node.url().getPort()));
-                dawdlers.getLast().getOutputStream().write("GET /v1/health HTTP/1.1\r\n\r\n".getBytes(US_ASCII));
+                dawdlers.getLast()
+                        .getOutputStream()
+                        .write("GET /v1/health HTTP/1.1\r\nHost: node\r\n\r\n".getBytes(US_ASCII));
             }
             Deadline end = Deadline.after(FLOOD);
             Parallel.forEach(
