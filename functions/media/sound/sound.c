@@ -11,8 +11,10 @@
 #include "sound/continuity.h"
 #include "sound/endings.h"
 #include "sound/frames.h"
+#include "sound/limiter.h"
+#include "sound/speakers.h"
 
-enum { MIN_RATE = 8000, MAX_RATE = 192000, MAX_CHANNELS = 8, STEREO = 2 };
+enum { MIN_RATE = 8000, MAX_RATE = 192000, STEREO = 2 };
 
 // A lossy decoder needs what came before to give its first frames exactly. MP3 at a low bit rate needs the most.
 enum { PREROLL_MS = 500 };
@@ -34,6 +36,7 @@ struct sound {
   AVCodecContext *decoder;
   AVPacket *packet;
   AVFrame *decoded;
+  limiter limiter;
   SwrContext *converter;
   int rate, channels;
   bool is_lossless, has_sought;
@@ -152,38 +155,11 @@ static void require_usual_format(const sound *self) {
   }
 }
 
-// The converter needs a speaker in front, and both of each pair.
-static bool can_be_mixed(const AVChannelLayout *layout) {
-  static const uint64_t PAIRS[] = {AV_CH_LAYOUT_STEREO, AV_CH_SIDE_LEFT | AV_CH_SIDE_RIGHT, AV_CH_BACK_LEFT | AV_CH_BACK_RIGHT,
-                                   AV_CH_FRONT_LEFT_OF_CENTER | AV_CH_FRONT_RIGHT_OF_CENTER};
-  uint64_t speakers = av_channel_layout_subset(layout, UINT64_MAX);
-  bool can = speakers & AV_CH_LAYOUT_SURROUND;
-  for (size_t i = 0; i < FF_ARRAY_ELEMS(PAIRS); i++) can &= av_popcount64(speakers & PAIRS[i]) != 1;
-  return can;
-}
-
-// Any other speakers are taken for a usual set in which none is left out of the mix.
-static void choose_speakers(AVFrame *frame) {
-  static const uint64_t ALL_HEARD[MAX_CHANNELS] = {AV_CH_LAYOUT_MONO,    AV_CH_LAYOUT_STEREO,  AV_CH_LAYOUT_SURROUND, AV_CH_LAYOUT_QUAD,
-                                                   AV_CH_LAYOUT_5POINT0, AV_CH_LAYOUT_6POINT0, AV_CH_LAYOUT_7POINT0,  AV_CH_LAYOUT_OCTAGONAL};
-  AVChannelLayout *layout = &frame->ch_layout;
-  int count = layout->nb_channels;
-  if (layout->order == AV_CHANNEL_ORDER_UNSPEC) return av_channel_layout_default(layout, count);
-  if (can_be_mixed(layout)) return;
-  av_channel_layout_uninit(layout);
-  av_channel_layout_from_mask(layout, ALL_HEARD[count - 1]);
-#if FF_API_OLD_CHANNEL_LAYOUT
-#pragma clang diagnostic push
-#pragma clang diagnostic ignored "-Wdeprecated-declarations"
-  frame->channel_layout = layout->u.mask;
-#pragma clang diagnostic pop
-#endif
-}
-
 // A broadcast may change its rate or channels on the way. The converter then starts anew.
 static void convert(sound *self) {
   require_usual_format(self);
   choose_speakers(self->decoded);
+  container_check(&self->file, limiter_apply(&self->limiter, self->decoded, self->is_lossless));
   for (int attempt = 0;; attempt++) {
     av_frame_unref(self->block);
     self->block->format = AV_SAMPLE_FMT_S16;
