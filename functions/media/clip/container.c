@@ -169,11 +169,27 @@ AVCodecContext *container_new_decoder(const container *self, decoder_finder *fin
   return decoder;
 }
 
+// FLAC and Ogg are searched by times, which begin again in a file that was joined to them. So a first attempt only shows
+// how much of the file matters. The result is where that part ends, or the join if there is one within it.
+static int64_t end_for_seeking(container *self, int64_t time) {
+  enum { MARGIN_BYTES = 256 << 10 };
+  if (!container_is(self, "flac") && !container_is(self, "ogg")) return self->stream.end;
+  if (self->searched_end > 0 && time <= self->searched_time) return self->searched_end;
+  bool found = av_seek_frame(self->demuxer, self->track->index, time, AVSEEK_FLAG_BACKWARD) >= 0;
+  int64_t reached = found ? self->stream.start + avio_tell(self->input) + MARGIN_BYTES : INT64_MAX;
+  container_rewind(self);
+  self->searched_time = time;
+  return self->searched_end = first_stream_end(self, FFMIN(reached, self->stream.end));
+}
+
 bool container_seek(container *self, int64_t time) {
   if (self->has_fragments && has_false_list_of_fragments(self)) {
     container_rewind(self);
     return false;
   }
+  int64_t end = self->stream.end;
+  self->stream.end = end_for_seeking(self, time);
+  if (self->stream.end < end) avio_flush(self->input);  // Its buffer may hold what lies beyond.
   // The index of a Matroska clip covers only its video. Seeking by another track would read the file from its start.
   AVStream *indexed = self->track;
   if (container_is(self, "matroska") && indexed->codecpar->codec_type != AVMEDIA_TYPE_VIDEO) {
@@ -182,10 +198,6 @@ bool container_seek(container *self, int64_t time) {
   enum AVDiscard discard = indexed->discard;
   indexed->discard = AVDISCARD_DEFAULT;
   time = av_rescale_q(time, self->track->time_base, indexed->time_base);
-  // FLAC and Ogg are searched by times, which begin again in a file that was joined to them.
-  int64_t end = self->stream.end;
-  self->stream.end = self->first_stream_end = self->first_stream_end ?: first_stream_end(self);
-  if (self->stream.end < end) avio_flush(self->input);  // Its buffer may hold what lies beyond.
   bool found = av_seek_frame(self->demuxer, indexed->index, time, AVSEEK_FLAG_BACKWARD) >= 0;
   self->stream.end = end;
   indexed->discard = discard;

@@ -17,7 +17,9 @@ typedef struct {
   byte_range stream;  // The part of the object that the demuxer sees.
   bool ignores_edits;
   bool has_fragments;  // Known once a decodable track is selected.
-  int64_t first_stream_end;  // Known after a seek, and 0 before.
+  // Up to this place in the object, a FLAC or Ogg file is known to be one stream. That is far enough to seek to any time
+  // up to `searched_time`. Both are 0 before the first seek.
+  int64_t searched_end, searched_time;
   AVIOContext *input;
   AVFormatContext *demuxer;
   AVStream *track;  // The one that is being read.

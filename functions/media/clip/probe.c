@@ -127,7 +127,7 @@ clip_info clip_probe(reader source) {
   info.format = format_of(&file);
   if (container_is(&file, "mp3") || container_is(&file, "aac")) {
     describe_raw_stream(&info, &file);
-  } else if (container_is(&file, "ogg") && ogg_is_chain(&file)) {
+  } else if (container_is(&file, "ogg") && first_stream_end(&file, file.stream.end) < file.stream.end) {
     info.duration_ms = ogg_chain_ms(&file) ?: info.duration_ms;
     info.duration_is_estimate = true;
   } else if (info.duration_ms == 0) {

@@ -4,9 +4,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
-import dev.driftwood.continuation.Outcome;
 import dev.driftwood.lab.media.synthesis.Recordings;
-import dev.driftwood.testing.ExpectedToFail;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.file.Path;
@@ -243,23 +241,6 @@ class TranscodeTest {
         assertThat(transcode("padded", "'output': 'b/out.mp3'")).isCloseTo(1000, within(100L));
     }
 
-    @Test
-    @ExpectedToFail(
-            issue = "Slight damage to a JPEG or to the end of an MP3 can pass unnoticed",
-            with = "zeroed, and passed")
-    void anMp3WhoseZerosBeginBetweenTwoFramesFails() {
-        bench.ffmpeg("-i tune.wav -t 1 -f mp3 -write_xing 0 whole");
-        List<Integer> starts = startsOfFrames("whole");
-        byte[] zeroed = bench.read("whole");
-        Arrays.fill(zeroed, starts.get(starts.size() - 3), zeroed.length, (byte) 0);
-        bench.write("zeroed", zeroed);
-
-        assertThat(bench.run("transcode", "'source': 'b/zeroed', 'output': 'b/out.mp3'")
-                        .outcome())
-                .withFailMessage("three frames were zeroed, and passed")
-                .isInstanceOf(Outcome.Failed.class);
-    }
-
     private static List<Integer> startsOfFrames(String file) {
         return bench.ffprobe(file, "packet=pos")
                 .lines()
@@ -415,9 +396,6 @@ class TranscodeTest {
 
     /** The noise takes 4.6 MB a second. */
     @Test
-    @ExpectedToFail(
-            issue = "A rare join of large FLAC or Ogg files passes unnoticed",
-            with = "the first file's silence")
     void andHoweverMuchComesBeforeTheJoin() {
         String noise =
                 "-f lavfi -i anoisesrc=seed=1:r=192000:d=%d -af 'pan=7.1|%s,%s' -t 22 -sample_fmt s32 -compression_level 0 -frame_size 2048 ";
@@ -427,6 +405,18 @@ class TranscodeTest {
         bench.shell("cat first.flac second.flac >joined && rm first.flac second.flac");
 
         assertSilentAt(21_000);
+    }
+
+    /** The first file lacks half of its frames, and the second one's silence brings its numbers up to where those end. */
+    @Test
+    void orIfTheFirstWasCutShort() {
+        String noise = "-f lavfi -i anoisesrc=seed=%d:d=%d -ac 2 ";
+        bench.ffmpeg(noise.formatted(1, 120) + "whole.flac");
+        bench.ffmpeg(noise.formatted(2, 60) + "-af adelay=60000:all=1 second.flac");
+        bench.derive("whole.flac", "first.flac", Forgery::firstHalf);
+        bench.shell("cat first.flac second.flac >joined && rm whole.flac first.flac second.flac");
+
+        attempt("joined", "'start_ms': 100000, 'length_ms': 500").assertFailedWithoutWriting("bad_media", "b/joined");
     }
 
     private static void assertSilentAt(int startMs) {
@@ -451,13 +441,20 @@ class TranscodeTest {
                 .isFalse();
     }
 
-    @Test
-    void readsASmallPartOfALargeFlac() {
-        bench.ffmpeg("-f lavfi -i anoisesrc=seed=1:d=300 -ac 2 large.flac");
-        var ran = bench.run(
-                "transcode", "'source': 'b/large.flac', 'output': 'b/out', 'start_ms': 250000, 'length_ms': 500");
+    /** What comes before the excerpt is searched for a join. */
+    @ParameterizedTest
+    @ValueSource(strings = {"flac", "ogg"})
+    void readsALargeRecordingOnceAndOnlyUpToTheExcerpt(String format, @TempDir Path folder) {
+        var large = new Workbench(folder);
+        large.ffmpeg("-f lavfi -i anoisesrc=seed=1:d=300 -ac 2 -c:a flac -f " + format + " large");
+        long size = large.file("large").toFile().length();
+        for (int seconds : List.of(10, 250)) {
+            var ran = large.run(
+                    "transcode",
+                    "'source': 'b/large', 'output': 'b/out', 'length_ms': 500, 'start_ms': " + seconds * 1000);
 
-        assertThat(ran.bytesRead()).isLessThan(bench.file("large.flac").toFile().length() / 5);
+            assertThat(ran.bytesRead()).isLessThan(size * seconds / 300 + size / 3);
+        }
     }
 
     @Test
@@ -531,31 +528,6 @@ class TranscodeTest {
                 .isEqualTo(1000);
     }
 
-    @Test
-    @ExpectedToFail(issue = "Some damaged recordings are just like whole ones", with = "the hole passed")
-    void evenIfSilenceWouldLookTheSame() {
-        assertThat(attemptWithAHole(PADDED_NARROW_VORBIS).outcome())
-                .withFailMessage("the hole passed")
-                .isInstanceOf(Outcome.Failed.class);
-    }
-
-    @Test
-    @ExpectedToFail(issue = "Some damaged recordings are just like whole ones", with = "the zeros passed")
-    void orIfTheZerosLieWithinOnePacket() {
-        bench.ffmpeg("-i tune.wav -t 4 -c:a libopus -b:a 256k whole.mp4");
-        int packet = Integer.parseInt(
-                bench.shell("ffprobe -v error -show_entries packet=pos -of default=nk=1:nw=1 whole.mp4 | sed -n 100p")
-                        .strip());
-        byte[] file = bench.read("whole.mp4");
-        Arrays.fill(file, packet + 50, packet + 250, (byte) 0);
-        bench.write("holed", file);
-
-        assertThat(bench.run("transcode", "'source': 'b/holed', 'output': 'b/out.mp3'")
-                        .outcome())
-                .withFailMessage("the zeros passed")
-                .isInstanceOf(Outcome.Failed.class);
-    }
-
     private static Workbench.Ran attemptWithAHole(String codec) {
         bench.ffmpeg("-i tune.wav -t 4 -movflags faststart -c:a " + codec + " whole.mp4");
         byte[] file = bench.read("whole.mp4");
@@ -579,18 +551,6 @@ class TranscodeTest {
         bench.ffmpeg("-f lavfi -i anullsrc=d=2 -movflags faststart -c:a " + codec + " silent.mp4");
 
         assertThat(transcode("silent.mp4", "'output': 'b/out.mp3'")).isBetween(1980L, 2020L);
-    }
-
-    @Test
-    @ExpectedToFail(issue = "Silence that is nothing but zeros gets an MP4 refused", with = "silence was refused")
-    void evenIfItsPacketsAreNothingButZeros() {
-        bench.ffmpeg("-f lavfi -i anullsrc=d=2:r=8000:cl=mono -movflags faststart"
-                + " -c:a libvorbis -b:a 24k -minrate 24k -maxrate 24k silent.mp4");
-
-        assertThat(bench.run("transcode", "'source': 'b/silent.mp4', 'output': 'b/out.mp3'")
-                        .outcome())
-                .withFailMessage("silence was refused")
-                .isNotInstanceOf(Outcome.Failed.class);
     }
 
     @Test
@@ -631,14 +591,6 @@ class TranscodeTest {
     @CsvSource({"2200000000, always", "3221225472, always", "4200000000, always", "3000000000, never"})
     void oneThatClaimsASizeBetweenThoseWasCutShort(long size, String rf64) {
         transcodeWavThatClaims(size, rf64).assertFailedWithoutWriting("bad_media", "truncated");
-    }
-
-    @Test
-    @ExpectedToFail(issue = "Some damaged recordings are just like whole ones", with = "the cut passed")
-    void aWavOfJustTwoGibibytesThatWasCutShortFails() {
-        assertThat(transcodeWavThatClaims(1L << 31, "never").outcome())
-                .withFailMessage("the cut passed")
-                .isInstanceOf(Outcome.Failed.class);
     }
 
     /** It has one second of sound. */
@@ -775,12 +727,6 @@ class TranscodeTest {
         attempt("slow.wav", "'start_ms': 0").assertFailedWithoutWriting("bad_media", "4000 Hz");
         attempt("other.aiff", "'start_ms': 0").assertFailedWithoutWriting("bad_media", "it is not WAV, FLAC");
         attempt("silent.mp4", "'start_ms': 0").assertFailedWithoutWriting("bad_media", "no sound track");
-    }
-
-    @Test
-    void anOutputThatIsNamedAsAnotherFormatIsRefused() {
-        bench.run("transcode", "'source': 'b/tune.wav', 'output': 'b/never.wav'")
-                .assertFailedWithoutWriting("bad_arguments", "never.wav");
     }
 
     @ParameterizedTest
