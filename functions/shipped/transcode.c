@@ -1,9 +1,9 @@
 // Encodes an excerpt of a recording, or of a clip's sound track, as Opus or MP3.
 
 #include <driftwood.h>
-#include <strings.h>
 
 #include "io/arguments.h"
+#include "io/extensions.h"
 #include "io/output.h"
 #include "sound/sound.h"
 
@@ -12,21 +12,13 @@ enum { MAX_LENGTH_MS = 30000 };
 static const char OPUS[] = "opus", MP3[] = "mp3";
 
 static const char *choose_format(void) {
-  static const char *const OTHERS[] = {"aac", "aif", "aiff", "flac", "m4a", "mka", "mov", "mp4", "wav", "webm", "wma"};
-  if (dw_has_arg("format")) {
-    const char *format = dw_arg_string("format");
-    if (strcmp(format, OPUS) == 0) return OPUS;
-    if (strcmp(format, MP3) == 0) return MP3;
-    dw_fail("bad_arguments", "the argument \"format\" must be \"opus\" or \"mp3\"");
-  }
-  const char *extension = dw_arg_extension_in(dw_outline(), "output");
-  for (size_t i = 0; i < sizeof OTHERS / sizeof *OTHERS; i++) {
-    if (strcasecmp(extension, OTHERS[i]) == 0) {
-      dw_fail("bad_arguments", "the \"output\" %s is named as %s, but the format can only be opus or mp3",
-              dw_arg_string("output"), extension);
-    }
-  }
-  return strcasecmp(extension, MP3) == 0 ? MP3 : OPUS;
+  const char *named = dw_arg_string_or("format", NULL);
+  const char *format = named ?: promised_format(dw_arg_extension_in(dw_outline(), "output")) ?: OPUS;
+  if (strcmp(format, OPUS) == 0) return OPUS;
+  if (strcmp(format, MP3) == 0) return MP3;
+  if (named != NULL) dw_fail("bad_arguments", "the argument \"format\" must be \"opus\" or \"mp3\"");
+  dw_fail("bad_arguments", "the \"output\" %s is named as %s, but the format can only be opus or mp3",
+          dw_arg_string("output"), format);
 }
 
 int main(void) {
