@@ -103,8 +103,8 @@ static preview encode_sheet(storyboard board, const picture_encoder *encoder, in
 }
 
 int main(void) {
-  DW_ALLOW_ARGS("source", "output", "max_side", "at_ms", "frames_at_ms", "keyframe", "length_ms", "fps", "format", "quality",
-                "live_state_kib");
+  DW_ALLOW_ARGS("source", "output", "max_side", "at_ms", "frames_at_ms", "keyframe", "length_ms", "fps", "format",
+                "alpha_format", "quality", "live_state_kib");
   const char *source = key_argument("source");
   check_output();
   bool is_sheet = dw_has_arg("frames_at_ms");
@@ -115,6 +115,8 @@ int main(void) {
   if (dw_has_arg("fps") && !moves) dw_fail("bad_arguments", "the argument \"fps\" needs \"length_ms\"");
   const picture_encoder *encoder =
       encoder_for_output(dw_outline(), dw_arg_string_or("format", NULL), moves ? MOVING_ENCODERS : STILL_ENCODERS);
+  const picture_encoder *alpha_encoder =
+      encoder_named("alpha_format", dw_arg_string_or("alpha_format", NULL), STILL_ENCODERS) ?: encoder;
   int quality = dw_arg_integer_or("quality", 1, 100, encoder->usual_quality);
   dw_live_state live = dw_live_state_fill();
 
@@ -124,7 +126,8 @@ int main(void) {
   } else if (moves) {
     made = encode_moving(clip_open(source, at_ms, keyframe, length_ms, fps), &framing, quality);
   } else {
-    made = encode_still((keyframe ? clip_keyframe : clip_still)(source, at_ms, &framing), encoder, quality);
+    clip_frame frame = (keyframe ? clip_keyframe : clip_still)(source, at_ms, &framing);
+    made = encode_still(frame, frame.picture.layout == RGBA ? alpha_encoder : encoder, quality);
   }
   printf("{");
   if (is_sheet) {

@@ -21,6 +21,7 @@ static void print_clip(clip_info info) {
   if (info.duration_is_estimate) printf(", \"duration_is_estimate\": true");
   if (info.video_codec != NULL) printf(", \"video_codec\": \"%s\"", info.video_codec);
   if (info.width > 0 && info.height > 0) printf(", \"width\": %d, \"height\": %d", info.width, info.height);
+  if (info.has_alpha) printf(", \"has_alpha\": true");
   if (info.sound_codec != NULL) printf(", \"sound_codec\": \"%s\"", info.sound_codec);
   if (info.sample_rate > 0) printf(", \"sample_rate\": %d", info.sample_rate);
   if (info.channels > 0) printf(", \"channels\": %d", info.channels);

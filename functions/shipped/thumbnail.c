@@ -9,7 +9,7 @@
 static const picture_encoder *const ENCODERS[] = {&JPEG_ENCODER, &WEBP_ENCODER, &PNG_ENCODER, &AVIF_ENCODER, NULL};
 static const double MAX_CUT = 0.99999;
 
-#define OPTIONS "output", "max_side", "width", "height", "fit", "gravity", "crop", "format", "quality"
+#define OPTIONS "output", "max_side", "width", "height", "fit", "gravity", "crop", "format", "alpha_format", "quality"
 
 // A rendition takes an option that it lacks from the arguments beside the list.
 static const dw_json *holder_of(const dw_json *options, const char *name) {
@@ -28,6 +28,10 @@ static const char *text_or(const dw_json *options, const char *name, const char 
 
 static int integer_or(const dw_json *options, const char *name, int most, int otherwise) {
   return dw_json_member(options, name) == NULL ? otherwise : dw_arg_integer_in(options, name, 1, most);
+}
+
+static int quality_for(const dw_json *options, const picture_encoder *encoder) {
+  return integer_or(holder_of(options, "quality"), "quality", 100, encoder->usual_quality);
 }
 
 // The three ways to give a size count as one option.
@@ -103,7 +107,9 @@ static void add_rendition(order *self, const dw_json *options) {
   self->options[self->count] = options;
   rendition *added = &self->renditions[self->count++];
   added->encoder = encoder_for_output(options, text_or(options, "format", NULL), ENCODERS);
-  added->quality = integer_or(holder_of(options, "quality"), "quality", 100, added->encoder->usual_quality);
+  added->quality = quality_for(options, added->encoder);
+  added->alpha_encoder = encoder_named("alpha_format", text_or(options, "alpha_format", NULL), ENCODERS);
+  added->alpha_quality = quality_for(options, added->alpha_encoder ?: added->encoder);
   read_size(options, &added->framing);
   read_fit(options, &added->framing);
   read_gravity(options, &added->framing);

@@ -3,6 +3,7 @@
 #include <libavutil/dovi_meta.h>
 #include <libavutil/opt.h>
 
+#include "clip/alpha.h"
 #include "clip/frame.h"
 #include "clip/frame_header.h"
 #include "clip/timeline.h"
@@ -25,6 +26,8 @@ struct clip {
   excerpt *excerpt;  // The one that is being decoded. Each has a decoder of its own.
   int64_t at_ms;
   AVCodecContext *decoder;
+  AVCodecContext *alpha_decoder;  // NULL until a frame has transparency.
+  AVFrame *alpha;                 // The latest that it gave.
   int x264_build;
   int packets_sent, frames_taken;  // Of this excerpt.
   int frames_given;
@@ -132,15 +135,39 @@ static bool shrinks_by_half(const clip *self, const framing *framing) {
 
 // The size in the container's header has been checked, but a frame may claim another. Each decoder has its own way to
 // refuse one that is too large: it keeps that size, or sets it to zero, or returns ERANGE.
-static void check_decoder(const clip *self, int status) {
+static void check_decoder(const clip *self, const AVCodecContext *decoder, int status) {
   if (status >= 0) return;
-  const AVCodecContext *decoder = self->decoder;
   int64_t pixels = (int64_t)decoder->coded_width * decoder->coded_height;
   if (pixels > MAX_FRAME_PIXELS || decoder->width == 0 || status == AVERROR(ERANGE)) {
     dw_fail("too_large", "%s is too large: one of its frames claims more than the limit of %d megapixels",
             self->file.source.key, MAX_FRAME_PIXELS / 1000000);
   }
   container_check(&self->file, status);
+}
+
+// WebM's codecs give each frame as soon as they have its packet, so the alpha keeps in step with the colours.
+static void decode_alpha(clip *self, const AVPacket *colours) {
+  AVPacket packet = alpha_packet_of(self->file.track, colours);
+  if (packet.size == 0) return;
+  if (self->alpha_decoder == NULL) {
+    self->alpha_decoder = container_new_decoder(&self->file, find_decoder);
+    self->alpha_decoder->max_pixels = MAX_FRAME_PIXELS;
+    container_check(&self->file, avcodec_open2(self->alpha_decoder, NULL, NULL));
+    self->alpha = av_frame_alloc();
+  }
+  int status = avcodec_send_packet(self->alpha_decoder, &packet);
+  AVFrame *frame = av_frame_alloc();
+  while (status >= 0 && (status = avcodec_receive_frame(self->alpha_decoder, frame)) >= 0) {
+    FFSWAP(AVFrame *, self->alpha, frame);
+  }
+  av_frame_free(&frame);
+  if (status != AVERROR(EAGAIN)) check_decoder(self, self->alpha_decoder, status);
+}
+
+static void stop_decoding(clip *self) {
+  avcodec_free_context(&self->decoder);
+  avcodec_free_context(&self->alpha_decoder);
+  av_frame_free(&self->alpha);
 }
 
 // Gives the decoder the next packet, or tells it that there are no more.
@@ -157,8 +184,10 @@ static void feed_decoder(clip *self, const framing *framing) {
   }
   // Frames that an edit list hides must come out too, so that we see whether they are damaged.
   if (packet != NULL) packet->flags &= ~AV_PKT_FLAG_DISCARD;
-  check_decoder(self, avcodec_send_packet(self->decoder, packet));
-  if (packet != NULL) av_packet_unref(packet);
+  check_decoder(self, self->decoder, avcodec_send_packet(self->decoder, packet));
+  if (packet == NULL) return;
+  decode_alpha(self, packet);
+  av_packet_unref(packet);
 }
 
 static AVFrame *decode_until(clip *self, int64_t time, const framing *framing) {
@@ -170,7 +199,7 @@ static AVFrame *decode_until(clip *self, int64_t time, const framing *framing) {
       continue;
     }
     if (status == AVERROR_EOF) container_fail_corrupt(&self->file, "that frame cannot be rebuilt from its keyframe");
-    check_decoder(self, status);
+    check_decoder(self, self->decoder, status);
     // FFmpeg paints over damage. That would be a wrong answer.
     if (frame->decode_error_flags != 0) container_fail_corrupt(&self->file, "a frame is damaged");
     // H.264's decoder withholds frames until it reaches one that needs nothing from before the keyframe. All that are
@@ -200,7 +229,7 @@ bool clip_next(clip *self, const framing *framing, clip_frame *result) {
   if (self->frames_taken == self->excerpt->wanted_count) {
     if (self->excerpt->next == NULL) return false;
     self->excerpt = excerpt_free(self->excerpt);
-    avcodec_free_context(&self->decoder);
+    stop_decoding(self);
   }
   if (self->decoder == NULL) start_decoding(self);
 
@@ -208,7 +237,8 @@ bool clip_next(clip *self, const framing *framing, clip_frame *result) {
   const wanted_frame *wanted = &excerpt->wanted[self->frames_taken++];
   AVFrame *frame = decode_until(self, wanted->pts, framing);
   orientation orientation = track_orientation(self->file.track);
-  result->picture = frame_to_picture(&self->file, frame, plan_for(self, frame, orientation, framing));
+  const AVFrame *alpha = self->alpha != NULL && self->alpha->pts == frame->pts ? self->alpha : NULL;
+  result->picture = frame_to_picture(&self->file, frame, alpha, plan_for(self, frame, orientation, framing));
   av_frame_free(&frame);
   picture_turn_upright(&result->picture, orientation);
 
@@ -226,7 +256,7 @@ int clip_frame_count(const clip *self) {
 }
 
 void clip_close(clip *self) {
-  avcodec_free_context(&self->decoder);
+  stop_decoding(self);
   while (self->excerpt != NULL) self->excerpt = excerpt_free(self->excerpt);
   timeline_close(&self->timeline);
   container_close(&self->file);

@@ -1,10 +1,10 @@
 #include "clip/frame.h"
 
-#include <libavutil/mastering_display_metadata.h>
 #include <libavutil/pixdesc.h>
 
-#include "clip/tone_mapping.h"
+#include "picture/frame_light.h"
 #include "picture/planes.h"
+#include "picture/tone_mapping.h"
 
 enum { NO_COLOUR = 128 };
 
@@ -31,23 +31,34 @@ static plane plane_of(const AVFrame *frame, int component) {
 static bool is_grey(const AVFrame *frame) { return av_pix_fmt_desc_get(frame->format)->nb_components < RGB; }
 static bool is_rgb(const AVFrame *frame) { return av_pix_fmt_desc_get(frame->format)->flags & AV_PIX_FMT_FLAG_RGB; }
 
-// A clip that names no matrix gets that of BT.601, as in FFmpeg.
-static colour_standard standard_of(const container *file, const AVFrame *frame) {
+// These exist only for deep video, so a tag that names one of them in a clip of 8 bits is a mistake.
+static bool needs_deep_samples(enum AVColorSpace matrix) {
+  return matrix == AVCOL_SPC_BT2020_CL || matrix == AVCOL_SPC_SMPTE2085 || matrix == AVCOL_SPC_CHROMA_DERIVED_CL ||
+         matrix == AVCOL_SPC_ICTCP;
+}
+
+// The standard for such a clip, which is what players assume (journal 1581).
+static enum AVColorSpace usual_matrix(const AVFrame *frame) {
+  enum { LEAST_HD_LINES = 720 };
+  if (frame->color_primaries == AVCOL_PRI_BT2020 || is_hdr(frame->color_trc)) return AVCOL_SPC_BT2020_NCL;
+  return frame->height >= LEAST_HD_LINES ? AVCOL_SPC_BT709 : AVCOL_SPC_SMPTE170M;
+}
+
+static colour_standard standard_of(const container *file, const AVFrame *frame, enum AVColorSpace matrix) {
   bool full_range = frame->color_range == AVCOL_RANGE_JPEG;
-  switch (frame->colorspace) {
+  switch (matrix) {
+    case AVCOL_SPC_BT470BG:
+    case AVCOL_SPC_SMPTE170M: return (colour_standard){0.299, 0.114, full_range};
     case AVCOL_SPC_BT709: return (colour_standard){0.2126, 0.0722, full_range};
     case AVCOL_SPC_BT2020_NCL: return (colour_standard){0.2627, 0.0593, full_range};
     case AVCOL_SPC_FCC: return (colour_standard){0.30, 0.11, full_range};
     case AVCOL_SPC_SMPTE240M: return (colour_standard){0.212, 0.087, full_range};
-    case AVCOL_SPC_YCGCO:
-    case AVCOL_SPC_BT2020_CL:
-    case AVCOL_SPC_SMPTE2085:
-    case AVCOL_SPC_CHROMA_DERIVED_NCL:
-    case AVCOL_SPC_CHROMA_DERIVED_CL:
-    case AVCOL_SPC_ICTCP:
-      dw_fail("bad_media", "%s is unsupported: its colour matrix is %s", file->source.key,
-              av_color_space_name(frame->colorspace));
-    default: return (colour_standard){0.299, 0.114, full_range};
+    default:
+      if (matrix == AVCOL_SPC_YCGCO || matrix == AVCOL_SPC_CHROMA_DERIVED_NCL ||
+          (needs_deep_samples(matrix) && plane_of(frame, 0).depth > 8)) {
+        dw_fail("bad_media", "%s is unsupported: its colour matrix is %s", file->source.key, av_color_space_name(matrix));
+      }
+      return standard_of(file, frame, usual_matrix(frame));
   }
 }
 
@@ -57,16 +68,20 @@ static void narrow_row(uint8_t *restrict to, const uint16_t *restrict from, int 
   for (int x = 0; x < width; x++) to[x] = FFMIN(UINT8_MAX, (from[x] + (1 << extra_bits >> 1)) >> extra_bits);
 }
 
+// Gives the row in 8 bits. `spare` has room for it.
+static const uint8_t *row_of(plane plane, int y, uint8_t *spare) {
+  const uint8_t *row = plane.samples + y * plane.stride;
+  if (plane.depth <= 8) return row;
+  narrow_row(spare, (const uint16_t *)row, plane.width, plane.depth - 8);
+  return spare;
+}
+
 static picture resize_plane(plane plane, resizing plan) {
   plan = plan_for_plane(plan, 1.0 / (1 << plane.x_shift), 1.0 / (1 << plane.y_shift));
   resizer *resizer = resizer_new(plan, plane.width, plane.height, GREY);
-  uint8_t *narrowed = allocate(plane.width, 1);
-  for (int y = 0; y < plane.height; y++) {
-    const uint8_t *row = plane.samples + y * plane.stride;
-    if (plane.depth > 8) narrow_row(narrowed, (const uint16_t *)row, plane.width, plane.depth - 8);
-    resizer_push(resizer, plane.depth > 8 ? narrowed : row);
-  }
-  free(narrowed);
+  uint8_t *spare = allocate(plane.width, 1);
+  for (int y = 0; y < plane.height; y++) resizer_push(resizer, row_of(plane, y, spare));
+  free(spare);
   return resizer_finish(resizer);
 }
 
@@ -91,6 +106,47 @@ static picture convert_plain(const AVFrame *frame, colour_standard standard, res
     planes[c] = c > 0 && is_grey(frame) ? colourless_plane(plan) : resize_plane(plane_of(frame, c), plan);
   }
   return is_rgb(frame) ? interleave(planes) : planes_to_rgb(planes, standard);
+}
+
+// ---- Transparency. Each pixel is premultiplied before it is resized, so that hidden colours do not seep into edges. ----
+
+// Each pixel gets its own sample of a plane that has fewer, since a shared one may lie under opaque and clear pixels.
+static picture resize_premultiplied(plane colours, plane alpha, int black, resizing plan) {
+  resizer *resizer = resizer_new(plan, alpha.width, alpha.height, GREY);
+  uint8_t *row = allocate(alpha.width, 2), *spare = row + alpha.width;
+  for (int y = 0; y < alpha.height; y++) {
+    const uint8_t *samples = row_of(colours, y >> colours.y_shift, spare);
+    for (int x = 0; x < alpha.width; x++) row[x] = samples[x >> colours.x_shift];
+    premultiply_plane(row, alpha.width, row_of(alpha, y, spare), 0, black);
+    resizer_push(resizer, row);
+  }
+  free(row);
+  return resizer_finish(resizer);
+}
+
+static void map_premultiplied(const tone_mapping *mapping, picture *self) {
+  const float STEP = 1.0f / UINT8_MAX;
+  size_t count = (size_t)self->width * self->height;
+  unpremultiply(self->pixels, count);
+  for (uint8_t *pixel = self->pixels; pixel < self->pixels + count * RGBA; pixel += RGBA) {
+    tone_map_pixel(mapping, pixel[0] * STEP, pixel[1] * STEP, pixel[2] * STEP, pixel);
+  }
+  premultiply(self->pixels, count);
+}
+
+// `mapping` may be NULL.
+static picture convert_transparent(const AVFrame *frame, plane alpha, colour_standard standard, resizing plan,
+                                   const tone_mapping *mapping) {
+  picture planes[RGB], alphas = resize_plane(alpha, plan);
+  for (int c = 0; c < RGB; c++) {
+    int black = is_rgb(frame) ? 0 : black_of_plane(standard, c);
+    planes[c] = c > 0 && is_grey(frame) ? colourless_plane(plan) : resize_premultiplied(plane_of(frame, c), alpha, black, plan);
+  }
+  picture result = is_rgb(frame) ? interleave(planes) : planes_to_rgb(planes, standard);
+  picture_add_alpha(&result, &alphas);
+  if (mapping != NULL) map_premultiplied(mapping, &result);
+  picture_tidy_alpha(&result);
+  return result;
 }
 
 // ---- HDR and wide gamuts. Eight bits of those would show bands, so blocks of pixels are averaged at full precision,
@@ -154,7 +210,7 @@ static picture convert_mapped(const AVFrame *frame, colour_standard standard, re
     } else {
       apply_matrix(rows, width, standard);
     }
-    tone_mapping_apply(mapping, rows, width, mapped);
+    tone_map_rows(mapping, rows, width, mapped);
     resizer_push(resizer, mapped);
   }
   free(mapped);
@@ -163,25 +219,15 @@ static picture convert_mapped(const AVFrame *frame, colour_standard standard, re
   return resizer_finish(resizer);
 }
 
-static const void *light_metadata(const container *file, const AVFrame *frame, enum AVFrameSideDataType in_frame,
-                                  enum AVPacketSideDataType in_track) {
-  const AVFrameSideData *found = av_frame_get_side_data(frame, in_frame);
-  return found != NULL ? found->data : track_side_data(file->track, in_track);
+static peak_light track_peak_light(const AVStream *track) {
+  return peak_light_of((const void *)track_side_data(track, AV_PKT_DATA_CONTENT_LIGHT_LEVEL),
+                       (const void *)track_side_data(track, AV_PKT_DATA_MASTERING_DISPLAY_METADATA));
 }
 
-// How bright the clip says that it gets, or else the display on which it was mastered. Zero if it says neither.
-static double peak_nits(const container *file, const AVFrame *frame) {
-  const AVContentLightMetadata *content =
-      light_metadata(file, frame, AV_FRAME_DATA_CONTENT_LIGHT_LEVEL, AV_PKT_DATA_CONTENT_LIGHT_LEVEL);
-  if (content != NULL && content->MaxCLL > 0) return content->MaxCLL;
-  const AVMasteringDisplayMetadata *display =
-      light_metadata(file, frame, AV_FRAME_DATA_MASTERING_DISPLAY_METADATA, AV_PKT_DATA_MASTERING_DISPLAY_METADATA);
-  return display != NULL && display->has_luminance ? av_q2d(display->max_luminance) : 0;
-}
-
-// An encoder that says nothing about the matrix has only the default range, too.
+// An encoder that says nothing about the matrix has only the default range, too. VP8 has no way to name a matrix,
+// although its decoder reports one.
 static void complete_colour_description(AVFrame *frame, const AVCodecParameters *track) {
-  if (frame->colorspace == AVCOL_SPC_UNSPECIFIED) {
+  if (frame->colorspace == AVCOL_SPC_UNSPECIFIED || track->codec_id == AV_CODEC_ID_VP8) {
     frame->colorspace = track->color_space;
     if (track->color_range == AVCOL_RANGE_JPEG) frame->color_range = AVCOL_RANGE_JPEG;
   }
@@ -189,12 +235,20 @@ static void complete_colour_description(AVFrame *frame, const AVCodecParameters 
   if (frame->color_trc == AVCOL_TRC_UNSPECIFIED) frame->color_trc = track->color_trc;
 }
 
-picture frame_to_picture(const container *file, AVFrame *frame, resizing plan) {
+picture frame_to_picture(const container *file, AVFrame *frame, const AVFrame *alpha, resizing plan) {
   complete_colour_description(frame, file->track->codecpar);
-  colour_standard standard = standard_of(file, frame);
-  if (!needs_tone_mapping(frame->color_primaries, frame->color_trc)) return convert_plain(frame, standard, plan);
-  tone_mapping *mapping = tone_mapping_new(frame->color_primaries, frame->color_trc, peak_nits(file, frame));
-  picture result = convert_mapped(frame, standard, plan, mapping);
+  colour_standard standard = standard_of(file, frame, frame->colorspace);
+  tone_mapping *mapping = NULL;
+  if (needs_tone_mapping(frame->color_primaries, frame->color_trc)) {
+    peak_light peak = peak_light_or(frame_peak_light(frame), track_peak_light(file->track));
+    mapping = tone_mapping_new(frame->color_primaries, frame->color_trc, peak);
+  }
+  if (alpha != NULL && (alpha->width != frame->width || alpha->height != frame->height)) {
+    container_fail_corrupt(file, "its alpha has another size than its colours");
+  }
+  picture result = alpha != NULL     ? convert_transparent(frame, plane_of(alpha, 0), standard, plan, mapping)
+                   : mapping != NULL ? convert_mapped(frame, standard, plan, mapping)
+                                     : convert_plain(frame, standard, plan);
   free(mapping);
   return result;
 }

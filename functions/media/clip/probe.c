@@ -1,5 +1,6 @@
 #include "clip/probe.h"
 
+#include "clip/alpha.h"
 #include "clip/container.h"
 #include "clip/joins.h"
 
@@ -36,6 +37,7 @@ static void describe_video(clip_info *info, const container *file, AVStream *tra
   if (shape.num > 0) width = FFMIN(INT_MAX, av_rescale(width, shape.num, shape.den));
   bool is_sideways = track_orientation(track).transpose;
   info->video_codec = codec_of(track);
+  info->has_alpha = track_has_alpha(track);
   info->width = is_sideways ? height : width;
   info->height = is_sideways ? width : height;
 }

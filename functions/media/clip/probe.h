@@ -10,6 +10,7 @@ typedef struct {
 
   const char *video_codec;  // NULL if it has no video.
   int width, height;        // As a player shows it: upright, with square pixels.
+  bool has_alpha;
 
   const char *sound_codec;  // NULL if it has no sound.
   int sample_rate, channels;

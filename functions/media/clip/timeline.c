@@ -3,6 +3,7 @@
 
 #include "clip/timeline.h"
 
+#include "clip/alpha.h"
 #include "clip/frame_header.h"
 
 // No format lets more frames than this be decoded before a frame that is shown earlier than all of them.
@@ -73,6 +74,9 @@ static AVPacket *read_packet(timeline *self) {
   }
   self->latest = packet->pts;
   frame_header header = read_frame_header(self->file->track->codecpar, packet);
+  // The encoder of the alpha chooses its keyframes by itself, and decoding can begin only where both have one.
+  AVPacket alpha = alpha_packet_of(self->file->track, packet);
+  if (alpha.size > 0) header.is_predicted |= read_frame_header(self->file->track->codecpar, &alpha).is_predicted;
   if (header.is_predicted) packet->flags &= ~AV_PKT_FLAG_KEY;
   if (header.is_hidden) packet->flags |= AV_PKT_FLAG_DISCARD;
 

@@ -8,10 +8,15 @@
 #include <lcms2.h>
 #include <math.h>
 
+#include "picture/tone_mapping.h"
+
 enum { LEVELS = 256, LIGHT_BITS = 14, FULL_LIGHT = 1 << LIGHT_BITS, MATRIX_BITS = 12, MAX_MATRIX_GAIN = 8 };
 
 struct colour_transform {
   colour_model model;
+  tone_mapping *hdr;    // If it is set, only the next line is used.
+  float black, levels;  // The signal goes from 0 to 1 over so many levels, from this one on.
+
   cmsHTRANSFORM deep_tables;  // The same as `tables`, from 16 bits, if they need that depth.
   cmsHTRANSFORM tables;       // If it is set, nothing below is used.
 
@@ -32,8 +37,10 @@ static colour_transform *transform_new(colour_model model) {
 }
 
 void colour_transform_free(colour_transform *self) {
-  if (self != NULL && self->tables != NULL) cmsDeleteTransform(self->tables);
-  if (self != NULL && self->deep_tables != NULL) cmsDeleteTransform(self->deep_tables);
+  if (self == NULL) return;
+  if (self->tables != NULL) cmsDeleteTransform(self->tables);
+  if (self->deep_tables != NULL) cmsDeleteTransform(self->deep_tables);
+  free(self->hdr);
   free(self);
 }
 
@@ -117,55 +124,50 @@ static void read_tables(colour_transform *self, cmsHPROFILE profile) {
   cmsCloseProfile(srgb);
 }
 
-colour_transform *colour_transform_from_profile(const uint8_t *bytes, size_t length, colour_model model) {
-  static const cmsColorSpaceSignature SPACES[] = {cmsSigGrayData, cmsSigRgbData, cmsSigCmykData, cmsSigLabData};
-  if (length == 0 && (model == GREY_MODEL || model == RGB_MODEL)) return NULL;
-  colour_transform *self = transform_new(model);
-  cmsHPROFILE profile = model == LAB_MODEL ? cmsCreateLab4Profile(NULL)
-                        : length > 0       ? cmsOpenProfileFromMem(bytes, length)
-                                           : NULL;
-  bool has_curves = false;
-  if (profile != NULL && cmsGetColorSpace(profile) == SPACES[model]) {
-    if (model != GREY_MODEL && (model != RGB_MODEL || cmsIsTag(profile, cmsSigAToB0Tag))) {
-      read_tables(self, profile);
-    } else {
-      has_curves = read_curves(self, profile) && (model == GREY_MODEL || read_matrix(self, profile));
-    }
+// The profile of an HDR picture has tables only for readers that do not know its code points. The samples are RGB by
+// now, so their range is full.
+static colour_transform *transform_for_hdr(cmsHPROFILE profile) {
+  // The tag is  type (4) | 0 (4) | primaries | transfer | matrix | range. lcms2 2.14 cannot parse it.
+  uint8_t tag[12];
+  if (cmsReadRawTag(profile, cmsSigcicpTag, tag, sizeof tag) != sizeof tag || !is_hdr(tag[9])) return NULL;
+  return colour_transform_from_code_points(tag[8], tag[9], true, (peak_light){0});
+}
+
+// The profile is NULL if there is none of this model.
+static colour_transform *transform_for(cmsHPROFILE profile, colour_model model) {
+  colour_transform *self = profile != NULL && model == RGB_MODEL ? transform_for_hdr(profile) : NULL;
+  if (self != NULL) return self;
+  self = transform_new(model);
+  if (profile != NULL && model != GREY_MODEL && (model != RGB_MODEL || cmsIsTag(profile, cmsSigAToB0Tag))) {
+    read_tables(self, profile);
+  } else if (profile != NULL && read_curves(self, profile) && (model == GREY_MODEL || read_matrix(self, profile))) {
+    return unless_srgb(self);
   }
-  if (profile != NULL) cmsCloseProfile(profile);
-  if (has_curves) return unless_srgb(self);
   if (self->tables != NULL || model == CMYK_MODEL) return self;
   free(self);
   return NULL;
 }
 
-// Keeps the shadows and middle tones, and bends all brighter light towards white. 203 nits is the white of a page.
-static double compress_highlights(double nits) {
-  const double KNEE = 0.6;
-  double light = nits / 203, excess = (light - KNEE) / (1 - KNEE);
-  return light < KNEE ? light : KNEE + (1 - KNEE) * excess / (1 + excess);
-}
-
-static double pq_nits(double level) {
-  double root = pow(level, 1 / 78.84375);
-  return 10000 * pow(fmax(0, root - 0.8359375) / (18.8515625 - 18.6875 * root), 1 / 0.1593017578125);
-}
-
-static double hlg_nits(double level) {
-  double scene = level <= 0.5 ? level * level / 3 : (exp((level - 0.55991073) / 0.17883277) + 0.28466892) / 12;
-  return 1000 * pow(scene, 1.2);
+colour_transform *colour_transform_from_profile(const uint8_t *bytes, size_t length, colour_model model) {
+  static const cmsColorSpaceSignature SPACES[] = {cmsSigGrayData, cmsSigRgbData, cmsSigCmykData, cmsSigLabData};
+  if (length == 0 && (model == GREY_MODEL || model == RGB_MODEL)) return NULL;
+  cmsHPROFILE profile = model == LAB_MODEL ? cmsCreateLab4Profile(NULL)
+                        : length > 0       ? cmsOpenProfileFromMem(bytes, length)
+                                           : NULL;
+  bool fits = profile != NULL && cmsGetColorSpace(profile) == SPACES[model];
+  colour_transform *self = transform_for(fits ? profile : NULL, model);
+  if (profile != NULL) cmsCloseProfile(profile);
+  return self;
 }
 
 // Viewers show a still picture that has one of television's curves as if it had sRGB's.
 static double light_of(double level, int transfer) {
-  enum { GAMMA_22 = 4, GAMMA_28 = 5, LINEAR = 8, PQ = 16, CINEMA = 17, HLG = 18 };
+  enum { GAMMA_22 = 4, GAMMA_28 = 5, LINEAR = 8, CINEMA = 17 };
   switch (transfer) {
     case GAMMA_22: return pow(level, 2.2);
     case GAMMA_28: return pow(level, 2.8);
     case LINEAR: return level;
-    case PQ: return compress_highlights(pq_nits(level));
     case CINEMA: return pow(level, 2.6);
-    case HLG: return compress_highlights(hlg_nits(level));
     default: return srgb_light(level);
   }
 }
@@ -241,10 +243,16 @@ bool are_known_code_points(int primaries, int transfer) {
   return is_known_curve && (primaries == BT_709 || find_gamut(primaries) != NULL);
 }
 
-colour_transform *colour_transform_from_code_points(int primaries, int transfer, bool is_full_range) {
+colour_transform *colour_transform_from_code_points(int primaries, int transfer, bool is_full_range, peak_light peak) {
   colour_transform *self = transform_new(RGB_MODEL);
+  self->black = is_full_range ? 0 : 16;
+  self->levels = is_full_range ? 255 : 219;
+  if (is_hdr(transfer)) {
+    self->hdr = tone_mapping_new(primaries, transfer, peak);
+    return self;
+  }
   for (int level = 0; level < LEVELS; level++) {
-    set_light(self, level, light_of(is_full_range ? level / 255.0 : fmin(1, fmax(0, (level - 16) / 219.0)), transfer));
+    set_light(self, level, light_of(fmin(1, fmax(0, ((double)level - self->black) / self->levels)), transfer));
   }
   if (find_gamut(primaries) != NULL) set_gamut(self, find_gamut(primaries));
   return unless_srgb(self);
@@ -265,8 +273,21 @@ static __attribute__((noinline)) void apply_curves(const colour_transform *self,
   }
 }
 
+// The levels are on the scale of 8 bits, and may have fractions.
+static inline void map_tones(const colour_transform *self, float red, float green, float blue, uint8_t *to) {
+  float black = self->black, step = 1 / self->levels;
+  tone_map_pixel(self->hdr, (red - black) * step, (green - black) * step, (blue - black) * step, to);
+}
+
+static void apply_tone_mapping(const colour_transform *self, picture *picture, size_t count) {
+  if (picture->layout == GREY) picture_to_rgb(picture);
+  for (uint8_t *pixel = picture->pixels; count > 0; count--, pixel += picture->layout) {
+    map_tones(self, pixel[0], pixel[1], pixel[2], pixel);
+  }
+}
+
 bool colour_transform_needs_depth(const colour_transform *self) {
-  return self != NULL && (self->tables == NULL ? is_steep(self) : self->deep_tables != NULL);
+  return self != NULL && (self->hdr != NULL || (self->tables == NULL ? is_steep(self) : self->deep_tables != NULL));
 }
 
 // A deep sample is 257 times its level, and the curve is nearly straight between two levels.
@@ -277,14 +298,23 @@ static inline int deep_light(const int32_t to_light[LEVELS], int sample) {
   return part == 0 ? to_light[level] : to_light[level] + (to_light[level + 1] - to_light[level]) * part / DEEP_STEP;
 }
 
+static void convert_deep(const colour_transform *self, const uint16_t *from, uint8_t *to, size_t count) {
+  const float LEVEL = 1.0f / DEEP_STEP;
+  if (self->deep_tables != NULL) return cmsDoTransform(self->deep_tables, from, to, count);
+  for (; count > 0; count--, from += RGBA, to += RGBA) {
+    if (self->hdr != NULL) {
+      map_tones(self, from[0] * LEVEL, from[1] * LEVEL, from[2] * LEVEL, to);
+    } else {
+      int light[RGB];
+      for (int c = 0; c < RGB; c++) light[c] = deep_light(self->to_light[c], from[c]);
+      for (int c = 0; c < RGB; c++) to[c] = mix(self, self->matrix[c], light[0], light[1], light[2]);
+    }
+  }
+}
+
 void narrow_pixels(const colour_transform *self, const uint16_t *from, uint8_t *to, size_t count) {
   for (size_t i = 0; i < count * RGBA; i++) to[i] = (from[i] + DEEP_STEP / 2) / DEEP_STEP;
-  if (self != NULL && self->deep_tables != NULL) cmsDoTransform(self->deep_tables, from, to, count);
-  for (size_t at = 0; self != NULL && self->tables == NULL && at < count * RGBA; at += RGBA) {
-    int light[RGB];
-    for (int c = 0; c < RGB; c++) light[c] = deep_light(self->to_light[c], from[at + c]);
-    for (int c = 0; c < RGB; c++) to[at + c] = mix(self, self->matrix[c], light[0], light[1], light[2]);
-  }
+  if (self != NULL) convert_deep(self, from, to, count);
   premultiply(to, count);
 }
 
@@ -314,7 +344,9 @@ void colour_transform_apply(const colour_transform *self, picture *picture) {
   uint8_t *pixels = picture->pixels;
   if (self->model == CMYK_MODEL) return inks_to_rgb(self, picture, count);
   if (picture->layout == RGBA) unpremultiply(pixels, count);
-  if (picture->layout == GREY) {
+  if (self->hdr != NULL) {
+    apply_tone_mapping(self, picture, count);
+  } else if (picture->layout == GREY) {
     for (size_t i = 0; self->tables == NULL && i < count; i++) pixels[i] = self->to_level[self->to_light[1][pixels[i]]];
   } else if (self->tables == NULL) {
     apply_curves(self, pixels, count, picture->layout);

@@ -1,6 +1,7 @@
 // Converts pictures to sRGB, which is what a viewer assumes of a picture that has no profile.
 #pragma once
 
+#include "picture/code_points.h"
 #include "picture/picture.h"
 
 // NULL is the transform that changes nothing.
@@ -10,12 +11,12 @@ typedef struct colour_transform colour_transform;
 // 128 for no colour, and needs no profile.
 typedef enum { GREY_MODEL, RGB_MODEL, CMYK_MODEL, LAB_MODEL } colour_model;
 
-// As in browsers, an ICC profile that is missing, damaged or of another model means sRGB, or ideal inks.
+// As in browsers, an ICC profile that is missing, damaged or of another model means sRGB, or ideal inks. One whose
+// own code points say HDR is taken by those.
 colour_transform *colour_transform_from_profile(const uint8_t *profile, size_t length, colour_model model);
 
-// The code points are those of ITU-T H.273. Light above the white of a page, in PQ and HLG, is compressed to fit.
-// In the narrow range, black is 16 and white is 235.
-colour_transform *colour_transform_from_code_points(int primaries, int transfer, bool is_full_range);
+// PQ and HLG are tone-mapped. In the narrow range, black is 16 and white is 235.
+colour_transform *colour_transform_from_code_points(int primaries, int transfer, bool is_full_range, peak_light peak);
 
 // Whether these say how to show a picture. Any others are taken for sRGB's.
 bool are_known_code_points(int primaries, int transfer);
@@ -36,7 +37,7 @@ enum { DEEP_WHITE = UINT16_MAX };
 void narrow_pixels(const colour_transform *self, const uint16_t *from, uint8_t *to, size_t count);
 void unpremultiply_deep(uint16_t *pixels, size_t count);
 
-// Inks become RGB. Any other picture keeps its layout.
+// Inks and HDR greys become RGB. Any other picture keeps its layout.
 void colour_transform_apply(const colour_transform *self, picture *picture);
 
 void colour_transform_free(colour_transform *self);

@@ -143,29 +143,6 @@ void decoding_push(decoding *self, int plane, const uint8_t *row) {
   }
 }
 
-// Frees both.
-static picture with_alpha(picture colours, picture *alpha) {
-  picture result = picture_new(colours.width, colours.height, RGBA);
-  for (size_t i = 0; i < (size_t)result.width * result.height; i++) {
-    for (int c = 0; c < RGB; c++) result.pixels[i * RGBA + c] = colours.pixels[i * RGB + c];
-    result.pixels[i * RGBA + RGB] = alpha->pixels[i];
-  }
-  picture_free(&colours);
-  picture_free(alpha);
-  return result;
-}
-
-// The filter's overshoot can lift a premultiplied colour above its alpha. A picture that turns out to be opaque, as
-// most GIFs and screenshots do, loses its alpha.
-static void tidy_alpha(picture *self) {
-  uint8_t *pixel = self->pixels, least_alpha = 255;
-  for (size_t left = (size_t)self->width * self->height; left > 0; left--, pixel += RGBA) {
-    for (int c = 0; c < RGB; c++) pixel[c] = pixel[c] > pixel[3] ? pixel[3] : pixel[c];
-    least_alpha &= pixel[3];
-  }
-  if (least_alpha == 255) picture_to_rgb(self);
-}
-
 static void end_output(decoding *self, output *out, int duration_ms) {
   rendition *rendition = out->rendition;
   picture planes[RGBA];
@@ -180,13 +157,17 @@ static void end_output(decoding *self, output *out, int duration_ms) {
     return;
   }
   picture frame = self->planes == 1 ? planes[0] : planes_to_rgb(planes, self->standard);
-  if (self->planes == RGBA) frame = with_alpha(frame, &planes[RGB]);
+  if (self->planes == RGBA) picture_add_alpha(&frame, &planes[RGB]);
   colour_transform_apply(self->colours, &frame);
-  if (frame.layout == RGBA) tidy_alpha(&frame);
+  if (frame.layout == RGBA) picture_tidy_alpha(&frame);
   picture_turn_upright(&frame, self->orientation);
   if (out->animation != NULL) {
     animation_add(out->animation, &frame, duration_ms);
   } else if (rendition->encoder != NULL) {
+    if (frame.layout == RGBA && rendition->alpha_encoder != NULL) {
+      rendition->encoder = rendition->alpha_encoder;
+      rendition->quality = rendition->alpha_quality;
+    }
     rendition->encoded = rendition->encoder->encode(&frame, rendition->quality);
   } else {
     rendition->picture = frame;

@@ -23,6 +23,9 @@ void decoding_start(decoding *self, const picture_header *header, uint32_t max_p
 // Takes over the transform, which may be NULL.
 void decoding_set_colours(decoding *self, colour_transform *transform);
 
+// Browsers show a frame of a GIF or PNG for 100 ms if it asks for 10 or less, and animations are made to rely on it.
+static inline int shown_ms(int asked_ms) { return asked_ms <= 10 ? 100 : asked_ms; }
+
 // What the renditions together need of the stored picture, for a decoder that can save work by giving less.
 typedef struct {
   span x, y;                // The part that any of them shows.
@@ -49,7 +52,7 @@ void decoding_expect_planes(decoding *self, int count, const sample_grid grids[]
 
 void decoding_push(decoding *self, int plane, const uint8_t *row);
 
-// Returns whether any rendition wants the next frame.
+// Returns whether any rendition wants the next frame. It does nothing if no frame is under way.
 bool decoding_end_frame(decoding *self, int duration_ms);
 
 // All of the three calls above, for a frame that is in memory.

@@ -5,8 +5,7 @@
 #include "io/bytes.h"
 #include "picture/decoding.h"
 
-// Browsers show a frame for a tenth of a second if it asks for a hundredth or less, and GIFs are made to rely on it.
-enum { MS_TO_A_TICK = 10, LEAST_TICKS = 2, USUAL_TICKS = 10, COLOURS = 256 };
+enum { MS_TO_A_TICK = 10, COLOURS = 256 };
 
 typedef struct {
   reader *source;
@@ -70,9 +69,7 @@ static bool next_frame(gif *self) {
   return false;
 }
 
-static int duration_ms(const gif *self) {
-  return MS_TO_A_TICK * (self->control.DelayTime < LEAST_TICKS ? USUAL_TICKS : self->control.DelayTime);
-}
+static int duration_ms(const gif *self) { return shown_ms(MS_TO_A_TICK * self->control.DelayTime); }
 
 static int larger(int a, int b) { return a > b ? a : b; }
 static int smaller(int a, int b) { return a < b ? a : b; }

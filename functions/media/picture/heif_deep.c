@@ -3,7 +3,7 @@
 #include "io/bytes.h"
 #include "picture/colours.h"
 
-enum { LIMITED_BLACK = 16, LIMITED_LEVELS = 219, LIMITED_COLOUR_LEVELS = 224, NO_COLOUR = 128 };
+enum { LIMITED_COLOUR_LEVELS = 224, NO_COLOUR = 128 };
 
 // The sample on the other side of a pixel than its own, in a plane that may have half the resolution.
 static inline int neighbour(int at, int shift, int length) {

@@ -2,15 +2,18 @@
 // them, and lists the properties of each. This reads only that index, and leaves the coded pictures where they are.
 #pragma once
 
+#include "picture/code_points.h"
 #include "picture/formats.h"
+#include "picture/heif_box.h"
 
-// A stretch of the index, from which reading past the end fails the function.
+// One coded frame of a sequence.
 typedef struct {
-  const uint8_t *at, *end;
-  const reader *source;
-} heif_bytes;
+  uint64_t offset;
+  uint32_t length;
+  int duration_ms;
+} heif_sample;
 
-typedef struct {
+typedef struct heif_item {
   uint32_t id;
   char type[5];
   uint32_t width, height;
@@ -21,13 +24,18 @@ typedef struct {
   heif_bytes configuration;  // For its decoder.
   heif_bytes profile;        // ICC.
   heif_bytes code_points;    // Primaries (2) | transfer (2) | matrix (2) | full range (1 bit).
+  peak_light peak;
+
+  // A track of a sequence is described as an item that has these in place of a location.
+  heif_sample *samples;
+  int sample_count;
 
   // What a viewer is to see of it: this part, turned so.
   double left, top;
   uint32_t shown_width, shown_height;
   orientation orientation;
 
-  uint32_t describes;  // The item to which this one is auxiliary.
+  const struct heif_item *alpha;  // Or NULL. A grid may have one, or each of its tiles may.
   bool is_alpha, is_premultiplied;
   char unknown_essential[5];  // A property without which the item must not be shown, and which we do not know.
 } heif_item;
@@ -39,7 +47,8 @@ typedef struct {
   int location_version, offset_bytes, length_bytes, base_bytes, extent_index_bytes;
   heif_item *items;
   int count;
-  const heif_item *primary, *alpha;  // The second may be NULL.
+  const heif_item *primary;
+  int plays;  // Of a sequence. Zero is for ever.
 } heif_file;
 
 bool heif_has_signature(reader *source);
@@ -48,8 +57,12 @@ heif_file heif_open(reader *source);
 void heif_close(heif_file *self);
 picture_header heif_header(const heif_file *self);
 
-// Appends the item's data.
+heif_item heif_item_new(const reader *source);
+void heif_apply_property(heif_item *item, heif_box property, bool is_essential);
+
+// These append the item's data, or a part of the file.
 void heif_read_item(heif_file *self, const heif_item *item, buffer *data);
+void heif_read_range(reader *source, uint64_t offset, uint64_t length, buffer *data);
 
 // A picture is rows and columns of coded tiles, which may reach past its edges. One that is no grid is one tile.
 typedef struct {
@@ -57,10 +70,5 @@ typedef struct {
   const heif_item **tiles;  // The caller frees it.
 } heif_grid;
 
+// Fails the function if the picture is too large to decode.
 heif_grid heif_grid_of(heif_file *self, const heif_item *item);
-
-// Takes a big-endian number of up to eight bytes, or a stretch of bytes.
-uint64_t heif_take(heif_bytes *self, int bytes);
-heif_bytes heif_take_bytes(heif_bytes *self, uint64_t count);
-
-_Noreturn void heif_fail(const reader *source, const char *cause);

@@ -3,23 +3,15 @@
 
 #include <math.h>
 
-#include "io/bytes.h"
 #include "picture/decoding.h"
+#include "picture/heif_alpha.h"
 #include "picture/heif_deep.h"
 
 // Up to this scale, shrinking hides the edges of blocks as well as the codec's own filters would.
 static const double SCALE_THAT_HIDES_BLOCKS = 1 / 3.0;
 
-enum {
-  IDENTITY_MATRIX = 0,
-  BT709_MATRIX = 1,
-  UNSPECIFIED = 2,
-  SMPTE240_MATRIX = 7,
-  YCGCO_MATRIX = 8,
-  BT2020_MATRIX = 9
-};
-enum { MATRIX_FROM_PRIMARIES = 12, BT2020_PRIMARIES = 9, DISPLAY_P3_PRIMARIES = 12 };
-enum { LIMITED_BLACK = 16, LIMITED_LEVELS = 219, NO_COLOUR = 128 };
+enum { IDENTITY_MATRIX = 0, BT709_MATRIX = 1, SMPTE240_MATRIX = 7, YCGCO_MATRIX = 8, BT2020_MATRIX = 9 };
+enum { MATRIX_FROM_PRIMARIES = 12, NO_COLOUR = 128 };
 
 // One row of tiles, with samples of 8 bits. If those would be too few for its curve, or its planes cannot be premultiplied,
 // it is converted as it is decoded, and its only plane is of RGBA.
@@ -31,9 +23,9 @@ typedef struct {
   tile_format format;  // Of the first tile.
   picture planes[RGB];
   colour_transform *colours;
-  bool shrinks_much, is_deep, is_converted;
-  const picture *alpha;  // NULL if this is the band of the alpha plane itself, which has no colours.
-  int top, rows;  // In pixels of the picture.
+  bool shrinks_much, is_deep, is_converted, is_premultiplied;
+  const picture *alpha;  // Of the whole picture. It has no pixels if that is opaque.
+  int top, rows;         // In pixels of the picture.
 } band;
 
 static int smaller(int a, int b) { return a < b ? a : b; }
@@ -41,14 +33,11 @@ static int x_shift(const band *self, int plane) { return plane > 0 ? self->forma
 static int y_shift(const band *self, int plane) { return plane > 0 ? self->format.chroma_y_shift : 0; }
 static int shift_up(int length, int shift) { return (length + shift) >> shift; }
 
-static band band_open(heif_file *file, const heif_item *item, const picture *alpha, bool shrinks_much) {
-  require_decodable_size(file->source, item->width, item->height, MAX_FULLY_DECODED_PIXELS);
-  band self = {file, item, heif_grid_of(file, item), tile_decoder_new(file, shrinks_much), .shrinks_much = shrinks_much, .alpha = alpha};
-  const heif_item *tile = self.grid.tiles[0];
-  require_decodable_size(file->source, tile->width, tile->height, MAX_FULLY_DECODED_PIXELS);
-  require_decodable_size(file->source, tile->width * self.grid.columns, tile->height * self.grid.rows,
-                         MAX_FULLY_DECODED_PIXELS + MAX_FULLY_DECODED_PIXELS / 8);
-  return self;
+static band band_open(heif_file *file, const picture *alpha, bool shrinks_much) {
+  const heif_item *item = file->primary;
+  heif_grid grid = heif_grid_of(file, item);
+  return (band){file, item, grid, tile_decoder_new(file, shrinks_much), .shrinks_much = shrinks_much, .alpha = alpha,
+                .is_premultiplied = item->is_premultiplied || (item->alpha == NULL && grid.tiles[0]->is_premultiplied)};
 }
 
 static void band_close(band *self) {
@@ -60,7 +49,7 @@ static void band_close(band *self) {
 
 static colour_standard standard_of(const band *band) {
   bool full_range = band->format.full_range;
-  int matrix = band->format.planes == 1 ? UNSPECIFIED : band->format.matrix, primaries = band->format.primaries;
+  int matrix = band->format.planes == 1 ? UNSPECIFIED_CODE_POINT : band->format.matrix, primaries = band->format.primaries;
   if (matrix == MATRIX_FROM_PRIMARIES) {
     if (primaries == DISPLAY_P3_PRIMARIES) return (colour_standard){0.2290, 0.0793, full_range};
     matrix = primaries == BT2020_PRIMARIES ? BT2020_MATRIX : BT709_MATRIX;
@@ -76,9 +65,13 @@ static colour_standard standard_of(const band *band) {
   }
 }
 
-static colour_transform *transform_of(const band *band) {
+// A profile comes first, unless the container's code points say HDR, which a profile can only approximate.
+static colour_transform *transform_of(const band *band, bool has_code_points) {
   heif_bytes profile = band->item->profile.at != NULL ? band->item->profile : band->grid.tiles[0]->profile;
-  if (profile.at == NULL) return colour_transform_from_code_points(band->format.primaries, band->format.transfer, true);
+  const tile_format *format = &band->format;
+  if (profile.at == NULL || (has_code_points && is_hdr(format->transfer))) {
+    return colour_transform_from_code_points(format->primaries, format->transfer, true, format->peak);
+  }
   // An ICC profile names its model in its bytes 16 to 19. Grey samples may have either kind.
   size_t length = profile.end - profile.at;
   bool is_grey = band->format.planes == 1 && length >= 20 && memcmp(profile.at + 16, "GRAY", 4) == 0;
@@ -93,17 +86,18 @@ static void band_take_format(band *self, tile_format format) {
     format.primaries = heif_take(&stated, 2);
     format.transfer = heif_take(&stated, 2);
     int matrix = heif_take(&stated, 2);
-    if (matrix != UNSPECIFIED) format.matrix = matrix;
+    if (matrix != UNSPECIFIED_CODE_POINT) format.matrix = matrix;
     format.full_range = heif_take(&stated, 1) >> 7;
   }
+  format.peak = peak_light_or(self->item->peak, peak_light_or(first->peak, format.peak));
   self->format = format;
   bool splits_colour = (self->grid.columns > 1 && first->width % 2 && format.chroma_x_shift) ||
                        (self->grid.rows > 1 && first->height % 2 && format.chroma_y_shift);
   if (format.planes > 1 && splits_colour) heif_fail(self->file->source, "its tiles have an odd size");
-  if (self->alpha != NULL) self->colours = transform_of(self);
+  self->colours = transform_of(self, stated.at != NULL);
   self->is_deep = format.bits > 8 && colour_transform_needs_depth(self->colours);
   // A sample of colour that lies under both opaque and clear pixels would fade, and leave a grey edge.
-  bool has_edges = self->alpha != NULL && self->alpha->pixels != NULL && !self->item->is_premultiplied && format.planes > 1 &&
+  bool has_edges = self->alpha->pixels != NULL && !self->is_premultiplied && format.planes > 1 &&
                    format.chroma_x_shift && !self->shrinks_much;
   self->is_converted = self->is_deep || has_edges;
   if (self->is_converted) self->planes[0] = picture_new(self->item->width, first->height, RGBA);
@@ -113,23 +107,11 @@ static void band_take_format(band *self, tile_format format) {
   }
 }
 
-static void narrow_samples(uint8_t *to, const uint8_t *from, int count, int extra_bits) {
-  for (int x = 0; x < count; x++)
-    to[x] = clamp_to_byte((little16(from + 2 * x) + (1 << (extra_bits - 1))) >> extra_bits);
-}
-
 static void band_draw(band *self, const tile *tile, int left, int width) {
-  const tile_format *format = &tile->format;
-  for (int plane = 0; plane < format->planes; plane++) {
-    int count = shift_up(width, x_shift(self, plane));
+  for (int plane = 0; plane < tile->format.planes; plane++) {
+    int x = x_shift(self, plane);
     for (int y = 0; y < shift_up(self->rows, y_shift(self, plane)); y++) {
-      uint8_t *to = picture_row(&self->planes[plane], y) + (left >> x_shift(self, plane));
-      const uint8_t *from = tile->planes[plane] + y * tile->strides[plane];
-      if (format->bits > 8) {
-        narrow_samples(to, from, count, format->bits - 8);
-      } else {
-        memcpy(to, from, count);
-      }
+      tile_narrow_row(tile, plane, y, shift_up(width, x), picture_row(&self->planes[plane], y) + (left >> x));
     }
   }
 }
@@ -141,7 +123,7 @@ static void band_draw_deep(band *self, const tile *tile, int left, int width) {
     for (int x = 0; self->alpha->pixels != NULL && x < width; x++) {
       row[x * RGBA + RGB] = picture_row(self->alpha, self->top + y)[left + x] * (DEEP_WHITE / 255);
     }
-    if (self->item->is_premultiplied) unpremultiply_deep(row, width);
+    if (self->is_premultiplied) unpremultiply_deep(row, width);
     narrow_pixels(self->is_deep ? self->colours : NULL, row, picture_row(&self->planes[0], y) + left * RGBA, width);
   }
   free(row);
@@ -171,21 +153,6 @@ static bool band_next(band *self) {
   return true;
 }
 
-static picture load_alpha(heif_file *file) {
-  const heif_item *item = file->alpha;
-  if (item->width != file->primary->width || item->height != file->primary->height) {
-    heif_fail(file->source, "its alpha plane has another size than its colours");
-  }
-  band band = band_open(file, item, NULL, false);
-  picture alpha = picture_new(item->width, item->height, GREY);
-  while (band_next(&band)) memcpy(picture_row(&alpha, band.top), band.planes[0].pixels, band.rows * alpha.width);
-  for (size_t i = 0; !band.format.full_range && i < (size_t)alpha.width * alpha.height; i++) {
-    alpha.pixels[i] = clamp_to_byte((alpha.pixels[i] - LIMITED_BLACK) * 255 / LIMITED_LEVELS);
-  }
-  band_close(&band);
-  return alpha;
-}
-
 // A grey picture gets planes of colour that are one sample each.
 static void expect_planes(const band *band, decoding *decoding, colour_standard standard, bool has_alpha) {
   const heif_item *item = band->item;
@@ -202,17 +169,12 @@ static void expect_planes(const band *band, decoding *decoding, colour_standard 
   for (int plane = band->format.planes; plane < RGB; plane++) decoding_push(decoding, plane, (uint8_t[]){NO_COLOUR});
 }
 
-// RGB is linear in these planes, so moving each sample towards its value for black premultiplies the pixel.
-static void premultiply_plane(uint8_t *row, int count, const uint8_t *alpha, int shift, int black) {
-  for (int x = 0; x < count; x++) row[x] = (row[x] * alpha[x << shift] + black * (255 - alpha[x << shift]) + 127) / 255;
-}
-
 static void push_band(band *band, decoding *decoding, colour_standard standard, const picture *alpha) {
   for (int plane = 0; plane < band->format.planes; plane++) {
-    int black = plane > 0 && standard.red > 0 ? NO_COLOUR : standard.full_range ? 0 : LIMITED_BLACK;
+    int black = black_of_plane(standard, plane);
     for (int y = 0; y < shift_up(band->rows, y_shift(band, plane)); y++) {
       uint8_t *row = picture_row(&band->planes[plane], y);
-      if (alpha->pixels != NULL && !band->item->is_premultiplied) {
+      if (alpha->pixels != NULL && !band->is_premultiplied) {
         const uint8_t *alphas = picture_row(alpha, band->top + (y << y_shift(band, plane)));
         premultiply_plane(row, band->planes[plane].width, alphas, x_shift(band, plane), black);
       }
@@ -237,23 +199,42 @@ static void push_converted(band *band, decoding *decoding) {
   } while (band_next(band));
 }
 
+static void push_frame(band *band, decoding *decoding) {
+  band->top = band->rows = 0;
+  band_next(band);
+  if (!band->is_deep) decoding_set_colours(decoding, band->colours);
+  if (band->is_converted) {
+    push_converted(band, decoding);
+  } else {
+    push_planes(band, decoding, band->alpha);
+  }
+}
+
 void heif_load(reader *source, decoding *decoding) {
   heif_file file = heif_open(source);
   picture_header header = heif_header(&file);
   decoding_start(decoding, &header, MAX_FULLY_DECODED_PIXELS);
-  picture alpha = file.alpha != NULL ? load_alpha(&file) : (picture){0};
-
   demand wanted = decoding_demand(decoding, 0);
-  band band = band_open(&file, file.primary, &alpha, fmax(wanted.x_scale, wanted.y_scale) <= SCALE_THAT_HIDES_BLOCKS);
-  band_next(&band);
-  if (!band.is_deep) decoding_set_colours(decoding, band.colours);
-  if (band.is_converted) {
-    push_converted(&band, decoding);
-  } else {
-    push_planes(&band, decoding, &alpha);
+  bool shrinks_much = header.frames <= 1 && fmax(wanted.x_scale, wanted.y_scale) <= SCALE_THAT_HIDES_BLOCKS;
+  picture alpha = {0};
+  band band = band_open(&file, &alpha, shrinks_much);
+  if (header.has_alpha) alpha = picture_new(file.primary->width, file.primary->height, GREY);
+
+  tile_decoder *alpha_decoder = tile_decoder_new(&file, false);
+  int duration_ms = 0;
+  for (int frame = 0;; frame++) {
+    bool is_last = frame + 1 >= header.frames;
+    if (header.has_alpha) heif_decode_alpha(&file, alpha_decoder, &alpha);
+    // The decoders may be large, so each is freed as soon as it can be: this one before the colours are decoded, and
+    // that of the colours before the last frame is encoded.
+    if (is_last) tile_decoder_free(alpha_decoder), alpha_decoder = NULL;
+    push_frame(&band, decoding);
+    if (header.frames > 0) duration_ms = file.primary->samples[frame].duration_ms;
+    if (is_last || !decoding_end_frame(decoding, duration_ms)) break;
   }
+  tile_decoder_free(alpha_decoder);
   picture_free(&alpha);
   band_close(&band);
   heif_close(&file);
-  decoding_end_frame(decoding, 0);
+  decoding_end_frame(decoding, duration_ms);
 }

@@ -4,7 +4,9 @@
 #include <libavutil/pixdesc.h>
 #include <zlib.h>
 
+#include "io/bytes.h"
 #include "io/ffmpeg.h"
+#include "picture/frame_light.h"
 
 // Encoders round a picture up to whole blocks. One that is larger still than its item claims is a bomb.
 enum { MAX_PADDING = 128 };
@@ -20,6 +22,7 @@ struct tile_decoder {
   bool shrinks_much;
   buffer data;
   int64_t bytes_decoded;
+  int next_sample;
 
   AVCodecContext *hevc;
   const uint8_t *hevc_configuration;
@@ -37,6 +40,7 @@ tile_decoder *tile_decoder_new(heif_file *file, bool shrinks_much) {
 }
 
 void tile_decoder_free(tile_decoder *self) {
+  if (self == NULL) return;
   av_frame_free(&self->frame);
   avcodec_free_context(&self->hevc);
   if (self->av1 != NULL) {
@@ -95,7 +99,8 @@ static tile decode_hevc(tile_decoder *self, const heif_item *item) {
   const AVPixFmtDescriptor *pixels = av_pix_fmt_desc_get(frame->format);
   return (tile){
       .format = {pixels->nb_components, pixels->log2_chroma_w, pixels->log2_chroma_h, pixels->comp[0].depth,
-                 frame->color_primaries, frame->color_trc, frame->colorspace, frame->color_range == AVCOL_RANGE_JPEG},
+                 frame->color_primaries, frame->color_trc, frame->colorspace, frame->color_range == AVCOL_RANGE_JPEG,
+                 frame_peak_light(frame)},
       .width = frame->width,
       .height = frame->height,
       .planes = {frame->data[0], frame->data[1], frame->data[2]},
@@ -115,11 +120,17 @@ static void open_av1(tile_decoder *self, const heif_item *item) {
   check(self, dav1d_open(&self->av1, &settings));
 }
 
+// The display's light has 8 bits of fraction.
+static peak_light av1_peak_light(const Dav1dPicture *picture) {
+  return (peak_light){picture->content_light != NULL ? picture->content_light->max_content_light_level : 0,
+                      picture->mastering_display != NULL ? picture->mastering_display->max_luminance / 256.0 : 0};
+}
+
 static tile decode_av1(tile_decoder *self, const heif_item *item) {
   if (self->av1 == NULL) open_av1(self, item);
   Dav1dPicture *picture = &self->av1_picture;
   dav1d_picture_unref(picture);
-  dav1d_flush(self->av1);
+  if (item->samples == NULL) dav1d_flush(self->av1);
   Dav1dData data;
   uint8_t *bytes = dav1d_data_create(&data, self->data.length);
   if (bytes == NULL) check(self, -ENOMEM);
@@ -132,7 +143,7 @@ static tile decode_av1(tile_decoder *self, const heif_item *item) {
   return (tile){
       .format = {layout == DAV1D_PIXEL_LAYOUT_I400 ? 1 : RGB, layout != DAV1D_PIXEL_LAYOUT_I444,
                  layout == DAV1D_PIXEL_LAYOUT_I420, picture->p.bpc, sequence->pri, sequence->trc, sequence->mtrx,
-                 sequence->color_range},
+                 sequence->color_range, av1_peak_light(picture)},
       .width = picture->p.w,
       .height = picture->p.h,
       .planes = {picture->data[0], picture->data[1], picture->data[2]},
@@ -156,7 +167,8 @@ static uLong checksum_of(tile self) {
 static tile decode_whole_av1(tile_decoder *self, const heif_item *item) {
   size_t zeros = 0;
   while (zeros < self->data.length && self->data.bytes[self->data.length - zeros - 1] == 0) zeros++;
-  if (zeros <= AV1_LOOKAHEAD_BYTES) return decode_av1(self, item);
+  // A frame of a sequence cannot be decoded twice.
+  if (zeros <= AV1_LOOKAHEAD_BYTES || item->samples != NULL) return decode_av1(self, item);
   uLong checksum = checksum_of(decode_av1(self, item));
   zeros -= AV1_LOOKAHEAD_BYTES;
   memset(self->data.bytes + self->data.length - zeros, 0xA5, zeros);
@@ -172,7 +184,12 @@ tile tile_decode(tile_decoder *self, const heif_item *item) {
     dw_fail("bad_media", "%s is an unsupported HEIF picture: its item is of the type \"%s\"", source->key, item->type);
   }
   self->data.length = 0;
-  heif_read_item(self->file, item, &self->data);
+  if (item->samples != NULL) {
+    const heif_sample *sample = &item->samples[self->next_sample++];
+    heif_read_range(self->file->source, sample->offset, sample->length, &self->data);
+  } else {
+    heif_read_item(self->file, item, &self->data);
+  }
   self->bytes_decoded += self->data.length;
   if (self->data.length == 0) heif_fail(source, "a tile is empty");
   if (self->bytes_decoded > MAX_READS_OF_A_BYTE * source->size + SPARE_BYTES) {
@@ -183,4 +200,14 @@ tile tile_decode(tile_decoder *self, const heif_item *item) {
     heif_fail(source, "a tile is smaller than it claims");
   }
   return result;
+}
+
+void tile_narrow_row(const tile *self, int plane, int y, int count, uint8_t *to) {
+  const uint8_t *from = self->planes[plane] + y * self->strides[plane];
+  int extra_bits = self->format.bits - 8;
+  if (extra_bits == 0) {
+    memcpy(to, from, count);
+    return;
+  }
+  for (int x = 0; x < count; x++) to[x] = clamp_to_byte((little16(from + 2 * x) + (1 << (extra_bits - 1))) >> extra_bits);
 }

@@ -10,6 +10,7 @@ typedef struct {
   int bits;                            // Samples of more than 8 take two bytes.
   int primaries, transfer, matrix;     // The code points of ITU-T H.273.
   bool full_range;
+  peak_light peak;
 } tile_format;
 
 typedef struct {
@@ -19,11 +20,18 @@ typedef struct {
   ptrdiff_t strides[RGB];
 } tile;
 
+// The levels of 8 bits that a tile uses if its range is not full.
+enum { LIMITED_BLACK = 16, LIMITED_LEVELS = 219 };
+
+// Gives the first `count` samples of a row, in 8 bits.
+void tile_narrow_row(const tile *self, int plane, int y, int count, uint8_t *to);
+
 typedef struct tile_decoder tile_decoder;
 
 // A picture that will shrink much is decoded without the filters that smooth the edges of its blocks.
 tile_decoder *tile_decoder_new(heif_file *file, bool shrinks_much);
 void tile_decoder_free(tile_decoder *self);
 
-// The result is at least as large as the item claims, and is valid until the next call.
+// The result is at least as large as the item claims, and is valid until the next call. Of a sequence, each call gives
+// the next frame, and it must not be one that `shrinks_much`, since frames are predicted from filtered ones.
 tile tile_decode(tile_decoder *self, const heif_item *item);

@@ -43,6 +43,27 @@ void picture_to_rgb(picture *self) {
   *self = canvas;
 }
 
+void picture_add_alpha(picture *self, picture *alpha) {
+  picture result = picture_new(self->width, self->height, RGBA);
+  const uint8_t *colours = self->pixels, *alphas = alpha->pixels;
+  for (size_t i = 0; i < (size_t)result.width * result.height; i++) {
+    for (int c = 0; c < RGB; c++) result.pixels[i * RGBA + c] = colours[i * RGB + c];
+    result.pixels[i * RGBA + RGB] = alphas[i];
+  }
+  picture_free(self);
+  picture_free(alpha);
+  *self = result;
+}
+
+void picture_tidy_alpha(picture *self) {
+  uint8_t *pixel = self->pixels, least_alpha = 255;
+  for (size_t left = (size_t)self->width * self->height; left > 0; left--, pixel += RGBA) {
+    for (int c = 0; c < RGB; c++) pixel[c] = pixel[c] > pixel[3] ? pixel[3] : pixel[c];
+    least_alpha &= pixel[3];
+  }
+  if (least_alpha == 255) picture_to_rgb(self);
+}
+
 void premultiply(uint8_t *pixel, size_t count) {
   for (; count > 0; count--, pixel += RGBA) {
     if (pixel[3] == 255) continue;

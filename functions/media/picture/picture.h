@@ -49,6 +49,13 @@ void picture_draw(picture *canvas, const picture *tile, int left, int top);
 // Turns a picture to RGB, on white where it is transparent.
 void picture_to_rgb(picture *self);
 
+// Turns RGB to RGBA, without changing its colours. It frees `alpha`, which is grey and of the same size.
+void picture_add_alpha(picture *self, picture *alpha);
+
+// For RGBA that has been resized, since the filter's overshoot can lift a premultiplied colour above its alpha. A
+// picture that turns out to be opaque, as most GIFs and screenshots do, becomes RGB.
+void picture_tidy_alpha(picture *self);
+
 // Files store colours apart from their alpha, and resizing needs them multiplied by it. These convert RGBA pixels.
 void premultiply(uint8_t *pixels, size_t count);
 void unpremultiply(uint8_t *pixels, size_t count);

@@ -42,3 +42,17 @@ picture planes_to_rgb(picture planes[RGB], colour_standard standard) {
   for (int c = 0; c < RGB; c++) picture_free(&planes[c]);
   return result;
 }
+
+int black_of_plane(colour_standard standard, int plane) {
+  return plane > 0 && standard.red > 0 ? NO_COLOUR : standard.full_range ? 0 : 16;
+}
+
+static inline uint8_t fade(uint8_t sample, uint8_t alpha, uint8_t black) {
+  return (uint16_t)(sample * alpha + black * (255 - alpha) + 127) / 255;
+}
+
+// The first loop becomes vector instructions.
+void premultiply_plane(uint8_t *restrict row, int count, const uint8_t *restrict alpha, int shift, int black) {
+  for (int x = 0; shift == 0 && x < count; x++) row[x] = fade(row[x], alpha[x], black);
+  for (int x = 0; shift > 0 && x < count; x++) row[x] = fade(row[x], alpha[x << shift], black);
+}

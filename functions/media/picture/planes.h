@@ -18,3 +18,10 @@ resizing plan_for_plane(resizing plan, double x_share, double y_share);
 
 // Frees the planes, which are Y, Cb and Cr, and of one size.
 picture planes_to_rgb(picture planes[RGB], colour_standard standard);
+
+// What a black pixel has in this plane.
+int black_of_plane(colour_standard standard, int plane);
+
+// RGB is linear in the planes, so moving each sample towards its value for black premultiplies the pixel. The row is
+// narrower than `alpha` by this many powers of two.
+void premultiply_plane(uint8_t *row, int count, const uint8_t *alpha, int shift, int black);

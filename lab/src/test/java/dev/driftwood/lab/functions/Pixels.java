@@ -32,6 +32,11 @@ final class Pixels {
         return width + "x" + height;
     }
 
+    /** Red, green and blue. */
+    int[] at(int x, int y) {
+        return samples().skip(3L * (y * width + x)).limit(3).toArray();
+    }
+
     IntStream samples() {
         return IntStream.range(0, rgb.length).map(i -> rgb[i] & 0xFF);
     }

@@ -148,6 +148,12 @@ final class Workbench {
         return Pixels.fromPpm(read("decoded.ppm"));
     }
 
+    /** As ImageMagick shows the picture, after any options that follow its name, over a background of this colour. */
+    Pixels over(String background, String picture) {
+        shell("convert %s -background %s -flatten -type TrueColor -depth 8 shown.ppm".formatted(picture, background));
+        return Pixels.fromPpm(read("shown.ppm"));
+    }
+
     /** The first frame that ffmpeg gives for these options. */
     Pixels render(String arguments) {
         ffmpeg(arguments + " -sws_flags bicubic+accurate_rnd+full_chroma_int -frames:v 1 -pix_fmt rgb24 decoded.ppm");

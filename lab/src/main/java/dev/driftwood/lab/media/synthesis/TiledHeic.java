@@ -22,6 +22,8 @@ public final class TiledHeic {
     private final List<byte[]> tiles;
     private final int side;
     private final List<byte[]> gridProperties = new ArrayList<>();
+    private final List<byte[]> alphas = new ArrayList<>();
+    private final List<byte[]> alphaProperties = new ArrayList<>();
 
     private TiledHeic(byte[] parameters, List<byte[]> tiles, int side) {
         this.parameters = parameters;
@@ -67,11 +69,20 @@ public final class TiledHeic {
         return this;
     }
 
+    /** The file is a HEIC of one grey square, which each tile gets as an alpha plane of its own. */
+    public TiledHeic eachWithAlpha(byte[] file) {
+        tiles.forEach(_ -> alphas.add(contentsOf(file, "mdat")));
+        alphaProperties.add(box("hvcC", contentsOf(file, "hvcC")));
+        alphaProperties.add(box("auxC", ints(0), ascii("urn:mpeg:hevc:2015:auxid:1\0")));
+        return this;
+    }
+
     public byte[] write(int columns, int width, int height) {
         byte[] brands = box("ftyp", ascii("heic"), ints(0), ascii("mif1heic"));
         byte[] grid = join(bytes(0, 1, tiles.size() / columns - 1, columns - 1), ints(width, height));
         var items = new ArrayList<>(List.of(grid));
         items.addAll(tiles);
+        items.addAll(alphas);
         int dataStart = brands.length + index(items, 0, width, height).length + 8;
         return join(brands, index(items, dataStart, width, height), box("mdat", items.toArray(byte[][]::new)));
     }
@@ -80,6 +91,8 @@ public final class TiledHeic {
         byte[] entries = join(ints(0), shorts(items.size()));
         byte[] locations = join(ints(0), bytes(0x44, 0), shorts(items.size()));
         byte[] references = shorts(GRID_ID, tiles.size());
+        byte[] alphaReferences = bytes();
+        int firstAlphaProperty = 4 + gridProperties.size();
         byte[] associations = join(ints(0, items.size()), shorts(GRID_ID), bytes(1 + gridProperties.size(), 3));
         for (int i = 0; i < gridProperties.size(); i++) {
             associations = join(associations, bytes(ESSENTIAL | (4 + i)));
@@ -92,7 +105,11 @@ public final class TiledHeic {
             entries = join(entries, entry);
             locations = join(locations, shorts(id, 0, 1), ints(at, length));
             at += length;
-            if (isTile) {
+            if (id >= FIRST_TILE_ID + tiles.size()) {
+                alphaReferences = join(alphaReferences, box("auxl", shorts(id, 1, id - tiles.size())));
+                associations = join(
+                        associations, shorts(id), bytes(3, ESSENTIAL | firstAlphaProperty, 2, firstAlphaProperty + 1));
+            } else if (isTile) {
                 references = join(references, shorts(id));
                 associations = join(associations, shorts(id), bytes(2, ESSENTIAL | 1, 2));
             }
@@ -102,14 +119,15 @@ public final class TiledHeic {
                 box("hvcC", parameters),
                 box("ispe", ints(0, side, side)),
                 box("ispe", ints(0, width, height)),
-                join(gridProperties.toArray(byte[][]::new)));
+                join(gridProperties.toArray(byte[][]::new)),
+                join(alphaProperties.toArray(byte[][]::new)));
         return box(
                 "meta",
                 ints(0),
                 box("hdlr", ints(0, 0), ascii("pict"), ints(0, 0, 0), bytes(0)),
                 box("pitm", ints(0), shorts(GRID_ID)),
                 box("iinf", entries),
-                box("iref", ints(0), box("dimg", references)),
+                box("iref", ints(0), box("dimg", references), alphaReferences),
                 box("iprp", properties, box("ipma", associations)),
                 box("iloc", locations));
     }

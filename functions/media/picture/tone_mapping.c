@@ -1,6 +1,6 @@
 // Curves are tables, and each pixel needs only sums, products and square roots. So every build gives the same bytes.
 
-#include "clip/tone_mapping.h"
+#include "picture/tone_mapping.h"
 
 #include <math.h>
 
@@ -33,16 +33,12 @@ struct tone_mapping {
   uint8_t encode[STEPS + 1];  // By the square root of the light.
 };
 
-static bool is_hdr(enum AVColorTransferCharacteristic transfer) {
-  return transfer == AVCOL_TRC_SMPTE2084 || transfer == AVCOL_TRC_ARIB_STD_B67;
+static const matrix *matrix_for(int primaries, int transfer) {
+  if (primaries == BT2020_PRIMARIES || (primaries == UNSPECIFIED_CODE_POINT && is_hdr(transfer))) return &FROM_BT2020;
+  return primaries == DCI_P3_PRIMARIES || primaries == DISPLAY_P3_PRIMARIES ? &FROM_P3 : &FROM_BT709;
 }
 
-static const matrix *matrix_for(enum AVColorPrimaries primaries, enum AVColorTransferCharacteristic transfer) {
-  if (primaries == AVCOL_PRI_BT2020 || (primaries == AVCOL_PRI_UNSPECIFIED && is_hdr(transfer))) return &FROM_BT2020;
-  return primaries == AVCOL_PRI_SMPTE431 || primaries == AVCOL_PRI_SMPTE432 ? &FROM_P3 : &FROM_BT709;
-}
-
-bool needs_tone_mapping(enum AVColorPrimaries primaries, enum AVColorTransferCharacteristic transfer) {
+bool needs_tone_mapping(int primaries, int transfer) {
   return is_hdr(transfer) || matrix_for(primaries, transfer) != &FROM_BT709;
 }
 
@@ -57,11 +53,11 @@ static double hlg_to_scene_light(double signal) {
   return signal <= 0.5 ? signal * signal / 3 : (exp((signal - 0.55991073) / 0.17883277) + 0.28466892) / 12;
 }
 
-tone_mapping *tone_mapping_new(enum AVColorPrimaries primaries, enum AVColorTransferCharacteristic transfer,
-                               double peak_nits) {
+tone_mapping *tone_mapping_new(int primaries, int transfer, peak_light stated) {
   tone_mapping *self = allocate(1, sizeof *self);
   self->to_bt709 = matrix_for(primaries, transfer);
-  self->is_hlg = transfer == AVCOL_TRC_ARIB_STD_B67;
+  self->is_hlg = transfer == HLG_TRANSFER;
+  double peak_nits = stated.content > 0 ? stated.content : stated.display;
   if (self->is_hlg || !(peak_nits > 0)) peak_nits = USUAL_PEAK_NITS;
   double peak = is_hdr(transfer) ? fmax(1, fmin(peak_nits, PQ_PEAK_NITS) / WHITE_NITS) : 1;
   // Above the knee, x becomes x / (1 + compression x). That is as steep as the line below, and takes the peak to 1.
@@ -81,19 +77,23 @@ tone_mapping *tone_mapping_new(enum AVColorPrimaries primaries, enum AVColorTran
 static inline float larger(float a, float b) { return a > b ? a : b; }
 static inline int step_of(float fraction) { return (fraction < 1 ? larger(fraction, 0) : 1) * STEPS + 0.5f; }
 
-void tone_mapping_apply(const tone_mapping *self, float *const signals[CHANNELS], int count, uint8_t *pixels) {
-  for (int x = 0; x < count; x++, pixels += CHANNELS) {
-    float r = self->to_light[step_of(signals[RED][x])], g = self->to_light[step_of(signals[GREEN][x])];
-    float b = self->to_light[step_of(signals[BLUE][x])];
-    float gain = self->is_hlg ? self->hlg_gain[step_of(sqrtf(0.2627f * r + 0.6780f * g + 0.0593f * b))] : 1;
+__attribute__((always_inline)) void tone_map_pixel(const tone_mapping *self, float red, float green, float blue,
+                                                   uint8_t *pixel) {
+  float r = self->to_light[step_of(red)], g = self->to_light[step_of(green)], b = self->to_light[step_of(blue)];
+  float gain = self->is_hlg ? self->hlg_gain[step_of(sqrtf(0.2627f * r + 0.6780f * g + 0.0593f * b))] : 1;
 
-    float light[CHANNELS];
-    for (int c = 0; c < CHANNELS; c++) {
-      const float *weights = (*self->to_bt709)[c];
-      light[c] = larger(gain * (weights[RED] * r + weights[GREEN] * g + weights[BLUE] * b), 0);
-    }
-    float brightest = larger(larger(light[RED], light[GREEN]), light[BLUE]), excess = brightest - KNEE;
-    float scale = excess > 0 ? (KNEE + excess / (1 + self->compression * excess)) / brightest : 1;
-    for (int c = 0; c < CHANNELS; c++) pixels[c] = self->encode[step_of(sqrtf(light[c] * scale))];
+  float light[CHANNELS];
+  for (int c = 0; c < CHANNELS; c++) {
+    const float *weights = (*self->to_bt709)[c];
+    light[c] = larger(gain * (weights[RED] * r + weights[GREEN] * g + weights[BLUE] * b), 0);
+  }
+  float brightest = larger(larger(light[RED], light[GREEN]), light[BLUE]), excess = brightest - KNEE;
+  float scale = excess > 0 ? (KNEE + excess / (1 + self->compression * excess)) / brightest : 1;
+  for (int c = 0; c < CHANNELS; c++) pixel[c] = self->encode[step_of(sqrtf(light[c] * scale))];
+}
+
+void tone_map_rows(const tone_mapping *self, float *const signals[CHANNELS], int count, uint8_t *pixels) {
+  for (int x = 0; x < count; x++, pixels += CHANNELS) {
+    tone_map_pixel(self, signals[RED][x], signals[GREEN][x], signals[BLUE][x], pixels);
   }
 }
