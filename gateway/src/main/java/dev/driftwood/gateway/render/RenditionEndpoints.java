@@ -113,16 +113,16 @@ public record RenditionEndpoints(
     /** Only the function knows which formats it writes, so one that it refuses gives way to the next. */
     private Response inBestFormat(Endpoint.Call call, String function, ObjectName source, RenditionOptions options)
             throws RenditionException, RequestFailure {
-        Iterator<String> formats = FormatNegotiation.formatsFor(
-                        call.request().header("Accept").orElse("*/*"))
+        Iterator<RenditionOptions> offers = FormatNegotiation.offers(
+                        function, options, call.request().header("Accept").orElse("*/*"))
                 .iterator();
         while (true) {
             try {
-                return answer(call, function, source, options.withFormat(formats.next()));
+                return answer(call, function, source, offers.next());
             } catch (RenditionException failure) {
                 boolean isAboutFormat = failure.reason() == RenditionException.Reason.BAD_OPTIONS
                         && failure.getMessage().contains("format");
-                if (!isAboutFormat || !formats.hasNext()) {
+                if (!isAboutFormat || !offers.hasNext()) {
                     throw failure;
                 }
             }

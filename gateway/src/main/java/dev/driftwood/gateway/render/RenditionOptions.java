@@ -59,8 +59,12 @@ record RenditionOptions(SortedMap<String, JsonNode> values) {
     }
 
     RenditionOptions withFormat(String format) {
+        return with(FORMAT, format);
+    }
+
+    RenditionOptions with(String name, String value) {
         var others = new TreeMap<>(values);
-        others.put(FORMAT, TextNode.valueOf(format));
+        others.put(name, TextNode.valueOf(value));
         return new RenditionOptions(others);
     }
 

@@ -167,6 +167,20 @@ class RenditionsTest {
     }
 
     @Test
+    void aTransparentPictureStaysSoIfTheClientAcceptsAFormatForIt() throws IOException {
+        var clear = new ByteArrayOutputStream();
+        ImageIO.write(new BufferedImage(64, 64, BufferedImage.TYPE_INT_ARGB), "png", clear);
+        owner.put("test/clear.png", clear.toByteArray()).orThrow();
+        String auto = signer.sign("thumbnail", "test/clear.png", "width=32&format=auto");
+
+        Response png = fetch(auto, "Accept", "*/*");
+        assertThat(typeOf(png)).isEqualTo("image/png");
+        assertThat(decode(png).getRGB(16, 16) >>> 24).isZero();
+        assertThat(typeOf(fetch(auto, "Accept", "image/jpeg,image/webp;q=0.5"))).isEqualTo("image/webp");
+        assertThat(typeOf(fetch(auto, "Accept", "image/jpeg"))).isEqualTo("image/jpeg");
+    }
+
+    @Test
     void aLargeRenditionIsServedInRangesAndSurvivesDamageToItsFile() {
         byte[] bytes = random(1_500_000);
         owner.put("test/large", bytes).orThrow();
