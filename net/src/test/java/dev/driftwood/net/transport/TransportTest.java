@@ -294,6 +294,8 @@ class TransportTest {
                             client.callParcel(server.self(), BULK_ECHO, request, Deadline.after(Duration.ofDays(1))))
                     .isInstanceOf(CallFailed.NoReply.class);
 
+            // The JDK closes a socket only at its selector's next turn, which can come just after the call has failed.
+            Thread.sleep(Duration.ofSeconds(1));
             link.drain();
 
             assertThat(link.overheard().length).isLessThan(request.attachment().capacity());
