@@ -35,5 +35,4 @@ if [ "${1:-}" = --without-codecs ]; then
 else
   for prefix in $(make --silent --no-print-directory -C functions prefixes); do flags+=(-isystem "$prefix/include"); done
 fi
-files '*.c' | grep -zvE "$left_out" | xargs -0 -P "$(nproc)" -I {} clang-tidy-19 --quiet {} -- "${flags[@]}" 2>&1 |
-  sed '/ warnings\? generated\.$/d'
+files '*.c' | grep -zvE "$left_out" | xargs -0 -P "$(nproc)" -I {} clang-tidy-19 --quiet {} -- -fno-caret-diagnostics "${flags[@]}"
