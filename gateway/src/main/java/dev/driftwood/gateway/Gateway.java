@@ -11,6 +11,7 @@ import dev.driftwood.gateway.api.InvocationEndpoints;
 import dev.driftwood.gateway.api.JsonApi;
 import dev.driftwood.gateway.api.NodeEndpoints;
 import dev.driftwood.gateway.api.Readiness;
+import dev.driftwood.gateway.api.RevivalEndpoints;
 import dev.driftwood.gateway.api.TriggerEndpoints;
 import dev.driftwood.gateway.auth.Authenticator;
 import dev.driftwood.gateway.auth.Credentials;
@@ -102,6 +103,7 @@ public final class Gateway implements AutoCloseable {
                                         node.groups(),
                                         new WitnessAdmin(node.transport()))
                                 .endpoints(),
+                        new RevivalEndpoints(node.groups()).endpoints(),
                         new NodeEndpoints(node.readiness(), node.scrapeMetrics(), node.functions()::usePlacement)
                                 .endpoints(),
                         new KeyEndpoints(keys, settings.credentials()).endpoints(),

@@ -4,9 +4,10 @@ import dev.driftwood.base.Deadline;
 import dev.driftwood.net.identity.NodeId;
 import dev.driftwood.replication.map.GroupId;
 import dev.driftwood.replication.map.ShardId;
+import dev.driftwood.replication.revival.Revival;
+import dev.driftwood.replication.revival.RevivalPlan;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -17,14 +18,14 @@ public interface Groups extends GroupCalls {
     void register(ReplicatedMachine machine);
 
     /**
-     * Brings back the groups that have lost their majority with these nodes' disks, each from one replica that is left.
-     * Saved writes that this replica lacks are lost. It is safe to ask again.
+     * Brings back the groups that cannot go on, each from the newest copy that is left. Saved writes that this copy lacks
+     * are lost. It is safe to ask again.
      *
-     * @return the groups that this call revived
-     * @throws IllegalArgumentException if one of the nodes is not missing
-     * @throws NotApplied if some are still to be revived, or cannot be
+     * @throws IllegalArgumentException if one of the named nodes is not missing
+     * @throws NotApplied if nothing was changed, because a node must first answer, or be named or trusted
+     * @throws OutcomeUnknown if some groups may still be down until it is asked again
      */
-    List<GroupId> revive(Set<String> goneForGood, Deadline deadline) throws NotApplied;
+    RevivalPlan revive(Revival.Request request, Deadline deadline) throws NotApplied, OutcomeUnknown;
 
     /** Who led the group when this node last heard. */
     Optional<NodeId> leader(GroupId group);

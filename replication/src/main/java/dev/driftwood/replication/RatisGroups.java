@@ -2,6 +2,7 @@ package dev.driftwood.replication;
 
 import com.google.protobuf.ByteString;
 import dev.driftwood.base.Deadline;
+import dev.driftwood.base.MonotonicClock;
 import dev.driftwood.base.PeriodicTask;
 import dev.driftwood.net.identity.Identity;
 import dev.driftwood.net.identity.NodeId;
@@ -23,7 +24,9 @@ import dev.driftwood.replication.replica.LocalReplica;
 import dev.driftwood.replication.replica.LocalReplicas;
 import dev.driftwood.replication.replica.ReplicaMaintenance;
 import dev.driftwood.replication.replica.ReplicaRpcService;
-import dev.driftwood.replication.replica.Revival;
+import dev.driftwood.replication.replica.RevivalService;
+import dev.driftwood.replication.revival.Revival;
+import dev.driftwood.replication.revival.RevivalPlan;
 import dev.driftwood.replication.routing.GroupRequestService;
 import dev.driftwood.replication.routing.GroupRouter;
 import dev.driftwood.replication.state.DiskReserve;
@@ -61,6 +64,7 @@ public final class RatisGroups implements Groups, AutoCloseable {
     private final List<BooleanSupplier> behindConditions = new CopyOnWriteArrayList<>();
     private final ReplicaHost host;
     private final LocalReplicas replicas;
+    private final RevivalService revivals;
     private final GroupRouter router;
     private final ReplicaMaintenance upkeep;
     private final PeriodicTask collector;
@@ -138,6 +142,7 @@ public final class RatisGroups implements Groups, AutoCloseable {
                 () -> isCold.getAsBoolean(),
                 metrics);
         replicas = new LocalReplicas(host, running, replica -> appliedListeners.forEach(each -> each.accept(replica)));
+        revivals = new RevivalService(host, replicas, MonotonicClock.SYSTEM);
         router = new GroupRouter(host, replicas);
         upkeep = new ReplicaMaintenance(host, replicas, router::stateOf);
         collector = new PeriodicTask(
@@ -151,7 +156,7 @@ public final class RatisGroups implements Groups, AutoCloseable {
         var leaderReclaimThrottle = new LeaderReclaimThrottle(host.transport().lag(), host.isCold());
         new ReplicaRpcService(host, replicas, upkeep, leaderReclaimThrottle, this::meetsPromotionConditions).serve();
         new GroupRequestService(host, replicas).serve();
-        new Revival(host, replicas).serve();
+        revivals.serve();
         gauge("replicas", "Replicas running on this node", () -> replicas().size());
         gauge(
                 "leaders",
@@ -244,8 +249,8 @@ public final class RatisGroups implements Groups, AutoCloseable {
     }
 
     @Override
-    public List<GroupId> revive(Set<String> goneForGood, Deadline deadline) throws NotApplied {
-        return new Revival(host, replicas).run(goneForGood, deadline);
+    public RevivalPlan revive(Revival.Request request, Deadline deadline) throws NotApplied, OutcomeUnknown {
+        return new Revival(host.transport(), host.maps()).run(request, deadline);
     }
 
     @Override

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
-import dev.driftwood.base.Deadline;
 import dev.driftwood.net.identity.NodeId;
 import dev.driftwood.replication.TestCluster.Node;
 import dev.driftwood.replication.map.HashRange;
@@ -145,8 +144,7 @@ class InterruptedMovesTest {
                 .anyMatch(voters -> voters.contains(newcomer.id())));
         newcomer.stop();
 
-        assertThat(staying.groups().revive(Set.of("n1", "n3"), Deadline.after(TestCluster.PATIENCE)))
-                .contains(TestCluster.SHARD);
+        assertThat(staying.revive("n1", "n3")).contains(TestCluster.SHARD);
 
         cluster.want(leader, staying);
         cluster.settle();
@@ -182,12 +180,10 @@ class InterruptedMovesTest {
     void aShardIsNotRevivedWhileANewcomerThatMayHaveMoreIsSilentAndNotNamed() throws Exception {
         List.of(leader, leaving, newcomer).forEach(Node::stop);
 
-        assertThatThrownBy(() -> staying.groups().revive(Set.of("n0", "n1"), Deadline.after(TestCluster.PATIENCE)))
-                .hasMessageContaining("n3");
-        assertThatThrownBy(
-                        () -> staying.groups().revive(Set.of("n0", "n1", "n3"), Deadline.after(TestCluster.PATIENCE)))
+        assertThatThrownBy(() -> staying.revive("n0", "n1")).hasMessageContaining("n3");
+        assertThat(staying.reviveWithin(TestCluster.PATIENCE, "n0", "n1", "n3").withoutCopy())
                 .as("only the shard whose holders are all named stays down")
-                .hasMessageStartingWith("[shard-1001] still have no leader");
+                .containsExactly(new ShardId(1001));
         assertThat(staying.items()).containsExactly("saved");
     }
 
@@ -196,8 +192,7 @@ class InterruptedMovesTest {
         leaving.stop();
         newcomer.stop();
 
-        assertThat(staying.groups().revive(Set.of("n1", "n3"), Deadline.after(TestCluster.PATIENCE)))
-                .doesNotContain(TestCluster.SHARD);
+        assertThat(staying.revive("n1", "n3")).doesNotContain(TestCluster.SHARD);
     }
 
     private void theRevivalKeepsWhatOnlyTheNewcomerHas() throws Exception {
@@ -207,8 +202,7 @@ class InterruptedMovesTest {
         List.of(leader, leaving, staying).forEach(Node::stop);
         staying.start();
 
-        assertThat(staying.groups().revive(Set.of("n0", "n1"), Deadline.after(TestCluster.PATIENCE)))
-                .contains(TestCluster.SHARD);
+        assertThat(staying.revive("n0", "n1")).contains(TestCluster.SHARD);
 
         newcomer.holdsItsFiles = true;
         cluster.want(staying, newcomer);

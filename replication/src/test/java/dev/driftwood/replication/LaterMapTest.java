@@ -11,7 +11,6 @@ import dev.driftwood.base.Deadline;
 import dev.driftwood.replication.TestCluster.Node;
 import dev.driftwood.replication.map.HashRange;
 import dev.driftwood.replication.map.KeyHash;
-import dev.driftwood.testing.ExpectedToFail;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -46,18 +45,14 @@ class LaterMapTest {
         }
     }
 
-    /** To serve it as an empty shard would be another bug, which must not pass for this one. */
     @Test
-    @ExpectedToFail(issue = "A node that outlives a restore of all the others can stop shards", with = "is served")
     void aShardThatMovedAfterTheBackupServesWhatTheBackupHolds() throws Exception {
         try (var cluster = new TestCluster(folder, 5)) {
             Change move = () -> {
                 cluster.want(cluster.node(3), cluster.node(4));
                 cluster.settle();
             };
-            Optional<String> count = countAfterUndoing(move, cluster, 5);
-            assertThat(count).isNotEqualTo(Optional.of("0"));
-            assertThat(count).as("the key is served").hasValue("1");
+            assertThat(countAfterUndoing(move, cluster, 5)).hasValue("1");
         }
     }
 
@@ -93,10 +88,19 @@ class LaterMapTest {
         first.save("the backup serves");
         cluster.publish();
 
+        assertThat(countAt(nodes.getLast(), SEVERAL_ELECTIONS))
+                .as("before the revival")
+                .isNotEqualTo(Optional.of("0"));
+        assertThat(first.revive()).contains(SHARD);
+        // A real map hears of the heir from the heir itself.
+        cluster.runUntil(() -> nodes.stream().anyMatch(Node::leads));
+        return countAt(nodes.stream().filter(Node::leads).findAny().orElseThrow(), PATIENCE);
+    }
+
+    private static Optional<String> countAt(Node node, Duration patience) {
         try {
-            Deadline deadline = Deadline.after(SEVERAL_ELECTIONS);
-            return Optional.of(nodes.getLast()
-                    .groups()
+            Deadline deadline = Deadline.after(patience);
+            return Optional.of(node.groups()
                     .query(KeyHash.of(KEY), Tallies.ID, ByteString.copyFromUtf8(KEY), deadline)
                     .toStringUtf8());
         } catch (NotApplied _) {

@@ -3,12 +3,10 @@ package dev.driftwood.replication;
 import static dev.driftwood.replication.OldDisksTest.copy;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.awaitility.Awaitility.await;
 
 import com.google.protobuf.ByteString;
-import dev.driftwood.base.Deadline;
 import dev.driftwood.base.FileTree;
 import dev.driftwood.net.identity.BootFile;
 import dev.driftwood.net.transport.CallFailed;
@@ -16,6 +14,7 @@ import dev.driftwood.net.transport.Rpc;
 import dev.driftwood.net.transport.Tap;
 import dev.driftwood.net.transport.TrafficClass;
 import dev.driftwood.replication.TestCluster.Node;
+import dev.driftwood.replication.map.ShardId;
 import dev.driftwood.replication.ratis.RaftReplica;
 import dev.driftwood.replication.wire.RecallRequest;
 import dev.driftwood.replication.wire.Recollection;
@@ -26,7 +25,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
-import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -344,8 +342,7 @@ class RebootsTest {
             third.start();
             cluster.runUntil(node.start().groups()::isWaitingForWitnesses);
 
-            assertThat(third.groups().revive(Set.of("n0"), Deadline.after(TestCluster.PATIENCE)))
-                    .isEmpty();
+            assertThat(third.revive("n0")).isEmpty();
 
             assertStaysSilent(node);
         }
@@ -371,16 +368,15 @@ class RebootsTest {
             third.start();
             cluster.runUntil(node.start().groups()::isWaitingForWitnesses);
 
-            Throwable refusal = catchThrowable(
-                    () -> third.groups().revive(Set.of("n0", "n3"), Deadline.after(LIMBO.multipliedBy(2))));
+            Throwable refusal = catchThrowable(() -> third.reviveWithin(LIMBO.multipliedBy(2), "n0", "n3"));
 
             assertThat(node.replica()).as("the old copy's replica").isEmpty();
             assertThat(refusal).hasMessageContaining("trust");
             node.stop();
-            assertThatThrownBy(
-                            () -> third.groups().revive(Set.of("n0", "n1", "n3"), Deadline.after(TestCluster.PATIENCE)))
+            assertThat(third.reviveWithin(TestCluster.PATIENCE, "n0", "n1", "n3")
+                            .withoutCopy())
                     .as("only the shard whose holders are all named stays down")
-                    .hasMessageStartingWith("[shard-1000] still have no leader");
+                    .containsExactly(new ShardId(1000));
             assertThat(third.items()).containsOnly("first");
         }
     }
@@ -395,8 +391,7 @@ class RebootsTest {
             cluster.node(3).start();
             cluster.runUntil(survivor.start().groups().witnesses()::trustDisk);
 
-            assertThat(survivor.groups().revive(Set.of("n1", "n2"), Deadline.after(TestCluster.PATIENCE)))
-                    .contains(TestCluster.SHARD);
+            assertThat(survivor.revive("n1", "n2")).contains(TestCluster.SHARD);
 
             assertThat(survivor.items()).containsOnly("first");
         }
@@ -412,7 +407,7 @@ class RebootsTest {
             cluster.node(2).stop();
             cluster.runUntil(survivor.groups().witnesses()::trustDisk);
 
-            survivor.groups().revive(Set.of("n1", "n2"), Deadline.after(TestCluster.PATIENCE));
+            survivor.revive("n1", "n2");
 
             assertThat(survivor.items()).containsOnly("first");
         }

@@ -2,46 +2,49 @@ package dev.driftwood.replication;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.driftwood.base.Deadline;
-import dev.driftwood.testing.ExpectedToFail;
-import java.time.Duration;
-import java.time.Instant;
-import java.time.InstantSource;
+import java.util.TreeSet;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class RecoveryEpochTest {
-    private static final int REVIVALS = 300;
+    private static final int REVIVALS = 600;
+    private static final long VERSIONS_OF_A_KEY = 1_000_000_000_000L;
+    private static final long LARGEST_INTEGER_OF_JAVASCRIPT = 1L << 53;
 
+    /** Format V37 numbered an epoch by the clock, which gave the second of these in 2027. */
     @ParameterizedTest
-    @ValueSource(strings = {"1970", "2024", "2030", "2055", "2056", "9999"})
-    void erasAndTheirIndicesRiseWhateverYearAStoppedClockShows(String year) throws NotApplied {
-        RecoveryEpoch present = eraIn(year);
-        var era = new RecoveryEpoch(0);
+    @ValueSource(ints = {0, 47_654_321})
+    void epochsAndTheirIndicesAndVersionsRise(int first) {
+        var epoch = new RecoveryEpoch(first);
         for (int revival = 0; revival < REVIVALS; revival++) {
-            RecoveryEpoch next = era.next(present);
-            assertThat(next.firstIndex()).isGreaterThan(era.firstIndex());
+            RecoveryEpoch next = epoch.next(3);
+            assertThat(next.firstIndex()).isGreaterThan(epoch.firstIndex());
             assertThat(next.number()).isLessThan(1 << RecoveryEpoch.BITS);
             assertThat(RecoveryEpoch.of(next.firstIndex())).isEqualTo(next);
             assertThat(RecoveryEpoch.of(next.firstIndex() - 1).number()).isEqualTo(next.number() - 1);
-            era = next;
+            assertThat(firstVersionOf(next))
+                    .isBetween(firstVersionOf(epoch) + VERSIONS_OF_A_KEY, LARGEST_INTEGER_OF_JAVASCRIPT);
+            epoch = next;
         }
     }
 
     @Test
-    @ExpectedToFail(issue = "With a wrong clock, a second revival can use versions again", with = "the second era")
-    void aRevivalThatKnowsNothingOfAnEarlierOneBeginsALaterEraEvenIfItsClockIsBehind() throws NotApplied {
-        var known = new RecoveryEpoch(0);
-        RecoveryEpoch first = known.next(eraIn("2030"));
-
-        RecoveryEpoch second = known.next(eraIn("2029"));
-
-        assertThat(second.number()).as("the second era").isGreaterThan(first.number());
+    void revivalsInDifferentLanesShareNoVersionHoweverManyFollow() {
+        var firstVersions = new TreeSet<Long>();
+        for (int lane = 0; lane < RecoveryEpoch.LANES; lane++) {
+            var epoch = new RecoveryEpoch(0);
+            for (int revival = 0; revival < REVIVALS; revival++) {
+                epoch = epoch.next(lane);
+                long first = firstVersionOf(epoch);
+                assertThat(firstVersions.subSet(first - VERSIONS_OF_A_KEY, false, first + VERSIONS_OF_A_KEY, false))
+                        .isEmpty();
+                firstVersions.add(first);
+            }
+        }
     }
 
-    private static RecoveryEpoch eraIn(String year) throws NotApplied {
-        var clock = InstantSource.fixed(Instant.parse(year + "-09-01T00:00:01.999Z"));
-        return RecoveryEpoch.awaitNew(clock, Deadline.after(Duration.ofMinutes(1)));
+    private static long firstVersionOf(RecoveryEpoch epoch) {
+        return RecoveryEpoch.versionAt(epoch.firstIndex());
     }
 }

@@ -7,24 +7,21 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.Empty;
 import dev.driftwood.base.Deadline;
 import dev.driftwood.base.FileTree;
 import dev.driftwood.net.transport.CallFailed;
-import dev.driftwood.net.transport.Rpc;
-import dev.driftwood.net.transport.TrafficClass;
 import dev.driftwood.replication.TestCluster.Node;
 import dev.driftwood.replication.map.GroupId;
 import dev.driftwood.replication.map.HashRange;
 import dev.driftwood.replication.map.KeyHash;
 import dev.driftwood.replication.map.ShardId;
 import dev.driftwood.replication.ratis.RaftReplica;
-import dev.driftwood.replication.wire.Copies;
-import dev.driftwood.replication.wire.Revive;
+import dev.driftwood.replication.revival.Revival;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.Set;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
@@ -40,9 +37,6 @@ class RetiredCopiesTest {
             .filter(key -> HashRange.ALL.upperHalf().contains(KeyHash.of(key)))
             .findFirst()
             .orElseThrow();
-
-    private static final Rpc<Revive, Copies> COPIES =
-            Rpc.of("group.retired-copies", TrafficClass.CONTROL, Revive.parser(), Copies.parser());
 
     @TempDir
     Path folder;
@@ -80,7 +74,7 @@ class RetiredCopiesTest {
         heir.save("later");
         assertThat(revive()).as("asked again, before the map has heard").isEmpty();
         heir.stop();
-        assertThatThrownBy(() -> c.groups().revive(Set.of("n0", "n1", "n2"), Deadline.after(PATIENCE)))
+        assertThatThrownBy(() -> c.revive("n0", "n1", "n2"))
                 .as("asked again while that node is down")
                 .isInstanceOf(NotApplied.class);
         heir.start();
@@ -171,8 +165,8 @@ class RetiredCopiesTest {
         FileTree.delete(b.folder.resolve("retired"));
         putInRetired(c, backup);
         var fails = new AtomicBoolean(true);
-        a.tap(COPIES, (request, caller, real) -> {
-            if (fails.get() && request.getFromRetiredCount() > 0) {
+        a.tap(Revival.INVENTORY, (request, caller, real) -> {
+            if (fails.get()) {
                 throw new IOException("the disk is too slow");
             }
             return real.handle(request, caller);
@@ -206,16 +200,14 @@ class RetiredCopiesTest {
         FileTree.delete(d.folder.resolve("retired"));
         putInRetired(c, beforeTheSplit);
         a.stop();
-        Set<String> names = Set.of("n0", "n1", "n2", "n3");
 
-        assertThatThrownBy(() -> c.groups().revive(names, Deadline.after(PATIENCE)))
-                .isInstanceOf(NotApplied.class);
+        assertThatThrownBy(() -> c.revive("n0", "n1", "n2", "n3")).isInstanceOf(NotApplied.class);
 
         a.start();
         await().atMost(PATIENCE)
                 .ignoreExceptionsInstanceOf(CallFailed.class)
-                .untilAsserted(() -> c.call(a, COPIES, Revive.getDefaultInstance()));
-        assertThat(c.groups().revive(names, Deadline.after(PATIENCE))).containsExactly(SHARD, CHILD);
+                .untilAsserted(() -> c.call(a, Revival.INVENTORY, Empty.getDefaultInstance()));
+        assertThat(c.revive("n0", "n1", "n2", "n3")).containsExactly(SHARD, CHILD);
         assertThat(raiseChildsKey(a)).isEqualTo("3");
     }
 
@@ -228,8 +220,7 @@ class RetiredCopiesTest {
 
         assertThatThrownBy(this::revive).isInstanceOf(NotApplied.class);
 
-        assertThat(c.groups().revive(Set.of("n0", "n1", "n2", "n3"), Deadline.after(PATIENCE)))
-                .containsExactly(SHARD);
+        assertThat(c.revive("n0", "n1", "n2", "n3")).containsExactly(SHARD);
     }
 
     @Test
@@ -271,8 +262,8 @@ class RetiredCopiesTest {
         Files.move(backup, node.folder.resolve("retired/groups"));
     }
 
-    private List<GroupId> revive() throws NotApplied {
-        return c.groups().revive(Set.of("n0", "n1", "n2"), Deadline.after(PATIENCE));
+    private List<GroupId> revive() throws GroupFailure {
+        return c.revive("n0", "n1", "n2");
     }
 
     private List<CompletedSplit> splits() {

@@ -11,10 +11,11 @@ import dev.driftwood.net.transport.CallFailed;
 import dev.driftwood.net.transport.Rpc;
 import dev.driftwood.net.transport.TrafficClass;
 import dev.driftwood.replication.TestCluster.Node;
-import dev.driftwood.replication.map.GroupId;
 import dev.driftwood.replication.ratis.RaftReplica;
 import dev.driftwood.replication.replica.Gates;
 import dev.driftwood.replication.replica.LocalReplica;
+import dev.driftwood.replication.revival.Revival;
+import dev.driftwood.replication.revival.RevivalPlan;
 import dev.driftwood.replication.wire.Applied;
 import dev.driftwood.replication.wire.Barrier;
 import dev.driftwood.replication.wire.BarrierRequest;
@@ -46,8 +47,8 @@ class RevivalTest {
             Node survivor = cluster.node(1);
             Node third = cluster.node(2);
             third.stop();
-            assertThat(revive(survivor, "n2")).as("while there is a majority").isEmpty();
-            assertThatThrownBy(() -> revive(survivor, "n0", "n2")).hasMessageContaining("n0");
+            assertThat(survivor.revive("n2")).as("while there is a majority").isEmpty();
+            assertThatThrownBy(() -> survivor.revive("n0", "n2")).hasMessageContaining("n0");
             leader.append("kept");
             survivor.stop();
             third.start();
@@ -55,13 +56,16 @@ class RevivalTest {
             cluster.close();
             survivor.start();
 
-            assertThat(revive(survivor, "n0", "n2")).containsExactly(TestCluster.SHARD);
+            assertThat(survivor.revive("n0", "n2")).containsExactly(TestCluster.SHARD);
 
-            assertThat(revive(survivor, "n0", "n2")).as("asked again").isEmpty();
+            assertThat(survivor.revive("n0", "n2")).as("asked again").isEmpty();
             survivor.append("later");
             leader.start();
             third.start();
             cluster.publish();
+            cluster.runUntil(() -> leader.hasRetired() && third.hasRetired());
+            cluster.retire(leader, third);
+            cluster.want(leader, survivor, third);
             cluster.runUntil(() ->
                     leader.localItems().contains("later") && third.localItems().contains("later"));
             cluster.settle();
@@ -86,10 +90,12 @@ class RevivalTest {
             }
             others.forEach(Node::stop);
             survivor.start();
-            assertThat(revive(survivor, "n0", "n2")).containsExactly(TestCluster.SHARD);
+            assertThat(survivor.revive("n0", "n2")).containsExactly(TestCluster.SHARD);
             survivor.save("later");
             NodeId revived = survivor.id();
             survivor.stop();
+            // A node that has joined since, or that V37 revived, knows of no ban.
+            Files.delete(survivor.folder.resolve("revival"));
             for (Node node : others) {
                 node.start();
                 refuse(node, RaftReplica.MESSAGE, revived::equals);
@@ -118,12 +124,12 @@ class RevivalTest {
             cluster.runUntil(() -> second.localItems().contains("kept"));
             second.stop();
             cluster.node(2).stop();
-            assertThat(revive(first, "n1", "n2")).containsExactly(TestCluster.SHARD);
+            assertThat(first.revive("n1", "n2")).containsExactly(TestCluster.SHARD);
             first.save("lost");
             RecoveryEpoch lost = RecoveryEpoch.of(replicaOf(first).context().index());
             first.stop();
 
-            assertThat(revive(second.start(), "n0", "n2")).containsExactly(TestCluster.SHARD);
+            assertThat(second.start().revive("n0", "n2")).containsExactly(TestCluster.SHARD);
 
             second.save("later");
             assertThat(RecoveryEpoch.of(replicaOf(second).context().index()).number())
@@ -157,7 +163,7 @@ class RevivalTest {
             cluster.publish();
             cluster.runUntil(() -> Files.exists(former.shardFolder().resolve("removed")));
             List.of(leader, cluster.node(3), survivor).forEach(Node::stop);
-            assertThat(revive(survivor.start(), "n0", "n3")).contains(TestCluster.SHARD);
+            assertThat(survivor.start().revive("n0", "n3")).contains(TestCluster.SHARD);
 
             cluster.want(survivor, former);
 
@@ -183,7 +189,7 @@ class RevivalTest {
             cluster.runUntil(() ->
                     heir.groups().isWaitingForWitnesses() && other.groups().isWaitingForWitnesses());
 
-            revive(heir, "n2", "n3");
+            heir.revive("n2", "n3");
 
             cluster.runUntil(() -> !other.groups().isWaitingForWitnesses());
             heir.save("later");
@@ -200,7 +206,7 @@ class RevivalTest {
             Applied before = Gates.applied(replicaOf(survivor));
             cluster.node(1).stop();
             cluster.node(2).stop();
-            assertThat(revive(survivor, "n1", "n2")).containsExactly(TestCluster.SHARD);
+            assertThat(survivor.revive("n1", "n2")).containsExactly(TestCluster.SHARD);
             survivor.save("later");
             Applied theirs = before.toBuilder()
                     .setTerm(replicaOf(survivor).term() + 1)
@@ -214,7 +220,7 @@ class RevivalTest {
     }
 
     @Test
-    void aRevivalFailsIfItLeavesAGroupWithoutALeader() throws Exception {
+    void aGroupWithoutACopyIsMadeEmptyOnlyIfItIsNamed() throws Exception {
         try (var cluster = new TestCluster(folder, 3)) {
             cluster.settle();
             Node survivor = cluster.node(0);
@@ -223,8 +229,58 @@ class RevivalTest {
             cluster.close();
             Gates.discard(TestCluster.SHARD, survivor.shardFolder(), end);
 
-            assertThatThrownBy(() -> revive(survivor.start(), "n1", "n2"))
-                    .hasMessageContaining(TestCluster.SHARD + "] still have no leader");
+            RevivalPlan plan = survivor.start().reviveWithin(TestCluster.PATIENCE, "n1", "n2");
+
+            assertThat(plan.withoutCopy()).containsExactly(TestCluster.SHARD);
+            assertThat(plan.steps()).isEmpty();
+            var named = new Revival.Request(Set.of("n1", "n2"), Set.of(TestCluster.SHARD), false);
+            survivor.groups().revive(named, Deadline.after(TestCluster.PATIENCE));
+            survivor.save("later");
+            assertThat(survivor.items()).containsOnly("later");
+        }
+    }
+
+    @Test
+    void aDryRunChangesNothingAndBansNobody() throws Exception {
+        try (var cluster = new TestCluster(folder, 3)) {
+            cluster.settle();
+            Node survivor = cluster.node(0);
+            survivor.save("kept");
+            cluster.node(1).stop();
+            cluster.node(2).stop();
+
+            var request = new Revival.Request(Set.of("n1", "n2"), Set.of(TestCluster.SHARD), true);
+            RevivalPlan plan = survivor.groups().revive(request, Deadline.after(TestCluster.PATIENCE));
+
+            assertThat(plan.steps())
+                    .singleElement()
+                    .matches(step -> step.source().isPresent());
+            cluster.node(1).start().save("later");
+            assertThat(cluster.node(1).items()).containsOnly("kept", "later");
+            assertThat(RecoveryEpoch.of(replicaOf(survivor).context().index()).number())
+                    .isZero();
+        }
+    }
+
+    @Test
+    void aRevivalThatIsCutShortAfterItsFenceIsFinishedByTheNext() throws Exception {
+        try (var cluster = new TestCluster(folder, 3)) {
+            cluster.settle();
+            Node survivor = cluster.node(0);
+            survivor.save("kept");
+            cluster.node(1).stop();
+            cluster.node(2).stop();
+            refuse(survivor, Revival.RESTART, _ -> true);
+            assertThatThrownBy(() -> survivor.revive("n1", "n2")).isInstanceOf(OutcomeUnknown.class);
+            survivor.stop();
+            survivor.start();
+            Node banned = cluster.node(1).start();
+            cluster.runUntil(banned::hasRetired);
+            banned.stop();
+
+            assertThat(survivor.revive("n1", "n2")).containsExactly(TestCluster.SHARD);
+
+            assertThat(survivor.items()).containsOnly("kept");
         }
     }
 
@@ -245,7 +301,7 @@ class RevivalTest {
             sleeper.start();
             cluster.publish();
 
-            assertThat(revive(sleeper, "n0", "n3")).contains(TestCluster.SHARD);
+            assertThat(sleeper.revive("n0", "n3")).contains(TestCluster.SHARD);
 
             assertThat(sleeper.items()).containsOnly("kept");
         }
@@ -270,11 +326,9 @@ class RevivalTest {
             former.start();
             cluster.publish();
 
-            assertThat(revive(holder, "n0", "n1")).contains(TestCluster.SHARD);
+            assertThat(holder.revive("n0", "n1")).contains(TestCluster.SHARD);
 
-            assertThat(revive(holder, "n0", "n1"))
-                    .as("before the map has heard")
-                    .isEmpty();
+            assertThat(holder.revive("n0", "n1")).as("before the map has heard").isEmpty();
             assertThat(former.items()).containsOnly("kept");
         }
     }
@@ -297,14 +351,14 @@ class RevivalTest {
             sleeper.start();
             cluster.publish();
 
-            assertThatThrownBy(() -> revive(sleeper, "n0", "n3"))
+            assertThatThrownBy(() -> sleeper.revive("n0", "n3"))
                     .as("while it is down")
                     .hasMessageContaining(former.id() + "] may have a newer copy");
             former.start();
             cluster.publish();
-            assertThat(revive(sleeper, "n0", "n3")).contains(TestCluster.SHARD);
+            assertThat(sleeper.revive("n0", "n3")).contains(TestCluster.SHARD);
 
-            assertThat(revive(sleeper, "n0", "n3")).as("asked again").isEmpty();
+            assertThat(sleeper.revive("n0", "n3")).as("asked again").isEmpty();
             cluster.want(sleeper, former);
             cluster.settle();
             assertThat(sleeper.items()).containsOnly("first", "second");
@@ -327,9 +381,5 @@ class RevivalTest {
             }
             return real.handle(request, caller);
         });
-    }
-
-    private static List<GroupId> revive(Node node, String... gone) throws NotApplied {
-        return node.groups().revive(Set.of(gone), Deadline.after(TestCluster.PATIENCE));
     }
 }

@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import com.google.protobuf.ByteString;
-import dev.driftwood.base.Deadline;
 import dev.driftwood.net.transport.CallFailed.Refused;
 import dev.driftwood.replication.TestCluster.Node;
 import dev.driftwood.replication.ratis.RaftReplica;
@@ -68,7 +67,7 @@ class SoundNodesTest {
             cluster.node(1).stop();
             cluster.node(2).stop();
 
-            survivor.groups().revive(Set.of("n1", "n2"), Deadline.after(PATIENCE));
+            survivor.revive("n1", "n2");
 
             assertThat(survivor.items()).startsWith("saved");
         }

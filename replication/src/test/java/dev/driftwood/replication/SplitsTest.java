@@ -8,18 +8,16 @@ import static org.awaitility.Awaitility.await;
 
 import com.google.protobuf.ByteString;
 import dev.driftwood.base.Deadline;
-import dev.driftwood.net.transport.CallFailed;
 import dev.driftwood.replication.TestCluster.Node;
 import dev.driftwood.replication.map.GroupId;
 import dev.driftwood.replication.map.HashRange;
 import dev.driftwood.replication.map.KeyHash;
 import dev.driftwood.replication.map.ShardId;
-import dev.driftwood.replication.ratis.RaftReplica;
 import dev.driftwood.replication.replica.Gates;
 import dev.driftwood.replication.replica.LocalReplica;
 import dev.driftwood.replication.witness.LogPosition;
-import dev.driftwood.testing.ExpectedToFail;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -262,12 +260,38 @@ class SplitsTest {
         c.start();
         cluster.publish();
 
+        assertThatThrownBy(this::reviveFromC).as("while a node is silent").hasMessageContaining("n3");
+        outsider.start();
         assertThat(reviveFromC()).containsExactly(CHILD);
 
-        assertThat(read(keyIn(HashRange.ALL.upperHalf()), c)).isEqualTo(1);
+        // The newcomer has passed through the split, and may have kept a later copy than the sleeper's.
+        assertThat(read(
+                        keyIn(HashRange.ALL.upperHalf()),
+                        outsider.replica(CHILD).isPresent() ? outsider : c))
+                .isEqualTo(1);
     }
 
-    /** Once the parent answers again, the sleeper deletes its copy, which is the last that has the child's keys. */
+    @Test
+    void aSleeperThatTheParentHasLeftKeepsTheChildsKeysUntilTheChildIsWhole() throws Exception {
+        until(() -> isLevelWithA(c));
+        c.stop();
+        split();
+        until(() -> hasSplit(a));
+        cluster.want(a, b, outsider);
+        cluster.settle();
+        var isCutOff = new AtomicBoolean(true);
+        c.start(transport -> transport.refuseCallsFrom(node -> isCutOff.get() && !node.equals(outsider.id())));
+        cluster.publish();
+
+        until(() -> Files.exists(c.shardFolder().resolve("removed")));
+        assertThat(c.shardFolder().resolve("kept")).isDirectory();
+
+        isCutOff.set(false);
+        until(() -> Files.notExists(c.shardFolder().resolve("kept")));
+        assertThat(c.replica(CHILD).orElseThrow().context().index()).isPositive();
+    }
+
+    /** Once the parent answers again, the sleeper deletes its replica, which is the last that has the child's keys. */
     @Test
     void aParentThatHasMovedAwayFromTheSleeperIsNotRevivedBeforeItsChild() throws Exception {
         until(() -> isLevelWithA(c));
@@ -280,9 +304,7 @@ class SplitsTest {
         List.of(a, b).forEach(Node::stop);
         outsider.groups().witnesses().giveUpOn(Set.of(a.id(), b.id(), c.id()));
 
-        assertThatThrownBy(
-                        () -> outsider.groups().revive(Set.of(a.id().name(), b.id().name()), Deadline.after(PATIENCE)))
-                .isInstanceOf(NotApplied.class);
+        assertThatThrownBy(() -> outsider.revive(a.id().name(), b.id().name())).isInstanceOf(NotApplied.class);
 
         assertThat(outsider.replica().orElseThrow().context().roster().voters())
                 .as("the parent's voters, while the sleeper is down")
@@ -327,7 +349,6 @@ class SplitsTest {
 
     /** The parent's log is too short for the sleeper, which therefore never sees it frozen. */
     @Test
-    @ExpectedToFail(issue = "A node that slept through a split can drop the last copy of one half", with = "its half")
     void aSleeperThatHasNotHeardOfTheSplitKeepsTheLastCopyOfTheChild() throws Exception {
         cluster.addTwoWitnesses();
         until(() -> isLevelWithA(c));
@@ -360,32 +381,22 @@ class SplitsTest {
         c.start();
         cluster.publish();
 
-        c.groups().revive(Set.of(a.id().name(), outsider.id().name()), Deadline.after(PATIENCE));
+        c.revive(a.id().name(), outsider.id().name());
 
         for (String key : KEYS) {
             assertThat(read(key, b)).as(key).isEqualTo(2);
         }
     }
 
-    /** Returns once the parent's leader has brought the sleeper past the split, or has been turned away. */
+    /** Returns once the parent's leader has brought the sleeper past the split. */
     private void wakeCBesideTheParentAlone() throws IOException {
         outsider.holdsItsFiles = true;
         cluster.settle();
         List.of(a, b, outsider).forEach(Node::stop);
         c.start();
         cluster.publish();
-        var isTurnedAway = new AtomicBoolean();
-        c.tap(RaftReplica.MESSAGE, (request, caller, real) -> {
-            try {
-                return real.handle(request, caller);
-            } catch (CallFailed.Refused refusal) {
-                isTurnedAway.compareAndSet(
-                        false, String.valueOf(refusal.getMessage()).contains("last copy"));
-                throw refusal;
-            }
-        });
         outsider.start();
-        until(() -> hasSplit(c) || isTurnedAway.get());
+        until(() -> hasSplit(c));
     }
 
     /** A reader keeps the parent from closing, so the first call stops while the node seems not to have it. */
@@ -399,15 +410,14 @@ class SplitsTest {
         List.of(a, b).forEach(Node::stop);
         c.start();
         cluster.publish();
-        Set<String> gone = Set.of(a.id().name(), b.id().name());
         c.groups().witnesses().giveUpOn(Set.of(a.id(), b.id()));
         until(() -> c.replica().isPresent() && c.replica(CHILD).isPresent());
 
         try (var threads = Executors.newVirtualThreadPerTaskExecutor()) {
             var first = c.replica().orElseThrow().read(Tallies.ID, (_, _) -> {
-                var call = threads.submit(() -> c.groups().revive(gone, Deadline.after(PATIENCE)));
+                var call = threads.submit(() -> c.revive("n0", "n1"));
                 until(() -> c.replica().isEmpty());
-                assertThatThrownBy(() -> c.groups().revive(gone, Deadline.after(Duration.ofSeconds(5))))
+                assertThatThrownBy(() -> c.reviveWithin(Duration.ofSeconds(5), "n0", "n1"))
                         .isInstanceOf(NotApplied.class);
                 return call;
             });
@@ -466,14 +476,14 @@ class SplitsTest {
         assertEveryKeyRisesTo(2);
     }
 
-    private List<GroupId> reviveFromC() throws IOException, NotApplied {
+    private List<GroupId> reviveFromC() throws IOException, GroupFailure {
         a.stop();
         b.stop();
         if (!c.isRunning()) {
             c.start();
         }
         cluster.publish();
-        return c.groups().revive(Set.of(a.id().name(), b.id().name()), Deadline.after(PATIENCE));
+        return c.revive(a.id().name(), b.id().name());
     }
 
     @Test

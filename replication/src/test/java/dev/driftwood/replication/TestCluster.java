@@ -16,6 +16,7 @@ import dev.driftwood.net.transport.Tap;
 import dev.driftwood.net.transport.Transport;
 import dev.driftwood.replication.liveness.PeerSuspicion;
 import dev.driftwood.replication.map.ClusterMap;
+import dev.driftwood.replication.map.GroupId;
 import dev.driftwood.replication.map.GroupPlacement;
 import dev.driftwood.replication.map.MapCache;
 import dev.driftwood.replication.map.Member;
@@ -24,6 +25,8 @@ import dev.driftwood.replication.map.Shard;
 import dev.driftwood.replication.map.ShardId;
 import dev.driftwood.replication.ratis.BatchedHeartbeats;
 import dev.driftwood.replication.ratis.BatchingPolicy;
+import dev.driftwood.replication.revival.Revival;
+import dev.driftwood.replication.revival.RevivalPlan;
 import dev.driftwood.replication.wire.Pulse;
 import dev.driftwood.replication.wire.Rest;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
@@ -38,6 +41,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Consumer;
@@ -384,6 +388,15 @@ final class TestCluster implements AutoCloseable {
                             .call(peer.id(), BatchedHeartbeats.RPC, pulse, Deadline.after(PATIENCE))
                             .getGroupsCount()
                     > 0;
+        }
+
+        /** Returns the groups that were revived. */
+        List<GroupId> revive(String... gone) throws GroupFailure {
+            return reviveWithin(PATIENCE, gone).revived();
+        }
+
+        RevivalPlan reviveWithin(Duration patience, String... gone) throws GroupFailure {
+            return groups().revive(new Revival.Request(Set.of(gone), Set.of(), false), Deadline.after(patience));
         }
 
         boolean isRunning() {

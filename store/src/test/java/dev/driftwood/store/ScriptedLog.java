@@ -19,6 +19,8 @@ import dev.driftwood.replication.map.GroupRecipient;
 import dev.driftwood.replication.map.HashRange;
 import dev.driftwood.replication.map.KeyHash;
 import dev.driftwood.replication.map.ShardId;
+import dev.driftwood.replication.revival.Revival;
+import dev.driftwood.replication.revival.RevivalPlan;
 import dev.driftwood.store.catalog.CatalogMachine;
 import dev.driftwood.store.heat.ObjectHeat;
 import dev.driftwood.store.shard.ObjectMachine;
@@ -31,7 +33,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Queue;
-import java.util.Set;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
@@ -105,7 +106,7 @@ final class ScriptedLog {
 
     private synchronized void reviveMap(MemoryTable from) {
         catalog.put(GroupId.MAP, from);
-        mapsEra = mapsEra.next();
+        mapsEra = mapsEra.next(0);
     }
 
     /** The same for the shard. */
@@ -117,7 +118,7 @@ final class ScriptedLog {
     private synchronized void reviveShard(MemoryTable from) {
         tables = from;
         table = from.of(ObjectMachine.ID);
-        shardsEra = shardsEra.next();
+        shardsEra = shardsEra.next(0);
     }
 
     synchronized CommittedMembers roster() {
@@ -280,7 +281,7 @@ final class ScriptedLog {
         }
 
         @Override
-        public List<GroupId> revive(Set<String> goneForGood, Deadline deadline) {
+        public RevivalPlan revive(Revival.Request request, Deadline deadline) {
             throw new UnsupportedOperationException("the store never asks for that");
         }
 

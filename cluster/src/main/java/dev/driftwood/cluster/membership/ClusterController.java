@@ -13,6 +13,7 @@ import dev.driftwood.net.transport.Rpc;
 import dev.driftwood.net.transport.TrafficClass;
 import dev.driftwood.net.transport.Transport;
 import dev.driftwood.replication.GroupFailure;
+import dev.driftwood.replication.RecoveryEpoch;
 import dev.driftwood.replication.Replica;
 import dev.driftwood.replication.map.ClusterMap;
 import dev.driftwood.replication.map.GroupId;
@@ -118,10 +119,16 @@ final class ClusterController implements AutoCloseable {
             return;
         }
         ClusterMap map = mapLog.maps().current();
+        long leastEpoch = RecoveryEpoch.versionAt(
+                RecoveryEpoch.of(replica.context().index()).firstIndex());
         var grounds = new Grounds(map.epoch(), attendance);
         if (replica.read(MapMachine.ID, (state, _) -> MapMachine.epochIn(state)) < map.epoch()) {
             // The founding map came before the group that holds it, and a revived group may have lost the latest.
             commit(MapUpdates.whole(map));
+        } else if (map.epoch() < leastEpoch) {
+            // The disks that a revival has given up may have later maps, which nobody must adopt when they turn up.
+            var later = new ClusterMap(map.cluster(), leastEpoch, map.members(), map.shards(), map.groups());
+            commit(MapUpdates.between(map, later));
         } else if (!grounds.equals(contentWith)) {
             Optional<ClusterMap> next = MapRevision.of(map, grounds.attendance());
             if (next.isEmpty()) {

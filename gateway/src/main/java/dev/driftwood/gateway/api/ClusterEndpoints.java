@@ -13,7 +13,6 @@ import dev.driftwood.replication.Groups;
 import dev.driftwood.replication.NotApplied;
 import dev.driftwood.replication.OutcomeUnknown;
 import dev.driftwood.replication.map.ClusterMap;
-import dev.driftwood.replication.map.GroupId;
 import dev.driftwood.replication.map.MapCache;
 import dev.driftwood.replication.map.ShardId;
 import dev.driftwood.replication.witness.WitnessAdmin;
@@ -23,12 +22,10 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/** For operators: founding the cluster, its state, where an object lives, splitting its shard, and draining, trusting or giving up nodes. */
+/** For operators: founding the cluster, its state, where an object lives, splitting its shard, and draining or trusting nodes. */
 public record ClusterEndpoints(Membership membership, MapCache maps, Groups groups, WitnessAdmin witnesses) {
-    private static final Duration REVIVAL_WAIT = Duration.ofSeconds(25);
     private static final Duration FOUNDING_WAIT = Duration.ofSeconds(15);
     private static final Duration ELECTION_WAIT = Duration.ofSeconds(4);
 
@@ -41,7 +38,6 @@ public record ClusterEndpoints(Membership membership, MapCache maps, Groups grou
                         .openTo(Audience.MONITORS),
                 Endpoint.of("init", "POST", "/v1/cluster/init", _ -> found()),
                 Endpoint.of("drain", "POST", "/v1/nodes/{name}/drain", call -> drain(call.variable())),
-                Endpoint.of("revive", "POST", "/v1/nodes/{names}/gone", call -> revive(call.variable())),
                 Endpoint.of("trust", "POST", "/v1/nodes/{names}/trust", call -> trust(call.variable())),
                 Endpoint.of("split", "POST", "/v1/objects/{name}/split", call -> split(call.variable())),
                 Endpoint.of("replicas", "GET", "/v1/objects/{name}/replicas", call -> replicas(call.variable()))
@@ -90,20 +86,6 @@ public record ClusterEndpoints(Membership membership, MapCache maps, Groups grou
         } catch (OutcomeUnknown e) {
             throw ErrorCode.OUTCOME_UNKNOWN.because(
                     "The split may have begun. Asking again may split a half of it too.");
-        }
-    }
-
-    private Response revive(String names) throws RequestFailure {
-        try {
-            List<GroupId> revived =
-                    groups.revive(Set.copyOf(List.of(names.split(",", -1))), Deadline.after(REVIVAL_WAIT));
-            return Json.response(
-                    200,
-                    Map.of("revived", revived.stream().map(GroupId::toString).toList()));
-        } catch (IllegalArgumentException e) {
-            throw ErrorCode.NO_SUCH_NODE.because(String.valueOf(e.getMessage()));
-        } catch (NotApplied e) {
-            throw ErrorCode.OUTCOME_UNKNOWN.because("Some groups may be revived, but not all: " + e.getMessage() + ".");
         }
     }
 

@@ -37,6 +37,7 @@ public enum ErrorCode {
     METHOD_NOT_ALLOWED(405, "MethodNotAllowed"),
     MISSING_CONTENT_LENGTH(411, "MissingContentLength"),
     NOT_IMPLEMENTED(501, "NotImplemented"),
+    NO_COPY_LEFT(409, "NoCopyLeft"),
     NO_SUCH_BUCKET(404, "NoSuchBucket"),
     NO_SUCH_BUCKET_POLICY(404, "NoSuchBucketPolicy"),
     NO_SUCH_CORS_CONFIGURATION(404, "NoSuchCORSConfiguration"),

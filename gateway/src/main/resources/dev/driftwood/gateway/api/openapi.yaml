@@ -515,20 +515,26 @@ paths:
     post:
       operationId: revive
       summary: Say that these nodes' disks are gone for good, and revive each shard that lost its majority from its last copy
-      description: Saved writes that the last copy lacks are lost. It is safe to ask again.
+      description: >-
+        Saved writes that the newest copy lacks are lost. It gets 503 while another storage node does not answer, and 409,
+        after reviving the rest, if some group has no copy left. It is safe to ask again.
       parameters:
         - {name: names, in: path, required: true, description: With commas between them, schema: {type: string}}
+        - {name: dry_run, in: query, description: Only make the plan, schema: {type: boolean}}
+        - {name: empty, in: query, description: "Groups that begin with nothing if no copy is left, with commas between them", schema: {type: string}}
       responses:
-        "200":
-          description: The groups that this call revived
-          content:
-            application/json:
-              schema:
-                type: object
-                additionalProperties: false
-                required: [revived]
-                properties:
-                  revived: {type: array, items: {type: string}}
+        "200": {$ref: "#/components/responses/Revival"}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/cluster/revive:
+    post:
+      operationId: revive_restored
+      summary: Revive without giving up any node, as after a restore of disks that are older than the map
+      parameters:
+        - {name: dry_run, in: query, description: Only make the plan, schema: {type: boolean}}
+        - {name: empty, in: query, description: "Groups that begin with nothing if no copy is left, with commas between them", schema: {type: string}}
+      responses:
+        "200": {$ref: "#/components/responses/Revival"}
         default: {$ref: "#/components/responses/Error"}
 
   /v1/objects/{name}/split:
@@ -654,6 +660,29 @@ components:
       schema: {type: string, pattern: "^[A-Za-z0-9][A-Za-z0-9._-]{0,127}$"}
 
   responses:
+    Revival:
+      description: The plan, and the groups that this call revived
+      content:
+        application/json:
+          schema:
+            type: object
+            additionalProperties: false
+            required: [revived, steps, banned, without_copy]
+            properties:
+              revived: {type: array, items: {type: string}}
+              steps:
+                type: array
+                items:
+                  type: object
+                  additionalProperties: false
+                  required: [group, node, loses]
+                  properties:
+                    group: {type: string}
+                    node: {type: string}
+                    folder: {type: [string, "null"], description: "Where the copy is in that node's data folder"}
+                    loses: {type: string}
+              banned: {type: array, items: {type: string}}
+              without_copy: {type: array, items: {type: string}}
     Error:
       description: Not done, unless the status is 500 or 504, when it may have been
       content:

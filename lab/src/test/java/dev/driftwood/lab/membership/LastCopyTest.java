@@ -9,6 +9,7 @@ import dev.driftwood.lab.cluster.ClusterSpec;
 import dev.driftwood.lab.cluster.LabNode;
 import dev.driftwood.lab.cluster.LocalCluster;
 import dev.driftwood.net.identity.Identity;
+import dev.driftwood.replication.map.MapCache;
 import java.io.IOException;
 import java.util.List;
 import java.util.stream.Stream;
@@ -47,6 +48,48 @@ class LastCopyTest {
                             .body())
                     .isEqualTo(content);
         }
+    }
+
+    /** The two that are given up have a later write and a later map. */
+    @Test
+    void disksThatWereGivenUpJoinAsNewMembersIfTheyTurnUp() throws IOException {
+        LocalCluster cluster = LAB.start(ClusterSpec.of(3, 0));
+        LabNode survivor = cluster.node("s0");
+        List<LabNode> others = List.of(cluster.node("s1"), cluster.node("s2"));
+        var client = survivor.client();
+        byte[] content = Writers.randomBytes(1, 1 << 20);
+        Retrying.untilOk(Operator.PATIENCE, () -> client.createBucket("last"));
+        new Operator(survivor).awaitSettledOn("s0", "s1", "s2");
+        survivor.kill();
+        Retrying.untilOk(Operator.PATIENCE, () -> others.getFirst().client().put("last/lost", content));
+        cluster.killAll();
+        survivor.start().awaitListening();
+
+        var plan = Retrying.untilOk(Operator.PATIENCE, () -> client.send("POST", "/v1/nodes/s1,s2/gone?dry_run=true"))
+                .json();
+        assertThat(plan.path("revived")).isEmpty();
+        assertThat(plan.path("steps").findValuesAsText("node")).containsOnly("s0");
+        assertThat(client.send("POST", "/v1/nodes/s1/gone").status())
+                .as("while s2 is neither running nor named")
+                .isEqualTo(503);
+        client.send("POST", "/v1/nodes/s1,s2/gone").orThrow();
+        Retrying.untilOk(Operator.PATIENCE, () -> client.createBucket("last"));
+        Retrying.untilOk(Operator.PATIENCE, () -> client.put("last/after", content));
+        others.forEach(LabNode::start);
+
+        for (LabNode node : others) {
+            await().atMost(Operator.PATIENCE).until(() -> node.log().contains("given it up for good"));
+        }
+        new Operator(survivor).awaitSettledOn("s0", "s1", "s2");
+        assertThat(new MapCache(survivor.dataDir()).current().epoch())
+                .as("the revived map's epoch")
+                .isGreaterThan(Integer.MAX_VALUE);
+        survivor.kill();
+        var later = others.getLast().client();
+        assertThat(Retrying.untilOk(Operator.PATIENCE, () -> later.get("last/after"))
+                        .body())
+                .isEqualTo(content);
+        assertThat(later.get("last/lost").status()).isEqualTo(404);
     }
 
     /** No group has a voter left, not even the map's. Only s1 and s2 have the second write. */

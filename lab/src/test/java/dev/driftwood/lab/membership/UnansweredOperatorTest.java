@@ -26,6 +26,8 @@ class UnansweredOperatorTest {
         int revived = client.send("POST", "/v1/nodes/s1,s2/gone").status();
 
         assertThat(trusted).as("trust").isEqualTo(504);
-        assertThat(revived).as("revive").isEqualTo(504);
+        assertThat(revived)
+                .as("revive, which gives no order while a node is silent")
+                .isEqualTo(503);
     }
 }

@@ -131,9 +131,13 @@ public final class Identity {
         return stateDir;
     }
 
+    public Path dataDir() {
+        return stateDir.resolve("../..").normalize();
+    }
+
     /** The folders that earlier members left on this disk. */
     public List<Path> retiredFolders() throws IOException {
-        try (var siblings = Files.list(stateDir.resolve("../..").normalize())) {
+        try (var siblings = Files.list(dataDir())) {
             return siblings.filter(path -> path.getFileName().toString().matches(RETIRED + "(-[0-9]+)?"))
                     .toList();
         }

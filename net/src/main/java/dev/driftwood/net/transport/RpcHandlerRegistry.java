@@ -6,6 +6,7 @@ import com.sun.management.OperatingSystemMXBean;
 import dev.driftwood.base.Budget;
 import dev.driftwood.base.Deadline;
 import dev.driftwood.base.load.DiskLoad;
+import dev.driftwood.net.identity.NodeId;
 import io.micrometer.core.instrument.DistributionSummary;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -21,6 +22,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -51,6 +53,7 @@ final class RpcHandlerRegistry implements AutoCloseable {
             Executors.newThreadPerTaskExecutor(Thread.ofVirtual().name("call").factory());
     private final InboundRpcQueue inboundRpcQueue = new InboundRpcQueue(threads, System::nanoTime);
     private volatile Supplier<Optional<Duration>> backlog = Optional::empty;
+    private volatile Predicate<NodeId> isRefused = _ -> false;
     private volatile Supplier<DiskLoad> diskLoad = () -> DiskLoad.IDLE;
 
     record Service<Q extends MessageLite, R extends MessageLite>(
@@ -100,6 +103,16 @@ final class RpcHandlerRegistry implements AutoCloseable {
     void add(Service<?, ?> service) {
         if (services.putIfAbsent(service.rpc().name(), service) != null) {
             throw new IllegalStateException(service.rpc().name() + " is served twice");
+        }
+    }
+
+    void refuseCallsFrom(Predicate<NodeId> isRefused) {
+        this.isRefused = isRefused;
+    }
+
+    void checkIsWelcome(NodeId caller) throws CallFailed.Refused {
+        if (isRefused.test(caller)) {
+            throw new CallFailed.Refused(caller + " is banned from this cluster");
         }
     }
 

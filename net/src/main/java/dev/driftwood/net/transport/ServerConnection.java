@@ -42,6 +42,7 @@ final class ServerConnection extends PeerConnection {
         try {
             var service = services.named(head.getRpc());
             markAs(service.rpc().lane());
+            services.checkIsWelcome(caller.node());
             var room = services.admit(service.rpc(), bodyBytes(head));
             var deadline = Deadline.after(Duration.ofNanos(head.getTimeoutNanos()));
             var from = new RpcCaller(caller.node(), caller.address(), deadline);

@@ -16,6 +16,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 
@@ -108,6 +109,11 @@ public final class Transport implements AutoCloseable {
     public <Q extends MessageLite, R extends MessageLite> void serveParcels(
             Rpc<Q, R> rpc, RpcHandler<RpcPayload<Q>, RpcPayload<R>> handler) {
         services.add(new RpcHandlerRegistry.Service<>(rpc, handler));
+    }
+
+    /** Refuses every call from the peers that {@code isRefused} picks. It runs on the event loop, and must not block. */
+    public void refuseCallsFrom(Predicate<NodeId> isRefused) {
+        services.refuseCallsFrom(isRefused);
     }
 
     /** A call to this node itself runs the handler on the caller's thread, and so relies on it to mind the deadline. */

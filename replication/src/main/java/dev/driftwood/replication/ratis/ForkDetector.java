@@ -34,11 +34,6 @@ final class ForkDetector {
         }
     }
 
-    /** Call it before entries are applied that may never have been committed, as a revival does. */
-    synchronized void forgetClaims() {
-        awaited.clear();
-    }
-
     /** Call it after each entry. */
     synchronized void compare() {
         Applied own = state.applied();

@@ -2,18 +2,20 @@ package dev.driftwood.replication.ratis;
 
 import static org.apache.ratis.proto.RaftProtos.RaftPeerRole.FOLLOWER;
 
-import dev.driftwood.base.Deadline;
+import com.google.protobuf.InvalidProtocolBufferException;
 import dev.driftwood.net.identity.NodeId;
-import dev.driftwood.net.transport.CallFailed;
 import dev.driftwood.replication.CommittedMembers;
 import dev.driftwood.replication.RecoveryEpoch;
 import dev.driftwood.replication.map.KeyHash;
+import dev.driftwood.replication.state.DamagedReplicaException;
 import dev.driftwood.replication.state.MachineRegistry;
 import dev.driftwood.replication.state.ReplicaDatabase;
 import dev.driftwood.replication.wire.Batch;
-import dev.driftwood.replication.witness.LogPosition;
+import dev.driftwood.replication.wire.Command;
 import java.io.IOException;
+import java.util.List;
 import java.util.Set;
+import java.util.function.Consumer;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.proto.RaftProtos.RaftConfigurationProto;
 
@@ -21,51 +23,54 @@ import org.apache.ratis.proto.RaftProtos.RaftConfigurationProto;
 public final class LastCopy {
     private LastCopy() {}
 
-    /** Takes all of the log as committed, and stops listening to peers. */
-    public static boolean applyWholeLog(RaftReplica raft, Deadline deadline) throws CallFailed {
-        LogPosition end = raft.end();
-        raft.forgetLeadersHistories();
-        raft.hear(new NodeId("operator", 0), Math.max(raft.term(), end.term()) + 1, end);
-        return raft.awaitApplied(end.index(), deadline)
-                && raft.shutOutPeersIf(() -> raft.end().equals(end));
+    /** A replica's log, whether or not the replica is running. */
+    @FunctionalInterface
+    public interface Log {
+        /** Passes on the entries that follow on from that one, in order, committed or not. */
+        void readAfter(long index, Consumer<LogEntryProto> reader) throws IOException;
     }
 
-    /**
-     * Takes the log as committed only in a copy of the replica's state, and only as far as the shard had that hash. Returns
-     * whether the copy has its rows.
-     */
-    public static boolean applyLogTo(ReplicaDatabase copy, RaftReplica raft, KeyHash hash, MachineRegistry machines)
+    public static Log logOf(RaftReplica raft) {
+        return (after, reader) -> {
+            long end = raft.end().index();
+            for (long index = after + 1; index <= end; index++) {
+                LogEntryProto entry = raft.entryAt(index);
+                if (entry == null) {
+                    return;
+                }
+                reader.accept(entry);
+            }
+        };
+    }
+
+    /** Takes the log as committed in a copy of its state, since any of it may be, but only as far as the shard had that hash. */
+    public static void applyLogTo(ReplicaDatabase copy, Log log, KeyHash hash, MachineRegistry machines)
             throws IOException {
-        long end = raft.end().index();
-        for (long index = copy.applied().getIndex() + 1;
-                index <= end && !copy.lineage().isFrozenFor(hash);
-                index++) {
-            LogEntryProto entry = raft.entryAt(index);
-            if (entry == null) {
-                return false;
+        log.readAfter(copy.applied().getIndex(), entry -> {
+            if (copy.lineage().isFrozenFor(hash)) {
+                return;
             }
             if (entry.hasConfigurationEntry()) {
                 RatisStateMachine.applyConfiguration(copy, entry);
             } else {
-                var batch = Batch.parseFrom(
-                        entry.getStateMachineLogEntry().getLogData().asReadOnlyByteBuffer());
-                var _ = copy.apply(entry.getTerm(), index, batch.getCommandsList(), machines);
+                var _ = copy.apply(entry.getTerm(), entry.getIndex(), commandsIn(entry), machines);
             }
-        }
-        return copy.lineage().hasRowsOf(hash);
+        });
     }
 
-    /**
-     * Begins a new era, in a state that has no log and no server.
-     *
-     * @param reported an index that the map has of this group, which may be from an era that this replica has missed
-     * @param present the era that the clock shows
-     */
-    public static void appointSoleVoter(ReplicaDatabase state, NodeId voter, long reported, RecoveryEpoch present) {
+    public static List<Command> commandsIn(LogEntryProto entry) {
+        try {
+            return Batch.parseFrom(entry.getStateMachineLogEntry().getLogData().asReadOnlyByteBuffer())
+                    .getCommandsList();
+        } catch (InvalidProtocolBufferException e) {
+            throw new DamagedReplicaException("entry " + entry.getIndex() + " is unreadable: " + e.getMessage());
+        }
+    }
+
+    /** Begins a new epoch, in a state that has no log and no server. */
+    public static void appointSoleVoter(ReplicaDatabase state, NodeId voter, RecoveryEpoch epoch) {
         long term = state.applied().getTerm();
-        long index = RecoveryEpoch.of(Math.max(reported, state.applied().getIndex()))
-                .next(present)
-                .firstIndex();
+        long index = epoch.firstIndex();
         LogEntryProto entry = LogEntryProto.newBuilder()
                 .setTerm(term)
                 .setIndex(index)

@@ -8,8 +8,6 @@ import dev.driftwood.base.FileTree;
 import dev.driftwood.base.Libc;
 import dev.driftwood.replication.map.GroupId;
 import dev.driftwood.replication.state.DamagedReplicaException;
-import dev.driftwood.replication.wire.Applied;
-import dev.driftwood.replication.witness.LogPosition;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.channels.FileChannel;
@@ -18,12 +16,14 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.server.RaftServerConfigKeys.Log.CorruptionPolicy;
 import org.apache.ratis.server.raftlog.segmented.LogSegment;
 import org.apache.ratis.server.raftlog.segmented.LogSegmentPath;
@@ -49,29 +49,16 @@ public record RaftLogFolder(GroupId group, Path root) {
         }
     }
 
-    /** Gives a log that has no entries those of another. */
-    public void copyEntriesOf(RaftLogFolder other) throws IOException {
-        for (Path segment : other.segments()) {
-            Files.copy(segment, current().resolve(segment.getFileName()));
+    /** Passes on the entries that follow on from that one, in order, as far as they can be read. */
+    public void readEntriesAfter(long index, Consumer<LogEntryProto> reader) throws IOException {
+        var next = new AtomicLong(index + 1);
+        for (LogSegmentPath segment : segmentsInOrder()) {
+            read(segment, entry -> {
+                if (next.compareAndSet(entry.getIndex(), entry.getIndex() + 1)) {
+                    reader.accept(entry);
+                }
+            });
         }
-        syncSegments();
-        syncNames();
-    }
-
-    /** The last entry that follows on from a state, or else the state's own. */
-    public LogPosition endAfter(Applied state) throws IOException {
-        var terms = new HashMap<Long, Long>();
-        for (Path file : segments()) {
-            LogSegmentPath segment = LogSegmentPath.matchLogSegment(file);
-            if (segment != null) {
-                terms.putAll(termsIn(segment));
-            }
-        }
-        long last = state.getIndex();
-        while (terms.containsKey(last + 1)) {
-            last++;
-        }
-        return new LogPosition(terms.getOrDefault(last, state.getTerm()), last);
     }
 
     public boolean isFormatted() {
@@ -112,11 +99,7 @@ public record RaftLogFolder(GroupId group, Path root) {
      * would carry on from its last entry, and then look for the file under a name that it does not have.
      */
     private void nameLastSegmentByItsEntries() throws IOException {
-        List<LogSegmentPath> lastFirst = segments().stream()
-                .flatMap(file -> Stream.ofNullable(LogSegmentPath.matchLogSegment(file)))
-                .sorted(Comparator.comparing(LogSegmentPath::getStartEnd).reversed())
-                .toList();
-        for (LogSegmentPath segment : lastFirst) {
+        for (LogSegmentPath segment : segmentsInOrder().reversed()) {
             NavigableMap<Long, Long> held;
             try {
                 held = termsIn(segment);
@@ -138,14 +121,25 @@ public record RaftLogFolder(GroupId group, Path root) {
     /** By index, as far as the entries can be read. */
     private static NavigableMap<Long, Long> termsIn(LogSegmentPath segment) throws IOException {
         var terms = new TreeMap<Long, Long>();
+        read(segment, entry -> terms.put(entry.getIndex(), entry.getTerm()));
+        return terms;
+    }
+
+    private List<LogSegmentPath> segmentsInOrder() throws IOException {
+        return segments().stream()
+                .flatMap(file -> Stream.ofNullable(LogSegmentPath.matchLogSegment(file)))
+                .sorted(Comparator.comparing(LogSegmentPath::getStartEnd))
+                .toList();
+    }
+
+    private static void read(LogSegmentPath segment, Consumer<LogEntryProto> reader) throws IOException {
         LogSegment.readSegmentFile(
                 segment.getPath().toFile(),
                 segment.getStartEnd(),
                 SizeInBytes.valueOf(RatisSettings.LARGEST_ENTRY_BYTES),
                 CorruptionPolicy.WARN_AND_RETURN,
                 null,
-                entry -> terms.put(entry.getIndex(), entry.getTerm()));
-        return terms;
+                reader);
     }
 
     /** Ratis would take a read that fails, for whatever reason, for the end of the log, and cut the rest off. */

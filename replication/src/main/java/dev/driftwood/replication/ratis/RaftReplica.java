@@ -265,11 +265,6 @@ public final class RaftReplica implements AutoCloseable {
         inbound.hear(leader, term, committed);
     }
 
-    /** See {@link ForkDetector#forgetClaims}. */
-    void forgetLeadersHistories() {
-        forks.forgetClaims();
-    }
-
     /** Whether it has applied nothing for a while. */
     public boolean isQuiet() {
         return applier.isQuiet();

@@ -39,6 +39,8 @@ import org.slf4j.LoggerFactory;
  * revived may have lost writes. And a member of another cluster had groups with the same numbers but other data, so each
  * member notes its cluster in its folder.
  *
+ * <p>A copy that was kept for a revival goes as soon as that holds, revived or not: the revival found none that had more.
+ *
  * @param clock only decides when the day is over
  */
 public record DiscardedCopyCollector(ReplicaHost host, ReplicaMaintenance.Inquiry inquiry, InstantSource clock)
@@ -61,24 +63,31 @@ public record DiscardedCopyCollector(ReplicaHost host, ReplicaMaintenance.Inquir
             for (Path damaged : folder.damagedCopies()) {
                 collect(damaged, List.of(folder));
             }
+            List<ReplicaFolder> kept = folder.keptCopies();
+            if (!kept.isEmpty() && isWhole(folder.group(), true)) {
+                for (ReplicaFolder copy : kept) {
+                    log.info("Deleting {}, since its group is whole", copy.path());
+                    // Half of it must not pass for a copy.
+                    FileTree.delete(Files.move(copy.path(), folder.unusedNameForDamaged()));
+                }
+            }
         }
-        byte[] cluster = noteOfCluster(map);
         for (Path retired : host.identity().retiredFolders()) {
             List<ReplicaFolder> replicas = ReplicaFolder.allIn(retired);
-            if (replicas.isEmpty() || belongedTo(cluster, retired)) {
+            if (replicas.isEmpty() || belongedTo(map, retired)) {
                 collect(retired, replicas);
             }
         }
         if (!Files.exists(clusterFile(stateDir).path())) {
-            clusterFile(stateDir).replace(cluster);
+            clusterFile(stateDir).replace(noteOfCluster(map));
         }
     }
 
-    private static boolean belongedTo(byte[] cluster, Path retired) {
+    static boolean belongedTo(ClusterMap map, Path retired) {
         try {
             return clusterFile(retired)
                     .read()
-                    .filter(its -> Arrays.equals(its, cluster))
+                    .filter(its -> Arrays.equals(its, noteOfCluster(map)))
                     .isPresent();
         } catch (IOException _) {
             // Another release wrote it, or it cannot be read. That must not hold up the other folders.
@@ -89,7 +98,7 @@ public record DiscardedCopyCollector(ReplicaHost host, ReplicaMaintenance.Inquir
     private void collect(Path copy, List<ReplicaFolder> replicas) throws IOException {
         boolean isDue = isShortOfRoom()
                 || Files.getLastModifiedTime(copy).toInstant().plus(KEPT_FOR).isBefore(clock.instant());
-        if (isDue && replicas.stream().allMatch(replica -> isWhole(replica.group()))) {
+        if (isDue && replicas.stream().allMatch(replica -> isWhole(replica.group(), false))) {
             log.info("Deleting {}, since other replicas hold all of its data", copy);
             // The note of its cluster goes last, so that a deletion which is cut short can be finished.
             FileTree.delete(copy.resolve("groups"));
@@ -98,7 +107,7 @@ public record DiscardedCopyCollector(ReplicaHost host, ReplicaMaintenance.Inquir
     }
 
     /** A majority will do on a disk that is short of room, since the copy may be what keeps its own replica out. */
-    private boolean isWhole(GroupId group) {
+    private boolean isWhole(GroupId group, boolean mayBeRevived) {
         Applied state;
         try {
             state = inquiry.stateOf(group, Deadline.after(CALL_TIMEOUT));
@@ -107,13 +116,13 @@ public record DiscardedCopyCollector(ReplicaHost host, ReplicaMaintenance.Inquir
         }
         CommittedMembers roster = ReplicaDatabase.rosterOf(state);
         int needed = isShortOfRoom() ? roster.majority() : roster.voters().size();
-        return RecoveryEpoch.of(state.getIndex()).number() == 0
+        return (mayBeRevived || RecoveryEpoch.of(state.getIndex()).number() == 0)
                 && roster.voters().stream()
                                 .filter(voter -> holds(voter, group, state))
                                 .count()
                         >= Math.max(LEAST_SOUND_COPIES, needed)
                 && state.getFamily().getChildrenList().stream()
-                        .allMatch(child -> isWhole(GroupId.of(child.getGroup())));
+                        .allMatch(child -> isWhole(GroupId.of(child.getGroup()), mayBeRevived));
     }
 
     private boolean holds(NodeId voter, GroupId group, Applied state) {

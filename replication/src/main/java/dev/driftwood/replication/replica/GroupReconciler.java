@@ -46,9 +46,6 @@ record GroupReconciler(ReplicaHost host, LocalReplica replica, GroupPlacement pl
                         // A child is founded by the voters of the moment that its parent froze.
                         .filter(_ -> !replica.lineage().isFrozen())
                         .filter(_ -> !replica.isDamaged())
-                        .filter(_ -> MissedSplit.of(
-                                        replica.context(), host.maps().current())
-                                .isEmpty())
                         .map(move -> make(move, roster))
                         .orElse(true);
         if (!done) {

@@ -12,8 +12,10 @@ import dev.driftwood.replication.MachineId;
 import dev.driftwood.replication.NotApplied;
 import dev.driftwood.replication.OutcomeUnknown;
 import dev.driftwood.replication.Replica;
+import dev.driftwood.replication.Replica.TableFile;
 import dev.driftwood.replication.TableView;
 import dev.driftwood.replication.map.GroupId;
+import dev.driftwood.replication.map.ShardId;
 import dev.driftwood.replication.ratis.LeaderOperations;
 import dev.driftwood.replication.ratis.PriorIncarnation;
 import dev.driftwood.replication.ratis.RaftReplica;
@@ -38,6 +40,9 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** A replica from its opening to its closing. Taking a snapshot closes it and opens another. Thread-safe. */
 public final class LocalReplica implements Replica {
@@ -47,6 +52,8 @@ public final class LocalReplica implements Replica {
     /** The same, for those outside the group. Hundreds may ask at once, so they must not get ahead of its election. */
     public static final Rpc<StatusRequest, Status> WHO_LEADS =
             Rpc.of("group.who-leads", TrafficClass.CONTROL, StatusRequest.parser(), Status.parser());
+
+    private static final Logger log = LoggerFactory.getLogger(LocalReplica.class);
 
     private final ReplicaHost host;
     private final ReplicaFolder folder;
@@ -63,13 +70,24 @@ public final class LocalReplica implements Replica {
     /** Ratis's thread starts during the constructor, and listeners must not see half an object. */
     private volatile boolean constructed;
 
-    LocalReplica(ReplicaHost host, ReplicaFolder folder, Collection<NodeId> founders, Consumer<Replica> onApplied)
+    /** @param isMissing whether this node has no replica with a state of that shard */
+    LocalReplica(
+            ReplicaHost host,
+            ReplicaFolder folder,
+            Collection<NodeId> founders,
+            Predicate<ShardId> isMissing,
+            Consumer<Replica> onApplied)
             throws IOException {
         this.host = host;
         this.folder = folder;
         folder.prepare();
         PriorIncarnation predecessor = folder.predecessor();
         state = new ReplicaDatabase(folder.group(), folder.state(), host.memory());
+        state.beforeDroppingChild(child -> {
+            if (isMissing.test(child)) {
+                keepCopy();
+            }
+        });
         try {
             raft = new RaftReplica(host, folder.log(), state, founders, predecessor, () -> tell(onApplied));
         } catch (IOException | RuntimeException e) {
@@ -255,6 +273,15 @@ public final class LocalReplica implements Replica {
             batches.record(batch.getCommandsCount());
             return results;
         });
+    }
+
+    /** A majority of the child's founders has its keys, but they may be lost before they have sent them here. */
+    private void keepCopy() {
+        try {
+            folder.keep(state);
+        } catch (IOException | NotApplied e) {
+            log.warn("No copy of {} is kept from before its split: {}", group(), e.toString());
+        }
     }
 
     private void tell(Consumer<Replica> listener) {

@@ -4,31 +4,28 @@ import dev.driftwood.base.ChecksummedFile;
 import dev.driftwood.base.Deadline;
 import dev.driftwood.base.FatalError;
 import dev.driftwood.net.identity.NodeId;
-import dev.driftwood.net.transport.CallFailed;
 import dev.driftwood.replication.CompletedSplit;
 import dev.driftwood.replication.NotApplied;
 import dev.driftwood.replication.RecoveryEpoch;
 import dev.driftwood.replication.Replica;
 import dev.driftwood.replication.map.ClusterMap;
 import dev.driftwood.replication.map.GroupId;
-import dev.driftwood.replication.map.GroupPlacement;
-import dev.driftwood.replication.map.HashRange;
 import dev.driftwood.replication.map.KeyHash;
 import dev.driftwood.replication.map.ShardId;
-import dev.driftwood.replication.ratis.LastCopy;
 import dev.driftwood.replication.ratis.PriorIncarnation;
 import dev.driftwood.replication.ratis.RaftReplica;
 import dev.driftwood.replication.ratis.ReplicaHost;
 import dev.driftwood.replication.state.DamagedReplicaException;
 import dev.driftwood.replication.state.OutOfSpaceException;
 import dev.driftwood.replication.state.ReplicaDatabase;
+import dev.driftwood.replication.state.SplitState;
 import dev.driftwood.replication.wire.Applied;
 import dev.driftwood.replication.wire.Progress;
-import dev.driftwood.replication.wire.Remains;
 import dev.driftwood.replication.witness.LogPosition;
 import dev.driftwood.replication.witness.PromiseVerifier;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -66,6 +63,7 @@ public final class LocalReplicas implements AutoCloseable {
     private final CatchUpProgress headway = new CatchUpProgress();
     private volatile Deadline waitsForRoomUntil = Deadline.after(Duration.ZERO);
     private Deadline nextOpening = Deadline.after(Duration.ZERO);
+    private volatile boolean hasOpenedSaved;
     private boolean closed;
 
     /** @param running an empty, concurrent map, which this class fills and others may read */
@@ -104,6 +102,7 @@ public final class LocalReplicas implements AutoCloseable {
             found.add(
                     folder.isRemoved() ? folder.past().orElseThrow() : extent(opened == null ? open(folder) : opened));
         }
+        hasOpenedSaved = true;
         return found;
     }
 
@@ -223,7 +222,12 @@ public final class LocalReplicas implements AutoCloseable {
                 // One whose files have vanished is no better off than one that has discarded them.
                 boolean hasLostAll =
                         replica.raft().end().index() < 0 && !host.witnesses().maySupport(replica.group(), snapshot);
+                boolean isNeeded = replica.raft().end().index() >= 0
+                        && holdsAMissedChild(replica, splitsOfSnapshot(replica.folder()));
                 close(replica);
+                if (isNeeded) {
+                    replica.folder().keep();
+                }
                 if (hasLostAll || replica.folder().predecessor().endIsUnknown()) {
                     replica.folder().noteDiscardedUpTo(leadersEnd);
                 }
@@ -242,103 +246,93 @@ public final class LocalReplicas implements AutoCloseable {
         }
     }
 
+    /** Whether {@link #openSaved} has succeeded. */
+    boolean hasOpenedSaved() {
+        return hasOpenedSaved;
+    }
+
+    /** Refuses while a replica that is on the disk is not open, since it would pass for none. */
+    synchronized void checkIsOpen() throws NotApplied {
+        if (closed || !hasOpenedSaved || !reopening.isEmpty()) {
+            throw new NotApplied("this node is starting or stopping, or its disk is full");
+        }
+    }
+
+    /** The replica, cleared or not. */
+    Optional<LocalReplica> opened(GroupId group) {
+        return Optional.ofNullable(running.get(group));
+    }
+
     /**
-     * How much of a group could be revived from here, or nothing if that cannot be told now. It waits for a change that is
-     * under way, so that a replica which is being revived does not pass for none.
+     * Sets the replica aside, if there is one, and leaves the promise to support only a candidate from that epoch or a later
+     * one. To the rest of this node that is a removal, with the epoch's first entry as the proof.
      */
-    synchronized Optional<Remains> remainsOf(GroupId group) {
-        if (closed || !host.witnesses().isCleared(group) || reopening.containsKey(group)) {
-            return Optional.empty();
+    synchronized void fence(GroupId group, RecoveryEpoch epoch) throws IOException, NotApplied {
+        checkIsOpen();
+        ReplicaFolder folder = folder(group);
+        LocalReplica replica = running.get(group);
+        Progress last = folder.past().orElse(PromiseVerifier.none(group.value()));
+        if (replica != null) {
+            replica.raft().shutOutPeersIf(() -> true);
+            boolean isDamaged = replica.isDamaged();
+            boolean isEmpty = replica.raft().end().index() < 0;
+            last = lastProgressOf(replica);
+            close(replica);
+            if (isDamaged && !isEmpty) {
+                folder.discard(PriorIncarnation.UNKNOWN_END);
+            } else if (!isEmpty) {
+                folder.keep();
+            }
+        } else if (!Files.exists(folder.path())) {
+            if (host.maps().current().groupsOn(host.self()).stream()
+                    .noneMatch(hosted -> hosted.id().equals(group))) {
+                return;
+            }
+            folder.prepare();
         }
-        Optional<LocalReplica> sound = get(group).filter(replica -> !replica.isDamaged());
-        LogPosition end = sound.map(replica -> replica.raft().end())
-                .filter(last -> last.index() >= 0)
-                .orElse(LogPosition.NONE);
-        Remains.Builder remains = Remains.newBuilder().setLastTerm(end.term()).setLastIndex(end.index());
-        sound.ifPresent(replica -> remains.setFamily(replica.lineage().family()));
-        return Optional.of(remains.build());
+        folder.remove(removedAt(new LogPosition(0, epoch.firstIndex()), last));
     }
 
-    /** Makes a replica the only voter of its group: see {@link Revival}. After a crash it can simply be done again. */
-    synchronized void revive(LocalReplica replica, RecoveryEpoch present, Deadline deadline)
-            throws IOException, NotApplied, CallFailed {
-        if (!isCurrent(replica) || !LastCopy.applyWholeLog(replica.raft(), deadline)) {
-            throw new NotApplied(replica.group() + " is not ready");
-        }
-        Applied last = replica.state().flush();
-        log.warn(
-                "Reviving {} from entry {}, at an operator's word. Any later write is lost",
-                replica.group(),
-                last.getIndex());
-        close(replica);
-        replica.folder().keepOnlyState();
-        try (var state = new ReplicaDatabase(replica.group(), replica.folder().state(), host.memory())) {
-            appointSelf(state, present);
-        }
-        onApplied.accept(open(replica.folder()));
+    @FunctionalInterface
+    interface FirstState {
+        void makeIn(Path folder) throws IOException, NotApplied;
     }
 
-    /** The same for a child that is among the {@link EmptyGroups}. Its state appears in one step, and is by then in the new era. */
-    synchronized void reviveFromAncestor(ShardId child, HashRange range, LocalReplica ancestor, RecoveryEpoch present)
-            throws IOException, NotApplied {
-        GroupId from = ancestor.group();
-        if (!isCurrent(ancestor)) {
-            throw new NotApplied(from + " is not ready");
-        }
-        LocalReplica own = running.get(child);
-        if (own != null) {
-            if (!own.raft().shutOutPeersIf(() -> own.raft().end().index() < 0 || own.isDamaged())) {
-                throw new NotApplied(child + " has a state here by now");
+    /** Starts a group that has been {@linkplain #fence fenced}. Its state appears in one step, and is by then in the new epoch. */
+    synchronized void restart(GroupId group, FirstState state) throws IOException, NotApplied {
+        checkIsOpen();
+        LocalReplica empty = running.get(group);
+        if (empty != null) {
+            if (!empty.raft().shutOutPeersIf(() -> empty.raft().end().index() < 0)) {
+                throw new NotApplied(group + " has a state here by now");
             }
-            close(own);
+            close(empty);
         }
-        log.warn("Reviving {} from {}, at an operator's word. Any later write is lost", child, from);
-        ReplicaFolder folder = folder(child);
-        folder.prepareForRevival();
-        ancestor.state().copyTo(folder.incoming());
-        try (var state = new ReplicaDatabase(from, folder.incoming(), host.memory())) {
-            if (!LastCopy.applyLogTo(state, ancestor.raft(), new KeyHash(range.first()), host.machines())) {
-                throw new NotApplied(from + " has changed meanwhile");
-            }
-            state.flush();
-        }
-        try (var state = new ReplicaDatabase(child, folder.incoming(), host.memory())) {
-            state.narrowTo(range, host.machines());
-            appointSelf(state, present);
-        }
+        ReplicaFolder folder = folder(group);
+        folder.prepare();
+        state.makeIn(folder.incoming());
         folder.adoptIncoming();
         onApplied.accept(open(folder));
     }
 
-    private void appointSelf(ReplicaDatabase state, RecoveryEpoch present) throws NotApplied {
-        long reported = host.maps()
-                .current()
-                .group(state.context().group())
-                .map(GroupPlacement::votersIndex)
-                .orElse(0L);
-        LastCopy.appointSoleVoter(state, host.self(), reported, present);
-        state.flush();
+    /** Whether the replica has the rows of a child that was split off by then, and that this node has nothing else of. */
+    private boolean holdsAMissedChild(LocalReplica replica, SplitState later) {
+        return !replica.isDamaged()
+                && replica.raft().end().index() >= 0
+                && later.splits().stream()
+                        .anyMatch(split -> replica.lineage()
+                                        .hasRowsOf(new KeyHash(split.range().first()))
+                                && lacks(split.child()));
     }
 
-    /** The same with a copy of what a retired member left. Until it is done this member is no voter, so it can be done again. */
-    synchronized void reviveFrom(ReplicaFolder retired, RecoveryEpoch present, Deadline deadline)
-            throws IOException, NotApplied, CallFailed {
-        if (closed) {
-            throw new NotApplied("this node is closing");
+    private boolean lacks(ShardId child) {
+        return opened(child).filter(own -> own.applied().getIndex() >= 0).isEmpty();
+    }
+
+    private SplitState splitsOfSnapshot(ReplicaFolder folder) {
+        try (var snapshot = new ReplicaDatabase(folder.group(), folder.incoming(), host.memory())) {
+            return snapshot.lineage();
         }
-        log.warn("Taking {} from {}", retired.group(), retired.path());
-        LocalReplica newcomer = running.get(retired.group());
-        if (newcomer != null) {
-            newcomer.raft().shutOutPeersIf(() -> true);
-            close(newcomer);
-        }
-        ReplicaFolder folder = folder(retired.group());
-        folder.adoptCopyOf(retired);
-        LocalReplica copy = open(folder);
-        if (copy.isDamaged()) {
-            throw new NotApplied(retired.path() + " is damaged. Move it away, and ask again");
-        }
-        revive(copy, present, deadline);
     }
 
     /**
@@ -353,19 +347,28 @@ public final class LocalReplicas implements AutoCloseable {
                                         proven, replica.raft().end())
                                 >= 0)) {
             log.info("Deleting the replica of {}, which has moved away", replica.group());
-            Progress last = replica.folder().predecessor().endIsUnknown()
-                    ? replica.raft().progress()
-                    : extent(replica);
+            Progress last = lastProgressOf(replica);
+            boolean isNeeded = holdsAMissedChild(replica, new SplitState(proof.getFamily()));
             close(replica);
-            replica.folder()
-                    .remove(last.toBuilder()
-                            .clearVoters()
-                            .clearIsCatchingUp()
-                            .setLastTerm(proof.getTerm())
-                            .setCommitted(proof.getIndex())
-                            .setLastIndex(Math.max(last.getLastIndex(), proof.getIndex()))
-                            .build());
+            if (isNeeded) {
+                replica.folder().keep();
+            }
+            replica.folder().remove(removedAt(proven, last));
         }
+    }
+
+    private static Progress lastProgressOf(LocalReplica replica) throws IOException {
+        return replica.folder().predecessor().endIsUnknown() ? replica.raft().progress() : extent(replica);
+    }
+
+    private static Progress removedAt(LogPosition proof, Progress last) {
+        return last.toBuilder()
+                .clearVoters()
+                .clearIsCatchingUp()
+                .setLastTerm(proof.term())
+                .setCommitted(proof.index())
+                .setLastIndex(Math.max(last.getLastIndex(), proof.index()))
+                .build();
     }
 
     @Override
@@ -428,7 +431,7 @@ public final class LocalReplicas implements AutoCloseable {
     }
 
     private LocalReplica openAsItIs(ReplicaFolder folder) throws IOException {
-        var replica = new LocalReplica(host, folder, founders(folder), onApplied);
+        var replica = new LocalReplica(host, folder, founders(folder), this::lacks, onApplied);
         running.put(folder.group(), replica);
         return replica;
     }

@@ -2,10 +2,12 @@ package dev.driftwood.replication.replica;
 
 import dev.driftwood.base.ChecksummedFile;
 import dev.driftwood.base.FileTree;
+import dev.driftwood.replication.NotApplied;
 import dev.driftwood.replication.map.GroupId;
 import dev.driftwood.replication.ratis.PriorIncarnation;
 import dev.driftwood.replication.ratis.RaftLogFolder;
 import dev.driftwood.replication.state.DamagedReplicaException;
+import dev.driftwood.replication.state.ReplicaDatabase;
 import dev.driftwood.replication.wire.Progress;
 import dev.driftwood.replication.witness.LogPosition;
 import dev.driftwood.replication.witness.PromiseVerifier;
@@ -27,6 +29,7 @@ import java.util.Optional;
  * groups/7/removed     there is no replica: the log and the database are rubbish
  * groups/7/past        the Progress at which a replica was last removed or discarded: see Predecessor
  * groups/7/damaged/    a discarded replica's files, then damaged-2 and so on: see DiscardedCopyCollector
+ * groups/7/kept/       a sound copy that a revival may need, then kept-2 and so on. It is made as keeping/
  * </pre>
  *
  * <p>Why this is safe: each change is decided by one atomic step, the appearance of {@code arrived} or {@code removed}.
@@ -35,6 +38,7 @@ import java.util.Optional;
 record ReplicaFolder(GroupId group, Path path) {
     private static final int FORMAT = 1;
     private static final String DAMAGED = "damaged";
+    private static final String KEPT = "kept";
 
     static ReplicaFolder in(Path stateDir, GroupId group) {
         return new ReplicaFolder(group, stateDir.resolve("groups").resolve(Integer.toString(group.value())));
@@ -55,8 +59,22 @@ record ReplicaFolder(GroupId group, Path path) {
     }
 
     List<Path> damagedCopies() throws IOException {
+        return copiesNamed(DAMAGED);
+    }
+
+    Path unusedNameForDamaged() {
+        return FileTree.unusedName(path, DAMAGED);
+    }
+
+    List<ReplicaFolder> keptCopies() throws IOException {
+        return copiesNamed(KEPT).stream()
+                .map(kept -> new ReplicaFolder(group, kept))
+                .toList();
+    }
+
+    private List<Path> copiesNamed(String name) throws IOException {
         try (var children = Files.list(path)) {
-            return children.filter(child -> child.getFileName().toString().matches(DAMAGED + "(-[0-9]+)?"))
+            return children.filter(child -> child.getFileName().toString().matches(name + "(-[0-9]+)?"))
                     .toList();
         }
     }
@@ -95,7 +113,7 @@ record ReplicaFolder(GroupId group, Path path) {
 
     /** Leaves a damaged replica, which must be closed, only its term, its vote and where its log ended. */
     void discard(LogPosition end) throws IOException {
-        Path kept = FileTree.unusedName(path, DAMAGED);
+        Path kept = unusedNameForDamaged();
         FileTree.link(state(), kept.resolve("state"));
         FileTree.link(log().home(), kept.resolve("log"));
         // After a crash, this says to empty it again.
@@ -126,28 +144,33 @@ record ReplicaFolder(GroupId group, Path path) {
         settle();
     }
 
-    /** The replica must be closed, and its state synced up to the end of its log. */
-    void keepOnlyState() throws IOException {
-        Files.move(state(), arrived());
-        ChecksummedFile.syncFolder(path);
-        settle();
+    /** Sets the files of a closed replica aside, where a revival finds them. */
+    void keep() throws IOException {
+        FileTree.delete(keeping());
+        FileTree.link(state(), keeping().resolve("state"));
+        FileTree.link(log().home(), keeping().resolve(log().home().getFileName()));
+        finishKeeping();
     }
 
-    /** Replaces the entries and the state of a closed replica with another's. The term and the vote stay this member's. */
-    void adoptCopyOf(ReplicaFolder other) throws IOException {
-        prepareForRevival();
-        FileTree.link(other.state(), incoming());
-        ChecksummedFile.syncFolder(incoming());
-        adoptIncoming();
-        log().copyEntriesOf(other.log());
+    /** The same for the state of one that is running. */
+    void keep(ReplicaDatabase state) throws IOException, NotApplied {
+        FileTree.delete(keeping());
+        state.copyTo(Files.createDirectory(keeping()).resolve("state"));
+        finishKeeping();
     }
 
-    /** A replica that begins a new era owes nothing to its {@link PriorIncarnation}. */
-    void prepareForRevival() throws IOException {
-        prepare();
-        if (Files.deleteIfExists(pastFile().path())) {
-            ChecksummedFile.syncFolder(path);
+    private void finishKeeping() throws IOException {
+        try (var tree = Files.walk(keeping())) {
+            for (Path folder : tree.filter(Files::isDirectory).toList()) {
+                ChecksummedFile.syncFolder(folder);
+            }
         }
+        Files.move(keeping(), FileTree.unusedName(path, KEPT));
+        ChecksummedFile.syncFolder(path);
+    }
+
+    private Path keeping() {
+        return path.resolve("keeping");
     }
 
     /** The replica must be closed. */
@@ -190,6 +213,7 @@ record ReplicaFolder(GroupId group, Path path) {
         FileTree.delete(incoming());
         // Where RocksDB builds a checkpoint.
         FileTree.delete(path.resolve("incoming.tmp"));
+        FileTree.delete(keeping());
     }
 
     private Path arrived() {

@@ -196,8 +196,6 @@ public final class ReplicaMaintenance implements AutoCloseable {
         }
         replaceDeadLeaders(map);
         replaceSlowLeaders();
-        UndoneSplit.suspectedOn(host, replicas, map)
-                .forEach(undone -> errand(undone.split().child(), undone::redo));
         for (LocalReplica replica : replicas.all()) {
             if (needsReopening(replica)) {
                 replicas.reopen(replica);
@@ -287,8 +285,7 @@ public final class ReplicaMaintenance implements AutoCloseable {
 
     private void removeIfGroupAgrees(LocalReplica replica) throws NotApplied, IOException {
         Applied proof = inquiry.stateOf(replica.group(), Deadline.after(INQUIRY_TIMEOUT));
-        if (!ReplicaDatabase.rosterOf(proof).names(host.self())
-                && !new StrandedChildren(host, replicas).dependOn(replica, host.self())) {
+        if (!ReplicaDatabase.rosterOf(proof).names(host.self())) {
             replicas.remove(replica, proof);
         }
     }

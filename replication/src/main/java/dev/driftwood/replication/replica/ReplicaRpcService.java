@@ -55,7 +55,6 @@ public record ReplicaRpcService(
         int group = request.getProgress().getGroup();
         if (request.getKind() == Envelope.Kind.APPEND) {
             upkeep.calledFor(GroupId.of(group), caller.node());
-            checkMayCatchUp(replica(group), caller);
         }
         return replica(group).raft().receive(caller.node(), request);
     }
@@ -73,7 +72,6 @@ public record ReplicaRpcService(
     private SnapshotReceipt snapshot(SnapshotPage page, RpcCaller caller) throws CallFailed, IOException, NotApplied {
         upkeep.calledFor(GroupId.of(page.getGroup()), caller.node());
         LocalReplica replica = replica(page.getGroup());
-        checkMayCatchUp(replica, caller);
         RaftReplica raft = replica.raft();
         raft.hear(caller.node(), page.getLeaderTerm(), LogPosition.NONE);
         SnapshotReceipt.Builder receipt = SnapshotReceipt.newBuilder().setTerm(raft.term());
@@ -103,12 +101,6 @@ public record ReplicaRpcService(
         } catch (DamagedReplicaException e) {
             host.identity().retire(String.valueOf(e.getMessage()));
             throw new Refused("this replica is damaged");
-        }
-    }
-
-    private void checkMayCatchUp(LocalReplica replica, RpcCaller leader) throws Refused {
-        if (new StrandedChildren(host, replicas).dependOn(replica, leader.node())) {
-            throw new Refused("this replica may be the last copy of a shard that was split off " + replica.group());
         }
     }
 

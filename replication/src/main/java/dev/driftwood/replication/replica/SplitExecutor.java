@@ -32,10 +32,6 @@ record SplitExecutor(ReplicaHost host, LocalReplicas replicas, LocalReplica pare
 
     void run() throws IOException, NotApplied {
         if (!split.founders().names(host.self())) {
-            // Only a revival from a retired copy lets a stranger lead a frozen shard.
-            if (parent.isLeader() && new RetiredCopies(host, replicas).keepSeed(parent, split)) {
-                propose(SplitState.end(split.child()));
-            }
             return;
         }
         if (parent.isLeader() && replicas.get(split.child()).isEmpty()) {

@@ -13,10 +13,10 @@ import dev.driftwood.replication.NotApplied;
 import dev.driftwood.replication.ReplicatedMachine;
 import dev.driftwood.replication.TableView;
 import dev.driftwood.replication.map.GroupId;
-import dev.driftwood.replication.map.HashRange;
 import dev.driftwood.replication.map.ShardId;
 import dev.driftwood.replication.wire.Applied;
 import dev.driftwood.replication.wire.Command;
+import dev.driftwood.replication.wire.Family;
 import dev.driftwood.replication.wire.Reply;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -25,6 +25,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
 import java.util.function.BiFunction;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import org.rocksdb.Checkpoint;
 import org.rocksdb.CompactRangeOptions;
@@ -73,6 +74,7 @@ public final class ReplicaDatabase implements AutoCloseable {
     private final ReentrantReadWriteLock handle = new ReentrantReadWriteLock();
 
     private boolean closed;
+    private volatile Consumer<ShardId> beforeDroppingChild = _ -> {};
     private volatile boolean damaged;
     private volatile boolean outOfRoom;
 
@@ -198,6 +200,7 @@ public final class ReplicaDatabase implements AutoCloseable {
         var next = new Mark(
                 group, before.applied.toBuilder().setFamily(after.family()).build(), before.context.roster());
         if (before.lineage().isFrozen() && !after.isFrozen()) {
+            beforeDroppingChild.accept(before.lineage().pending().orElseThrow().child());
             narrow(pending, next.context, machines);
         }
         return next;
@@ -238,15 +241,22 @@ public final class ReplicaDatabase implements AutoCloseable {
         }
     }
 
-    /** Turns a copy of an ancestor's state, which is not in use yet, into the first state of a shard with that range. */
-    public void narrowTo(HashRange range, MachineRegistry machines) {
-        beginAt(SplitState.seedOf(range, applied()), machines);
+    /** Turns a copy of a group's state, or of an ancestor's, into a first state with that range and those children. */
+    public void restartWith(Family family, MachineRegistry machines) {
+        beginAt(SplitState.seedOf(family, applied()), machines);
+    }
+
+    /** Has the applying thread call the listener while the state still has the rows of a child that it is about to drop. */
+    public void beforeDroppingChild(Consumer<ShardId> listener) {
+        beforeDroppingChild = listener;
     }
 
     private void beginAt(Applied seed, MachineRegistry machines) {
         var first = new Mark(group, seed, rosterOf(seed));
         try (var pending = new PendingWrites(db)) {
-            narrow(pending, first.context, machines);
+            if (lineage().isFrozen() || !first.context.range().equals(context().range())) {
+                narrow(pending, first.context, machines);
+            }
             commit(pending, first);
         }
     }

@@ -105,11 +105,13 @@ public record SplitState(Family family) {
     }
 
     /** Where a shard with that range begins, if it is split off a state that stands at {@code at}. */
-    static Applied seedOf(HashRange range, Applied at) {
-        return at.toBuilder()
-                .setTerm(SEED_TERM)
-                .setFamily(Family.newBuilder().setRange(encode(range)))
-                .build();
+    private static Applied seedOf(HashRange range, Applied at) {
+        return seedOf(Family.newBuilder().setRange(encode(range)).build(), at);
+    }
+
+    /** Where a log begins that has only this state before it. */
+    static Applied seedOf(Family family, Applied at) {
+        return at.toBuilder().setTerm(SEED_TERM).setFamily(family).build();
     }
 
     /** Where to take a command or a query whose hash this shard has given away. That stays true for ever. */
@@ -159,12 +161,23 @@ public record SplitState(Family family) {
     }
 
     /** Of n equal shards, shard i has the child n + i. So no number is used twice, and nobody has to hand them out. */
+    public static ShardId childOf(GroupId parent, HashRange range) {
+        return new ShardId(Math.toIntExact(parent.value() + range.parts()));
+    }
+
+    /** The range that the command asks to have split, if it does. */
+    public static Optional<Range> begunBy(Command command) {
+        return command.getMachine() == SPLIT_STEP
+                ? Optional.of(stepIn(command)).filter(SplitStep::hasBegin).map(SplitStep::getBegin)
+                : Optional.empty();
+    }
+
     private SplitState begun(HashRange range, GroupId group, Applied at) {
         Range upper = encode(range.upperHalf());
         return new SplitState(family.toBuilder()
                 .setRange(encode(range.lowerHalf()))
                 .addChildren(Child.newBuilder()
-                        .setGroup(Math.toIntExact(group.value() + range.parts()))
+                        .setGroup(childOf(group, range).value())
                         .setRange(upper)
                         .addAllFounders(at.getVotersList())
                         .setRosterIndex(at.getRosterIndex()))

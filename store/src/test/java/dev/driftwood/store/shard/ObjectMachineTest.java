@@ -44,7 +44,7 @@ class ObjectMachineTest {
     @Test
     void aRevivedShardUsesNoVersionThatItsLostWritesMayHaveHad() {
         shard.put("key", "kept");
-        shard.index = new RecoveryEpoch(0).next().firstIndex();
+        shard.index = new RecoveryEpoch(0).next(0).firstIndex();
 
         assertThat(((Written) shard.put("key", "next")).version()).isEqualTo(1_000_000_000_001L);
         assertThat(((Written) shard.put("key", "last")).version()).isEqualTo(1_000_000_000_002L);

@@ -1,8 +1,9 @@
-package dev.driftwood.replication.replica;
+package dev.driftwood.cluster.membership;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.driftwood.cluster.balance.InitialLayout;
+import dev.driftwood.net.identity.NodeId;
 import dev.driftwood.replication.ApplyContext;
 import dev.driftwood.replication.CommittedMembers;
 import dev.driftwood.replication.map.ClusterMap;
@@ -14,23 +15,24 @@ import dev.driftwood.replication.map.ShardId;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
-class MissedSplitTest {
+class ShardSplitterTest {
     @Test
-    void aShardThatHasNeverSplitFindsItsChildAndNoNeighbourInAClusterOfAnySize() {
+    void aShardThatHasNeverSplitTellsItsChildFromItsNeighbourInAClusterOfAnySize() {
         for (int size = 1; size <= 100; size++) {
             ClusterMap first = InitialLayout.of(1, List.of(Members.storage(0, 1)), size);
             for (Shard shard : first.shards()) {
-                var context = new ApplyContext(shard.id(), 1, CommittedMembers.UNKNOWN, HashRange.ALL);
+                var restored = new ApplyContext(shard.id(), 1, CommittedMembers.UNKNOWN, HashRange.ALL);
                 HashRange range = first.rangeOf(shard.id()).orElseThrow();
                 var child = new ShardId(shard.id().value() + size);
+                List<NodeId> voters = first.holders(shard.id());
                 ClusterMap later = first.with(
                         new Shard(child, range.upperHalf().first()),
-                        GroupPlacement.founded(child, first.holders(shard.id())));
+                        new GroupPlacement(child, true, voters, 0, List.of(), voters, voters.getFirst()));
+                var current = new ApplyContext(shard.id(), 2, CommittedMembers.UNKNOWN, range.lowerHalf());
 
-                assertThat(MissedSplit.unknownTo(context, first))
-                        .as("%s of %d", shard, size)
-                        .isEmpty();
-                assertThat(MissedSplit.unknownTo(context, later)).hasValue(new MissedSplit(range, child));
+                assertThat(ShardSplitter.hasForgottenASplit(restored, first)).isFalse();
+                assertThat(ShardSplitter.hasForgottenASplit(restored, later)).isTrue();
+                assertThat(ShardSplitter.hasForgottenASplit(current, later)).isFalse();
             }
         }
     }

@@ -1,0 +1,109 @@
+package dev.driftwood.gateway.api;
+
+import dev.driftwood.base.Deadline;
+import dev.driftwood.gateway.http.ErrorCode;
+import dev.driftwood.gateway.http.RequestFailure;
+import dev.driftwood.gateway.http.RequestTarget;
+import dev.driftwood.gateway.http.Response;
+import dev.driftwood.gateway.route.AcceptedInputs;
+import dev.driftwood.replication.Groups;
+import dev.driftwood.replication.NotApplied;
+import dev.driftwood.replication.OutcomeUnknown;
+import dev.driftwood.replication.map.GroupId;
+import dev.driftwood.replication.map.ShardId;
+import dev.driftwood.replication.revival.Revival;
+import dev.driftwood.replication.revival.RevivalPlan;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** For operators: the plan of a revival, and carrying it out. */
+public record RevivalEndpoints(Groups groups) {
+    private static final Duration WAIT = Duration.ofSeconds(25);
+    private static final AcceptedInputs OPTIONS = AcceptedInputs.NONE.withParameters("dry_run", "empty");
+
+    /** @param folder where the copy is in that node's data folder. Null if the group begins empty */
+    record Step(String group, String node, @Nullable String folder, String loses) {}
+
+    record Plan(List<String> revived, List<Step> steps, List<String> banned, List<String> withoutCopy) {}
+
+    public List<Endpoint> endpoints() {
+        return List.of(
+                Endpoint.of("revive", "POST", "/v1/nodes/{names}/gone", this::revive)
+                        .accepting(OPTIONS),
+                Endpoint.of("revive_restored", "POST", "/v1/cluster/revive", this::revive)
+                        .accepting(OPTIONS));
+    }
+
+    private Response revive(Endpoint.Call call) throws RequestFailure {
+        RequestTarget target = call.request().target();
+        var mayBeEmpty = new HashSet<GroupId>();
+        for (String name : split(String.join(",", target.all("empty")))) {
+            mayBeEmpty.add(groupNamed(name));
+        }
+        List<String> dryRun = target.all("dry_run");
+        if (!Set.of("true", "false").containsAll(dryRun)) {
+            throw ErrorCode.INVALID_ARGUMENT.because("dry_run is true or false.");
+        }
+        var request = new Revival.Request(Set.copyOf(split(call.variable())), mayBeEmpty, dryRun.contains("true"));
+        RevivalPlan plan = run(request);
+        if (!request.isDryRun() && !plan.withoutCopy().isEmpty()) {
+            throw ErrorCode.NO_COPY_LEFT.because(
+                    ("Revived %s. No copy is left of %s, whose keys get 503. If a disk that held one turns up, start its node"
+                                    + " and ask again. Otherwise name them to --empty, which gives up all their data.")
+                            .formatted(plan.revived(), plan.withoutCopy()));
+        }
+        return Json.response(200, describe(plan, request.isDryRun()));
+    }
+
+    private RevivalPlan run(Revival.Request request) throws RequestFailure {
+        try {
+            return groups.revive(request, Deadline.after(WAIT));
+        } catch (IllegalArgumentException e) {
+            throw ErrorCode.NO_SUCH_NODE.because(String.valueOf(e.getMessage()));
+        } catch (NotApplied e) {
+            throw ErrorCode.SERVICE_UNAVAILABLE.because("The revival has not begun: " + e.getMessage() + ".");
+        } catch (OutcomeUnknown e) {
+            throw ErrorCode.OUTCOME_UNKNOWN.because(
+                    "Some groups may be revived, but not all. Ask again, which is safe: " + e.getMessage() + ".");
+        }
+    }
+
+    private static Plan describe(RevivalPlan plan, boolean isDryRun) {
+        List<Step> steps = plan.steps().stream()
+                .sorted(Comparator.comparingInt(step -> step.group().value()))
+                .map(step -> new Step(
+                        step.group().toString(),
+                        step.heir().name(),
+                        step.source().map(copy -> copy.entry().getFolder()).orElse(null),
+                        step.loss()))
+                .toList();
+        return new Plan(
+                isDryRun ? List.of() : print(plan.revived()),
+                steps,
+                steps.isEmpty() ? List.of() : print(plan.banned()),
+                print(plan.withoutCopy()));
+    }
+
+    private static GroupId groupNamed(String name) throws RequestFailure {
+        if (name.equals(GroupId.MAP.toString())) {
+            return GroupId.MAP;
+        }
+        if (!name.matches("shard-[1-9][0-9]{0,8}")) {
+            throw ErrorCode.INVALID_ARGUMENT.because("A group is named map, or like shard-7.");
+        }
+        return new ShardId(Integer.parseInt(name.substring("shard-".length())));
+    }
+
+    private static List<String> split(String names) {
+        return names.isEmpty() ? List.of() : List.of(names.split(",", -1));
+    }
+
+    private static List<String> print(Collection<?> things) {
+        return things.stream().map(Object::toString).toList();
+    }
+}

@@ -1,0 +1,175 @@
+package dev.driftwood.replication.replica;
+
+import dev.driftwood.base.FileTree;
+import dev.driftwood.net.identity.NodeId;
+import dev.driftwood.replication.NotApplied;
+import dev.driftwood.replication.RecoveryEpoch;
+import dev.driftwood.replication.map.ClusterMap;
+import dev.driftwood.replication.map.GroupId;
+import dev.driftwood.replication.map.KeyHash;
+import dev.driftwood.replication.map.Member;
+import dev.driftwood.replication.ratis.LastCopy;
+import dev.driftwood.replication.ratis.ReplicaHost;
+import dev.driftwood.replication.state.DamagedReplicaException;
+import dev.driftwood.replication.state.ReplicaDatabase;
+import dev.driftwood.replication.state.SplitState;
+import dev.driftwood.replication.wire.Applied;
+import dev.driftwood.replication.wire.CopyEntry;
+import dev.driftwood.replication.wire.EntryId;
+import dev.driftwood.replication.wire.Family;
+import dev.driftwood.replication.wire.NodeInventory;
+import dev.driftwood.replication.wire.Restart;
+import dev.driftwood.replication.witness.LogPosition;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Every copy of a group on this disk: the replicas, the copies that were kept of earlier ones, and what this cluster's
+ * retired members left. The caller holds the lock of the {@link LocalReplicas}.
+ */
+record StoredCopies(ReplicaHost host, LocalReplicas replicas) {
+    private static final Logger log = LoggerFactory.getLogger(StoredCopies.class);
+
+    NodeInventory.Builder list() throws IOException, NotApplied {
+        replicas.checkIsOpen();
+        NodeInventory.Builder inventory = NodeInventory.newBuilder();
+        for (ReplicaFolder folder : ReplicaFolder.allIn(host.identity().stateDir())) {
+            if (folder.past().isPresent()) {
+                inventory.putFloors(
+                        folder.group().value(), idOf(folder.predecessor().end()));
+            }
+            Optional<LocalReplica> replica = replicas.opened(folder.group());
+            if (replica.isPresent()) {
+                describe(replica.get()).ifPresent(inventory::addCopies);
+            }
+        }
+        for (ReplicaFolder folder : setAside()) {
+            describe(folder).ifPresent(inventory::addCopies);
+        }
+        return inventory;
+    }
+
+    /** Makes the state with which the group begins its new epoch. The copy that it comes from is only read. */
+    void makeFirstState(Restart order, Path into) throws IOException, NotApplied {
+        if (order.hasSource()) {
+            copy(order.getSource(), order.getFamily(), into);
+        }
+        try (var state = new ReplicaDatabase(GroupId.of(order.getGroup()), into, host.memory())) {
+            state.restartWith(order.getFamily(), host.machines());
+            LastCopy.appointSoleVoter(
+                    state, host.self(), new RecoveryEpoch(order.getRevival().getEpoch()));
+            state.flush();
+        }
+    }
+
+    private void copy(CopyEntry source, Family family, Path into) throws IOException, NotApplied {
+        GroupId from = GroupId.of(source.getGroup());
+        var changed = new NotApplied(source.getFolder() + " has changed meanwhile");
+        LastCopy.Log entries;
+        if (source.getIsCurrent()) {
+            LocalReplica replica = replicas.opened(from).orElseThrow(() -> changed);
+            replica.state().copyTo(into);
+            entries = LastCopy.logOf(replica.raft());
+        } else {
+            ReplicaFolder folder = setAside().stream()
+                    .filter(each -> nameOf(each).equals(source.getFolder()))
+                    .findAny()
+                    .orElseThrow(() -> changed);
+            FileTree.link(folder.state(), into);
+            entries = folder.log()::readEntriesAfter;
+        }
+        try (var state = new ReplicaDatabase(from, into, host.memory())) {
+            var first = new KeyHash(new SplitState(family).range().first());
+            LastCopy.applyLogTo(state, entries, first, host.machines());
+            boolean hasAll = state.lineage().isFrozenFor(first)
+                    || state.applied().getIndex() >= source.getEnd().getIndex();
+            if (!hasAll || (family.hasRange() && !state.lineage().hasRowsOf(first))) {
+                throw changed;
+            }
+            state.flush();
+        } catch (DamagedReplicaException e) {
+            throw new NotApplied(source.getFolder() + " is damaged. Move it away, and ask again: " + e.getMessage());
+        }
+    }
+
+    private List<ReplicaFolder> setAside() throws IOException {
+        var folders = new ArrayList<ReplicaFolder>();
+        for (ReplicaFolder own : ReplicaFolder.allIn(host.identity().stateDir())) {
+            folders.addAll(own.keptCopies());
+        }
+        ClusterMap map = host.maps().current();
+        List<Path> leftByMembers = host.identity()
+                .foldersLeftBy(map.members().stream().map(Member::id).toList());
+        for (Path retired : host.identity().retiredFolders()) {
+            if (leftByMembers.contains(retired) || DiscardedCopyCollector.belongedTo(map, retired)) {
+                for (ReplicaFolder folder : ReplicaFolder.allIn(retired)) {
+                    folder.settle();
+                    folders.add(folder);
+                    folders.addAll(folder.keptCopies());
+                }
+            }
+        }
+        return folders;
+    }
+
+    private Optional<CopyEntry> describe(LocalReplica replica) throws IOException {
+        if (replica.isDamaged()) {
+            return Optional.empty();
+        }
+        CopyEntry.Builder copy = describe(replica.folder(), replica.applied(), LastCopy.logOf(replica.raft()))
+                .setIsCurrent(true)
+                .setEnd(idOf(replica.raft().end()));
+        for (Set<NodeId> voters : replica.raft().electorates()) {
+            copy.addElectoratesBuilder()
+                    .addAllVoters(voters.stream().map(NodeId::toString).toList());
+        }
+        return unlessEmpty(copy);
+    }
+
+    private Optional<CopyEntry> describe(ReplicaFolder folder) throws IOException {
+        if (!folder.hasState()) {
+            return Optional.empty();
+        }
+        try (var state = new ReplicaDatabase(folder.group(), folder.state(), host.memory())) {
+            return unlessEmpty(describe(folder, state.applied(), folder.log()::readEntriesAfter));
+        } catch (DamagedReplicaException e) {
+            log.warn("{} is of no use for a revival: {}", folder.path(), e.getMessage());
+            return Optional.empty();
+        }
+    }
+
+    private CopyEntry.Builder describe(ReplicaFolder folder, Applied state, LastCopy.Log entries) throws IOException {
+        CopyEntry.Builder copy = CopyEntry.newBuilder()
+                .setGroup(folder.group().value())
+                .setFolder(nameOf(folder))
+                .setApplied(state.toBuilder().clearConfiguration())
+                .setEnd(idOf(new LogPosition(state.getTerm(), state.getIndex())));
+        entries.readAfter(state.getIndex(), entry -> {
+            copy.setEnd(idOf(new LogPosition(entry.getTerm(), entry.getIndex())));
+            LastCopy.commandsIn(entry)
+                    .forEach(command -> SplitState.begunBy(command).ifPresent(copy::addSplitting));
+        });
+        return copy;
+    }
+
+    private String nameOf(ReplicaFolder folder) {
+        return host.identity().dataDir().relativize(folder.path().normalize()).toString();
+    }
+
+    private static Optional<CopyEntry> unlessEmpty(CopyEntry.Builder copy) {
+        return Optional.of(copy.build()).filter(entry -> entry.getEnd().getIndex() >= 0);
+    }
+
+    private static EntryId idOf(LogPosition position) {
+        return EntryId.newBuilder()
+                .setTerm(position.term())
+                .setIndex(position.index())
+                .build();
+    }
+}

@@ -1,0 +1,43 @@
+package dev.driftwood.replication.revival;
+
+import dev.driftwood.net.identity.NodeId;
+import dev.driftwood.replication.RecoveryEpoch;
+import dev.driftwood.replication.map.GroupId;
+import dev.driftwood.replication.wire.Family;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+
+/**
+ * What a revival does.
+ *
+ * @param banned the members that may never take part again, once any step is taken
+ * @param steps in the order in which they are taken
+ * @param withoutCopy groups that cannot go on, and stay down because no node has anything of them
+ */
+public record RevivalPlan(RecoveryEpoch epoch, Set<NodeId> banned, List<Step> steps, List<GroupId> withoutCopy) {
+    /**
+     * One group begins the new epoch, with {@code heir} as its only voter.
+     *
+     * @param source one of the heir's copies, of this group or of an ancestor. Without one it begins empty
+     * @param family its range and its children
+     * @param round steps of one round may be taken at once
+     */
+    public record Step(GroupId group, NodeId heir, Optional<GroupCopy> source, Family family, int round) {
+        /** In words, for an operator. */
+        public String loss() {
+            return source.map(copy -> copy.group().equals(group)
+                            ? "any write after entry " + copy.end().index()
+                            : "every write since it was split off " + copy.group())
+                    .orElse("everything");
+        }
+    }
+
+    public List<GroupId> revived() {
+        return steps.stream()
+                .map(Step::group)
+                .sorted(Comparator.comparingInt(GroupId::value))
+                .toList();
+    }
+}
