@@ -47,6 +47,10 @@ record BucketEntries(Catalog catalog) implements BucketIds {
         CatalogSnapshot snapshot = catalog.leased()
                 .filter(leased -> liveIn(leased, bucket).isPresent())
                 .orElseGet(() -> catalog.latest(deadline));
+        return sightIn(snapshot, bucket);
+    }
+
+    static BucketSighting sightIn(CatalogSnapshot snapshot, String bucket) {
         return BucketSighting.newBuilder()
                 .setId(liveIn(snapshot, bucket)
                         .map(entry -> entry.value().getId())
@@ -55,12 +59,11 @@ record BucketEntries(Catalog catalog) implements BucketIds {
                 .build();
     }
 
-    /** A bucket goes by what was known of its name when it was made, which lasts even if the segment drops its note. */
     static SegmentRevision revisionFor(String bucket, CatalogSnapshot snapshot) {
+        Optional<BucketRecord> record = liveIn(snapshot, bucket).map(Entry::value);
         return snapshot.revisionFor(BUCKETS, bucket).toBuilder()
-                .setNameFreedInEra(liveIn(snapshot, bucket)
-                        .map(entry -> entry.value().getNameFreedInEra())
-                        .orElseGet(() -> snapshot.eraOfLastDeletion(BUCKETS, bucket)))
+                .setNameFreedInEra(record.map(BucketRecord::getNameFreedInEra).orElse(0))
+                .setIsExclusive(record.map(BucketRecord::getIsExclusive).orElse(true))
                 .build();
     }
 

@@ -43,7 +43,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
  * given the revisions that the catalog had after the revival. A mark is published before its fence is set, so those are as high.
  *
  * <p><b>Why it shows no object of a deleted bucket.</b> It may have lost deletes too, so each version has its bucket's id, and one from
- * before the revival does not count if the catalog shows that this bucket has been deleted.
+ * before the revival counts only in the bucket that has that id.
  *
  * <p><b>Why a crash leaves it whole or gone.</b> One change of the entry decides. Until then the bucket exists with all of its
  * settings, and anybody may remove the mark, which a writer does after a short wait.
@@ -97,7 +97,7 @@ final class Buckets {
                                 .setId(id)
                                 .setState(OPEN)
                                 .setIsUnpublished(true)
-                                .setNameFreedInEra(transaction.eraOfLastDeletion(BUCKETS, bucket))
+                                .setIsExclusive(true)
                                 .setCreatedMillis(transaction.now().toEpochMilli()),
                         transaction));
     }
@@ -180,7 +180,6 @@ final class Buckets {
                 return transaction.get(BUCKETS, closing.name());
             }
             isProposed.set(true);
-            transaction.noteDeletion(BUCKETS, closing.name());
             return Optional.of(put(closing.name(), deleted, transaction));
         });
         Optional<Long> id = after.map(entry -> entry.value().getId());

@@ -2,6 +2,7 @@ package dev.driftwood.store;
 
 import dev.driftwood.base.Budget;
 import dev.driftwood.base.Deadline;
+import dev.driftwood.base.MonotonicClock;
 import dev.driftwood.base.load.DiskLoad;
 import dev.driftwood.net.transport.Transport;
 import dev.driftwood.replication.Groups;
@@ -9,6 +10,7 @@ import dev.driftwood.replication.liveness.PeerSuspicion;
 import dev.driftwood.replication.map.HashRange;
 import dev.driftwood.replication.map.KeyHash;
 import dev.driftwood.replication.map.MapCache;
+import dev.driftwood.store.ObjectStore.BucketRemoval;
 import dev.driftwood.store.catalog.Catalog;
 import dev.driftwood.store.catalog.CatalogMachine;
 import dev.driftwood.store.copy.DownloadTracker;
@@ -98,6 +100,7 @@ public final class ReplicatedStore implements ObjectStore, AutoCloseable {
                         transport.lag()::isStarved,
                         mayAnyShardBeDown),
                 bucketIds,
+                new LostBuckets(this, catalog, MonotonicClock.SYSTEM)::recover,
                 transport,
                 puller,
                 meters);

@@ -12,7 +12,7 @@ import dev.driftwood.replication.map.HashRange;
 import dev.driftwood.store.ObjectStore.BucketRemoval;
 import dev.driftwood.store.StoreRig.Node;
 import dev.driftwood.store.catalog.CatalogMachine;
-import dev.driftwood.store.catalog.CatalogSnapshot;
+import dev.driftwood.store.object.Bucket;
 import dev.driftwood.store.object.Condition;
 import dev.driftwood.store.object.Listing;
 import dev.driftwood.store.object.Metadata;
@@ -24,7 +24,8 @@ import dev.driftwood.store.object.StoreException;
 import dev.driftwood.store.object.WriteId;
 import dev.driftwood.store.object.WriteResult;
 import dev.driftwood.store.shard.ObjectMachine;
-import dev.driftwood.testing.ExpectedToFail;
+import dev.driftwood.store.wire.BucketRecord;
+import dev.driftwood.store.wire.BucketState;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.nio.channels.Channels;
@@ -34,7 +35,6 @@ import java.util.Optional;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
-import java.util.function.ToIntFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
@@ -296,14 +296,44 @@ class BucketsTest extends StoreScenario {
         }
     }
 
-    @Test
-    void aBucketThatIsMadeAgainAfterARevivalLostItsCreationKeepsItsObjectsThroughTheNext() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void theObjectsOfABucketWhoseCreationARevivalHasLostAreMovedToOneOfTheirOwn(boolean isMadeAgain) {
         var log = ObjectName.of("accounts", "log");
         writeToABucketWhoseCreationIsLost(log);
-        assertThat(b.store().createBucket(log.bucket(), deadline())).isTrue();
+        if (isMadeAgain) {
+            assertThat(b.store().createBucket(log.bucket(), deadline())).isTrue();
+        }
+        deleteTheBucketBehindAReplicasBack(PHOTO).run();
+        assertThat(c.store().open(log, deadline()))
+                .as("under its bucket's name")
+                .isEmpty();
+
+        a.store().start();
+        b.store().start();
+        eventually().until(() -> !isInTheTable(PHOTO) && !isInTheTable(log));
+
+        List<String> recovered = c.store().buckets(deadline()).stream()
+                .map(Bucket::name)
+                .filter(name -> name.startsWith("recovered-"))
+                .toList();
+        assertThat(recovered).as("none for the bucket that was deleted").hasSize(1);
+        rig.log.leaveAReplicaOfTheShardBehind().run();
+        assertThat(c.read(ObjectName.of(recovered.getFirst(), "log"))).isEqualTo(TEXT.toByteArray());
+    }
+
+    @Test
+    void aBucketThatV37MadeAgainAfterARevivalLostItsCreationKeepsItsObjectsThroughTheNext() {
+        var log = ObjectName.of("accounts", "log");
+        writeToABucketWhoseCreationIsLost(log);
+        BucketRecord.Builder ofV37 = BucketRecord.newBuilder().setId(37).setState(BucketState.OPEN);
+        b.store().catalog().change(deadline(), transaction -> BucketEntries.put(log.bucket(), ofV37, transaction));
         assertThat(c.read(log)).isEqualTo(TEXT.toByteArray());
 
-        rig.log.leaveAReplicaOfTheShardBehind().run();
+        deleteTheBucketBehindAReplicasBack(PHOTO).run();
+        a.store().start();
+        // Names are taken in order, so the collector has then judged both.
+        eventually().until(() -> !isInTheTable(PHOTO));
 
         assertThat(c.store().open(log, deadline())).isPresent();
         assertThat(c.store()
@@ -312,21 +342,6 @@ class BucketsTest extends StoreScenario {
                 .hasSize(1);
         b.store().write(new Mutation.Append(log, TEXT), deadline());
         assertThat(c.read(log)).isEqualTo(TEXT.concat(TEXT).toByteArray());
-    }
-
-    @Test
-    void theObjectsOfABucketWhoseCreationARevivalHasLostAreNotCollected() {
-        var log = ObjectName.of("accounts", "log");
-        writeToABucketWhoseCreationIsLost(log);
-        deleteTheBucketBehindAReplicasBack(PHOTO).run();
-
-        a.store().start();
-        // Names are taken in order, so the collector has then judged both.
-        eventually().until(() -> !isInTheTable(PHOTO));
-
-        assertThat(isInTheTable(log)).as("the object that nobody deleted").isTrue();
-        assertThat(b.store().createBucket(log.bucket(), deadline())).isTrue();
-        assertThat(c.read(log)).isEqualTo(TEXT.toByteArray());
     }
 
     @Test
@@ -353,40 +368,15 @@ class BucketsTest extends StoreScenario {
     }
 
     @Test
-    void aLostBucketsObjectsAreHiddenByNoDeletionOfAnother() {
-        var log = ObjectName.of("accounts", "log");
-        writeToABucketWhoseCreationIsLost(log);
-        noteDeletionsBeside(log.bucket(), 1000);
-        assertThat(b.store().createBucket(log.bucket(), deadline())).isTrue();
-        noteDeletionsBeside(log.bucket(), 1000);
-        rig.log.leaveAReplicaOfTheShardBehind().run();
-
-        assertThat(c.read(log)).isEqualTo(TEXT.toByteArray());
-    }
-
-    @Test
-    void aDeletedObjectStaysHiddenWhileTheCatalogHasRoomToRememberItsBucket() {
-        assertADeletedObjectStaysHiddenAfter(127);
-    }
-
-    @Test
-    @ExpectedToFail(
-            issue = "After two revivals, a deleted object can show in a much later bucket of that name",
-            with = "the deleted object")
-    void aDeletedObjectStaysHiddenWhenTheCatalogHasNoRoomToRememberItsBucket() {
-        assertADeletedObjectStaysHiddenAfter(1000);
-    }
-
-    private void assertADeletedObjectStaysHiddenAfter(int deletionsBeforeItsNameIsUsedAgain) {
+    void aDeletedObjectStaysHiddenThoughTheCatalogRemembersNothingOfItsBucket() {
         var log = ObjectName.of("accounts", "log");
         writeToABucketWhoseCreationIsLost(log);
         assertThat(b.store().createBucket(log.bucket(), deadline())).isTrue();
         Runnable revival = rig.log.leaveAReplicaOfTheShardBehind();
         b.store().write(new Mutation.Delete(log, Condition.ALWAYS), deadline());
-        assertThat(b.store().deleteBucket(log.bucket(), deadline())).isEqualTo(BucketRemoval.REMOVED);
-        noteDeletionsBeside(log.bucket(), deletionsBeforeItsNameIsUsedAgain);
+        // This leaves no trace of the name, as any number of later deletions would.
+        b.store().catalog().remove(BucketEntries.BUCKETS, log.bucket(), deadline());
         assertThat(b.store().createBucket(log.bucket(), deadline())).isTrue();
-        noteDeletionsBeside(log.bucket(), 1000);
         revival.run();
 
         assertThat(c.store().open(log, deadline())).as("the deleted object").isEmpty();
@@ -520,21 +510,6 @@ class BucketsTest extends StoreScenario {
         assertThat(outsider.store().write(textAt(name), deadline())).isInstanceOf(WriteResult.Written.class);
         outsider.groups().intercept((_, _, _) -> failIf(true));
         revival.run();
-    }
-
-    /** As if so many other buckets of its segment had been deleted. */
-    private void noteDeletionsBeside(String bucket, int count) {
-        CatalogSnapshot known = b.store().catalog().lastKnown();
-        ToIntFunction<String> segmentOf =
-                name -> known.revisionFor(BucketEntries.BUCKETS, name).getSegment();
-        b.store().catalog().change(deadline(), transaction -> {
-            Stream.iterate(0, i -> i + 1)
-                    .map(i -> "other" + i)
-                    .filter(name -> segmentOf.applyAsInt(name) == segmentOf.applyAsInt(bucket))
-                    .limit(count)
-                    .forEach(name -> transaction.noteDeletion(BucketEntries.BUCKETS, name));
-            return true;
-        });
     }
 
     private static Mutation textAt(ObjectName name) {

@@ -2,9 +2,7 @@ package dev.driftwood.store.catalog;
 
 import com.google.protobuf.MessageLite;
 import dev.driftwood.replication.RecoveryEpoch;
-import dev.driftwood.replication.map.KeyHash;
 import dev.driftwood.store.catalog.CatalogSection.Entry;
-import dev.driftwood.store.wire.CatalogEntries;
 import dev.driftwood.store.wire.CatalogState;
 import dev.driftwood.store.wire.SegmentRevision;
 import java.util.ArrayList;
@@ -48,13 +46,6 @@ public final class CatalogSnapshot {
     /** The state of the segment from which {@link #get} answers for this name. Its revision rises with every change. */
     public SegmentRevision revisionFor(CatalogSection<?> section, String name) {
         return revisionOf(segment(CatalogPartition.numberFor(section.keyOf(name))));
-    }
-
-    /** The era of the last deletion that was noted for this name, or 0 if there is no such note any more. */
-    public int eraOfLastDeletion(CatalogSection<?> section, String name) {
-        String key = section.keyOf(name);
-        CatalogEntries entries = segment(CatalogPartition.numberFor(key)).entries();
-        return entries.getDeletedInEraOrDefault(KeyHash.of(key).value(), 0);
     }
 
     /** The state of every segment. */

@@ -1,8 +1,6 @@
 package dev.driftwood.store.catalog;
 
 import com.google.protobuf.MessageLite;
-import dev.driftwood.replication.RecoveryEpoch;
-import dev.driftwood.replication.map.KeyHash;
 import dev.driftwood.store.catalog.CatalogSection.Entry;
 import dev.driftwood.store.object.StoreException;
 import dev.driftwood.store.wire.CatalogEntries;
@@ -10,7 +8,6 @@ import dev.driftwood.store.wire.CatalogEntry;
 import dev.driftwood.store.wire.CatalogInstall;
 import java.time.Instant;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -30,8 +27,6 @@ import java.util.stream.IntStream;
 public final class CatalogTransaction {
     /** It keeps the command that commits a transaction within the size that a group accepts. */
     private static final int MAX_SEGMENTS_WRITTEN = CatalogPartition.BATCH_BYTES / CatalogPartition.MAX_BYTES;
-
-    private static final int MAX_DELETIONS_NOTED = 128;
 
     private final CatalogSnapshot base;
     private final long leastNewRevision;
@@ -121,29 +116,6 @@ public final class CatalogTransaction {
                 .toList();
         old.forEach(this::edit);
         return !old.isEmpty();
-    }
-
-    /** Has the segment remember, after the entry has gone, that this name was deleted since the last revival. An older note makes room. */
-    public void noteDeletion(CatalogSection<?> section, String name) {
-        int era = RecoveryEpoch.of(leastNewRevision).number();
-        if (era == 0) {
-            return;
-        }
-        String key = section.keyOf(name);
-        CatalogEntries.Builder segment = edit(key);
-        long hash = KeyHash.of(key).value();
-        if (!segment.containsDeletedInEra(hash) && segment.getDeletedInEraCount() >= MAX_DELETIONS_NOTED) {
-            segment.removeDeletedInEra(
-                    Collections.min(segment.getDeletedInEraMap().entrySet(), Map.Entry.comparingByValue())
-                            .getKey());
-        }
-        segment.putDeletedInEra(hash, era);
-    }
-
-    /** See {@link CatalogSnapshot#eraOfLastDeletion}. */
-    public int eraOfLastDeletion(CatalogSection<?> section, String name) {
-        dependOn(CatalogPartition.numberFor(section.keyOf(name)));
-        return base.eraOfLastDeletion(section, name);
     }
 
     /** Entries may always be removed, or given a value that is no larger, so a full catalog can be emptied. */

@@ -16,6 +16,8 @@ import dev.driftwood.replication.QueryTarget;
 import dev.driftwood.replication.RecoveryEpoch;
 import dev.driftwood.replication.Replica;
 import dev.driftwood.replication.map.ClusterMap;
+import dev.driftwood.replication.map.GroupId;
+import dev.driftwood.replication.map.GroupPlacement;
 import dev.driftwood.replication.map.GroupRecipient;
 import dev.driftwood.replication.map.HashRange;
 import dev.driftwood.replication.map.KeyHash;
@@ -118,6 +120,14 @@ public final class ShardClient {
                 }
             }
         }
+    }
+
+    /** That of the map's group, which holds the catalog. */
+    public RecoveryEpoch epochOfCatalog() {
+        return RecoveryEpoch.of(maps.current()
+                .group(GroupId.MAP)
+                .map(GroupPlacement::votersIndex)
+                .orElse(0L));
     }
 
     public Located locate(KeyHash key, Locate locate, Deadline deadline) {

@@ -7,19 +7,15 @@ import dev.driftwood.store.wire.Version;
 import java.util.stream.Stream;
 
 /**
- * An orphan is an object of a bucket that has been deleted. It is treated as absent until it is collected.
+ * An orphan is an object whose bucket no longer has its name. It is treated as absent until it is collected.
  *
- * <p><b>Why none is shown.</b> A bucket is deleted only when it is empty, so an object outlives it only if a revival loses the
- * object's delete. Such a version is from an earlier era than its shard, as its number shows, and is checked against the
- * catalog. No other version needs that check, so no other read needs the catalog.
+ * <p><b>Why none is shown.</b> An object belongs to the id of its bucket. A bucket is deleted only when it is empty, so an object
+ * outlives it only if a revival loses the object's delete. Such a version is from an earlier era than its shard, as its number shows,
+ * and is checked against the catalog. No other version needs that check, so no other read needs the catalog.
  *
- * <p><b>Why nothing else is taken for one.</b> That the catalog lacks a bucket proves nothing, since a revival can lose its
+ * <p><b>Why no saved object is destroyed.</b> That the catalog lacks a bucket proves nothing, since a revival can lose its
  * creation. So the state that lacks it must also have been built on the one in which the version's writer found it. Then
- * only a deletion can have removed it, however old that state is.
- *
- * <p><b>If the catalog has lost the writer's state,</b> the object passes to the next bucket of that name, and is gone once that has been
- * deleted. So the catalog notes the era of each deletion, and whatever is from an earlier one is hidden. It has room for only so many
- * notes. Once it has dropped one, it would rather show a deleted object than hide a saved one.
+ * only a deletion can have removed it, however old that state is. Any other orphan is moved to a bucket of its own.
  */
 public final class Orphans {
     private Orphans() {}
@@ -34,9 +30,13 @@ public final class Orphans {
 
     public static boolean isHidden(Version version, BucketSighting bucket) {
         return isOfADeletedBucket(version, bucket)
-                || (version.getBucketId() != bucket.getId()
-                        && RecoveryEpoch.of(version.getAdmittedAt()).number()
-                                < bucket.getSeenIn().getNameFreedInEra());
+                || (version.getBucketId() != bucket.getId() && !hasTakenOver(bucket.getSeenIn(), version));
+    }
+
+    /** A bucket that V37 made keeps what it took over from a lost one, and the log entries of V37 keep their effect. */
+    private static boolean hasTakenOver(SegmentRevision bucket, Version version) {
+        return !bucket.getIsExclusive()
+                && RecoveryEpoch.of(version.getAdmittedAt()).number() >= bucket.getNameFreedInEra();
     }
 
     public static boolean isOfADeletedBucket(Version version, BucketSighting bucket) {

@@ -83,7 +83,7 @@ public final class ShardView {
         for (var row : table.scan(RowKeys.head(after.concat(RowKeys.LOWEST)), TableView.endOf(RowKeys.HEADS))) {
             ByteString name = row.key().substring(RowKeys.HEADS.size());
             Version version = RowDecoder.parse(row.value(), Version.parser());
-            if (mayBeOrphan(version) && range.contains(KeyHash.of(name.toByteArray()))) {
+            if (version.getBucketId() != 0 && range.contains(KeyHash.of(name.toByteArray()))) {
                 suspects.put(name.toStringUtf8(), version);
             }
             if (++seen == limit) {

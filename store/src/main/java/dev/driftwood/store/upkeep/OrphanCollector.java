@@ -24,14 +24,16 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.BiPredicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Deletes the objects that a revival has brought back into deleted buckets, where no client can find them. Each holder goes
- * once through a shard that it finds in a new era.
+ * Removes the {@link Orphans} that a revival has left, where no client can find them. Each holder goes once through a shard
+ * when it finds that shard, or the catalog, in a new era.
  *
- * <p><b>Why it is safe.</b> It takes only what {@link Orphans} proves to have been deleted before. The delete names the version, so it hits no later one.
+ * <p><b>Why it is safe.</b> It deletes only what was deleted before, or has just been copied to a bucket of its own. The delete names
+ * the version, so it hits no later one.
  */
 final class OrphanCollector implements PeriodicTask.Round {
     private static final Logger log = LoggerFactory.getLogger(OrphanCollector.class);
@@ -40,6 +42,7 @@ final class OrphanCollector implements PeriodicTask.Round {
 
     private final ShardClient shards;
     private final BucketIds buckets;
+    private final BiPredicate<String, Version> recover;
     private final Map<ShardId, Cursor> cursors = new HashMap<>();
 
     /** @param after the last name that is done, or nothing once all are */
@@ -49,7 +52,9 @@ final class OrphanCollector implements PeriodicTask.Round {
 
     private record Batch(ShardView.Suspects suspects, long clock) {}
 
-    OrphanCollector(ShardClient shards, BucketIds buckets) {
+    /** @param recover copies an object whose bucket is lost, and returns whether it did */
+    OrphanCollector(ShardClient shards, BucketIds buckets, BiPredicate<String, Version> recover) {
+        this.recover = recover;
         this.shards = shards;
         this.buckets = buckets;
     }
@@ -67,7 +72,10 @@ final class OrphanCollector implements PeriodicTask.Round {
     }
 
     private void collectIn(ShardId shard) throws GroupFailure {
-        RecoveryEpoch era = RecoveryEpoch.of(shards.appliedHere(shard));
+        // Every revival takes a later era than all before it, so the later of the two changes whenever either does.
+        var era = new RecoveryEpoch(Math.max(
+                RecoveryEpoch.of(shards.appliedHere(shard)).number(),
+                shards.epochOfCatalog().number()));
         Cursor cursor = cursors.getOrDefault(shard, Cursor.NEVER_REVIVED);
         if (cursor.era().number() < era.number()) {
             cursor = new Cursor(era, Optional.of(ByteString.EMPTY));
@@ -88,13 +96,13 @@ final class OrphanCollector implements PeriodicTask.Round {
 
     /** Returns whether none of them is left. */
     private boolean deleteOrphans(ShardId shard, Batch batch) throws GroupFailure {
-        Deadline deadline = Deadline.after(PATIENCE);
         var sightings = new HashMap<String, BucketSighting>();
         Several.Builder deletes = Several.newBuilder();
         batch.suspects().versions().forEach((name, version) -> {
-            BucketSighting bucket =
-                    sightings.computeIfAbsent(BucketIds.bucketOf(name), each -> buckets.sight(each, deadline));
-            if (Orphans.isOfADeletedBucket(version, bucket)) {
+            BucketSighting bucket = sightings.computeIfAbsent(
+                    BucketIds.bucketOf(name), each -> buckets.sight(each, Deadline.after(PATIENCE)));
+            if (Orphans.isOfADeletedBucket(version, bucket)
+                    || (Orphans.isHidden(version, bucket) && recover.test(name, version))) {
                 deletes.addCommands(deletionOf(name, version, batch.clock()));
             }
         });
@@ -102,7 +110,7 @@ final class OrphanCollector implements PeriodicTask.Round {
             return true;
         }
         Applied applied =
-                shards.propose(shard, Command.newBuilder().setSeveral(deletes).build(), deadline);
+                shards.propose(shard, Command.newBuilder().setSeveral(deletes).build(), Deadline.after(PATIENCE));
         return applied.getEachList().stream().filter(Applied::hasResult).count() == deletes.getCommandsCount();
     }
 

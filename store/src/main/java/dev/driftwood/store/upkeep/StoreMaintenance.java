@@ -15,6 +15,7 @@ import dev.driftwood.store.peer.BucketIds;
 import dev.driftwood.store.peer.ChunkFetcher;
 import dev.driftwood.store.peer.ShardClient;
 import dev.driftwood.store.wire.StoredFile;
+import dev.driftwood.store.wire.Version;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -26,6 +27,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BiPredicate;
 import java.util.function.BooleanSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -77,7 +79,12 @@ public final class StoreMaintenance implements LostFileListener, AutoCloseable {
     }
 
     public StoreMaintenance(
-            Node node, BucketIds buckets, Transport transport, ChunkFetcher puller, MeterRegistry meters) {
+            Node node,
+            BucketIds buckets,
+            BiPredicate<String, Version> recover,
+            Transport transport,
+            ChunkFetcher puller,
+            MeterRegistry meters) {
         var offers = new LastCopyHandoff(node, transport, puller, this::noteOffer);
         this.node = node;
         this.fetcher = new FileRebuilder(node, puller, meters);
@@ -105,7 +112,7 @@ public final class StoreMaintenance implements LostFileListener, AutoCloseable {
                 new PeriodicTask(
                         "store-orphans",
                         ShardClockTicker.periodFor(node.settings()),
-                        unlessStarved(new OrphanCollector(node.shards(), buckets))));
+                        unlessStarved(new OrphanCollector(node.shards(), buckets, recover))));
         offers.serve();
     }
 

@@ -1,0 +1,87 @@
+package dev.driftwood.store;
+
+import dev.driftwood.base.Deadline;
+import dev.driftwood.base.MonotonicClock;
+import dev.driftwood.store.catalog.Catalog;
+import dev.driftwood.store.object.Condition;
+import dev.driftwood.store.object.Metadata;
+import dev.driftwood.store.object.ObjectName;
+import dev.driftwood.store.object.PutRequest;
+import dev.driftwood.store.object.StoreException;
+import dev.driftwood.store.object.WriteResult;
+import dev.driftwood.store.read.ObjectReader;
+import dev.driftwood.store.shard.Orphans;
+import dev.driftwood.store.wire.BucketSighting;
+import dev.driftwood.store.wire.Version;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.ReadableByteChannel;
+import java.time.Duration;
+import java.util.HexFormat;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Saves the objects of a bucket whose creation a revival has lost, by copying them to the bucket {@code recovered-ID}. That
+ * has no policy, so they never come under that of a later bucket with the lost one's name.
+ */
+record LostBuckets(ObjectStore store, Catalog catalog, MonotonicClock clock) {
+    private static final Logger log = LoggerFactory.getLogger(LostBuckets.class);
+    private static final Duration PATIENCE = Duration.ofSeconds(10);
+
+    /** Returns whether the object is in that bucket now. Every holder may do this at once, since only the first copy counts. */
+    boolean recover(String object, Version version) {
+        ObjectName name = ObjectName.parse(object);
+        // Only the primary knows of a creation that is not published yet, and even an empty change begins by reading
+        // it.
+        var _ = catalog.change(Deadline.after(clock, PATIENCE), _ -> true);
+        BucketSighting bucket = BucketEntries.sightIn(catalog.lastKnown(), name.bucket());
+        if (!Orphans.isHidden(version, bucket) || Orphans.isOfADeletedBucket(version, bucket)) {
+            return false;
+        }
+        var copy = ObjectName.of("recovered-" + HexFormat.of().toHexDigits(version.getBucketId()), name.key());
+        if (store.createBucket(copy.bucket(), Deadline.after(clock, PATIENCE))) {
+            log.warn("A revival has lost the bucket {}. Its objects are moved to {}", name.bucket(), copy.bucket());
+        }
+        var metadata = new Metadata(version.getContentType(), version.getUserMetadataMap());
+        try (var body = new Body(store.reader(name, version.getNumber()), version.getSize(), clock)) {
+            WriteResult result = store.put(new PutRequest(copy, metadata, Condition.ABSENT), body, PATIENCE);
+            return result instanceof WriteResult.Written || result instanceof WriteResult.ConditionFailed;
+        } catch (IOException e) {
+            throw new StoreException.Unavailable("cannot read " + name, e);
+        }
+    }
+
+    private static final class Body implements ReadableByteChannel {
+        private final ObjectReader reader;
+        private final long size;
+        private final MonotonicClock clock;
+        private long offset;
+
+        Body(ObjectReader reader, long size, MonotonicClock clock) {
+            this.clock = clock;
+            this.reader = reader;
+            this.size = size;
+        }
+
+        @Override
+        public int read(ByteBuffer into) {
+            if (offset == size) {
+                return -1;
+            }
+            int count = reader.read(offset, into, Deadline.after(clock, PATIENCE));
+            offset += count;
+            return count;
+        }
+
+        @Override
+        public boolean isOpen() {
+            return true;
+        }
+
+        @Override
+        public void close() {
+            reader.close();
+        }
+    }
+}
