@@ -175,7 +175,7 @@ public final class LabNode {
     }
 
     /** Returns once there is a cluster, which an earlier start may have founded just before it was cut short. */
-    void foundCluster() {
+    public void foundCluster() {
         await("able to found the cluster", () -> {
             try {
                 Response response = client.send("POST", "/v1/cluster/init");

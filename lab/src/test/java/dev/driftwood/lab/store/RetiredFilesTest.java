@@ -35,7 +35,8 @@ class RetiredFilesTest {
         Files.move(member.resolve("identity"), away.resolve("identity"));
         Files.move(data.resolve("map"), away.resolve("map"));
 
-        node.start().awaitReady();
+        node.start().foundCluster();
+        node.awaitReady();
         eventually().until(() -> new Holder(node).files().isEmpty());
         node.stop();
 
