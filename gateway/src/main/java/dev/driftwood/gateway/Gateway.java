@@ -2,6 +2,7 @@ package dev.driftwood.gateway;
 
 import dev.driftwood.base.Budget;
 import dev.driftwood.base.Deadline;
+import dev.driftwood.base.MonotonicClock;
 import dev.driftwood.base.load.AdmissionController;
 import dev.driftwood.cluster.membership.Membership;
 import dev.driftwood.gateway.api.ClusterEndpoints;
@@ -103,7 +104,7 @@ public final class Gateway implements AutoCloseable {
                                         node.groups(),
                                         new WitnessAdmin(node.transport()))
                                 .endpoints(),
-                        new RevivalEndpoints(node.groups()).endpoints(),
+                        new RevivalEndpoints(node.groups(), MonotonicClock.SYSTEM).endpoints(),
                         new NodeEndpoints(node.readiness(), node.scrapeMetrics(), node.functions()::usePlacement)
                                 .endpoints(),
                         new KeyEndpoints(keys, settings.credentials()).endpoints(),

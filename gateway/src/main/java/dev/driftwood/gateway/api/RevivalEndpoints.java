@@ -1,6 +1,7 @@
 package dev.driftwood.gateway.api;
 
 import dev.driftwood.base.Deadline;
+import dev.driftwood.base.MonotonicClock;
 import dev.driftwood.gateway.http.ErrorCode;
 import dev.driftwood.gateway.http.RequestFailure;
 import dev.driftwood.gateway.http.RequestTarget;
@@ -22,7 +23,7 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** For operators: the plan of a revival, and carrying it out. */
-public record RevivalEndpoints(Groups groups) {
+public record RevivalEndpoints(Groups groups, MonotonicClock clock) {
     private static final Duration WAIT = Duration.ofSeconds(25);
     private static final AcceptedInputs OPTIONS = AcceptedInputs.NONE.withParameters("dry_run", "empty");
 
@@ -62,7 +63,7 @@ public record RevivalEndpoints(Groups groups) {
 
     private RevivalPlan run(Revival.Request request) throws RequestFailure {
         try {
-            return groups.revive(request, Deadline.after(WAIT));
+            return groups.revive(request, Deadline.after(clock, WAIT));
         } catch (IllegalArgumentException e) {
             throw ErrorCode.NO_SUCH_NODE.because(String.valueOf(e.getMessage()));
         } catch (NotApplied e) {
