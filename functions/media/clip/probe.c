@@ -1,5 +1,6 @@
 #include "clip/probe.h"
 
+#include "clip/alpha.h"
 #include "clip/container.h"
 #include "clip/joins.h"
 
@@ -36,6 +37,7 @@ static void describe_video(clip_info *info, const container *file, AVStream *tra
   if (shape.num > 0) width = FFMIN(INT_MAX, av_rescale(width, shape.num, shape.den));
   bool is_sideways = track_orientation(track).transpose;
   info->video_codec = codec_of(track);
+  info->has_alpha = track_has_alpha(track);
   info->width = is_sideways ? height : width;
   info->height = is_sideways ? width : height;
 }
@@ -127,7 +129,7 @@ clip_info clip_probe(reader source) {
   info.format = format_of(&file);
   if (container_is(&file, "mp3") || container_is(&file, "aac")) {
     describe_raw_stream(&info, &file);
-  } else if (container_is(&file, "ogg") && ogg_is_chain(&file)) {
+  } else if (container_is(&file, "ogg") && first_stream_end(&file, file.stream.end) < file.stream.end) {
     info.duration_ms = ogg_chain_ms(&file) ?: info.duration_ms;
     info.duration_is_estimate = true;
   } else if (info.duration_ms == 0) {

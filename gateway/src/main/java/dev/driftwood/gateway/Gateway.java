@@ -2,6 +2,7 @@ package dev.driftwood.gateway;
 
 import dev.driftwood.base.Budget;
 import dev.driftwood.base.Deadline;
+import dev.driftwood.base.MonotonicClock;
 import dev.driftwood.base.load.AdmissionController;
 import dev.driftwood.cluster.membership.Membership;
 import dev.driftwood.gateway.api.ClusterEndpoints;
@@ -11,6 +12,7 @@ import dev.driftwood.gateway.api.InvocationEndpoints;
 import dev.driftwood.gateway.api.JsonApi;
 import dev.driftwood.gateway.api.NodeEndpoints;
 import dev.driftwood.gateway.api.Readiness;
+import dev.driftwood.gateway.api.RevivalEndpoints;
 import dev.driftwood.gateway.api.TriggerEndpoints;
 import dev.driftwood.gateway.auth.Authenticator;
 import dev.driftwood.gateway.auth.Credentials;
@@ -102,6 +104,7 @@ public final class Gateway implements AutoCloseable {
                                         node.groups(),
                                         new WitnessAdmin(node.transport()))
                                 .endpoints(),
+                        new RevivalEndpoints(node.groups(), MonotonicClock.SYSTEM).endpoints(),
                         new NodeEndpoints(node.readiness(), node.scrapeMetrics(), node.functions()::usePlacement)
                                 .endpoints(),
                         new KeyEndpoints(keys, settings.credentials()).endpoints(),

@@ -12,6 +12,7 @@ import dev.driftwood.replication.liveness.PeerSuspicion;
 import dev.driftwood.replication.map.HashRange;
 import dev.driftwood.replication.map.KeyHash;
 import dev.driftwood.replication.map.MapCache;
+import dev.driftwood.store.ObjectStore.BucketRemoval;
 import dev.driftwood.store.catalog.Catalog;
 import dev.driftwood.store.catalog.CatalogMachine;
 import dev.driftwood.store.commit.Commits;
@@ -106,6 +107,7 @@ public final class ReplicatedStore implements ObjectStore, AutoCloseable {
                 new StoreMaintenance.Node(
                         transport.self(), settings, shards, shelf, deletionFence, transport.lag()::isStarved),
                 bucketIds,
+                new LostBuckets(this, catalog, MonotonicClock.SYSTEM)::recover,
                 transport,
                 puller,
                 meters);
@@ -135,7 +137,7 @@ public final class ReplicatedStore implements ObjectStore, AutoCloseable {
         buckets = new Buckets(this, shards, rows, catalog);
         var permits = new BucketWritePermits(catalog);
         writer = new ObjectWriter(
-                uploads, settings.uploadLife(), permits, rows, catalog::leased, transport.clock()::earliest);
+                uploads, settings.uploadLife(), permits, rows, catalog::leased);
         encoder = new UploadingEncoder(writer, uploads, permits, readers::ofUpload);
         commits = new Committer(port, encoder, homes);
         turns = new TurnService(transport, groups, shards, port, rows, MonotonicClock.SYSTEM);

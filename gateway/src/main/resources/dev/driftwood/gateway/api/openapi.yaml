@@ -36,7 +36,8 @@ paths:
       summary: Deploy a wasm32-wasi module as a new version, and return once every node would invoke it
       description: >-
         It waits for the module to be compiled to native code, which can take minutes, and goes on if the client leaves.
-        It ends in 409 if a deployment or a deletion of the same name began later and finished first.
+        It ends in 409 if a deployment or a deletion of the same name finished first, and began later or changed what this one was to keep.
+        A limit that is left out stays as it is. The defaults are for a new function.
       parameters:
         - {name: memory_bytes, in: query, schema: {type: integer, maximum: 536870912, default: 536870912}}
         - {name: cpu_ms, in: query, schema: {type: integer, maximum: 10000, default: 10000}}
@@ -45,7 +46,7 @@ paths:
         - {name: effects, in: query, schema: {type: integer, default: 10000}}
         - name: read
           in: query
-          description: Prefixes that it may read. With neither `read` nor `write`, it may reach every bucket
+          description: Prefixes that it may read. Either of `read` and `write` replaces both. With neither, its grants stay, and a new function may reach every bucket
           schema: {$ref: "#/components/schemas/Prefixes"}
         - {name: write, in: query, schema: {$ref: "#/components/schemas/Prefixes"}}
       requestBody:
@@ -232,7 +233,7 @@ paths:
       - {name: name, in: path, required: true, schema: {type: string}}
     put:
       operationId: put_trigger
-      summary: Make or replace a trigger, and return once it covers every write that begins on any node
+      summary: Make or replace a trigger, and return once it covers every write that begins on any node. A prefix can only be widened
       requestBody:
         required: true
         content:
@@ -286,6 +287,7 @@ paths:
       summary: The versions whose invocation failed, the most recently written first
       parameters:
         - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 1000, default: 100}}
+        - {name: from, in: query, description: The `next` of the page before, schema: {type: string}}
       responses:
         "200":
           description: The failures in the shards that answered
@@ -294,9 +296,10 @@ paths:
               schema:
                 type: object
                 additionalProperties: false
-                required: [failures, unreachable_shards]
+                required: [failures, next, unreachable_shards]
                 properties:
                   failures: {type: array, items: {$ref: "#/components/schemas/TriggerFailure"}}
+                  next: {type: [string, "null"], description: Null after the last page}
                   unreachable_shards: {type: integer}
         default: {$ref: "#/components/responses/Error"}
     delete:
@@ -512,20 +515,26 @@ paths:
     post:
       operationId: revive
       summary: Say that these nodes' disks are gone for good, and revive each shard that lost its majority from its last copy
-      description: Saved writes that the last copy lacks are lost. It is safe to ask again.
+      description: >-
+        Saved writes that the newest copy lacks are lost. It gets 503 while another storage node does not answer, and 409,
+        after reviving the rest, if some group has no copy left. It is safe to ask again.
       parameters:
         - {name: names, in: path, required: true, description: With commas between them, schema: {type: string}}
+        - {name: dry_run, in: query, description: Only make the plan, schema: {type: boolean}}
+        - {name: empty, in: query, description: "Groups that begin with nothing if no copy is left, with commas between them", schema: {type: string}}
       responses:
-        "200":
-          description: The groups that this call revived
-          content:
-            application/json:
-              schema:
-                type: object
-                additionalProperties: false
-                required: [revived]
-                properties:
-                  revived: {type: array, items: {type: string}}
+        "200": {$ref: "#/components/responses/Revival"}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/cluster/revive:
+    post:
+      operationId: revive_restored
+      summary: Revive without giving up any node, as after a restore of disks that are older than the map
+      parameters:
+        - {name: dry_run, in: query, description: Only make the plan, schema: {type: boolean}}
+        - {name: empty, in: query, description: "Groups that begin with nothing if no copy is left, with commas between them", schema: {type: string}}
+      responses:
+        "200": {$ref: "#/components/responses/Revival"}
         default: {$ref: "#/components/responses/Error"}
 
   /v1/objects/{name}/split:
@@ -651,6 +660,29 @@ components:
       schema: {type: string, pattern: "^[A-Za-z0-9][A-Za-z0-9._-]{0,127}$"}
 
   responses:
+    Revival:
+      description: The plan, and the groups that this call revived
+      content:
+        application/json:
+          schema:
+            type: object
+            additionalProperties: false
+            required: [revived, steps, banned, without_copy]
+            properties:
+              revived: {type: array, items: {type: string}}
+              steps:
+                type: array
+                items:
+                  type: object
+                  additionalProperties: false
+                  required: [group, node, loses]
+                  properties:
+                    group: {type: string}
+                    node: {type: string}
+                    folder: {type: [string, "null"], description: "Where the copy is in that node's data folder"}
+                    loses: {type: string}
+              banned: {type: array, items: {type: string}}
+              without_copy: {type: array, items: {type: string}}
     Error:
       description: Not done, unless the status is 500 or 504, when it may have been
       content:
@@ -761,7 +793,7 @@ components:
             running: {type: integer}
             age_seconds: {type: number}
             failed: {type: integer}
-            dropped_failures: {type: integer}
+            dropped_failures: {type: integer, description: Those that format V37 dropped before an upgrade}
             unreachable_shards: {type: integer, description: How many shards these counts leave out}
     TriggerFailure:
       type: object

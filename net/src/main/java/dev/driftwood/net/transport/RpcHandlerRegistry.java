@@ -6,13 +6,13 @@ import com.sun.management.OperatingSystemMXBean;
 import dev.driftwood.base.Budget;
 import dev.driftwood.base.Deadline;
 import dev.driftwood.base.load.DiskLoad;
+import dev.driftwood.net.identity.NodeId;
 import io.micrometer.core.instrument.DistributionSummary;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.lang.management.ManagementFactory;
 import java.nio.ByteBuffer;
 import java.time.Duration;
-import java.time.InstantSource;
 import java.util.EnumMap;
 import java.util.Locale;
 import java.util.Map;
@@ -22,6 +22,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -47,12 +48,12 @@ final class RpcHandlerRegistry implements AutoCloseable {
             ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class)::getProcessCpuTime,
             StarvationDetector::spinInBackground);
     private final FlapDetector flaps = new FlapDetector(System::nanoTime);
-    private final MedianClock clock = new MedianClock(InstantSource.system(), System::nanoTime);
     private final SlowDiskDetector ownDisk = new SlowDiskDetector(System::nanoTime);
     private final ExecutorService threads =
             Executors.newThreadPerTaskExecutor(Thread.ofVirtual().name("call").factory());
     private final InboundRpcQueue inboundRpcQueue = new InboundRpcQueue(threads, System::nanoTime);
     private volatile Supplier<Optional<Duration>> backlog = Optional::empty;
+    private volatile Predicate<NodeId> isRefused = _ -> false;
     private volatile Supplier<DiskLoad> diskLoad = () -> DiskLoad.IDLE;
 
     record Service<Q extends MessageLite, R extends MessageLite>(
@@ -102,6 +103,16 @@ final class RpcHandlerRegistry implements AutoCloseable {
     void add(Service<?, ?> service) {
         if (services.putIfAbsent(service.rpc().name(), service) != null) {
             throw new IllegalStateException(service.rpc().name() + " is served twice");
+        }
+    }
+
+    void refuseCallsFrom(Predicate<NodeId> isRefused) {
+        this.isRefused = isRefused;
+    }
+
+    void checkIsWelcome(NodeId caller) throws CallFailed.Refused {
+        if (isRefused.test(caller)) {
+            throw new CallFailed.Refused(caller + " is banned from this cluster");
         }
     }
 
@@ -163,10 +174,6 @@ final class RpcHandlerRegistry implements AutoCloseable {
 
     SlowDiskDetector ownDisk() {
         return ownDisk;
-    }
-
-    MedianClock clock() {
-        return clock;
     }
 
     FlapDetector flaps() {

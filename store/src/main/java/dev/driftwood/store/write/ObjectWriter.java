@@ -32,7 +32,6 @@ import java.nio.channels.Channels;
 import java.nio.channels.ReadableByteChannel;
 import java.time.Duration;
 import java.time.Instant;
-import java.time.InstantSource;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
@@ -48,7 +47,6 @@ public final class ObjectWriter {
     private final BucketGate buckets;
     private final RowResolver rows;
     private final Supplier<Optional<CatalogSnapshot>> leasedCatalog;
-    private final InstantSource medianClock;
     private final Subscriptions subscriptions = new Subscriptions();
 
     public ObjectWriter(
@@ -56,9 +54,7 @@ public final class ObjectWriter {
             Duration ticketLife,
             BucketGate buckets,
             RowResolver rows,
-            Supplier<Optional<CatalogSnapshot>> leasedCatalog,
-            InstantSource medianClock) {
-        this.medianClock = medianClock;
+            Supplier<Optional<CatalogSnapshot>> leasedCatalog) {
         this.leasedCatalog = leasedCatalog;
         this.uploads = uploads;
         this.tickets = new UploadTicketIssuer(uploads.shards(), ticketLife);
@@ -177,9 +173,7 @@ public final class ObjectWriter {
                             catalog -> subscriptions
                                     .matching(catalog, write.getName())
                                     .forEach(id -> write.getNotifyBuilder().addSubscriptions(id)),
-                            () -> write.getNotifyBuilder()
-                                    .addSubscriptions(Outbox.UNMATCHED)
-                                    .setWrittenMillis(medianClock.millis()));
+                            () -> write.getNotifyBuilder().addSubscriptions(Outbox.UNMATCHED));
         }
         return write;
     }
