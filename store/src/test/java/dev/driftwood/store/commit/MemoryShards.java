@@ -61,7 +61,7 @@ final class MemoryShards implements ShardPort {
         MemoryTable behind = tableOf(key).copy();
         return () -> {
             tables.put(rangeOf(key), behind);
-            era = era.next();
+            era = era.next(0);
         };
     }
 
