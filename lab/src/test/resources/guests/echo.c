@@ -14,7 +14,7 @@ int main(void) {
     dw_write(key, bytes, BYTES);
     free(bytes);
 
-    dw_read(dw_open(dw_arg_string("far")), 0, &seen, 1);
+    if (dw_has_arg("far")) dw_read(dw_open(dw_arg_string("far")), 0, &seen, 1);
     dw_object object = dw_open(key);
     dw_read(object, 0, &seen, 1);
     dw_close(object);
