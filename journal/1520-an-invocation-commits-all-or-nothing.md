@@ -48,7 +48,7 @@ next retry aborts it.
 version runs the function again. So a late repeat of Retry, or an impatient plain put, costs three entries and no computing.
 
 **Admission of large commits is at Plan,** where their cost is known. `BurstGate` and `WriteTrials` guessed it from earlier calls and dry runs, and three known
-issues were bursts that they guessed wrong. The limit of 256 commands at a time is a guess, and has not been tuned on many shards.
+issues were bursts that they guessed wrong. The limit of 96 commands at a time has not been tuned on many shards. See [1523](1523-admission-cannot-see-a-keys-queue.md).
 
 ## What it costs
 

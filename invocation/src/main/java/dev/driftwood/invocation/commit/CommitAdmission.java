@@ -1,5 +1,6 @@
 package dev.driftwood.invocation.commit;
 
+import java.util.concurrent.atomic.AtomicInteger;
 import dev.driftwood.invocation.home.InvocationDeadline;
 import java.util.Optional;
 import java.util.concurrent.Semaphore;
@@ -18,7 +19,7 @@ final class CommitAdmission {
     private static final int SMALL_COST = 4;
 
     static final int MAX_RUNNING_COST = 96;
-    static final int MAX_WAITING_COST = 8 * MAX_RUNNING_COST;
+    static final int MAX_WAITING_COST = 4 * MAX_RUNNING_COST;
 
     interface Permit extends AutoCloseable {
         @Override
@@ -26,25 +27,27 @@ final class CommitAdmission {
     }
 
     private final Semaphore running = new Semaphore(MAX_RUNNING_COST, true);
-    private final Semaphore waiting = new Semaphore(MAX_WAITING_COST);
+    private final AtomicInteger waitingCost = new AtomicInteger();
 
-    /** Waits for the commit's turn. Returns nothing if too much is waiting already, or if its turn has come too late. */
-    Optional<Permit> admit(int shards, int keys) {
+    /**
+     * Waits for the commit's turn. Returns nothing if that has come too late, or if too much is waiting already and its invocation
+     * can still be refused.
+     */
+    Optional<Permit> admit(int shards, int keys, boolean isAccepted) {
         int cost = Math.min(shards + keys / KEYS_FOR_A_COMMAND, MAX_RUNNING_COST);
         if (cost <= SMALL_COST) {
             return Optional.of(() -> {});
-        } else if (!waiting.tryAcquire(cost)) {
-            return Optional.empty();
         }
         try {
-            return running.tryAcquire(cost, InvocationDeadline.GIVE_UP_AFTER.toNanos(), TimeUnit.NANOSECONDS)
+            boolean mayWait = waitingCost.addAndGet(cost) <= MAX_WAITING_COST || isAccepted;
+            return mayWait && running.tryAcquire(cost, InvocationDeadline.GIVE_UP_AFTER.toNanos(), TimeUnit.NANOSECONDS)
                     ? Optional.of(() -> running.release(cost))
                     : Optional.empty();
         } catch (InterruptedException _) {
             Thread.currentThread().interrupt();
             return Optional.empty();
         } finally {
-            waiting.release(cost);
+            waitingCost.addAndGet(-cost);
         }
     }
 }

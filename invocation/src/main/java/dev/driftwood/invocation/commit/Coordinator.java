@@ -109,7 +109,7 @@ public final class Coordinator {
         Duration patience = InvocationDeadline.CALL_PATIENCE.plusSeconds(bytesOf(changes) / SLOWEST_BYTES_A_SECOND);
         PreparedChanges prepared = store.commits().prepare(changes, Deadline.after(clock, patience));
         Optional<CommitAdmission.Permit> permit =
-                admission.admit(prepared.shards(), changes.changes().size());
+                admission.admit(prepared.shards(), changes.changes().size(), attempt.isAccepted());
         if (permit.isEmpty()) {
             return stop(
                     attempt,

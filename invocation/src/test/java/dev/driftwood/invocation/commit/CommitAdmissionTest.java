@@ -16,15 +16,15 @@ class CommitAdmissionTest {
     private final CommitAdmission admission = new CommitAdmission();
 
     @Test
-    void ofABurstOfLargeCommitsOneRunsSomeWaitInOrderAndTheRestAreRefused() throws InterruptedException {
-        CommitAdmission.Permit running = admission.admit(SHARDS, 0).orElseThrow();
+    void ofABurstOfLargeCommitsOneRunsSomeWaitInOrderAndTheRestAreRefusedUnlessAccepted() throws InterruptedException {
+        CommitAdmission.Permit running = admission.admit(SHARDS, 0, false).orElseThrow();
         Queue<Integer> began = new ConcurrentLinkedQueue<>();
-        List<Thread> waiting = IntStream.range(0, CommitAdmission.MAX_WAITING_COST / SHARDS)
-                .mapToObj(i -> startWaiting(() -> began.add(i)))
+        List<Thread> waiting = IntStream.rangeClosed(0, CommitAdmission.MAX_WAITING_COST / SHARDS)
+                .mapToObj(i -> startWaiting(i * SHARDS >= CommitAdmission.MAX_WAITING_COST, () -> began.add(i)))
                 .toList();
 
-        assertThat(admission.admit(SHARDS, 0)).isEmpty();
-        assertThat(admission.admit(4, 4)).as("a small commit").isPresent();
+        assertThat(admission.admit(SHARDS, 0, false)).isEmpty();
+        assertThat(admission.admit(4, 4, false)).as("a small commit").isPresent();
         assertThat(began).isEmpty();
 
         running.close();
@@ -34,9 +34,9 @@ class CommitAdmissionTest {
         assertThat(List.copyOf(began)).hasSameSizeAs(waiting).isSorted();
     }
 
-    private Thread startWaiting(Runnable commit) {
+    private Thread startWaiting(boolean isAccepted, Runnable commit) {
         Thread thread = Thread.ofPlatform().daemon().start(() -> {
-            try (var _ = admission.admit(SHARDS, 0).orElseThrow()) {
+            try (var _ = admission.admit(SHARDS, 0, isAccepted).orElseThrow()) {
                 commit.run();
             }
         });

@@ -1,0 +1,38 @@
+# Admission cannot see a key's queue
+
+## The problem
+
+`OverloadTest` floods three cold nodes of one carrier thread each with async calls from 1,200 clients, for 8 s. Each call appended to the same ten logs with `dw_append`,
+which tells the version and size. Those must be true, so the calls now commit one after another, at 2 to 6 a second on a busy host. Waiters use no core, and
+every signal of admission said that the nodes were idle. 333 accepted calls failed, nearly all as `conflict`.
+
+## What was tried
+
+Each row adds to those above it. The host's load average was about 90, and runs differ widely.
+
+| Change | Succeeded and failed, in each run |
+|---|---|
+| Hold a waiter back, unaccepted, unless the pace of its queue shows a turn within 7 s (`KeyQueues`) | 16 and 236 |
+| Also hold back the function's calls that have not reached the queue yet | 47 and 0; 61 and 0; 28 and 202 |
+| A wait for a turn outlasts a change of leader, and a cancelled waiter leaves | 99 and 26; 44 and 0; 44 and 0 |
+| The function stays contested for 7 s | 95 and 41; 55 and 102; 59 and 11; 36 and 59 |
+
+The run with 202 failures showed a fault of its own. A swamped node handed over its leads, 88 waiters went ahead at once without a turn, and that looked like a very quick queue.
+
+The last row is no better than the one before it, and may be worse. It was kept for what the run with 26 failures showed, where a second wave was accepted just after refusals had
+emptied the queue. But that is not where most get in. On a cold node a call can take over a second to reach its first append, and is accepted after half a second, before any queue exists.
+Closing that needs a bound on calls that have shown nothing yet, which would also refuse bursts of long calls that are served today.
+
+## The choice
+
+The holding back stays, since it cuts the failures to a third or less. **A cold flood of calls that take turns at one key can still have accepted calls fail,** cleanly, and that is a known issue.
+
+The test's function never looked at the numbers, so it now appends blindly, as a hot log should. Its flood, limits and checks are the same.
+
+| Commits at once on a node | Accepted, all of which succeeded | Seconds from the flood's end to the last outcome |
+|---|---|---|
+| A cost of 256 | 294; 362 | 4.7; 11.7 |
+| A cost of 96 | 288; 338; 229 | 8.3; 8.3; 9.4 |
+
+An idea that was not built: the SDK could let the compiler drop the telling when the result is unused, by a blind append and a pure call that asks for the numbers. That call
+would need a new effect, since a function that may only write cannot look the key up.
