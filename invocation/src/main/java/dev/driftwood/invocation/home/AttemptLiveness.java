@@ -1,7 +1,10 @@
 package dev.driftwood.invocation.home;
 
 import dev.driftwood.replication.liveness.ShardCircuitBreaker;
+import dev.driftwood.replication.map.KeyHash;
 import java.time.Duration;
+import java.util.HashSet;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -46,6 +49,9 @@ final class AttemptLiveness {
     /** If so, it has used at least the time for which this replica has heard the other holders, however long their election took. */
     Duration usedSinceRestart = Duration.ZERO;
 
+    /** Those of its round's keys whose shards have answered a probe since it was last handled. */
+    final Set<KeyHash> answeringKeys = new HashSet<>();
+
     private long seenAt;
     private long ageNanos;
     private long loggedNanos;
@@ -73,6 +79,7 @@ final class AttemptLiveness {
     void beginHandling() {
         isBeingHandled = true;
         handledAt = seenAt;
+        answeringKeys.clear();
     }
 
     /** A command that is refused at once, as on a full disk, must not be repeated at every review. */

@@ -58,7 +58,7 @@ final class HomeOutages {
     /**
      * Whether the home has lost its majority. It is probed only while its log stands still, and once at first.
      *
-     * @param key of one of its unfinished invocations, if it has any
+     * @param key of one of the invocations whose ages it records, if it has any
      */
     boolean isDown(Optional<KeyHash> key, long now) {
         if (key.isEmpty()) {

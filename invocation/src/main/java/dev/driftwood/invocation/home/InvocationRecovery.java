@@ -225,8 +225,11 @@ public final class InvocationRecovery {
     }
 
     private void watch(State state, boolean isFirstLead) {
-        boolean isHomeDown = outages.isDown(
-                state.active().stream().findFirst().map(first -> first.number().home()), now());
+        // The log of a healthy home stands still too, if it has no ages to record.
+        Optional<UnfinishedInvocation> ageing = state.active().stream()
+                .filter(invocation -> !invocation.isPastAgeing())
+                .findFirst();
+        boolean isHomeDown = outages.isDown(ageing.map(first -> first.number().home()), now());
         Duration withMajority = outages.timeWithMajority(state.range(), now());
         // Once an outcome can no longer be on time, the invocation may as well have the time to succeed.
         boolean canBeOnTime = withMajority.compareTo(InvocationDeadline.PROMISED_ANSWER) < 0;

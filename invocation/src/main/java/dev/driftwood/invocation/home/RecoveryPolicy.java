@@ -14,9 +14,11 @@ import dev.driftwood.replication.liveness.ShardCircuitBreaker.Status;
 import dev.driftwood.replication.map.KeyHash;
 import dev.driftwood.replication.map.ShardId;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -46,8 +48,7 @@ record RecoveryPolicy(ShardId home, InvocationRecovery.Surroundings node) {
         if (liveness.age().plus(liveness.usedSinceRestart).compareTo(QUIET) < 0 && !invocation.isFromV37()) {
             return Optional.empty();
         }
-        List<Status> needed =
-                invocation.boundTo().stream().map(node.breaker()::probe).toList();
+        List<Status> needed = probe(invocation.boundTo(), liveness.answeringKeys);
         if (needed.contains(Status.DOWN)
                 && invocation.isBound()
                 && invocation.blocked().isEmpty()) {
@@ -59,6 +60,20 @@ record RecoveryPolicy(ShardId home, InvocationRecovery.Surroundings node) {
         }
         boolean isStarved = needed.contains(Status.STARVED) || node.breaker().isStarved(home);
         return retryOrGiveUp(invocation, liveness, isStarved);
+    }
+
+    /** Each shard has to answer only once. An answer lasts for a second, so those of many shards might never coincide. */
+    private List<Status> probe(List<KeyHash> needed, Set<KeyHash> answering) {
+        List<Status> statuses = new ArrayList<>();
+        for (KeyHash key : needed) {
+            if (!answering.contains(key) || node.breaker().isOpen(key)) {
+                statuses.add(node.breaker().probe(key));
+                if (statuses.getLast() == Status.ANSWERING) {
+                    answering.add(key);
+                }
+            }
+        }
+        return statuses;
     }
 
     private Optional<Task> retryOrGiveUp(UnfinishedInvocation invocation, AttemptLiveness liveness, boolean isStarved) {
