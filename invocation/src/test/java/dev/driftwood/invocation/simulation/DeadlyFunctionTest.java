@@ -36,13 +36,13 @@ class DeadlyFunctionTest {
         @Override
         List<Entry> run() {
             Arrays.setAll(nodes, _ -> new SimulatedNode(this));
-            store.overwrite("sim/a");
+            tables.create("sim/a");
             for (int send = 0; send < SENDS; send++) {
                 time.after(
                         Duration.ofSeconds(5L * send),
                         () -> anyNode().send(request("deadly", List.of("sim/a")), () -> {}));
             }
-            time.run();
+            time.run(Duration.ofHours(1));
             return List.of();
         }
 

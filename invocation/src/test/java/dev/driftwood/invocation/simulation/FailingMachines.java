@@ -10,6 +10,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.NavigableSet;
 import java.util.Objects;
+import java.util.Random;
 import java.util.TreeSet;
 import java.util.stream.IntStream;
 
@@ -51,6 +52,9 @@ final class FailingMachines extends Simulation implements MachineFaults.Observer
 
     private final SimulatedCluster cluster;
 
+    /** So that a change to invocations does not change what a seed does to the machines. */
+    private final Random machinesRandom;
+
     /** The moments at which some shard was not serving. The cluster itself checks that this was for a good reason. */
     private final NavigableSet<Long> outages = new TreeSet<>(List.of(0L));
 
@@ -64,19 +68,20 @@ final class FailingMachines extends Simulation implements MachineFaults.Observer
 
     private FailingMachines(long seed, Sabotage sabotage, Shape shape) {
         super(seed, Workload.FAILING_MACHINES, sabotage, shape.nodes(), shape.nodes() * InitialLayout.SHARDS_PER_NODE);
-        cluster = new SimulatedCluster(time, random, sabotage, shape.nodes(), shape.racks());
+        machinesRandom = new Random(random.nextLong());
+        cluster = new SimulatedCluster(time, machinesRandom, sabotage, shape.nodes(), shape.racks());
         network.serveOnlyWhile(cluster::isServing);
     }
 
     @Override
     List<Entry> run() {
         Arrays.setAll(nodes, _ -> new SimulatedNode(this));
-        KEYS.forEach(store::overwrite);
-        time.after(FIRST_FAULT, new MachineFaults(time, random, cluster, this, LAST_FAULT)::begin);
+        KEYS.forEach(tables::create);
+        time.after(FIRST_FAULT, new MachineFaults(time, machinesRandom, cluster, this, LAST_FAULT)::begin);
         arrive();
         tick();
-        time.run();
-        return record.check(entry -> Objects.requireNonNull(outages.floor(record.endedAt(entry))));
+        time.run(END_OF_TIME.plus(Network.LATEST_ARRIVAL));
+        return checkPromises(entry -> Objects.requireNonNull(outages.floor(record.endedAt(entry))));
     }
 
     @Override
@@ -97,7 +102,7 @@ final class FailingMachines extends Simulation implements MachineFaults.Observer
         int number = cluster.machines.indexOf(machine);
         if (number < nodes.length) {
             nodes[number].life.killed = hasDied;
-            nodes[number].life.pausedUntil = time.now() + length.toNanos();
+            nodes[number].life.pausedUntil = time.nanos() + length.toNanos();
         }
     }
 
@@ -110,7 +115,7 @@ final class FailingMachines extends Simulation implements MachineFaults.Observer
     }
 
     private void arrive() {
-        if (time.now() < LAST_FAULT.toNanos()) {
+        if (time.nanos() < LAST_FAULT.toNanos()) {
             List<String> keys =
                     random.ints(2, 0, KEYS.size()).mapToObj(KEYS::get).toList();
             anyNode().send(request("invocation-" + sent++, keys), () -> {});
@@ -119,10 +124,10 @@ final class FailingMachines extends Simulation implements MachineFaults.Observer
     }
 
     private void tick() {
-        cluster.tick(time.now() < HEALED.toNanos());
+        cluster.tick(time.nanos() < HEALED.toNanos());
         tickNodes();
         network.shards().forEach(this::review);
-        if (time.now() >= HEALED.plus(TIME_TO_VOTE).toNanos()) {
+        if (time.nanos() >= HEALED.plus(TIME_TO_VOTE).toNanos()) {
             assertThat(cluster.machines)
                     .as("progress: everybody votes once the faults are over")
                     .allMatch(SimulatedMachine::mayVote);
@@ -130,7 +135,7 @@ final class FailingMachines extends Simulation implements MachineFaults.Observer
         if (isOver()) {
             cluster.switchOff();
         } else {
-            assertThat(time.now())
+            assertThat(time.nanos())
                     .as("progress: all work ends, and calls cease")
                     .isLessThan(END_OF_TIME.toNanos());
             time.after(TICK, this::tick);
@@ -141,7 +146,7 @@ final class FailingMachines extends Simulation implements MachineFaults.Observer
     private void review(ShardId shard) {
         boolean leads = network.isUp(shard);
         if (!leads) {
-            outages.add(time.now());
+            outages.add(time.nanos());
         }
         List<SimulatedNode> holders = cluster.holdersOf(shard).stream()
                 .map(cluster.machines::indexOf)
@@ -149,7 +154,7 @@ final class FailingMachines extends Simulation implements MachineFaults.Observer
                 .map(number -> nodes[number])
                 .toList();
         for (SimulatedNode holder : holders.isEmpty() ? awakeNodes() : holders) {
-            holder.review(homes.live(shard, leads));
+            holder.review(tables.live(shard, leads));
             leads = false;
         }
     }
@@ -157,11 +162,12 @@ final class FailingMachines extends Simulation implements MachineFaults.Observer
     private boolean isOver() {
         boolean isBusy = network.calls() > callsWhenIdle
                 || record.unfinishedCount() > 0
+                || !tables.stagedKeys().isEmpty()
                 || Arrays.stream(nodes).anyMatch(SimulatedNode::hasAttempts);
         if (isBusy) {
-            idleSince = time.now();
+            idleSince = time.nanos();
             callsWhenIdle = network.calls();
         }
-        return time.now() >= HEALED.plus(TIME_TO_VOTE).toNanos() && time.now() - idleSince >= IDLE_SPELL.toNanos();
+        return time.nanos() >= HEALED.plus(TIME_TO_VOTE).toNanos() && time.nanos() - idleSince >= IDLE_SPELL.toNanos();
     }
 }

@@ -1,7 +1,5 @@
 package dev.driftwood.invocation.simulation;
 
-import static org.assertj.core.api.Assertions.assertThat;
-
 import dev.driftwood.invocation.wire.Entry;
 import dev.driftwood.invocation.wire.Request;
 import dev.driftwood.replication.map.KeyHash;
@@ -12,7 +10,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
 
-/** Five outages, each of which comes while an attempt at the same invocation runs, after its first write. */
+/** Five outages, each of which comes while an attempt at the same invocation runs. */
 final class FatalOutages extends Simulation {
     private static final ShardId HOME = new ShardId(1);
     private static final Duration OUTAGE = Duration.ofSeconds(10);
@@ -28,7 +26,7 @@ final class FatalOutages extends Simulation {
         super(seed, Workload.REPEATED_OUTAGES, Sabotage.NONE, 1, 2);
         powerCutsLeft = powerCuts;
         String key = nameAt(new ShardId(2));
-        store.overwrite(key);
+        tables.create(key);
         request = request(nameAt(HOME), List.of(key));
     }
 
@@ -45,13 +43,9 @@ final class FatalOutages extends Simulation {
         Arrays.setAll(nodes, _ -> new SimulatedNode(this));
         anyNode().send(request, () -> {});
         tick();
-        time.run();
+        time.run(LENGTH.plus(TICK));
 
-        List<Entry> entries = record.check(_ -> healsAt);
-        assertThat(entries)
-                .allSatisfy(entry ->
-                        assertThat(entry.getEnding().getFault().getCode()).isIn("", "trap"));
-        return entries;
+        return checkPromises(_ -> healsAt);
     }
 
     @Override
@@ -65,20 +59,18 @@ final class FatalOutages extends Simulation {
     }
 
     private void tick() {
-        if (outagesLeft > 0
-                && nodes[0].hasAttempts()
-                && !store.appliedBy(RunRecord.nameOf(request)).isEmpty()) {
+        if (outagesLeft > 0 && nodes[0].hasAttempts() && record.unfinishedCount() > 0) {
             outagesLeft--;
-            healsAt = time.now() + OUTAGE.toNanos();
+            healsAt = time.nanos() + OUTAGE.toNanos();
             network.takeDown(HOME, OUTAGE);
             if (powerCutsLeft-- > 0) {
-                bootedAt = Instant.EPOCH.plusNanos(time.now());
+                bootedAt = Instant.EPOCH.plusNanos(time.nanos());
             }
             restart(0);
         }
         tickNodes();
-        nodes[0].review(homes.live(HOME, network.isUp(HOME)));
-        if (time.now() < LENGTH.toNanos()) {
+        nodes[0].review(tables.live(HOME, network.isUp(HOME)));
+        if (time.nanos() < LENGTH.toNanos()) {
             time.after(TICK, this::tick);
         }
     }

@@ -64,13 +64,13 @@ final class MachineFaults {
     }
 
     private void strike() {
-        if (time.now() > lastBeginning) {
+        if (time.nanos() > lastBeginning) {
             return;
         }
         Duration length = cluster.upTo(LONGEST_FAULT);
         Way way = Way.values()[random.nextInt(Way.values().length)];
         SimulatedMachine any = anyOf(cluster.machines);
-        if (random.nextInt(8) == 0 && time.now() + LONG_ABSENCE.toNanos() < lastBeginning + LONGEST_FAULT.toNanos()) {
+        if (random.nextInt(8) == 0 && time.nanos() + LONG_ABSENCE.toNanos() < lastBeginning + LONGEST_FAULT.toNanos()) {
             length = LONG_ABSENCE;
         }
         switch (random.nextInt(20)) {

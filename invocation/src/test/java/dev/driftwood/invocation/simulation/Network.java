@@ -11,8 +11,10 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Random;
+import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 
@@ -20,12 +22,16 @@ import java.util.function.Supplier;
 final class Network {
     static final Duration LATEST_ARRIVAL = Duration.ofSeconds(40);
 
-    private static final Duration PATIENCE = Duration.ofSeconds(6);
+    static final Duration PATIENCE = Duration.ofSeconds(6);
+
+    private record Split(ShardId parent, long knownAt) {}
 
     private final Timeline time;
     private final Random random;
     private final Map<ShardId, Long> downUntil = new HashMap<>();
     private final Map<ShardId, HashRange> ranges = new LinkedHashMap<>();
+    private final NavigableMap<Long, ShardId> byFirstHash = new TreeMap<>();
+    private final Map<ShardId, Split> splitsByChild = new HashMap<>();
     private final Map<KeyHash, ShardId> dealt = new HashMap<>();
     private Predicate<ShardId> hasMajority = _ -> true;
     private double lossRate;
@@ -38,6 +44,7 @@ final class Network {
         for (int i = 0; i < shards; i++) {
             long first = Long.MIN_VALUE + i * width;
             ranges.put(new ShardId(i + 1), new HashRange(first, i + 1 < shards ? first + width - 1 : Long.MAX_VALUE));
+            byFirstHash.put(first, new ShardId(i + 1));
         }
     }
 
@@ -59,11 +66,17 @@ final class Network {
             return dealt.get(hash);
         }
         return to instanceof KeyHash hash
-                ? ranges.keySet().stream()
-                        .filter(shard -> rangeOf(shard).contains(hash))
-                        .findAny()
-                        .orElseThrow()
+                ? Objects.requireNonNull(byFirstHash.floorEntry(hash.value())).getValue()
                 : (ShardId) to;
+    }
+
+    /** By the nodes' maps, which learn of a split only some time later. */
+    ShardId believedShardOf(KeyHash key) {
+        ShardId shard = shardOf(key);
+        for (Split split; (split = splitsByChild.get(shard)) != null && split.knownAt() > time.nanos(); ) {
+            shard = split.parent();
+        }
+        return shard;
     }
 
     /** Returns the shard that has the upper half. Calls that are on their way follow their keys. */
@@ -71,6 +84,8 @@ final class Network {
         var child = new ShardId(ranges.size() + 1);
         ranges.put(child, rangeOf(parent).upperHalf());
         ranges.put(parent, rangeOf(parent).lowerHalf());
+        byFirstHash.put(rangeOf(child).first(), child);
+        splitsByChild.put(child, new Split(parent, time.nanos() + upTo(PATIENCE).toNanos()));
         return child;
     }
 
@@ -79,11 +94,11 @@ final class Network {
     }
 
     void takeDown(ShardId shard, Duration duration) {
-        downUntil.merge(shard, time.now() + duration.toNanos(), Math::max);
+        downUntil.merge(shard, time.nanos() + duration.toNanos(), Math::max);
     }
 
     boolean isUp(ShardId shard) {
-        return downUntil.getOrDefault(shard, 0L) <= time.now() && hasMajority.test(shard);
+        return downUntil.getOrDefault(shard, 0L) <= time.nanos() && hasMajority.test(shard);
     }
 
     /** Lets a simulation of the machines decide which shards are up. */
@@ -91,8 +106,8 @@ final class Network {
         hasMajority = condition;
     }
 
-    <T> T change(GroupRecipient shard, Supplier<T> apply) throws NotApplied, OutcomeUnknown {
-        reach(shard, PATIENCE);
+    <T> T change(GroupRecipient shard, Duration patience, Supplier<T> apply) throws NotApplied, OutcomeUnknown {
+        reach(shard, patience);
         if (loses()) {
             if (random.nextBoolean()) {
                 time.after(upTo(random.nextBoolean() ? LATEST_ARRIVAL : Duration.ofSeconds(1)), () -> {
@@ -107,8 +122,8 @@ final class Network {
         return result;
     }
 
-    <T> T ask(GroupRecipient shard, Supplier<T> read) throws NotApplied {
-        reach(shard, PATIENCE);
+    <T> T ask(GroupRecipient shard, Duration patience, Supplier<T> read) throws NotApplied {
+        reach(shard, patience);
         T result = read.get();
         time.sleep(latency());
         return result;
@@ -131,9 +146,9 @@ final class Network {
     private void reach(GroupRecipient shard, Duration patience) throws NotApplied {
         calls++;
         time.sleep(latency());
-        long giveUpAt = time.now() + patience.toNanos();
+        long giveUpAt = time.nanos() + patience.toNanos();
         while (!isUp(shardOf(shard))) {
-            if (time.now() >= giveUpAt) {
+            if (time.nanos() >= giveUpAt) {
                 throw new NotApplied(shard + " has no majority");
             }
             time.sleep(Duration.ofMillis(500));
@@ -144,7 +159,7 @@ final class Network {
     }
 
     long now() {
-        return time.now();
+        return time.nanos();
     }
 
     boolean loses() {

@@ -1,7 +1,5 @@
 package dev.driftwood.invocation.simulation;
 
-import static org.assertj.core.api.Assertions.assertThat;
-
 import dev.driftwood.invocation.wire.Entry;
 import dev.driftwood.replication.map.KeyHash;
 import dev.driftwood.replication.map.ShardId;
@@ -12,7 +10,7 @@ import java.util.stream.IntStream;
 
 /**
  * A home loses its majority several times in a row, with only a moment in between. The shard that its invocations write
- * stays up, so each of them that has written must be finished. In some outages the home's replicas are paused as well.
+ * stays up, so each of them that has committed must be finished. In some outages the home's replicas are paused as well.
  */
 final class RepeatedOutages extends Simulation {
     private static final int NODES = 3;
@@ -47,23 +45,15 @@ final class RepeatedOutages extends Simulation {
     List<Entry> run() {
         Arrays.setAll(nodes, _ -> new SimulatedNode(this));
         List<String> keys = names("sim/", false);
-        keys.forEach(store::overwrite);
+        keys.forEach(tables::create);
         for (String id : names("invocation-", true)) {
             time.after(network.upTo(FIRST_OUTAGE), () -> anyNode().send(request(id, keys), () -> {}));
         }
         long healsAt = planOutages();
         tick(healsAt + ANSWER_TIME.toNanos());
-        time.run();
+        time.run(ANSWER_TIME.multipliedBy(2).plusNanos(healsAt));
 
-        List<Entry> entries = record.check(_ -> healsAt);
-        for (Entry entry : entries) {
-            assertThat(entry.getWritesCount() > 0 ? entry.getEnding().getFault().getCode() : "")
-                    .as(
-                            "%s has written, and is finished once its home is back",
-                            entry.getRequest().getId())
-                    .isIn("", "trap");
-        }
-        return entries;
+        return checkPromises(_ -> healsAt);
     }
 
     @Override
@@ -100,16 +90,16 @@ final class RepeatedOutages extends Simulation {
         network.takeDown(HOME, length);
         leader = random.nextInt(NODES);
         if (random.nextInt(3) == 0) {
-            nodes[leader].life.pausedUntil = time.now() + length.toNanos();
+            nodes[leader].life.pausedUntil = time.nanos() + length.toNanos();
         }
     }
 
     private void tick(long end) {
         tickNodes();
         for (SimulatedNode node : awakeNodes()) {
-            node.review(homes.live(HOME, node == nodes[leader] && network.isUp(HOME)));
+            node.review(tables.live(HOME, node == nodes[leader] && network.isUp(HOME)));
         }
-        if (time.now() < end) {
+        if (time.nanos() < end) {
             time.after(TICK, () -> tick(end));
         }
     }

@@ -2,7 +2,6 @@ package dev.driftwood.invocation.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.driftwood.invocation.simulation.SimulatedStore.Applied;
 import dev.driftwood.invocation.wire.Entry;
 import dev.driftwood.invocation.wire.Request;
 import java.time.Duration;
@@ -27,7 +26,6 @@ final class RunRecord {
         Entry ended;
 
         long endedAt;
-        List<Applied> appliedAtEnd = List.of();
 
         Invocation(long acceptedAt, long seed) {
             this.acceptedAt = acceptedAt;
@@ -36,15 +34,15 @@ final class RunRecord {
     }
 
     private final Timeline time;
-    private final SimulatedStore store;
+    private final ObjectHistory history;
     private final Map<String, Invocation> invocations = new TreeMap<>();
     private final Map<String, Invocation> byId = new HashMap<>();
-    private final Map<Long, Map<String, Long>> versionsAtSend = new HashMap<>();
+    private final Map<Long, Long> sentAtBySeed = new HashMap<>();
     private final List<Long> refusedSeeds = new ArrayList<>();
 
-    RunRecord(Timeline time, SimulatedStore store) {
+    RunRecord(Timeline time, ObjectHistory history) {
         this.time = time;
-        this.store = store;
+        this.history = history;
     }
 
     /** Tells apart the invocations that an id has named, before and after it expired. */
@@ -58,7 +56,7 @@ final class RunRecord {
     }
 
     void sent(Request request) {
-        versionsAtSend.put(request.getSeed(), store.versions());
+        sentAtBySeed.put(request.getSeed(), time.nanos());
     }
 
     void refused(Request request) {
@@ -68,7 +66,7 @@ final class RunRecord {
     void committed(Entry entry) {
         String id = nameOf(entry.getRequest());
         Invocation invocation = invocations.computeIfAbsent(
-                id, _ -> new Invocation(time.now(), entry.getRequest().getSeed()));
+                id, _ -> new Invocation(time.nanos(), entry.getRequest().getSeed()));
         assertThat(byId.computeIfAbsent(entry.getRequest().getId(), _ -> invocation))
                 .as("the id of %s names one invocation", id)
                 .isSameAs(invocation);
@@ -76,8 +74,7 @@ final class RunRecord {
             assertThat(entry).as("%s has one outcome", id).isEqualTo(invocation.ended);
         } else if (entry.hasEnding()) {
             invocation.ended = entry;
-            invocation.endedAt = time.now();
-            invocation.appliedAtEnd = store.appliedBy(id);
+            invocation.endedAt = time.nanos();
         }
     }
 
@@ -110,9 +107,7 @@ final class RunRecord {
      * @param calmSince for an ended invocation, the last moment at which a majority that it is owed was missing
      */
     List<Entry> check(ToLongFunction<Entry> calmSince) {
-        assertThat(invocations.keySet().containsAll(store.writers()))
-                .as("only accepted sends write")
-                .isTrue();
+        var commits = new CommitCheck(history);
         List<Entry> entries = new ArrayList<>();
         invocations.forEach((id, invocation) -> {
             assertThat(invocation.ended).as("an answer: %s ends", id).isNotNull();
@@ -122,44 +117,15 @@ final class RunRecord {
                     .as("an answer: %s ends in time", id)
                     .isLessThan(ANSWER_TIME);
             assertThat(refusedSeeds).as("a refused send of %s never runs", id).doesNotContain(invocation.seed);
-            checkOnce(id, invocation, ended);
-            if (!ended.getEnding().hasFault()) {
-                checkDiary(id, ended, Objects.requireNonNull(versionsAtSend.get(invocation.seed)));
+            if (ended.getEnding().hasFault()) {
+                assertThat(ended.getWritesList()).as("nothing: %s failed", id).isEmpty();
+            } else {
+                long sentAt = Objects.requireNonNull(sentAtBySeed.get(invocation.seed));
+                commits.addSuccess(id, ended, sentAt, invocation.endedAt);
             }
             entries.add(ended);
         });
+        commits.check();
         return entries;
-    }
-
-    private void checkOnce(String id, Invocation invocation, Entry ended) {
-        List<Applied> applied = store.appliedBy(id);
-        assertThat(applied).as("nothing of %s appears after its end", id).isEqualTo(invocation.appliedAtEnd);
-        assertThat(applied).extracting(Applied::text).as("once: %s", id).doesNotHaveDuplicates();
-        assertThat(ended.getWritesList().stream().map(write -> write.getKey() + " " + write.getVersion()))
-                .as("%s lists the writes that applied", id)
-                .isEqualTo(applied.stream()
-                        .map(write -> write.key() + " " + write.version())
-                        .toList());
-    }
-
-    private void checkDiary(String id, Entry ended, Map<String, Long> atSend) {
-        Map<String, Long> atLeast = new HashMap<>(atSend);
-        List<String> wrote = new ArrayList<>();
-        ended.getEnding().getResult().lines().map(line -> line.split(" ")).forEach(words -> {
-            // The function was not told the version of a blind write, but must read nothing older afterwards.
-            long version = words[0].equals("put") && wrote.size() < ended.getWritesCount()
-                    ? ended.getWrites(wrote.size()).getVersion()
-                    : Long.parseLong(words[2]);
-            assertThat(version).as("fresh: %s", id).isGreaterThanOrEqualTo(atLeast.getOrDefault(words[1], 0L));
-            if (!words[0].equals("opened")) {
-                wrote.add(words[1] + " " + version);
-                atLeast.put(words[1], version);
-            }
-        });
-        assertThat(wrote)
-                .as("%s was told of the writes that applied", id)
-                .isEqualTo(store.appliedBy(id).stream()
-                        .map(write -> write.key() + " " + write.version())
-                        .toList());
     }
 }

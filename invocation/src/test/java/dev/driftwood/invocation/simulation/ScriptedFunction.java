@@ -9,7 +9,9 @@ import dev.driftwood.continuation.InputQuery;
 import dev.driftwood.continuation.Outcome;
 import dev.driftwood.continuation.ResourceUsage;
 import dev.driftwood.continuation.Step;
+import dev.driftwood.invocation.simulation.Diary.Kind;
 import java.lang.foreign.MemorySegment;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -17,19 +19,21 @@ import java.util.SplittableRandom;
 import java.util.stream.Collectors;
 
 /**
- * The worst kind of function for exactly-once: every answer decides what it does next, which key included. It is
- * immutable, so the same value can stand for a continuation and for its shipped copy.
+ * The worst kind of function for exactly-once: its seed and every answer decide what it does next, which key included, so no two
+ * runs are alike. It is immutable, so the same value can stand for a continuation and for its shipped copy.
  *
  * @param keys those that it may open or write. If it is routed, it also writes the first of them blindly, and mostly last
- * @param diary each version that it has opened or written, which it prints at its end
  */
-record ScriptedFunction(String id, List<String> keys, long state, int effectsLeft, Effect effect, String diary)
+record ScriptedFunction(String id, List<String> keys, long state, int effectsLeft, Effect effect, Diary diary)
         implements Continuation {
-    /** What it says that it has computed for each line of its diary, which is about one and a half turns. */
-    private static final Duration CPU_FOR_EACH_LINE = Duration.ofMillis(150);
+    /** A function whose id has this word does all its work under one of the locks. */
+    static final String LOCKS = "-locks";
 
-    /** The same for a predictable function, whose turns are a twentieth as long. */
-    private static final Duration QUICK_CPU_FOR_EACH_LINE = CPU_FOR_EACH_LINE.dividedBy(20);
+    static final List<String> LOCK_NAMES = List.of("sim/lock-1", "sim/lock-2");
+    static final String FORKS = "-forks";
+
+    /** What it says that it has computed for each line of its diary. Admission believes this, so it is about one turn. */
+    private static final Duration CPU_FOR_EACH_LINE = Duration.ofMillis(100);
 
     /** In place of the number of effects left. A task opens one key, and returns what it saw. */
     private static final int IN_A_TASK = -100;
@@ -38,76 +42,114 @@ record ScriptedFunction(String id, List<String> keys, long state, int effectsLef
 
     static Step start(String id, List<String> keys, long seed) {
         var random = new SplittableRandom(seed);
-        return next(id, keys, random, random.nextInt(id.contains("@") ? MAX_EFFECTS / 2 : MAX_EFFECTS), "");
+        int effects = random.nextInt(id.contains("@") ? MAX_EFFECTS / 2 : MAX_EFFECTS);
+        var start = new ScriptedFunction(id, keys, seed, effects, new Effect.Fork(0), Diary.EMPTY);
+        if (!id.contains(LOCKS)) {
+            return start.next(random, Diary.EMPTY);
+        }
+        String lock = LOCK_NAMES.get(random.nextInt(LOCK_NAMES.size()));
+        return start.perform(put(lock, new Condition.IfAbsent(), random.nextBoolean(), random), random, Diary.EMPTY);
     }
 
     @Override
     public Step resume(Answer answer) {
-        if (answer instanceof Answer.Task task) {
-            String key = keys.get(Math.floorMod(state + task.index(), keys.size()));
-            return yielded(id, keys, new SplittableRandom(state), IN_A_TASK + 1, new Effect.Open(key), "");
-        }
-        if (effectsLeft == IN_A_TASK) {
-            String line = "opened " + effect.key() + " " + ((Answer.Found) answer).version() + "\n";
-            return new Step.Finished(
-                    new Outcome.Returned(ByteString.copyFromUtf8(line), ByteString.EMPTY, ByteString.EMPTY, ""),
-                    usageAfter(id, line));
-        }
-        if (answer instanceof Answer.Joined(var tasks)) {
-            String lines = tasks.stream()
-                    .map(task -> ((Outcome.Returned) task.outcome()).result().toStringUtf8())
-                    .collect(Collectors.joining());
-            return next(id, keys, new SplittableRandom(state * 31 + lines.hashCode()), effectsLeft, diary + lines);
-        }
-        long seen = switch (answer) {
-            case Answer.Written _ when effect instanceof Effect.Write write && write.isBlind() -> 0;
-            case Answer.Found found -> found.version();
-            case Answer.Written written -> written.version();
-            default -> -1;
+        long learnt = answer instanceof Answer.Found found ? found.version() : 0;
+        var random = new SplittableRandom(state * 31 + learnt);
+        return switch (answer) {
+            case Answer.Task task -> {
+                var open = new Effect.Open(keys.get(Math.floorMod(state + task.index(), keys.size())));
+                yield new Step.Yielded(open, new ScriptedFunction(id, keys, state, IN_A_TASK, open, Diary.EMPTY));
+            }
+            case Answer.Joined(var tasks) -> {
+                String lines = tasks.stream()
+                        .map(task ->
+                                ((Outcome.Returned) task.outcome()).result().toStringUtf8())
+                        .collect(Collectors.joining());
+                yield next(random, new Diary(diary.text() + lines));
+            }
+            case Answer.Found found -> afterOpening(found, random);
+            case Answer.Bytes bytes -> {
+                var content = new byte[(int) bytes.length()];
+                bytes.copyTo(MemorySegment.ofArray(content));
+                long version = ((Effect.Read) effect).version();
+                String text = new String(content, StandardCharsets.UTF_8);
+                yield next(random, diary.with(Kind.READ, effect.key(), version, content.length, text));
+            }
+            case Answer.Written written -> afterWriting(written, random);
+            default -> throw new AssertionError(effect + " was answered " + answer);
         };
-        var random = new SplittableRandom(state * 31 + (id.contains("-predictable") ? 0 : seen));
-        if (answer instanceof Answer.Found && effect instanceof Effect.Open(var key)) {
-            Effect use = random.nextBoolean()
-                    ? new Effect.Read(key, seen, 0, Long.BYTES, Long.BYTES)
-                    : new Effect.Write(key, text(id, effectsLeft), new Condition.IfVersion(seen));
-            return yielded(id, keys, random, effectsLeft, use, diary + "opened " + key + " " + seen + "\n");
-        }
-        if (answer instanceof Answer.Written && effect instanceof Effect.Mutation write) {
-            boolean isBlind = write instanceof Effect.Write put && put.isBlind();
-            String line = isBlind ? "put " + write.key() + " 0" : "wrote " + write.key() + " " + seen;
-            return next(id, keys, random, effectsLeft, diary + line + "\n");
-        }
-        return next(id, keys, random, effectsLeft, diary);
     }
 
-    private static Step next(String id, List<String> keys, SplittableRandom random, int effectsLeft, String diary) {
-        if (effectsLeft <= 0) {
-            boolean traps = random.nextInt(10) == 0;
-            return new Step.Finished(
-                    traps ? new Outcome.Failed(Outcome.Failed.TRAP, "", "") : new Outcome.Succeeded(diary, ""),
-                    usageAfter(id, diary));
+    private Step afterOpening(Answer.Found found, SplittableRandom random) {
+        Diary noted = diary.with(Kind.OPENED, effect.key(), found.version(), found.size(), "");
+        if (effectsLeft == IN_A_TASK) {
+            var result = new Outcome.Returned(ByteString.copyFromUtf8(noted.text()), ByteString.EMPTY, "");
+            return new Step.Finished(result, usageAfter(noted));
         }
-        if (id.contains("@") && random.nextInt(effectsLeft == 1 ? 1 : 6) == 0) {
-            var put = new Effect.Write(
-                    keys.getFirst(), text(id, effectsLeft), new Condition.Always(), Optional.empty(), true);
-            return yielded(id, keys, random, effectsLeft, put, diary);
+        Effect use = random.nextBoolean()
+                ? new Effect.Read(effect.key(), found.version(), 0, (int) found.size(), found.size())
+                : put(effect.key(), new Condition.IfVersion(found.version()), random.nextBoolean(), random);
+        return perform(use, random, noted);
+    }
+
+    private Step afterWriting(Answer.Written written, SplittableRandom random) {
+        var write = (Effect.Mutation) effect;
+        if (write instanceof Effect.Delete) {
+            return finish(random, diary);
         }
-        if (id.contains("-forks") && random.nextInt(3) == 0) {
-            return yielded(id, keys, random, effectsLeft, new Effect.Fork(1 + random.nextInt(4)), diary);
+        Kind kind = LOCK_NAMES.contains(write.key())
+                ? Kind.LOCKED
+                : write instanceof Effect.Append ? Kind.APPENDED : Kind.PUT;
+        Answer.Written told = write.isBlind() ? new Answer.Written(0, 0) : written;
+        return next(
+                random,
+                diary.with(
+                        kind,
+                        write.key(),
+                        told.version(),
+                        told.size(),
+                        write.bytes().toStringUtf8()));
+    }
+
+    private Step next(SplittableRandom random, Diary noted) {
+        if (effectsLeft <= 0 && id.contains(LOCKS)) {
+            String lock = noted.lines().getFirst().key();
+            return perform(new Effect.Delete(lock, new Condition.Always(), false), random, noted);
+        } else if (effectsLeft <= 0) {
+            return finish(random, noted);
+        } else if (id.contains("@") && random.nextInt(effectsLeft == 1 ? 1 : 6) == 0) {
+            return perform(put(keys.getFirst(), new Condition.Always(), true, random), random, noted);
+        } else if (id.contains(FORKS) && random.nextInt(3) == 0) {
+            return perform(new Effect.Fork(1 + random.nextInt(4)), random, noted);
         }
         String key = keys.get(random.nextInt(keys.size()));
-        Effect effect = random.nextBoolean() ? new Effect.Open(key) : new Effect.Append(key, text(id, effectsLeft));
-        return yielded(id, keys, random, effectsLeft, effect, diary);
+        Effect chosen = switch (random.nextInt(8)) {
+            case 0 -> put(key, new Condition.Always(), true, random);
+            case 1 -> new Effect.Append(key, newContent(random), false);
+            case 2, 3 -> new Effect.Append(key, newContent(random), true);
+            default -> new Effect.Open(key);
+        };
+        return perform(chosen, random, noted);
     }
 
-    private static Step yielded(
-            String id, List<String> keys, SplittableRandom random, int effectsLeft, Effect effect, String diary) {
-        return new Step.Yielded(
-                effect, new ScriptedFunction(id, keys, random.nextLong(), effectsLeft - 1, effect, diary));
+    private Step perform(Effect next, SplittableRandom random, Diary noted) {
+        return new Step.Yielded(next, new ScriptedFunction(id, keys, random.nextLong(), effectsLeft - 1, next, noted));
     }
 
-    private static ByteString text(String id, int effectsLeft) {
-        return ByteString.copyFromUtf8(id + " " + effectsLeft);
+    private static Step finish(SplittableRandom random, Diary diary) {
+        boolean traps = random.nextInt(10) == 0;
+        return new Step.Finished(
+                traps ? new Outcome.Failed(Outcome.Failed.TRAP, "", "") : new Outcome.Succeeded(diary.text(), ""),
+                usageAfter(diary));
+    }
+
+    private static Effect put(String key, Condition condition, boolean isBlind, SplittableRandom random) {
+        return new Effect.Write(key, newContent(random), condition, Optional.of(""), isBlind, false);
+    }
+
+    /** No other write has it. */
+    private static ByteString newContent(SplittableRandom random) {
+        return ByteString.copyFromUtf8(Long.toUnsignedString(random.nextLong(), Character.MAX_RADIX) + ";");
     }
 
     @Override
@@ -132,13 +174,12 @@ record ScriptedFunction(String id, List<String> keys, long state, int effectsLef
 
     @Override
     public ResourceUsage usage() {
-        return usageAfter(id, diary);
+        return usageAfter(diary);
     }
 
-    /** Admission believes this, so it must agree with what the function's turns take. */
-    private static ResourceUsage usageAfter(String id, String diary) {
-        Duration eachLine = id.contains("-predictable") ? QUICK_CPU_FOR_EACH_LINE : CPU_FOR_EACH_LINE;
-        return new ResourceUsage(eachLine.multipliedBy(diary.lines().count()), 0, 0, List.of(InputQuery.ENTROPY));
+    private static ResourceUsage usageAfter(Diary diary) {
+        return new ResourceUsage(
+                CPU_FOR_EACH_LINE.multipliedBy(diary.text().lines().count()), 0, 0, List.of(InputQuery.ENTROPY));
     }
 
     @Override

@@ -161,7 +161,7 @@ final class SimulatedCluster {
     }
 
     private void checkNotSilenced(SimulatedMachine machine) {
-        boolean isExcused = time.now() - excusedAt.getOrDefault(machine, 0L) < TIME_TO_RECOVER.toNanos();
+        boolean isExcused = time.nanos() - excusedAt.getOrDefault(machine, 0L) < TIME_TO_RECOVER.toNanos();
         if (machine.hasKeptRunning() && !isExcused && !machine.mayVote()) {
             throw new AssertionError(
                     "isolated: %s kept running, with enough other holders or every shard's majority, and is silenced: %s"
@@ -173,10 +173,10 @@ final class SimulatedCluster {
         boolean isMajorityMissing = !everyShardHasMajorityWithout(List.of());
         for (SimulatedMachine machine : machines) {
             Set<NodeId> inTouch = holdersInTouchWith(machine);
-            machine.expectations.observe(holders, machine.mayVote() ? inTouch : Set.of(), time.now());
-            inTouch.removeIf(holder -> !machine.expectations.counts(holder, time.now()));
+            machine.expectations.observe(holders, machine.mayVote() ? inTouch : Set.of(), time.nanos());
+            inTouch.removeIf(holder -> !machine.expectations.counts(holder, time.nanos()));
             if ((isMajorityMissing || !isConnected(machine)) && inTouch.size() < holdersToKeepRunning()) {
-                excusedAt.put(machine, time.now());
+                excusedAt.put(machine, time.nanos());
             }
         }
     }

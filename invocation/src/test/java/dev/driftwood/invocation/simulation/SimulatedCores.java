@@ -19,12 +19,12 @@ final class SimulatedCores {
     /** Waits for a core, and then holds it for so long. */
     void spend(Duration cpu) {
         Duration untilDone = waitForOne().plus(cpu);
-        freeAt[0] = time.now() + untilDone.toNanos();
+        freeAt[0] = time.nanos() + untilDone.toNanos();
         Arrays.sort(freeAt);
         time.sleep(untilDone);
     }
 
     Duration waitForOne() {
-        return Duration.ofNanos(Math.max(0, freeAt[0] - time.now()));
+        return Duration.ofNanos(Math.max(0, freeAt[0] - time.nanos()));
     }
 }

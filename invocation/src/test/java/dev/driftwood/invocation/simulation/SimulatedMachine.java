@@ -268,7 +268,7 @@ final class SimulatedMachine {
 
         @Override
         public long nanoTime() {
-            return time.now();
+            return time.nanos();
         }
 
         @Override
@@ -310,7 +310,7 @@ final class SimulatedMachine {
 
         @Override
         public int randomInt() {
-            return Long.hashCode(time.now());
+            return Long.hashCode(time.nanos());
         }
 
         @Override
@@ -330,10 +330,10 @@ final class SimulatedMachine {
 
         @Override
         public void sync(String file, byte[] value, Runnable onSynced) {
-            long done = Math.max(time.now(), syncedBy.getOrDefault(file, 0L))
+            long done = Math.max(time.nanos(), syncedBy.getOrDefault(file, 0L))
                     + cluster.upTo(longestSync).toNanos();
             syncedBy.put(file, done);
-            schedule(Duration.ofNanos(done - time.now()), () -> {
+            schedule(Duration.ofNanos(done - time.nanos()), () -> {
                 files.put(file, value);
                 onSynced.run();
             });

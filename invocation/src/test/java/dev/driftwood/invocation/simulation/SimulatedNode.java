@@ -8,15 +8,12 @@ import dev.driftwood.continuation.Continuation;
 import dev.driftwood.continuation.Effect;
 import dev.driftwood.continuation.Step;
 import dev.driftwood.invocation.attempt.Attempt;
+import dev.driftwood.invocation.attempt.AttemptCommitter;
 import dev.driftwood.invocation.attempt.CapturedOutputs;
-import dev.driftwood.invocation.attempt.CommitProtocol;
-import dev.driftwood.invocation.attempt.ContinuationCopier;
-import dev.driftwood.invocation.attempt.DryRun;
 import dev.driftwood.invocation.attempt.EffectHandler;
 import dev.driftwood.invocation.attempt.Forks;
-import dev.driftwood.invocation.attempt.Steps;
 import dev.driftwood.invocation.attempt.StoreEffects;
-import dev.driftwood.invocation.home.AbortProtocol;
+import dev.driftwood.invocation.commit.Coordinator;
 import dev.driftwood.invocation.home.BlockedSends;
 import dev.driftwood.invocation.home.HomeClient;
 import dev.driftwood.invocation.home.HomeUnreachable;
@@ -25,7 +22,8 @@ import dev.driftwood.invocation.home.InvocationNumber;
 import dev.driftwood.invocation.home.InvocationRecovery;
 import dev.driftwood.invocation.home.PendingSubmission;
 import dev.driftwood.invocation.home.RecordRetention;
-import dev.driftwood.invocation.home.RetryPace;
+import dev.driftwood.invocation.home.RoundRecovery;
+import dev.driftwood.invocation.home.RoundStates;
 import dev.driftwood.invocation.host.BacklogLimiter;
 import dev.driftwood.invocation.host.ExcusedAttempts;
 import dev.driftwood.invocation.host.InvocationAdmission;
@@ -41,12 +39,14 @@ import dev.driftwood.invocation.wire.Request;
 import dev.driftwood.invocation.wire.TaskReport;
 import dev.driftwood.invocation.wire.Verdict;
 import dev.driftwood.net.identity.NodeId;
+import dev.driftwood.net.transport.ClusterSecret;
 import dev.driftwood.replication.NotApplied;
 import dev.driftwood.replication.Replica;
 import dev.driftwood.replication.liveness.ShardCircuitBreaker;
 import dev.driftwood.replication.map.KeyHash;
 import dev.driftwood.replication.map.ShardId;
 import dev.driftwood.store.heat.ObjectHeat;
+import dev.driftwood.store.object.StoreException;
 import io.micrometer.core.instrument.composite.CompositeMeterRegistry;
 import java.time.Duration;
 import java.time.Instant;
@@ -56,6 +56,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.Executor;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
@@ -63,6 +64,7 @@ import java.util.stream.IntStream;
 final class SimulatedNode implements InvocationRecovery.Runner {
     private static final Duration NAP = Duration.ofMillis(100);
     private static final int MAX_NAPS = 70;
+    private static final ClusterSecret SECRET = new ClusterSecret("no simulated function makes a rendition");
 
     final Timeline.Life life = new Timeline.Life();
 
@@ -73,6 +75,7 @@ final class SimulatedNode implements InvocationRecovery.Runner {
     private final ShardCircuitBreaker breaker;
     private final BlockedSends blockedSends;
     private final HomeClient homes;
+    private final SimulatedStore store;
     private final SimulatedTasks forkedTasks;
     private final EffectHandler handler;
     private final InvocationRecovery.Surroundings surroundings;
@@ -88,48 +91,49 @@ final class SimulatedNode implements InvocationRecovery.Runner {
         var controller = new AdmissionController(
                 SimulatedCores.COUNT,
                 this::lag,
-                world.time::now,
+                world.time::nanos,
                 tick -> world.time.after(AdmissionController.TICK, tick));
         cores = new SimulatedCores(world.time);
         admission = new InvocationAdmission(
                 controller,
-                new BacklogLimiter(this::lag, () -> false, world.time::now),
+                new BacklogLimiter(this::lag, () -> false, world.time::nanos),
                 isShort -> isShort ? Duration.ZERO : cores.waitForOne(),
                 () -> true,
-                new HotObjects(new ObjectHeat(world.time::now)),
+                new HotObjects(new ObjectHeat(world.time::nanos)),
                 meters);
-        breaker = new ShardCircuitBreaker(new Shards(), tasks, world.time::now);
+        breaker = new ShardCircuitBreaker(new Shards(), tasks, world.time::nanos);
         blockedSends = new BlockedSends(breaker);
-        homes = new HomeClient(world.homes, RecordRetention.DEFAULT, world.network::shardOf);
-        var abortProtocol = new AbortProtocol(homes, world.store);
-        var store = new StoreEffects(world.store, breaker, new Budget("reads", 1 << 20));
+        homes = new HomeClient(world.homes, RecordRetention.DEFAULT, world.network::believedShardOf);
+        store = new SimulatedStore(world, new RoundStates(homes, breaker), tasks);
+        var effects = new StoreEffects(store, breaker, new Budget("reads", 1 << 20));
+        var coordinator = new Coordinator(homes, this::claim, store, breaker, world.time, world.random::nextLong);
         forkedTasks = new SimulatedTasks(world, this::run);
         handler = new EffectHandler(
                 this::choose,
                 this::ship,
                 this::compute,
-                store,
-                new CommitProtocol(store, new Steps(homes, this::claim, abortProtocol)),
-                new DryRun(
-                        (_, _) -> new SharedValue(), store, this::compute, () -> cores.waitForOne(), world.time::now),
+                effects,
+                new AttemptCommitter(coordinator, effects),
                 new Forks(forkedTasks),
                 (_, _, _) -> {},
-                new CapturedOutputs((_, _) -> false));
+                new CapturedOutputs((_, _) -> false, SECRET));
         surroundings = new InvocationRecovery.Surroundings(
                 homes,
-                abortProtocol,
+                new RoundRecovery(homes, store.commits(), world.time),
+                _ -> {
+                    throw new AssertionError("no simulated invocation is from an earlier format");
+                },
                 breaker,
                 this,
-                new RetryPace(SimulatedCores.COUNT, world.time::now),
                 world.bootedAt,
                 Instant.EPOCH,
                 _ -> {},
                 tasks,
-                world.time::now);
+                world.time::nanos);
     }
 
     boolean isAwake() {
-        return !life.killed && life.pausedUntil <= world.time.now();
+        return !life.killed && life.pausedUntil <= world.time.nanos();
     }
 
     boolean hasAttempts() {
@@ -145,6 +149,17 @@ final class SimulatedNode implements InvocationRecovery.Runner {
                 .observerOf(Request.getDefaultInstance())
                 .joinedQueue(cores.waitForOne(), new LegForecast(0, cpu.toNanos()));
         cores.spend(cpu);
+    }
+
+    /** For a client or a leader, who leaves it at that if a shard does not answer. */
+    void useStore(Consumer<SimulatedStore> work) {
+        world.time.spawn(life, () -> {
+            try {
+                work.accept(store);
+            } catch (StoreException _) {
+                // Whatever it has read or written by then is in the history.
+            }
+        });
     }
 
     /** @param ifRefused runs if the client is told that this send will never run */
@@ -199,12 +214,13 @@ final class SimulatedNode implements InvocationRecovery.Runner {
 
     private Optional<Acceptance> claim(Request request, FirstStep first) {
         world.time.sleep(world.network.latency());
-        if (world.sabotage == Sabotage.LET_THE_HOLDER_PROPOSE_ACCEPTANCE && first.hasFinalWrite()) {
-            return Optional.of(new PendingSubmission(homes, request, () -> Duration.ZERO).claim(first));
-        }
         for (SimulatedNode gateway : world.nodes) {
             PendingSubmission send = gateway.sends.get(request.getSeed());
-            if (send != null && gateway.isAwake() && !world.network.loses()) {
+            if (send != null
+                    && world.sabotage == Sabotage.LET_THE_HOLDER_PROPOSE_ACCEPTANCE
+                    && first.getEnd().getKeysCount() > 0) {
+                return Optional.of(new PendingSubmission(homes, send.request(), () -> Duration.ZERO).claim(first));
+            } else if (send != null && gateway.isAwake() && !world.network.loses()) {
                 awaitHome(send);
                 return send.isAwaitingHome()
                         ? Optional.empty()
@@ -275,11 +291,6 @@ final class SimulatedNode implements InvocationRecovery.Runner {
     }
 
     @Override
-    public boolean hasRoom() {
-        return admission.hasRoom();
-    }
-
-    @Override
     public boolean admitRetry(Duration cpu) {
         return admission.admitRetry(cpu);
     }
@@ -290,18 +301,21 @@ final class SimulatedNode implements InvocationRecovery.Runner {
     }
 
     private void begin(Attempt attempt) {
-        Request request = attempt.request();
-        if (world.isPoison(request)) {
-            return;
+        if (!world.isPoison(attempt.request())) {
+            run(attempt, firstStepOf(attempt.request()));
         }
+    }
+
+    private Step firstStepOf(Request request) {
         List<String> keys = List.of(request.getArguments().split(" "));
-        run(attempt, ScriptedFunction.start(RunRecord.nameOf(request), keys, world.seedOfRun(request)));
+        return ScriptedFunction.start(request.getId(), keys, world.random.nextLong());
     }
 
     private void run(Attempt attempt, Step step) {
         attempts.add(attempt);
         world.time.spawn(life, () -> {
-            handler.run(attempt, step).ifPresent(admission::learnFrom);
+            handler.run(attempt, step, () -> handler.turn(attempt, () -> firstStepOf(attempt.request())))
+                    .ifPresent(admission::learnFrom);
             attempts.remove(attempt);
             if (attempt.isAccepted() && attempt.hasMetSilence()) {
                 excused.add(attempt.number());
@@ -334,29 +348,6 @@ final class SimulatedNode implements InvocationRecovery.Runner {
 
     private InvocationRecovery recovery(ShardId home) {
         return recoveries.computeIfAbsent(home, _ -> new InvocationRecovery(home, surroundings));
-    }
-
-    /** A scripted function is immutable, so it is its own copy. */
-    private final class SharedValue implements ContinuationCopier.Session {
-        @Override
-        public Step copy(Continuation rest) {
-            return world.sabotage == Sabotage.WRITE_WITHOUT_A_DRY_RUN
-                    ? Step.Abandoned.OUT_OF_BUDGET
-                    : new Step.Yielded(((ScriptedFunction) rest).effect(), rest);
-        }
-
-        @Override
-        public Supplier<Step> starter() {
-            throw new UnsupportedOperationException("no call is given a trial here");
-        }
-
-        @Override
-        public boolean tryKeep(long bytes) {
-            return true;
-        }
-
-        @Override
-        public void close() {}
     }
 
     private final class Shards implements ShardCircuitBreaker.Shards {

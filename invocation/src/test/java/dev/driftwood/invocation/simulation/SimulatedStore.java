@@ -3,195 +3,227 @@ package dev.driftwood.invocation.simulation;
 import com.google.protobuf.ByteString;
 import dev.driftwood.base.Deadline;
 import dev.driftwood.base.load.DiskLoad;
-import dev.driftwood.replication.MemoryTable;
-import dev.driftwood.replication.NotApplied;
-import dev.driftwood.replication.OutcomeUnknown;
+import dev.driftwood.invocation.InlineEncoder;
 import dev.driftwood.replication.map.KeyHash;
-import dev.driftwood.replication.map.ShardId;
 import dev.driftwood.store.ObjectCalls;
+import dev.driftwood.store.commit.Change;
+import dev.driftwood.store.commit.Commits;
+import dev.driftwood.store.commit.Committer;
+import dev.driftwood.store.commit.KeyState;
+import dev.driftwood.store.commit.Piece;
+import dev.driftwood.store.commit.Round;
+import dev.driftwood.store.commit.RoundHomes;
+import dev.driftwood.store.commit.RowResolver;
+import dev.driftwood.store.commit.RowWait;
+import dev.driftwood.store.commit.Turn;
+import dev.driftwood.store.commit.WriteEncoder;
 import dev.driftwood.store.heat.ObjectHeat;
 import dev.driftwood.store.object.Bucket;
-import dev.driftwood.store.object.Condition;
 import dev.driftwood.store.object.Listing;
-import dev.driftwood.store.object.Metadata;
-import dev.driftwood.store.object.Mutation;
 import dev.driftwood.store.object.ObjectName;
 import dev.driftwood.store.object.ObjectVersion;
-import dev.driftwood.store.object.PreparedWrite;
 import dev.driftwood.store.object.StoreException;
-import dev.driftwood.store.object.WriteId;
-import dev.driftwood.store.object.WriteResult;
-import dev.driftwood.store.shard.WriteDeduplicator;
+import dev.driftwood.store.shard.RowRules;
+import dev.driftwood.store.wire.Applied;
+import dev.driftwood.store.wire.Command;
+import dev.driftwood.store.wire.KeyRows;
+import dev.driftwood.store.wire.Locate;
+import dev.driftwood.store.wire.Located;
+import dev.driftwood.store.wire.Reservation;
+import dev.driftwood.store.wire.Scan;
+import dev.driftwood.store.wire.Scanned;
+import dev.driftwood.store.wire.Write;
 import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
-import java.time.Instant;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
-import java.util.OptionalLong;
-import java.util.Set;
+import java.util.concurrent.Executor;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 
-/** Keys that hold nothing but their version, behind the real {@link WriteDeduplicator}. It notes every write that applies. */
+/**
+ * One node's store: the real {@link Committer} and {@link RowResolver}, with no files and no catalog. Functions give their look-ups
+ * deadlines on the real clock, so it makes its own.
+ */
 final class SimulatedStore implements ObjectCalls {
-    record Applied(String key, long version, String text, long at) {}
+    private final Simulation world;
+    private final Executor tasks;
+    private final Commits commits;
+    private final RowResolver writers;
+    private final RowResolver readers;
+    private final Map<ObjectName, Located> lastFound = new HashMap<>();
 
-    private final Network network;
-    private final Sabotage sabotage;
-    private final Map<ShardId, MemoryTable> memories = new HashMap<>();
-    private final Map<String, Long> versions = new HashMap<>();
-    private final Map<String, Long> oldestKept = new HashMap<>();
-    private final Map<String, List<Applied>> applied = new HashMap<>();
-
-    private boolean isBucketGone;
-
-    SimulatedStore(Network network, Sabotage sabotage) {
-        this.network = network;
-        this.sabotage = sabotage;
+    SimulatedStore(Simulation world, RoundHomes homes, Executor tasks) {
+        this.world = world;
+        this.tasks = tasks;
+        commits = new Committer(world.port, this::encode, homes);
+        writers = new RowResolver(world.port, homes);
+        readers = new RowResolver(world.port, new HomesAsReadersSeeThem(homes, world.sabotage));
     }
 
-    List<Applied> appliedBy(String id) {
-        return List.copyOf(applied.getOrDefault(id, List.of()));
+    @Override
+    public Commits commits() {
+        return commits;
     }
 
-    Set<String> writers() {
-        return applied.keySet();
+    @Override
+    public KeyState lookUp(ObjectName name, Deadline onTheRealClock) {
+        return KeyState.of(name, look(name));
     }
 
-    /** While it is gone, every write is rejected, though nodes still believe that the bucket exists. */
-    void setBucketGone(boolean isGone) {
-        isBucketGone = isGone;
+    Located look(ObjectName name) {
+        long beganAt = world.time.nanos();
+        Located found = readers.look(name, patience());
+        if (world.sabotage == Sabotage.ANSWER_FROM_AN_OLD_VERSION) {
+            found = Objects.requireNonNullElse(lastFound.put(name, found), found);
+        }
+        noteRead(name.toString(), found.getVersion().getNumber(), beganAt);
+        return found;
     }
 
+    /** Lists the part of the bucket that the shard with this hash has. */
+    void listAt(KeyHash shard) {
+        long beganAt = world.time.nanos();
+        Deadline deadline = patience();
+        Scan all = Scan.newBuilder().setPrefix("sim/").setLimit(Short.MAX_VALUE).build();
+        for (Scanned.Entry entry : readers.scan(all, scan -> world.port.scan(shard, scan, deadline), deadline)
+                .getEntriesList()) {
+            noteRead(entry.getName().toStringUtf8(), entry.getVersion().getNumber(), beganAt);
+        }
+    }
+
+    /** A client's put, which is no part of any invocation. */
+    void put(String key) {
+        Write.Builder write = world.tables.newPlainPut(key);
+        Deadline deadline = patience();
+        RowWait wait = writers.newWait();
+        for (Applied answer; (answer = propose(key, Command.newBuilder().setWrite(write), deadline)).hasBlockedBy(); ) {
+            var _ = wait.makeWay(
+                    List.of(new RowWait.Blocked(write, answer.getBlockedBy())), Optional.empty(), deadline);
+        }
+    }
+
+    /** What a leader does about the rows and the reservation of a key, once they are old. */
+    void sweep(KeyRows key) {
+        if (key.getReservedFor() != 0) {
+            unreserve(key.getName(), key.getReservedFor());
+        }
+        var _ = world.port.inParallel(RowRules.byRound(List.of(key)), rows -> writers.resolve(rows, patience()));
+    }
+
+    @Override
+    public KeyState lookUpInTurn(ObjectName name, Turn turn, Deadline onTheRealClock) {
+        Supplier<Located> lookAsWriter = () -> {
+            long beganAt = world.time.nanos();
+            if (turn.barsOthers()) {
+                var reserve = Command.newBuilder().setReserve(reservation(name.toString(), turn.holder()));
+                var _ = propose(name.toString(), reserve, patience());
+            }
+            Located found = writers.lookAsWriter(name, patience());
+            noteRead(name.toString(), found.getVersion().getNumber(), beganAt);
+            return found;
+        };
+        return KeyState.of(name, world.turns.take(name, turn, lookAsWriter).orElseGet(() -> look(name)));
+    }
+
+    @Override
+    public void endTurn(ObjectName name, long holder) {
+        tasks.execute(() -> {
+            world.turns.end(name, holder);
+            if (world.tables.head(name).getStaged().getReservedFor() == holder) {
+                try {
+                    unreserve(name.toString(), holder);
+                } catch (StoreException _) {
+                    // It is swept later.
+                }
+            }
+        });
+    }
+
+    @Override
+    public int read(ObjectName name, long version, long offset, ByteBuffer into, long since, Deadline onTheRealClock) {
+        Locate whole =
+                Locate.newBuilder().setName(name.toString()).setVersion(version).build();
+        Located found = world.port.locate(name.hash(), whole, patience());
+        if (!found.hasVersion()) {
+            throw new StoreException.VersionGone(name, version);
+        }
+        int length = into.remaining();
+        into.put(ShardTables.contentOf(found).getBytes(StandardCharsets.UTF_8), (int) offset, length);
+        return length;
+    }
+
+    /** Nodes believe so even while it is gone. */
     @Override
     public boolean bucketExists(String bucket, Deadline deadline) {
         return true;
     }
 
-    @Override
-    public Optional<PreparedWrite> prepare(Mutation.Put put, Deadline deadline) {
-        return Optional.of(
-                new Prepared(ByteString.copyFromUtf8(put.name() + "\n").concat(put.bytes())));
-    }
-
-    private record Prepared(ByteString command) implements PreparedWrite {
-        @Override
-        public void noteCommitted() {}
-
-        @Override
-        public void close() {}
-    }
-
-    /** In the storm it is refused now and then, as when its upload went to members that have since changed. */
-    OptionalLong applyPrepared(ByteString command) {
-        String[] parts = command.toStringUtf8().split("\n", 2);
-        var put = new Mutation.Put(
-                ObjectName.parse(parts[0]), ByteString.copyFromUtf8(parts[1]), Metadata.NONE, Condition.ALWAYS);
-        if (!network.loses() && apply(put) instanceof WriteResult.Written written) {
-            return OptionalLong.of(written.version());
+    private WriteEncoder.Encoded encode(Change change, List<Long> causes, Deadline deadline) {
+        WriteEncoder.Encoded encoded = new InlineEncoder().encode(change, causes, deadline);
+        StoreSabotage.encode(world.sabotage, encoded.write());
+        if (world.isBucketGone && !encoded.write().getCheck()) {
+            encoded.write().setNoSuchBucket(true);
         }
-        return sabotage == Sabotage.END_THOUGH_THE_FINAL_WRITE_WAS_REFUSED ? OptionalLong.of(1) : OptionalLong.empty();
+        return encoded;
     }
 
-    Map<String, Long> versions() {
-        return Map.copyOf(versions);
-    }
-
-    long overwrite(String key) {
-        return versions.merge(key, 1L, Long::sum);
-    }
-
-    void split(ShardId parent, ShardId child) {
-        if (sabotage != Sabotage.LEAVE_APPLIED_WRITES_BEHIND) {
-            memories.put(child, memories.getOrDefault(parent, new MemoryTable()).copy());
+    /** A lock never has a version. */
+    private void noteRead(String key, long version, long beganAt) {
+        if (!ScriptedFunction.LOCK_NAMES.contains(key)) {
+            world.history.noteRead(new ObjectHistory.Read(key, version, beganAt));
         }
     }
 
-    void collectReplacedVersions() {
-        oldestKept.putAll(versions);
+    private void unreserve(String key, long holder) {
+        var _ = propose(key, Command.newBuilder().setUnreserve(reservation(key, holder)), patience());
+    }
+
+    private static Reservation.Builder reservation(String key, long holder) {
+        return Reservation.newBuilder().setName(key).setHolder(holder);
+    }
+
+    private Applied propose(String key, Command.Builder command, Deadline deadline) {
+        return world.port.propose(KeyHash.of(key), command.build(), deadline);
+    }
+
+    private Deadline patience() {
+        return Deadline.after(world.time, Network.PATIENCE);
+    }
+
+    /** A reader that takes a round for open answers with the version that it found beside the row. */
+    private record HomesAsReadersSeeThem(RoundHomes homes, Sabotage sabotage) implements RoundHomes {
+        @Override
+        public State stateOf(Round round, Deadline deadline) {
+            State state = sabotage == Sabotage.LET_READERS_IGNORE_ROWS ? State.OPEN : homes.stateOf(round, deadline);
+            return sabotage == Sabotage.KEEP_WHAT_WAS_SEEN_BESIDE_A_FINISHED_ROUND && state == State.OVER
+                    ? State.OPEN
+                    : state;
+        }
+
+        @Override
+        public State abort(Round round, Deadline deadline) {
+            throw new AssertionError("a reader aborts no round");
+        }
     }
 
     @Override
     public Optional<ObjectVersion> open(ObjectName name, Deadline deadline) {
-        long lag = sabotage == Sabotage.ANSWER_FROM_AN_OLD_VERSION ? 1 : 0;
-        return ask(
-                name,
-                () -> Optional.ofNullable(versions.get(name.toString()))
-                        .map(version ->
-                                new ObjectVersion(name, version - lag, Long.BYTES, "", Instant.EPOCH, Metadata.NONE)));
+        return lookUp(name, deadline).current();
     }
 
     @Override
-    public int read(ObjectName name, long version, long offset, ByteBuffer into, long since, Deadline deadline) {
-        if (ask(name, () -> version < oldestKept.getOrDefault(name.toString(), 0L))) {
-            throw new StoreException.VersionGone(name, version);
-        }
-        into.putLong(version);
-        return Long.BYTES;
+    public Piece.Uploaded upload(ObjectName name, ByteString bytes, Deadline deadline) {
+        throw new AssertionError("no simulated function writes that much");
     }
 
     @Override
-    public WriteResult write(Mutation mutation, WriteId id, long mark, Deadline deadline) {
-        ObjectName name = mutation.name();
-        return change(name, () -> WriteDeduplicator.apply(memory(name), id, mark, () -> apply(mutation)));
-    }
-
-    @Override
-    public WriteResult settle(ObjectName name, WriteId id, long mark, Deadline deadline) {
-        boolean bars = sabotage != Sabotage.SETTLE_WITHOUT_BARRING;
-        return change(
-                name,
-                () -> WriteDeduplicator.settle(
-                        bars ? memory(name) : memory(name).copy(), id, mark));
-    }
-
-    private WriteResult apply(Mutation mutation) {
-        String key = mutation.name().toString();
-        if (isBucketGone) {
-            return new WriteResult.Rejected(WriteResult.Reason.NO_SUCH_BUCKET);
-        }
-        ByteString bytes;
-        if (mutation instanceof Mutation.Put put) {
-            if (put.condition() instanceof Condition.VersionIs(long wanted)
-                    && wanted != versions.getOrDefault(key, 0L)) {
-                return new WriteResult.ConditionFailed(true);
-            }
-            bytes = put.bytes();
-        } else {
-            bytes = ((Mutation.Append) mutation).bytes();
-        }
-        long version = overwrite(key);
-        String text = bytes.toStringUtf8();
-        applied.computeIfAbsent(text.substring(0, text.indexOf(' ')), _ -> new ArrayList<>())
-                .add(new Applied(key, version, text, network.now()));
-        return new WriteResult.Written(version, Long.BYTES, "");
-    }
-
-    private MemoryTable memory(ObjectName name) {
-        return sabotage == Sabotage.FORGET_APPLIED_WRITES
-                ? new MemoryTable()
-                : memories.computeIfAbsent(network.shardOf(name.hash()), _ -> new MemoryTable());
-    }
-
-    private <T> T ask(ObjectName name, Supplier<T> read) {
-        try {
-            return network.ask(name.hash(), read);
-        } catch (NotApplied e) {
-            throw new StoreException.Unavailable("unreachable", e);
-        }
-    }
-
-    private WriteResult change(ObjectName name, Supplier<WriteResult> apply) {
-        try {
-            return network.change(name.hash(), apply);
-        } catch (NotApplied e) {
-            throw new StoreException.Unavailable("unreachable", e);
-        } catch (OutcomeUnknown e) {
-            throw new StoreException.OutcomeUnknown("unconfirmed", e);
-        }
+    public void readUploaded(Piece.Uploaded piece, long offset, ByteBuffer into, Deadline deadline) {
+        throw new AssertionError("no simulated function writes that much");
     }
 
     @Override
@@ -233,7 +265,7 @@ final class SimulatedStore implements ObjectCalls {
     @Override
     public boolean prefetch(
             ObjectName name, long version, long offset, long length, long since, Optional<Duration> timeLeft) {
-        return timeLeft.isEmpty() || !network.loses();
+        return timeLeft.isEmpty() || !world.network.loses();
     }
 
     @Override

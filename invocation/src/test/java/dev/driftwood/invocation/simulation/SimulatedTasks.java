@@ -7,6 +7,7 @@ import dev.driftwood.invocation.attempt.TaskRunner;
 import dev.driftwood.invocation.home.InvocationRecovery;
 import dev.driftwood.invocation.wire.TaskOrder;
 import dev.driftwood.invocation.wire.TaskReport;
+import dev.driftwood.replication.wire.Copies;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Optional;
@@ -26,7 +27,7 @@ record SimulatedTasks(Simulation world, BiConsumer<Attempt, Step> run) implement
     public boolean report(Attempt task, TaskReport.Builder report) {
         long number = task.task().orElseThrow().getRun();
         if (world.sabotage == Sabotage.FORGET_WHAT_TASKS_SAW && report.hasEnding()) {
-            report.getEndingBuilder().clearHistory();
+            report.getEndingBuilder().clearFound();
         }
         Queue<TaskReport> inbox = world.inboxesByRun.get(number);
         if (inbox != null && !world.network.loses()) {
@@ -88,7 +89,7 @@ record SimulatedTasks(Simulation world, BiConsumer<Attempt, Step> run) implement
 
         @Override
         public long nanoTime() {
-            return world.time.now();
+            return world.time.nanos();
         }
 
         @Override

@@ -1,11 +1,16 @@
 package dev.driftwood.invocation.simulation;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import dev.driftwood.invocation.wire.Allowance;
 import dev.driftwood.invocation.wire.Code;
 import dev.driftwood.invocation.wire.Entry;
 import dev.driftwood.invocation.wire.Request;
 import dev.driftwood.invocation.wire.TaskReport;
+import dev.driftwood.replication.map.KeyHash;
 import dev.driftwood.replication.map.ShardId;
+import dev.driftwood.store.upkeep.StaleRowResolver;
+import dev.driftwood.store.wire.KeyRows;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Arrays;
@@ -15,6 +20,7 @@ import java.util.Map;
 import java.util.Queue;
 import java.util.Random;
 import java.util.SplittableRandom;
+import java.util.function.ToLongFunction;
 
 /** A small cluster on simulated time. A subclass supplies the load and the faults, and the seed decides everything. */
 abstract class Simulation {
@@ -25,7 +31,10 @@ abstract class Simulation {
     final Sabotage sabotage;
     final Random random;
     final Network network;
-    final SimulatedStore store;
+    final ObjectHistory history = new ObjectHistory();
+    final ShardTables tables;
+    final SimulatedPort port;
+    final SimulatedTurns turns;
     final SimulatedHomes homes;
     final RunRecord record;
     final SimulatedNode[] nodes;
@@ -34,20 +43,28 @@ abstract class Simulation {
     /** For the machines of the nodes that start from now on. */
     Instant bootedAt = Instant.EPOCH;
 
+    /** While it is, every commit that begins is rejected. */
+    boolean isBucketGone;
+
+    private long sweptAt;
+    private List<KeyRows> stagedAtLastSweep = List.of();
+
     Simulation(long seed, Workload workload, Sabotage sabotage, int nodeCount, int shardCount) {
         this.workload = workload;
         this.sabotage = sabotage;
         random = new Random(new SplittableRandom(seed).nextLong());
         network = new Network(time, random, shardCount);
-        store = new SimulatedStore(network, sabotage);
-        record = new RunRecord(time, store);
-        homes = new SimulatedHomes(network, store, sabotage, record::committed);
+        tables = new ShardTables(network, history, sabotage);
+        port = new SimulatedPort(time, network, tables);
+        turns = new SimulatedTurns(time, name -> tables.head(name).getLastNumber());
+        record = new RunRecord(time, history);
+        homes = new SimulatedHomes(network, tables, sabotage, record::committed);
         nodes = new SimulatedNode[nodeCount];
     }
 
     static Simulation of(long seed, Workload workload, Sabotage sabotage) {
         return switch (workload) {
-            case LONG_OUTAGE, PREDICTABLE_WRITERS -> new LongOutage(seed, workload, sabotage);
+            case LONG_OUTAGE -> new LongOutage(seed, sabotage);
             case REPEATED_OUTAGES -> new RepeatedOutages(seed, sabotage);
             case FAILING_MACHINES -> new FailingMachines(seed, sabotage);
             default -> new Storm(seed, workload, sabotage);
@@ -59,11 +76,6 @@ abstract class Simulation {
 
     /** Spends the time of one turn of a function on the node. */
     abstract void compute(SimulatedNode node);
-
-    /** The seed that a run of the function starts from. */
-    long seedOfRun(Request request) {
-        return request.getSeed();
-    }
 
     /** Whether every attempt of this request vanishes without a word, as if its function killed its node. */
     boolean isPoison(Request request) {
@@ -80,6 +92,7 @@ abstract class Simulation {
                 .setCode(Code.newBuilder()
                         .setLimits(Allowance.newBuilder().setCpuMillis(10_000).setEffects(1000)))
                 .setArguments(String.join(" ", keys))
+                .setTimeMillis(Duration.ofNanos(time.nanos()).toMillis())
                 .setSeed(random.nextLong())
                 .build();
         record.sent(request);
@@ -101,6 +114,27 @@ abstract class Simulation {
             node.tick();
             awake.stream().filter(_ -> !network.loses()).forEach(node::reportTo);
         }
+        if (time.nanos() - sweptAt >= StaleRowResolver.INTERVAL.toNanos() && !awake.isEmpty()) {
+            sweep(awake.get(random.nextInt(awake.size())));
+        }
+    }
+
+    /** Returns how each accepted invocation ended. {@link RunRecord#check} has the parameter. */
+    final List<Entry> checkPromises(ToLongFunction<Entry> calmSince) {
+        List<Entry> entries = record.check(calmSince);
+        assertThat(tables.stagedKeys()).as("no row or reservation is left").isEmpty();
+        return entries;
+    }
+
+    /** The node stands in for every shard's leader. */
+    private void sweep(SimulatedNode leader) {
+        List<KeyRows> staged = tables.stagedKeys();
+        staged.stream()
+                .filter(key ->
+                        stagedAtLastSweep.contains(key) && network.isUp(network.shardOf(KeyHash.of(key.getName()))))
+                .forEach(key -> leader.useStore(store -> store.sweep(key)));
+        stagedAtLastSweep = staged;
+        sweptAt = time.nanos();
     }
 
     final void restart(int node) {

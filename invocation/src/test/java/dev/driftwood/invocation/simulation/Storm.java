@@ -1,23 +1,23 @@
 package dev.driftwood.invocation.simulation;
 
-import static org.assertj.core.api.Assertions.assertThat;
-
 import dev.driftwood.invocation.home.InvocationIds;
 import dev.driftwood.invocation.wire.Entry;
 import dev.driftwood.invocation.wire.Request;
 import dev.driftwood.replication.Replica;
+import dev.driftwood.replication.map.KeyHash;
 import dev.driftwood.replication.map.ShardId;
+import dev.driftwood.store.object.ObjectName;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
 /** A small cluster under a storm of faults, and then in the calm after it. */
 final class Storm extends Simulation {
     private static final List<String> KEYS = List.of("sim/a", "sim/b", "sim/c", "sim/d");
-    private static final String ERRATIC = "invocation-0";
     private static final String POISON = "invocation-1";
     private static final int POISONED_EVERY = 16;
     private static final int NODES = 3;
@@ -28,6 +28,10 @@ final class Storm extends Simulation {
     private static final Duration STORM = Duration.ofSeconds(12);
     private static final Duration LONGEST_OUTAGE = Duration.ofSeconds(35);
     private static final int PLAIN_AMONG_ROUTED = 2;
+    private static final int UNLOCKED_AMONG_LOCKING = 2;
+
+    /** A client comes at one step of a commit in so many, and one client in so many writes. */
+    private static final int CLIENT_ODDS = 4;
 
     /** No message and no paused node outlasts a record. */
     private static final Duration EXPIRY = Duration.ofSeconds(100);
@@ -46,16 +50,27 @@ final class Storm extends Simulation {
     }
 
     private String idOf(int number) {
-        String plain = "invocation-" + number + (workload == Workload.FORKING && number > 0 ? "-forks" : "");
+        boolean forks = workload == Workload.FORKING && number > 0;
+        boolean locks = number >= (workload == Workload.LOCKING ? UNLOCKED_AMONG_LOCKING : INVOCATIONS - 1);
+        String plain =
+                "invocation-" + number + (forks ? ScriptedFunction.FORKS : "") + (locks ? ScriptedFunction.LOCKS : "");
         return workload == Workload.ROUTED && number >= PLAIN_AMONG_ROUTED
                 ? InvocationIds.routed(plain, KEYS.getFirst())
                 : plain;
     }
 
-    private void planRefusalsAndExpiry(List<String> ids) {
-        Duration gone = network.upTo(STORM);
-        time.after(gone, () -> store.setBucketGone(true));
-        time.after(gone.plus(network.upTo(Duration.ofSeconds(1))), () -> store.setBucketGone(false));
+    private void planRefusals() {
+        forAMoment(isGone -> isBucketGone = isGone);
+        forAMoment(tables::setCramped);
+    }
+
+    private void forAMoment(Consumer<Boolean> setFault) {
+        Duration start = network.upTo(STORM);
+        time.after(start, () -> setFault.accept(true));
+        time.after(start.plus(network.upTo(Duration.ofSeconds(1))), () -> setFault.accept(false));
+    }
+
+    private void planExpiry(List<String> ids) {
         time.after(EXPIRY, () -> {
             homes.expireAll();
             record.expired();
@@ -84,14 +99,20 @@ final class Storm extends Simulation {
         if (workload == Workload.ACCEPTED_FIRST) {
             ids.forEach(network::deal);
             KEYS.forEach(network::deal);
-        } else if (workload == Workload.SPLITTING || workload == Workload.ROUTED) {
+            ScriptedFunction.LOCK_NAMES.forEach(network::deal);
+        } else if (workload == Workload.SPLITTING || workload == Workload.ROUTED || workload == Workload.LOCKING) {
             planSplits();
         }
         if (workload == Workload.ROUTED) {
-            planRefusalsAndExpiry(ids);
+            planExpiry(ids);
+        }
+        if (workload == Workload.ROUTED || workload == Workload.SPLITTING) {
+            planRefusals();
         }
         Arrays.setAll(nodes, _ -> new SimulatedNode(this));
-        KEYS.forEach(store::overwrite);
+        KEYS.forEach(tables::create);
+        ScriptedFunction.LOCK_NAMES.forEach(tables::watch);
+        homes.afterEachStepOfACommit(this::maybeBringAClient);
         ids.forEach(this::sendAndResend);
         network.loseCalls(random.nextDouble(0.25));
         time.after(STORM, () -> network.loseCalls(0));
@@ -99,25 +120,39 @@ final class Storm extends Simulation {
             time.after(network.upTo(STORM), this::strike);
         }
         tick();
-        time.run();
-        List<Entry> entries = record.check(_ -> calmSince);
-        assertThat(entries)
-                .filteredOn(entry -> entry.getEnding().getFault().getCode().equals("replay_diverged"))
-                .as("only the erratic function diverges")
-                .allMatch(entry -> entry.getRequest().getId().equals(ERRATIC));
-        return entries;
+        time.run(END_OF_TIME.plus(Network.LATEST_ARRIVAL));
+        return checkPromises(_ -> calmSince);
     }
 
-    /** One function in each run breaks the rule that functions are deterministic. */
-    @Override
-    long seedOfRun(Request request) {
-        return request.getId().equals(ERRATIC) ? random.nextLong() : request.getSeed();
+    /** Clients who came at any time would hardly ever meet a commit that is half done. */
+    private void maybeBringAClient() {
+        if (random.nextInt(CLIENT_ODDS) > 0) {
+            return;
+        }
+        List<String> keys = new ArrayList<>(KEYS);
+        Collections.shuffle(keys, random);
+        boolean writes = random.nextInt(CLIENT_ODDS) == 0 && time.nanos() < STORM.toNanos();
+        boolean lists = random.nextBoolean();
+        anyNode().useStore(store -> {
+            time.sleep(network.latency());
+            if (writes) {
+                store.put(keys.getLast());
+            }
+            var _ = time.inParallel(keys, key -> {
+                if (lists) {
+                    store.listAt(KeyHash.of(key));
+                } else {
+                    var _ = store.look(ObjectName.parse(key));
+                }
+                return key;
+            });
+        });
     }
 
     /** Crashes come between an effect and the resume, where they hurt most. */
     @Override
     void compute(SimulatedNode node) {
-        if (time.now() < STORM.toNanos() && random.nextDouble() < crashRate) {
+        if (time.nanos() < STORM.toNanos() && random.nextDouble() < crashRate) {
             restart(Arrays.asList(nodes).indexOf(node));
         }
         time.sleep(network.upTo(Duration.ofMillis(300)));
@@ -153,15 +188,15 @@ final class Storm extends Simulation {
             // A paused node is no excuse for a late answer, so the calm does not wait for it.
             case 1 ->
                 nodes[node].life.pausedUntil =
-                        time.now() + network.upTo(LONGEST_OUTAGE).toNanos();
+                        time.nanos() + network.upTo(LONGEST_OUTAGE).toNanos();
             case 2 -> {
                 Duration outage = network.upTo(LONGEST_OUTAGE);
                 network.takeDown(anyShard(), outage);
-                calmSince = Math.max(calmSince, time.now() + outage.toNanos());
+                calmSince = Math.max(calmSince, time.nanos() + outage.toNanos());
             }
-            case 3 -> store.collectReplacedVersions();
+            case 3 -> tables.collectGarbage();
             case 4 -> leaders[anyShard().value() - 1] = node;
-            default -> KEYS.forEach(store::overwrite);
+            default -> KEYS.forEach(key -> nodes[node].useStore(store -> store.put(key)));
         }
     }
 
@@ -170,8 +205,7 @@ final class Storm extends Simulation {
         ShardId parent = anyShard();
         if (network.isUp(parent)) {
             ShardId child = network.split(parent);
-            store.split(parent, child);
-            homes.split(parent, child);
+            tables.split(parent, child);
             Duration freeze = network.upTo(LONGEST_FREEZE);
             List.of(parent, child).forEach(half -> network.takeDown(half, freeze));
         }
@@ -183,7 +217,7 @@ final class Storm extends Simulation {
 
     private void tick() {
         if (awakeNodes().size() <= NODES / 2) {
-            calmSince = Math.max(calmSince, time.now());
+            calmSince = Math.max(calmSince, time.nanos());
         }
         tickNodes();
         if (sabotage != Sabotage.NEVER_RECOVER) {
@@ -192,14 +226,15 @@ final class Storm extends Simulation {
             }
         }
         // An acceptance that was lost in the storm can still land, until the latest arrival.
-        boolean isBusy = time.now()
+        boolean isBusy = time.nanos()
                         < (workload == Workload.ROUTED
                                         ? EXPIRY.plus(STORM).plusSeconds(3)
                                         : STORM.plus(Network.LATEST_ARRIVAL))
                                 .plus(TICK)
                                 .toNanos()
-                || record.unfinishedCount() > 0;
-        if (isBusy && time.now() < END_OF_TIME.toNanos()) {
+                || record.unfinishedCount() > 0
+                || !tables.stagedKeys().isEmpty();
+        if (isBusy && time.nanos() < END_OF_TIME.toNanos()) {
             time.after(TICK, this::tick);
         }
     }
@@ -212,7 +247,7 @@ final class Storm extends Simulation {
         }
         for (int i = 0; i < NODES; i++) {
             SimulatedNode node = nodes[i];
-            Replica view = homes.snapshot(shard, (i == leaders[index] && network.isUp(shard)) || network.loses());
+            Replica view = tables.snapshot(shard, (i == leaders[index] && network.isUp(shard)) || network.loses());
             time.after(network.latency(), () -> {
                 if (node.isAwake()) {
                     node.review(view);

@@ -1,17 +1,24 @@
 package dev.driftwood.invocation.simulation;
 
+import dev.driftwood.base.MonotonicClock;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.PriorityQueue;
+import java.util.TreeMap;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Simulated time. Blocking code runs on real threads, but only one runs at any moment, and which one is decided by the
  * queue of events alone. So a seed repeats a run exactly.
  */
-final class Timeline {
+final class Timeline implements MonotonicClock {
     /** One life of a node. Its threads stand still while it is paused, and never run again once it is killed. */
     static final class Life {
         long pausedUntil;
@@ -36,7 +43,8 @@ final class Timeline {
     private @Nullable Fiber running;
     private @Nullable Throwable failure;
 
-    long now() {
+    @Override
+    public long nanos() {
         return now;
     }
 
@@ -46,6 +54,11 @@ final class Timeline {
     }
 
     void spawn(Life life, Runnable body) {
+        spawn(life, body, () -> {});
+    }
+
+    /** @param afterwards runs even if the thread is killed */
+    private void spawn(Life life, Runnable body, Runnable afterwards) {
         var fiber = new Fiber(life, new Semaphore(0));
         Thread.startVirtualThread(() -> {
             try {
@@ -56,22 +69,61 @@ final class Timeline {
             } catch (RuntimeException | Error e) {
                 failure = e;
             } finally {
+                afterwards.run();
                 yielded.release();
             }
         });
         after(Duration.ZERO, () -> wake(fiber));
     }
 
-    void sleep(Duration duration) {
+    @Override
+    public void sleep(Duration duration) {
         Fiber fiber = Objects.requireNonNull(running, "only spawned code may block");
         after(duration, () -> wake(fiber));
         yielded.release();
         awaitTurn(fiber);
     }
 
+    /** Gives each item a thread of the caller's node, and waits for all of them. Throws what the first to fail threw. */
+    <T, R> List<R> inParallel(List<T> items, Function<T, R> work) {
+        if (items.size() <= 1) {
+            return items.stream().map(work).toList();
+        }
+        Fiber parent = Objects.requireNonNull(running, "only spawned code may block");
+        Map<Integer, R> results = new TreeMap<>();
+        List<RuntimeException> failures = new ArrayList<>();
+        var left = new AtomicInteger(items.size());
+        for (int i = 0; i < items.size(); i++) {
+            int index = i;
+            spawn(
+                    parent.life(),
+                    () -> {
+                        try {
+                            results.put(index, work.apply(items.get(index)));
+                        } catch (RuntimeException e) {
+                            failures.add(e);
+                        }
+                    },
+                    () -> {
+                        if (left.decrementAndGet() == 0) {
+                            after(Duration.ZERO, () -> wake(parent));
+                        }
+                    });
+        }
+        yielded.release();
+        awaitTurn(parent);
+        if (!failures.isEmpty()) {
+            throw failures.getFirst();
+        }
+        return List.copyOf(results.values());
+    }
+
     /** Runs until nothing is left to happen. */
-    void run() {
+    void run(Duration limit) {
         for (Event event; (event = events.poll()) != null; ) {
+            if (event.at() > limit.toNanos()) {
+                throw new AssertionError("progress: something still goes on after " + limit);
+            }
             now = event.at();
             event.action().run();
             if (failure != null) {

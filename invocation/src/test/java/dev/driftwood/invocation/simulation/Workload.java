@@ -6,7 +6,7 @@ enum Workload {
     ACCEPTED_FIRST,
     /** Half of the sends start first, and shards are ranges of hashes. */
     STARTED_EARLY,
-    /** The same, while shards split. */
+    /** The same, while shards split. Writes are refused at times. */
     SPLITTING,
     /**
      * The same with ids that are routed to a key which functions write blindly. Writes are refused at times, a resend may
@@ -15,10 +15,10 @@ enum Workload {
     ROUTED,
     /** Half of the sends start first, and functions fork. */
     FORKING,
+    /** Shards split, and most functions work under one of two locks. */
+    LOCKING,
     /** A steady load, and shards that lose their majority for much longer than the promised 30 seconds. */
     LONG_OUTAGE,
-    /** The same with functions whose keys do not depend on the versions that they see, as is true of most real ones. */
-    PREDICTABLE_WRITERS,
     /** A home loses its majority several times in a row. */
     REPEATED_OUTAGES,
     /** Machines and racks fail, and the real witness logic decides which replicas may vote. */

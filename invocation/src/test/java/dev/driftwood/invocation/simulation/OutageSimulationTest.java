@@ -1,0 +1,79 @@
+package dev.driftwood.invocation.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicReference;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class OutageSimulationTest {
+    private static final long FEW = Math.ceilDiv(Seeds.COUNT, 12);
+
+    @Test
+    void everyPromiseHoldsThroughALongOutage() {
+        Seeds.assertMostSucceeded(Seeds.runEach(Seeds.FIRST, FEW, seed -> new LongOutage(seed, Sabotage.NONE)));
+    }
+
+    @Test
+    void everyPromiseHoldsThroughALongOutageWhileCallsContendForKeys() {
+        var total = new AtomicReference<>(new LongOutage.Punctuality(0, 0));
+        Seeds.forEach(Seeds.FIRST, FEW, seed -> {
+            LongOutage outage = new LongOutage(seed, Sabotage.NONE).withContestedKeys();
+            var _ = Seeds.run(seed, outage);
+            total.accumulateAndGet(outage.punctuality(), LongOutage.Punctuality::plus);
+        });
+        System.out.println(total);
+        total.get().check();
+    }
+
+    @Test
+    void aShardThatIsDownForAnHourDisturbsNoOtherCall() {
+        Map<String, Long> endings =
+                Seeds.runEach(Seeds.FIRST, 1, seed -> new LongOutage(seed, Sabotage.NONE, Duration.ofHours(1)));
+        assertThat(endings.values().stream().mapToLong(n -> n).sum()).isGreaterThan(10_000);
+    }
+
+    @Test
+    void aClusterIsIdleInAnOutageApartFromTheExpiryOfRecords() {
+        Seeds.runEach(9_100_000, 1, seed -> new LongOutage(seed, Sabotage.NONE, Duration.ofMinutes(10)));
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {77_001_218, 77_003_592, 77_004_836})
+    void whatHasWaitedForAShardDoesNotMakeOtherCallsLateWhenItReturns(long first) {
+        Seeds.runEach(first, 1, seed -> new LongOutage(seed, Sabotage.NONE));
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {4, 9})
+    void outagesOfAHomeDoNotAddUp(int shortestSeconds) {
+        assertThat(repeatOutages(Duration.ofSeconds(shortestSeconds), false).keySet())
+                .isSubsetOf("succeeded", "recovered", "trap");
+    }
+
+    /** A silence can pass for slowness, and so use up the time of an invocation that has not committed. It then writes nothing. */
+    @ParameterizedTest
+    @ValueSource(ints = {9, 31})
+    void whatHasCommittedIsFinishedAfterAnySilencesOfItsHome(int shortestSeconds) {
+        Seeds.assertMostSucceeded(repeatOutages(Duration.ofSeconds(shortestSeconds), true));
+    }
+
+    @Test
+    void anInvocationSucceedsHoweverManyPowerCutsKillItsAttempts() {
+        assertThat(Seeds.runEach(0, 20, seed -> new FatalOutages(seed, 5)).keySet())
+                .isSubsetOf("succeeded", "recovered", "trap");
+    }
+
+    @Test
+    void anInvocationWhoseAttemptsAreAllKilledFailsWithoutWriting() {
+        assertThat(Seeds.runEach(0, 20, seed -> new FatalOutages(seed, 0))).containsKey("too_many_attempts");
+    }
+
+    private static Map<String, Long> repeatOutages(Duration shortest, boolean holdersAreHeard) {
+        return Seeds.runEach(
+                Seeds.FIRST, FEW, seed -> new RepeatedOutages(seed, Sabotage.NONE, shortest, holdersAreHeard));
+    }
+}
