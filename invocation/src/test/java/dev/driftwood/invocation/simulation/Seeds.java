@@ -66,7 +66,7 @@ final class Seeds {
     static List<Entry> run(long seed, Simulation simulation) {
         try {
             return simulation.run();
-        } catch (AssertionError e) {
+        } catch (AssertionError | RuntimeException e) {
             throw new AssertionError("seed " + seed + ": " + e.getMessage(), e);
         }
     }

@@ -7,7 +7,6 @@ import dev.driftwood.invocation.attempt.TaskRunner;
 import dev.driftwood.invocation.home.InvocationRecovery;
 import dev.driftwood.invocation.wire.TaskOrder;
 import dev.driftwood.invocation.wire.TaskReport;
-import dev.driftwood.replication.wire.Copies;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Optional;
