@@ -118,8 +118,12 @@ class CombinationsOnAClusterTest {
         String saved =
                 Retrying.untilOk(PATIENCE, () -> gateway.client().get(log)).text();
         // Both of its keys are new, and each write raises a version by one.
-assertThat(reply.result()).as("seed %d", seed)
-                .isEqualTo(saved + reply.writes().stream().mapToLong(InvocationReply.Write::version).sum())
+        assertThat(reply.result())
+                .as("seed %d", seed)
+                .isEqualTo(saved
+                        + reply.writes().stream()
+                                .mapToLong(InvocationReply.Write::version)
+                                .sum())
                 .isEqualTo(resultsByInputs.computeIfAbsent(check.arguments(seed, late, "", ""), _ -> reply.result()));
         note("move", reply.trace().stream().anyMatch(hop -> hop.placement().equals("ship")));
         note("fork", reply.trace().stream().anyMatch(hop -> hop.task() > 0));

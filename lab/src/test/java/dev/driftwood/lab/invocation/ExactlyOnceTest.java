@@ -9,10 +9,12 @@ import dev.driftwood.lab.cluster.ClusterFixture;
 import dev.driftwood.lab.cluster.ClusterSpec;
 import dev.driftwood.lab.cluster.LabNode;
 import dev.driftwood.lab.invocation.Tripwire.Step;
+import dev.driftwood.replication.map.KeyHash;
 import java.io.IOException;
+import java.util.HexFormat;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
+import java.util.UUID;
 import java.util.concurrent.FutureTask;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeAll;
@@ -20,6 +22,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 
 /** Real nodes, killed or paused at each step of the protocol. */
@@ -34,6 +37,7 @@ class ExactlyOnceTest {
         cluster = TestCluster.on(
                 Tripwire.allowIn(LAB.create(ClusterSpec.of(3, 1))).start());
         cluster.deployGuest("relay", "relay");
+        cluster.deployGuest("two_writes", "two_writes");
     }
 
     @BeforeEach
@@ -42,106 +46,126 @@ class ExactlyOnceTest {
     }
 
     @ParameterizedTest
-    @EnumSource
+    @EnumSource(
+            mode = EnumSource.Mode.EXCLUDE,
+            names = {"BETWEEN_STAGING_AND_DECISION", "BETWEEN_DECISION_AND_APPLYING"})
     void anAppendAppearsOnceWhereverItsNodeDies(Step step) throws InterruptedException {
-        String id = "killed-" + step.name().toLowerCase(Locale.ROOT);
-        try (var tripwire = new Tripwire(cluster.nodes(), step)) {
-            cluster.sendAndLeave(node("s0"), id, "append", Map.of("key", "test/" + id, "line", "once"));
-            LabNode stopped = tripwire.awaitStop();
-            tripwire.disarm();
-            stopped.kill();
-        }
+        String key = "test/killed-" + step.name();
+        String id = idAwayFrom(key);
 
-        InvocationReply ended = cluster.awaitEnd(id);
-        assertThat(ended.state()).isEqualTo("succeeded");
-        assertThat(ended.writes()).extracting(InvocationReply.Write::key).containsExactly("test/" + id);
-        assertThat(cluster.text("test/" + id)).isEqualTo("once\n");
+        killAt(step, () -> cluster.sendAndLeave(node("s0"), id, "append", Map.of("key", key, "line", "once")));
+
+        assertWroteOnce(cluster.awaitEnd(id), key);
     }
 
     @ParameterizedTest
-    @EnumSource(names = {"BEFORE_THE_FIRST_STEP", "BETWEEN_INTENT_AND_WRITE"})
-    void aClientThatWaitsIsAnsweredThoughTheAttemptThatStartedEarlyDies(Step step) throws Exception {
-        String id = "early-" + step.name();
-        String source = "test/source-" + id;
-        cluster.putSource(source, "old");
-        var reply = new FutureTask<>(
-                () -> cluster.invoke(node("c0"), id, "relay", Map.of("source", source, "prefix", "test/" + id)));
+    @EnumSource(names = {"BETWEEN_STAGING_AND_DECISION", "BETWEEN_DECISION_AND_APPLYING", "BEFORE_THE_OUTCOME"})
+    void twoAppendsAppearOnceWhereverTheirNodeDies(Step step) throws InterruptedException {
+        String first = "test/two-" + step.name();
+        String id = idAwayFrom(first);
+
+        killAt(step, () -> sendTwoWrites(id, first));
+
+        assertWroteOnce(cluster.awaitEnd(id), first, first + "-second");
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"BETWEEN_STAGING_AND_DECISION", "BETWEEN_DECISION_AND_APPLYING"})
+    void whileACommitStandsStillReadersSeeAllOfItOrNone(Step step) throws InterruptedException {
+        String first = "test/still-" + step.name();
+        String id = idAwayFrom(first);
+        int status = step == Step.BETWEEN_STAGING_AND_DECISION ? 404 : 200;
+
         try (var tripwire = new Tripwire(cluster.nodes(), step)) {
-            Thread.startVirtualThread(reply);
-            LabNode stopped = tripwire.awaitStop();
-            assertThat(stopped).as("it has travelled").isNotEqualTo(node("c0"));
-            tripwire.disarm();
-            stopped.kill();
+            sendTwoWrites(id, first);
+            var _ = tripwire.awaitStop();
+            for (LabNode reader : cluster.nodes().nodes()) {
+                assertThat(reader.client().get(first).status()).isEqualTo(status);
+                assertThat(reader.client().get(first + "-second").status()).isEqualTo(status);
+            }
         }
 
-        assertThat(reply.get().state()).isEqualTo("succeeded");
-        assertThat(cluster.text("test/" + id + "-old")).isEqualTo("once\n");
+        assertWroteOnce(cluster.awaitEnd(id), first, first + "-second");
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"BEFORE_THE_PLAN", "BETWEEN_PLAN_AND_WRITE"})
+    void aClientThatWaitsIsAnsweredThoughTheAttemptThatStartedEarlyDies(Step step) throws Exception {
+        String prefix = "test/early-" + step.name();
+        String id = idAwayFrom(prefix + "-old");
+        Map<String, String> arguments = relayOfAnOldSource(prefix);
+        var reply = new FutureTask<>(() -> cluster.invoke(node("c0"), id, "relay", arguments));
+
+        LabNode killed = killAt(step, () -> Thread.startVirtualThread(reply));
+
+        assertThat(killed).as("it has travelled").isNotEqualTo(node("c0"));
+        assertWroteOnce(reply.get(), prefix + "-old");
     }
 
     @Test
     void anInvocationOutlivesItsClientItsGatewayItsNodeAndItsHomesLeader() throws InterruptedException {
-        String id = "test/orphan";
-        cluster.putSource("test/orphan-source", "old");
-        try (var tripwire = new Tripwire(cluster.nodes(), Step.BETWEEN_WRITE_AND_RESUME)) {
-            cluster.sendAndLeave(node("c0"), id, "relay", Map.of("source", "test/orphan-source", "prefix", id));
+        String id = idAwayFrom("test/orphan-old");
+        Map<String, String> arguments = relayOfAnOldSource("test/orphan");
+
+        try (var tripwire = new Tripwire(cluster.nodes(), Step.BEFORE_THE_OUTCOME)) {
+            cluster.sendAndLeave(node("c0"), id, "relay", arguments);
             assertThat(tripwire.awaitStop()).as("it has travelled").isNotEqualTo(node("c0"));
             cluster.nodes().killAll();
         }
         Parallel.forEach(List.of("s0", "s1", "s2"), name -> node(name).start().awaitReady());
 
-        assertThat(cluster.awaitEnd(id).state()).isEqualTo("succeeded");
-        assertThat(cluster.text(id + "-old")).isEqualTo("once\n");
+        assertWroteOnce(cluster.awaitEnd(id), "test/orphan-old");
     }
 
+    /** Until the first run's write has applied, a retry is a fresh run. From then on there is none. */
     @ParameterizedTest
-    @EnumSource(names = {"BETWEEN_INTENT_AND_WRITE", "BETWEEN_WRITE_AND_RESUME"})
-    void aRetryReadsWhatTheFirstAttemptReadThoughTheSourceIsOverwritten(Step step) throws InterruptedException {
-        String id = "overwritten-" + step.name();
-        String source = "test/source-" + id;
-        cluster.putSource(source, "old");
+    @CsvSource({"BETWEEN_PLAN_AND_WRITE, new, old", "BEFORE_THE_OUTCOME, old, new"})
+    void onlyOneRunWritesThoughTheSourceIsOverwritten(Step step, String written, String notWritten)
+            throws InterruptedException {
+        String prefix = "test/overwritten-" + step.name();
+        String id = idAwayFrom(prefix + "-old");
+        Map<String, String> arguments = relayOfAnOldSource(prefix);
+
         try (var tripwire = new Tripwire(cluster.nodes(), step)) {
-            cluster.sendAndLeave(node("c0"), id, "relay", Map.of("source", source, "prefix", "test/" + id));
+            cluster.sendAndLeave(node("c0"), id, "relay", arguments);
             LabNode stopped = tripwire.awaitStop();
             tripwire.disarm();
-            cluster.putSource(source, "new");
+            cluster.putSource(prefix, "new");
             stopped.kill();
         }
 
         InvocationReply ended = cluster.awaitEnd(id);
-        assertThat(ended.result()).isEqualTo("old");
-        assertThat(ended.json().path("attempts").asInt()).isGreaterThan(1);
-        assertThat(cluster.text("test/" + id + "-old")).isEqualTo("once\n");
-        assertThat(cluster.client().get("test/" + id + "-new").status()).isEqualTo(404);
+        assertThat(ended.result()).isEqualTo(written);
+        assertWroteOnce(ended, prefix + "-" + written);
+        assertThat(cluster.client().get(prefix + "-" + notWritten).status()).isEqualTo(404);
     }
 
     @ParameterizedTest
-    @EnumSource(names = {"BEFORE_THE_INTENT", "BETWEEN_INTENT_AND_WRITE"})
+    @EnumSource(names = {"BEFORE_THE_PLAN", "BETWEEN_PLAN_AND_WRITE"})
     void anAttemptThatWakesAfterTheEndWritesNothing(Step step) throws InterruptedException {
-        String id = "paused-" + step.name();
-        String source = "test/source-" + id;
-        cluster.putSource(source, "old");
+        String prefix = "test/paused-" + step.name();
+        String id = idAwayFrom(prefix + "-old");
+        Map<String, String> arguments = relayOfAnOldSource(prefix);
+
         LabNode sleeper;
         InvocationReply ended;
         try (var tripwire = new Tripwire(cluster.nodes(), step)) {
-            cluster.sendAndLeave(node("c0"), id, "relay", Map.of("source", source, "prefix", "test/" + id));
+            cluster.sendAndLeave(node("c0"), id, "relay", arguments);
             sleeper = tripwire.awaitStop();
             tripwire.disarm();
-            cluster.putSource(source, "new");
+            cluster.putSource(prefix, "new");
             sleeper.pause();
             ended = cluster.awaitEnd(id);
             // Later writes from every home carry marks that make the shard forget this invocation's write.
-            appendMany("later-" + id, "test/" + id + "-old-later", node("c0"));
+            appendMany("later-" + step.name(), prefix + "-old-later", node("c0"));
             sleeper.resume();
         }
         await().atMost(TestCluster.PATIENCE)
                 .until(() -> sleeper.client().send("GET", "/metrics").text().contains("driftwood_attempts 0"));
 
-        String written = step == Step.BEFORE_THE_INTENT ? "new" : "old";
-        String notWritten = step == Step.BEFORE_THE_INTENT ? "old" : "new";
-        assertThat(ended.result()).isEqualTo(written);
-        assertThat(cluster.text("test/" + id + "-" + written)).isEqualTo("once\n");
-        assertThat(cluster.client().get("test/" + id + "-" + notWritten).status())
-                .isEqualTo(404);
+        assertThat(ended.result()).isEqualTo("new");
+        assertWroteOnce(ended, prefix + "-new");
+        assertThat(cluster.client().get(prefix + "-old").status()).isEqualTo(404);
         cluster.assertEveryNodeSays(ended);
     }
 
@@ -158,6 +182,38 @@ class ExactlyOnceTest {
 
         assertThat(cluster.text("test/twice").lines())
                 .isEqualTo(IntStream.range(0, 25).mapToObj(i -> "twice-" + i).toList());
+    }
+
+    private static LabNode killAt(Step step, Runnable send) throws InterruptedException {
+        try (var tripwire = new Tripwire(cluster.nodes(), step)) {
+            send.run();
+            LabNode stopped = tripwire.awaitStop();
+            tripwire.disarm();
+            stopped.kill();
+            return stopped;
+        }
+    }
+
+    /** A key in its home's own shard would be written in the entry that ends the invocation, with no steps between. */
+    private static String idAwayFrom(String key) {
+        return UUID.randomUUID() + "@"
+                + HexFormat.of().toHexDigits(KeyHash.of(key).value() ^ Long.MIN_VALUE);
+    }
+
+    /** The source's key is the prefix itself. */
+    private static Map<String, String> relayOfAnOldSource(String prefix) {
+        cluster.putSource(prefix, "old");
+        return Map.of("source", prefix, "prefix", prefix);
+    }
+
+    private static void sendTwoWrites(String id, String first) {
+        cluster.sendAndLeave(node("s0"), id, "two_writes", Map.of("first", first, "second", first + "-second"));
+    }
+
+    private static void assertWroteOnce(InvocationReply ended, String... keys) {
+        assertThat(ended.state()).isEqualTo("succeeded");
+        assertThat(ended.writes()).extracting(InvocationReply.Write::key).containsExactly(keys);
+        assertThat(keys).extracting(cluster::text).containsOnly("once\n");
     }
 
     private static void appendMany(String id, String key, LabNode through) {

@@ -16,12 +16,12 @@ class PoisonTest {
     static final ClusterFixture LAB = new ClusterFixture();
 
     @Test
-    void aFunctionThatKillsEveryNodeItRunsOnFailsAndListsItsWrite() throws InterruptedException {
+    void aFunctionThatKillsEveryNodeItRunsOnFailsWithoutWriting() throws InterruptedException {
         var cluster =
                 TestCluster.on(Tripwire.allowIn(LAB.create(ClusterSpec.of(3, 0).withSetting("log.json", "on")))
                         .start());
         int deaths = 0;
-        try (var tripwire = new Tripwire(cluster.nodes(), Tripwire.Step.BETWEEN_WRITE_AND_RESUME)) {
+        try (var tripwire = new Tripwire(cluster.nodes(), Tripwire.Step.BEFORE_THE_COMMIT)) {
             cluster.sendAndLeave(
                     cluster.nodes().node("s0"), "poison", "append", Map.of("key", "test/log", "line", "once"));
             while (true) {
@@ -42,10 +42,10 @@ class PoisonTest {
         InvocationReply ended = cluster.awaitEnd("poison");
         assertThat(deaths).isGreaterThan(1);
         assertThat(ended.state()).isEqualTo("failed");
-        assertThat(ended.writes()).extracting(InvocationReply.Write::key).containsExactly("test/log");
+        assertThat(ended.writes()).isEmpty();
         assertThat(cluster.nodes().nodes().stream().flatMap(node -> node.log().lines()))
                 .as("an operator can find out why")
                 .anyMatch(line -> line.contains("Giving up") && line.matches("\\{.*\"invocation\": ?\"poison\".*}"));
-        assertThat(cluster.text("test/log")).isEqualTo("once\n");
+        assertThat(cluster.client().get("test/log").status()).isEqualTo(404);
     }
 }

@@ -35,10 +35,13 @@ final class Tripwire implements AutoCloseable {
     /** Each is the entry of the method that comes next. */
     enum Step {
         AFTER_ACCEPTANCE("host.AttemptExecutor", "start"),
-        BEFORE_THE_FIRST_STEP("attempt.Steps", "intend"),
-        BEFORE_THE_INTENT("home.HomeClient", "intend"),
-        BETWEEN_INTENT_AND_WRITE("attempt.StoreEffects", "write"),
-        BETWEEN_WRITE_AND_RESUME("attempt.StoreEffects", "answerTo"),
+        /** It has written, but only to its overlay. */
+        BEFORE_THE_COMMIT("attempt.AttemptCommitter", "commit"),
+        /** Only a commit that has a key away from its home has a plan. */
+        BEFORE_THE_PLAN("commit.HomeSteps", "plan"),
+        BETWEEN_PLAN_AND_WRITE("commit.Commit", "roundOf"),
+        BETWEEN_STAGING_AND_DECISION("home.HomeClient", "decide"),
+        BETWEEN_DECISION_AND_APPLYING("commit.Commit", "apply"),
         BEFORE_THE_OUTCOME("home.HomeClient", "finish"),
         BETWEEN_OUTCOME_AND_REPLY("host.CompletionNotifier", "announce");
 
