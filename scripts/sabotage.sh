@@ -15,13 +15,17 @@ declare -A campaigns=(
   [acknowledge-at-one-replica]="--faults cut_leader --storage 4 --seed 1 --rate 30 --minutes 0.6"
   [skip-the-sync]="--faults power_loss_everywhere --storage 4 --seed 1 --rate 30 --minutes 0.6"
   [forget-applied-writes]="--faults churn --storage 4 --seed 1 --rate 80 --minutes 1"
-  [skip-the-intent]="--faults churn --storage 4 --seed 1 --rate 80 --minutes 1.5"
+  [forget-applied-rounds]="--traffic accounts --faults pause --storage 4 --seed 1 --rate 20 --minutes 0.3"
+  [read-past-rows]="--traffic accounts --faults pause --storage 4 --seed 1 --rate 20 --minutes 0.3"
+  [write-past-rows]="--traffic accounts --faults pause --storage 4 --seed 1 --rate 20 --minutes 0.3"
+  [commit-without-checking]="--traffic accounts --faults pause --storage 4 --seed 1 --rate 20 --minutes 0.3"
+  [lock-without-checking]="--traffic accounts --faults pause --storage 4 --seed 1 --rate 20 --minutes 0.3"
   [read-without-the-look-up]="--faults pause --storage 4 --seed 1 --rate 30 --minutes 0.3"
   [trust-an-old-disk]="--faults forgotten_write --storage 3 --seed 2 --rate 20 --minutes 0.3"
   [trigger-without-the-lease-wait]="--traffic triggers --faults pause --storage 4 --seed 1 --rate 30 --minutes 0.5"
 )
 # A node that dies or is slow proves nothing. The history itself must be wrong.
-wrong_answer='^BROKEN x[0-9]+ +(SAVED|ONCE|LINEARIZABLE|FRESH|ONE_OUTCOME|RIGHT_RESULT|TRIGGERED)'
+wrong_answer='^BROKEN x[0-9]+ +(SAVED|ONCE|ATOMIC|LINEARIZABLE|FRESH|ONE_OUTCOME|RIGHT_RESULT|TRIGGERED)'
 
 breakages=("$@")
 [ $# -gt 0 ] || breakages=("${!campaigns[@]}")

@@ -1,23 +1,17 @@
 // An ordinary program that campaigns run several times at once. It takes a lock as SQLite does, adds one to the number
 // in a file, and prints what that was. LockCheck.java judges what they all printed.
 
-#include <errno.h>
 #include <stdio.h>
 #include <stdlib.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
-// A failed invocation may have left the lock behind.
-enum { MOST_TRIES = 20 };
-
 int main(int argc, char **argv) {
   if (argc != 2) abort();
   char lock[1024];
   snprintf(lock, sizeof lock, "%s.lock", argv[1]);
-  for (int tries = 1; mkdir(lock, 0777) != 0; tries++) {
-    if (errno != EEXIST) abort();
-    if (tries == MOST_TRIES) return printf("busy") < 0;
-  }
+  // Nobody else ever sees this lock, and no failure leaves it behind.
+  if (mkdir(lock, 0777) != 0) abort();
 
   int count = 0;
   FILE *file = fopen(argv[1], "r");

@@ -5,7 +5,7 @@
 
 #include <driftwood.h>
 
-enum { CHUNK_BYTES = 256 * 1024 };
+enum { CHUNK_BYTES = 256 * 1024, OPENING_BALANCE = 2000 };
 
 typedef struct {
   int64_t version;  // zero if the object was missing, or the condition failed
@@ -62,6 +62,16 @@ static sight save(const char *key, const char *label, bool append, int64_t condi
   return (sight){.version = written.version, .size = written.size};
 }
 
+static sight add(const char *account, const char *amount) {
+  dw_object object = {-1};
+  dw_try_open(account, &object);
+  size_t balance = (size_t)((object.descriptor < 0 ? OPENING_BALANCE : read_whole(object).size) + strtol(amount, NULL, 10));
+  uint8_t *coins = memset(dw_alloc(balance), '$', balance);
+  sight written = {.version = dw_write(account, coins, balance).version, .size = balance, .crc = crc32(0, coins, balance)};
+  free(coins);
+  return written;
+}
+
 static const char *key_of(const dw_json *step, int64_t choice) {
   const dw_json *keys = dw_arg_in(step, "keys", DW_ARRAY), *key = keys->first;
   for (int64_t skip = choice % (int64_t)keys->count; skip > 0; skip--) key = key->next;
@@ -69,6 +79,7 @@ static const char *key_of(const dw_json *step, int64_t choice) {
 }
 
 static int64_t version_read;
+static const char *lock;
 
 static bool is_task(const dw_json *step) {
   return step && strcmp(dw_arg_in(step, "action", DW_STRING)->string, "READ_IN_TASK") == 0;
@@ -122,6 +133,13 @@ static sight perform(const dw_json *step) {
     version_read = seen.version;
     return seen;
   }
+  if (strcmp(action, "ADD") == 0) return add(key, dw_arg_in(step, "label", DW_STRING)->string);
+  if (strcmp(action, "LOCK") == 0) {
+    dw_info made;
+    if (!dw_write_if(key, "", 0, DW_IF_ABSENT, &made)) dw_fail("locked", "a lock was left behind");
+    lock = key;
+    return (sight){0};
+  }
   if (strcmp(action, "DELETE") == 0) {
     dw_delete(key);
     return (sight){0};
@@ -145,6 +163,7 @@ int main(void) {
     printf("{\"version\":%lld,\"size\":%lld,\"crc\":%u}%s", (long long)seen.version, (long long)seen.size, seen.crc,
            step->next ? "," : "");
   }
+  if (lock) dw_delete(lock);
   dw_live_state_check(live);
   printf("],\"author\":\"%s\"}", dw_arg_string("author"));
 }

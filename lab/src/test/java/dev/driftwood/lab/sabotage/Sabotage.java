@@ -1,6 +1,5 @@
 package dev.driftwood.lab.sabotage;
 
-import static java.lang.constant.ConstantDescs.CD_List;
 import static java.lang.constant.ConstantDescs.CD_boolean;
 
 import java.lang.classfile.ClassFile;
@@ -27,13 +26,18 @@ import java.util.function.Predicate;
  */
 public final class Sabotage {
     private static final String CONSENSUS = "dev/driftwood/replication/";
+    private static final String SHARD = "dev/driftwood/store/shard/";
     private static final ClassDesc OPTIONAL = ClassDesc.of("java.util.Optional");
 
     static final List<String> BREAKAGES = List.of(
             "acknowledge-at-one-replica",
             "skip-the-sync",
             "forget-applied-writes",
-            "skip-the-intent",
+            "forget-applied-rounds",
+            "read-past-rows",
+            "write-past-rows",
+            "commit-without-checking",
+            "lock-without-checking",
             "read-without-the-look-up",
             "trust-an-old-disk",
             "trigger-without-the-lease-wait");
@@ -78,16 +82,25 @@ public final class Sabotage {
                                 .lreturn()));
             case "skip-the-sync" -> List.of(dropSyncs("dev/driftwood/store/file/FileSyncs"));
             case "forget-applied-writes" ->
-                List.of(replace("dev/driftwood/store/shard/WriteDeduplicator", "recall", Sabotage::returnEmpty));
-            // Writes are still numbered, but a retry is not held to what the first attempt had read.
-            case "skip-the-intent" ->
-                List.of(
-                        replace("dev/driftwood/invocation/wire/Intent", "equals", Sabotage::returnTrue),
-                        replace(
-                                "dev/driftwood/invocation/wire/Verdict",
-                                "getIntentsList",
-                                code -> code.invokestatic(CD_List, "of", MethodTypeDesc.of(CD_List), true)
-                                        .areturn()));
+                List.of(replace(SHARD + "WriteDeduplicator", "recall", Sabotage::returnEmpty));
+            case "forget-applied-rounds" ->
+                List.of(replace(SHARD + "WriteDeduplicator", "recallAt", Sabotage::returnEmpty));
+            // A reader takes every round for open, and answers with the version beside its row.
+            case "read-past-rows" ->
+                List.of(replace("dev/driftwood/store/commit/RowResolver", "applyIfCommitted", code -> {
+                    var state = ClassDesc.of("dev.driftwood.store.commit.RoundHomes$State");
+                    code.getstatic(state, "OPEN", state).areturn();
+                }));
+            case "write-past-rows" -> List.of(replace(SHARD + "RowRules", "inTheWayOf", Sabotage::returnEmpty));
+            // A key is written whatever has become of it since the function read it.
+            case "commit-without-checking" ->
+                List.of(replace(SHARD + "KeyChange", "isAsExpected", Sabotage::returnTrue));
+            // What a function has only read is not checked, even under a lock.
+            case "lock-without-checking" ->
+                List.of(replace(
+                        "dev/driftwood/continuation/overlay/KeyCommit",
+                        "isOutdatedBy",
+                        code -> code.iconst_0().ireturn()));
             case "read-without-the-look-up" ->
                 List.of(prepend(
                         CONSENSUS + "replica/ReadBarrier",

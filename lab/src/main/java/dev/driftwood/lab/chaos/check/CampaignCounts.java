@@ -17,7 +17,6 @@ import java.util.function.Predicate;
  * @param offered valid invocations that succeeded, of all that were sent
  * @param accepted the same, of those that were accepted
  * @param withMajority the same, of those during whose whole life their shards had a majority
- * @param gaveUpAfterWriting invocations that the platform failed for lack of time after they had written
  * @param longestToOutcome from an invocation's first send until the client that followed it had the outcome, through outages, refusals and its own timeouts
  * @param longestWithMajority that an accepted invocation was seen without an outcome while a majority was reachable
  */
@@ -28,7 +27,6 @@ public record CampaignCounts(
         Share offered,
         Share accepted,
         Share withMajority,
-        long gaveUpAfterWriting,
         Duration longestToOutcome,
         Duration longestWithMajority) {
 
@@ -60,8 +58,11 @@ public record CampaignCounts(
         List<Invocation> accepted = offered.stream()
                 .filter(invocation -> invocation.acceptance().isPresent())
                 .toList();
+        var inFlight = new CommitsInFlight(invocations, conditions);
         List<Invocation> withMajority = accepted.stream()
                 .filter(invocation -> conditions.healthy().heldThroughout(invocation.life(), invocation.keys()))
+                .filter(invocation -> succeeded(invocation)
+                        || !inFlight.mayBlock(invocation.keys(), invocation.life(), conditions.reachable()))
                 .toList();
         List<Invocation> followed =
                 invocations.stream().filter(CampaignCounts::wasFollowed).toList();
@@ -72,7 +73,6 @@ public record CampaignCounts(
                 Share.of(offered, CampaignCounts::succeeded),
                 Share.of(accepted, CampaignCounts::succeeded),
                 Share.of(withMajority, CampaignCounts::succeeded),
-                invocations.stream().filter(CompletionCheck::gaveUpAfterWriting).count(),
                 followed.stream()
                         .map(invocation -> invocation.life().length())
                         .max(Comparator.naturalOrder())

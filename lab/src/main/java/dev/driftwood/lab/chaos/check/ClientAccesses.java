@@ -81,6 +81,6 @@ final class ClientAccesses {
     }
 
     private static KeyAccess missing(String key, Actor by) {
-        return new Glimpse(key, by, new Sign.Missing(0));
+        return new Glimpse(key, by, new Sign.Missing());
     }
 }

@@ -55,7 +55,12 @@ record Invocation(String id, List<Call> calls) {
 
     /** Its id and every object that it may write. Once their shards have a majority, an outcome is due. */
     Set<String> keysOfOutcome() {
-        return idAndKeysOf(Action::writes);
+        return idAndKeysOf(action -> action.writes() || action == Action.LOCK);
+    }
+
+    /** Under a lock, what it has only read is held too. */
+    Set<String> keysThatItsCommitHolds() {
+        return takesALock() || idAndKeysOf(Action.LOCK::equals).size() > 1 ? keys() : keysOfOutcome();
     }
 
     /** The sends that may have been accepted. */

@@ -31,7 +31,7 @@ import java.util.stream.Stream;
  * that has just been started compiles its code. So calls are then left out while a survivor's cores are saturated. No
  * other time gets that excuse, and nor does a sustained outage, because a cluster can saturate itself with retries.
  *
- * <p>Calls that are left out for that, or for a {@link WitnessWait}, are counted under its name.
+ * <p>Calls that are left out for that, for a {@link WitnessWait} or for {@link CommitsInFlight} are counted under its name.
  */
 final class IsolationCheck {
     static final Duration ON_TIME = Duration.ofSeconds(1);
@@ -55,6 +55,7 @@ final class IsolationCheck {
 
     private final FaultConditions conditions;
     private final FaultConditions acrossTheCuts;
+    private final CommitsInFlight inFlight;
     private final List<Saturation> saturations;
     private final Duration onTime;
     private final long loadBegan;
@@ -70,6 +71,7 @@ final class IsolationCheck {
         this.conditions = FaultConditions.sparingIslands(history);
         this.acrossTheCuts = FaultConditions.acrossTheCutsOf(history);
         this.saturations = history.all(Saturation.class);
+        this.inFlight = new CommitsInFlight(invocations, conditions);
         this.onTime = onTime;
         this.loadBegan =
                 invocations.isEmpty() ? 0 : invocations.getFirst().life().start();
@@ -126,6 +128,8 @@ final class IsolationCheck {
         List<Fault> inForce = seen.faultsIn(new Span(sent, sent)).toList();
         if (!majority.heldThroughout(recently, keys)) {
             majority.waitThatAloneStopped(recently, keys).ifPresent(wait -> excuse(call, wait.name()));
+        } else if (!isOnTime(call) && inFlight.mayBlock(keys, new Span(sent, due), seen.reachable())) {
+            excuse(call, CommitsInFlight.EXCUSE);
         } else if (inForce.stream().noneMatch(Fault::sustained)
                 && survivorsLackedCpu(new Span(sent - DRAINING_MICROS, due))) {
             excuse(call, COMPILING);

@@ -27,6 +27,9 @@ sealed interface KeyAccess {
     /** A write that was reported as saved. */
     record Write(String key, Actor by, long version, Change change, long condition) implements KeyAccess {}
 
+    /** Says of one of an invocation's writes that a later one replaced it before the commit. Nobody else may see that version. */
+    record Draft(String key, Actor by, long version) implements KeyAccess {}
+
     /** A write whose client heard nothing definite. It may take effect at any later time, or never. */
     record Doubt(String key, Actor by, Change change, long condition) implements KeyAccess {}
 
@@ -40,8 +43,7 @@ sealed interface KeyAccess {
 
     /** What a glimpse learned about the state that it met. */
     sealed interface Sign {
-        /** @param since a version that whoever looked had written before, or zero */
-        record Missing(long since) implements Sign {}
+        record Missing() implements Sign {}
 
         record Sized(long size) implements Sign {}
 

@@ -175,7 +175,7 @@ final class KeyCheck {
         long before = Optional.ofNullable(writes.lowerKey(write.version())).orElse(UNWRITTEN);
         boolean held = write.condition() == Request.ALWAYS
                 || holdsAt(before, write.condition())
-                || (write.condition() == Request.IF_ABSENT && mayHaveMet(write.by(), new Sign.Missing(0)));
+                || (write.condition() == Request.IF_ABSENT && mayHaveMet(write.by(), new Sign.Missing()));
         if (!held) {
             String what = "%s wrote version %d on the condition of version %d, but it replaced version %d"
                     .formatted(write.by().name(), write.version(), write.condition(), before);
@@ -185,7 +185,7 @@ final class KeyCheck {
 
     private void checkGlimpse(Glimpse glimpse) {
         Span span = glimpse.by().span();
-        long oldest = glimpse.sign() instanceof Sign.Missing(long since) ? since : UNWRITTEN;
+        long oldest = UNWRITTEN;
         long newest = Long.MAX_VALUE;
         for (Placed access : order) {
             if (access.by().span().precedes(span)) {

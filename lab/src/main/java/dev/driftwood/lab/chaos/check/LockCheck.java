@@ -16,8 +16,6 @@ import java.util.TreeMap;
  * versions that they wrote, they must have found 0, 1, 2 and so on.
  */
 final class LockCheck {
-    private static final String GAVE_UP = "busy";
-
     private LockCheck() {}
 
     static List<Violation> of(List<Invocation> invocations) {
@@ -36,8 +34,15 @@ final class LockCheck {
         int count = 0;
         for (Invocation contender : contenders) {
             Standing outcome = contender.outcome().orElseThrow();
-            String due = versionWritten(contender, counter).isPresent() ? Integer.toString(count++) : GAVE_UP;
-            if (outcome.succeeded() && !outcome.result().equals(due)) {
+            if (!outcome.succeeded()) {
+                if (!outcome.writes().isEmpty()) {
+                    violations.add(
+                            contender.breaks(Promise.ATOMIC, "it failed, and lists the writes " + outcome.writes()));
+                }
+                continue;
+            }
+            String due = Integer.toString(count++);
+            if (!outcome.result().equals(due)) {
                 violations.add(contender.breaks(
                         Promise.LINEARIZABLE,
                         "under the lock of %s it printed %s instead of %s".formatted(counter, outcome.result(), due)));

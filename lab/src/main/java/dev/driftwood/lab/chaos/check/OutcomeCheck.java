@@ -26,10 +26,7 @@ final class OutcomeCheck {
      */
     private static final long ACCEPTING_MICROS = 2_000_000;
 
-    private static final String DIVERGED = "replay_diverged";
-
-    /** The least for which any campaign keeps a replaced version. */
-    private static final Duration REPLACED_VERSIONS_KEPT = Duration.ofSeconds(90);
+    private static final Set<String> SCRIPTED_FAILURES = Set.of("scripted", "trap");
 
     private final Invocation invocation;
     private final FaultConditions conditions;
@@ -120,8 +117,8 @@ final class OutcomeCheck {
         String code = outcome.errorCode();
         boolean blamed = (!outcome.succeeded() && !mayThePlatformSay(code))
                 || invocation.sends().anyMatch(send -> says(send, standing -> standing.status() == 422));
-        if (code.equals(DIVERGED)) {
-            broke(Promise.RIGHT_RESULT, "it did not repeat what it had done: " + outcome.error());
+        if (!outcome.succeeded() && !mayThePlatformSay(code) && !SCRIPTED_FAILURES.contains(code)) {
+            broke(Promise.RIGHT_RESULT, "it failed with a code that nothing accounts for: " + outcome.error());
         } else if (valid && blamed) {
             broke(Promise.RIGHT_RESULT, "a valid request failed without cause: " + outcome.error());
         }
@@ -130,8 +127,7 @@ final class OutcomeCheck {
     private boolean mayThePlatformSay(String code) {
         Span life = invocation.life();
         return switch (code) {
-            case "timed_out", "too_many_attempts" -> true;
-            case "version_gone" -> life.length().compareTo(REPLACED_VERSIONS_KEPT) >= 0;
+            case "timed_out", "conflict", "too_many_attempts" -> true;
             case "disk_full" -> conditions.faultsIn(life).anyMatch(Fault::fillsADisk);
             default -> false;
         };

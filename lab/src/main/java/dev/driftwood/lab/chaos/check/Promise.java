@@ -4,6 +4,7 @@ package dev.driftwood.lab.chaos.check;
 public enum Promise {
     SAVED("everything that was saved is still there, byte for byte"),
     ONCE("a write is applied once if it is reported, and never if it is not"),
+    ATOMIC("an invocation's writes take effect at one moment, and a failure has none"),
     LINEARIZABLE("each key behaves as a single copy"),
     FRESH("a function reads its own writes, and nothing older than its start"),
     ONE_OUTCOME("an invocation has one outcome, the same from every node"),
@@ -11,7 +12,6 @@ public enum Promise {
     TRIGGERED("a trigger acts on each version under its prefix exactly once"),
     ALIKE("a group's replicas have the same state, and their logs name the voters that the map names"),
     ANSWER("an accepted invocation ends within 30 s of a majority being reachable"),
-    FINISHED("an invocation that has written is finished, and not failed, once its shards are back"),
     ISOLATED("from 10 s into a fault, and between faults, calls whose shards all have a majority are 99% on time"),
     EXPLICIT("a running node answers in time, and its status says what may be concluded"),
     REPLICATED("replication returns to three, on separate racks"),

@@ -51,7 +51,6 @@ public record Report(History history, Verdict verdict) {
                 Valid invocations succeeded  %s
                   of those accepted          %s
                   and with a majority        %s
-                Failed after writing         %,d
                 Longest time to an outcome   %s from the first send
                   once accepted              %s with a majority
 
@@ -63,7 +62,6 @@ public record Report(History history, Verdict verdict) {
                         figures.offered(),
                         figures.accepted(),
                         figures.withMajority(),
-                        figures.gaveUpAfterWriting(),
                         seconds(figures.longestToOutcome()),
                         seconds(figures.longestWithMajority())));
         text.append(triggers()).append(replicas()).append(isolation()).append('\n');

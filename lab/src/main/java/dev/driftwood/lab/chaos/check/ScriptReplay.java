@@ -1,5 +1,8 @@
 package dev.driftwood.lab.chaos.check;
 
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.toList;
+
 import dev.driftwood.lab.Json;
 import dev.driftwood.lab.LabException;
 import dev.driftwood.lab.chaos.check.KeyAccess.Actor;
@@ -16,31 +19,38 @@ import dev.driftwood.lab.chaos.history.Script.Sight;
 import dev.driftwood.lab.chaos.history.Script.Step;
 import dev.driftwood.lab.chaos.history.Value;
 import dev.driftwood.lab.client.InvocationReply.Write;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.Deque;
-import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 
 /**
  * Walks an ended invocation's script beside its outcome. That shows whether the two agree, and turns the outcome into
  * accesses that are judged with everyone else's.
  */
 final class ScriptReplay {
-    private static final Set<String> SCRIPTED_FAILURES = Set.of("scripted", "trap");
+    /** One step of a run that succeeded. */
+    record Performed(Step step, String key, Sight sight) {
+        Action action() {
+            return step.action();
+        }
 
+        /** A swap whose condition failed did not. */
+        boolean wrote() {
+            return action().writes() && !(action() == Action.SWAP && sight.version() == 0);
+        }
+    }
+
+    private static final Sight UNTOLD = new Sight(0, 0, 0);
+
+    final Invocation invocation;
+    final List<Performed> performed = new ArrayList<>();
     final List<KeyAccess> accesses = new ArrayList<>();
     final List<Violation> violations = new ArrayList<>();
 
-    private final Invocation invocation;
     private final Actor by;
     private final Actor writer;
-    private final Deque<Write> listed;
-    private final Map<String, Long> ownVersions = new HashMap<>();
 
     /** Where rivals shared the key and no reply says which won, the one that fits the outcome best did. */
     static Optional<ScriptReplay> of(Invocation invocation) {
@@ -56,24 +66,28 @@ final class ScriptReplay {
         this.invocation = invocation;
         this.by = new Actor(invocation.id(), invocation.life(), Promise.FRESH);
         this.writer = new Actor(invocation.id(), invocation.timeToWrite(), Promise.FRESH);
-        this.listed = new ArrayDeque<>(outcome.writes());
-        if (outcome.succeeded() && request.script().meantToFail()) {
+        if (!outcome.succeeded()) {
+            if (!outcome.writes().isEmpty()) {
+                broke(Promise.ATOMIC, "it failed, and lists the writes " + outcome.writes());
+            }
+            return;
+        }
+        if (request.script().meantToFail()) {
             broke(Promise.RIGHT_RESULT, "it succeeded, although its script fails");
         }
-        if (outcome.succeeded() && request.result() != null && !request.result().equals(outcome.result())) {
+        if (request.result() != null && !request.result().equals(outcome.result())) {
             broke(Promise.RIGHT_RESULT, "it printed " + outcome.result() + " instead of " + request.result());
         }
-        if (outcome.succeeded() && request.function().equals(Invoke.PROBE)) {
-            reportOf(request, outcome)
-                    .ifPresent(report -> follow(request.script().steps(), report.sights()));
+        List<Step> steps = request.script().steps();
+        if (request.function().equals(Invoke.PROBE)) {
+            reportOf(request, outcome).ifPresent(report -> follow(steps, report.sights()));
         } else {
-            boolean failedAsScripted =
-                    request.script().meantToFail() && SCRIPTED_FAILURES.contains(outcome.errorCode());
-            followBlind(request.script().steps(), outcome.succeeded() || failedAsScripted);
+            steps.stream()
+                    .filter(step -> step.action().writes())
+                    .forEach(step ->
+                            performed.add(new Performed(step, step.keys().getFirst(), UNTOLD)));
         }
-        if (!listed.isEmpty()) {
-            broke(Promise.ONCE, "it lists writes that its script does not make: " + listed);
-        }
+        judge(outcome.writes());
     }
 
     private Optional<Report> reportOf(Invoke request, Standing outcome) {
@@ -94,79 +108,95 @@ final class ScriptReplay {
         long versionRead = 0;
         for (int i = 0; i < steps.size(); i++) {
             Step step = steps.get(i);
-            Sight sight = sights.get(i);
+            if (!step.keys().isEmpty()) {
+                performed.add(new Performed(step, step.keyAfterReading(versionRead), sights.get(i)));
+            }
+            versionRead = step.action().reads() ? sights.get(i).version() : versionRead;
+        }
+    }
+
+    /** An outcome lists each key once, with its last version, in the order of the first writes. */
+    private void judge(List<Write> listed) {
+        List<String> written = performed.stream()
+                .filter(Performed::wrote)
+                .map(Performed::key)
+                .distinct()
+                .toList();
+        if (!listed.stream().map(Write::key).toList().equals(written)) {
+            broke(Promise.ONCE, "its script writes " + written + ", but it lists " + listed);
+        }
+        performed.stream()
+                .collect(groupingBy(Performed::key, LinkedHashMap::new, toList()))
+                .forEach((key, steps) -> judgeKey(
+                        key,
+                        steps,
+                        listed.stream()
+                                .filter(write -> write.key().equals(key))
+                                .mapToLong(Write::version)
+                                .findFirst()
+                                .orElse(0)));
+    }
+
+    /** A key that it has read and then writes must still be as it first found it, or an update is lost. */
+    private void judgeKey(String key, List<Performed> steps, long listedVersion) {
+        long writesLeft = steps.stream().filter(Performed::wrote).count();
+        long condition = Request.ALWAYS;
+        long versionRead = 0;
+        Optional<Performed> lastWrite = Optional.empty();
+        long ownVersion = 0;
+        for (Performed step : steps) {
+            long told = step.sight().version();
             if (step.action().reads()) {
-                read(step.keyAfterReading(versionRead), sight);
-                versionRead = sight.version();
-            } else if (step.action().writes()) {
-                write(step, versionRead, sight);
+                condition = lastWrite.isEmpty() && condition == Request.ALWAYS ? told : condition;
+                versionRead = told;
+                read(step, lastWrite, ownVersion);
+            } else if (step.wrote()) {
+                lastWrite = Optional.of(step);
+                ownVersion = --writesLeft == 0 ? listedVersion : told;
+                if (told != 0 && (writesLeft == 0 ? told != listedVersion : told >= listedVersion)) {
+                    broke(
+                            Promise.ONCE,
+                            "it was told that it wrote version %d of %s, but lists version %d"
+                                    .formatted(told, key, listedVersion));
+                }
+                if (ownVersion != 0) {
+                    write(step, ownVersion, condition, writesLeft > 0);
+                    condition = Request.ALWAYS;
+                }
+            } else if (step.action() == Action.SWAP) {
+                accesses.add(new Glimpse(key, by, new Sign.Failed(versionRead)));
             }
         }
     }
 
-    private void read(String key, Sight sight) {
-        long own = ownVersions.getOrDefault(key, 0L);
-        // Whether a missing object was rightly missing is judged with the key's deletes.
-        if (sight.version() != 0 && sight.version() < own) {
+    /** @param ownVersion that of the last write, or zero if that was blind and it wrote the key again later */
+    private void read(Performed read, Optional<Performed> lastWrite, long ownVersion) {
+        Sight sight = read.sight();
+        long due = lastWrite.filter(write -> write.action() != Action.DELETE).isPresent() ? ownVersion : 0;
+        if (lastWrite.isPresent() && ownVersion != 0 && sight.version() != due) {
             broke(
                     Promise.FRESH,
-                    "it wrote version %d of %s, then read version %d".formatted(own, key, sight.version()));
+                    "it wrote version %d of %s, then read version %d"
+                            .formatted(ownVersion, read.key(), sight.version()));
+        } else if (sight.version() == 0 && lastWrite.isEmpty()) {
+            accesses.add(new Glimpse(read.key(), by, new Sign.Missing()));
+        } else if (sight.version() != 0 && (lastWrite.isEmpty() || ownVersion != 0)) {
+            accesses.add(new KeyAccess.Read(read.key(), by, sight.version(), new Digest(sight.size(), sight.crc())));
         }
+    }
+
+    private void write(Performed write, long version, long condition, boolean isDraft) {
         accesses.add(
-                sight.version() == 0
-                        ? new Glimpse(key, by, new Sign.Missing(own))
-                        : new KeyAccess.Read(key, by, sight.version(), new Digest(sight.size(), sight.crc())));
-    }
-
-    private void write(Step step, long versionRead, Sight sight) {
-        String key = step.keyAfterReading(versionRead);
-        long condition = step.action() == Action.SWAP ? versionRead : Request.ALWAYS;
-        if (step.action() == Action.DELETE || step.action() == Action.PUT) {
-            if (!takeListed(step, condition)) {
-                broke(Promise.ONCE, "it succeeded without listing its " + step.action() + " of " + key);
-            }
-        } else if (step.action() == Action.SWAP && sight.version() == 0) {
-            accesses.add(new Glimpse(key, by, new Sign.Failed(condition)));
-        } else if (new Write(key, sight.version()).equals(listed.peek())) {
-            takeListed(step, condition);
-        } else {
-            broke(
-                    Promise.ONCE,
-                    "it was told that it wrote version %d of %s, but the next write that it lists is %s"
-                            .formatted(sight.version(), key, listed.peek()));
+                new KeyAccess.Write(write.key(), writer, version, changeOf(write.step(), write.sight()), condition));
+        if (isDraft) {
+            accesses.add(new KeyAccess.Draft(write.key(), writer, version));
         }
     }
 
-    /** Without a report, the listed writes must still be the script's first ones, or all of them if it ran to its end. */
-    private void followBlind(List<Step> steps, boolean ranToItsEnd) {
-        for (Step step : steps) {
-            if (step.action().fails()) {
-                return;
-            }
-            if (step.action().writes() && !takeListed(step, Request.ALWAYS) && step.action() != Action.SWAP) {
-                if (ranToItsEnd) {
-                    broke(Promise.ONCE, "it ran to its end without listing its write to " + step.keys());
-                }
-                return;
-            }
+    private static Change changeOf(Step step, Sight sight) {
+        if (step.action() == Action.ADD) {
+            return new Change.Replace(new Digest(sight.size(), sight.crc()));
         }
-    }
-
-    private boolean takeListed(Step step, long condition) {
-        Write write = listed.peek();
-        if (write == null || !step.keys().contains(write.key())) {
-            return false;
-        }
-        listed.remove();
-        Long earlier = ownVersions.put(write.key(), write.version());
-        if (earlier != null && earlier >= write.version()) {
-            broke(Promise.LINEARIZABLE, "its writes to " + write.key() + " took effect out of order");
-        }
-        accesses.add(new KeyAccess.Write(write.key(), writer, write.version(), changeOf(step), condition));
-        return true;
-    }
-
-    private static Change changeOf(Step step) {
         if (step.action() == Action.DELETE) {
             return new Change.Remove();
         }

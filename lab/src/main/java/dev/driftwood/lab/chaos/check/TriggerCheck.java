@@ -18,6 +18,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 
 /**
  * Whether each version under a trigger's prefix was acted on exactly once, and nothing else was. The workload writes under a
@@ -33,16 +34,16 @@ final class TriggerCheck {
     private static final class Versions {
         final TreeSet<Long> written = new TreeSet<>();
         final Set<Long> deletions = new HashSet<>();
+        final Set<Long> drafts = new HashSet<>();
         boolean mayHaveBeenDeleted;
         boolean isInDoubt;
 
-        /** Without deletions they are consecutive, so even one that nobody saw must have existed. */
+        /** Without deletions they are consecutive but for drafts, so even one that nobody saw must have existed. */
         Set<Long> certain() {
-            return mayHaveBeenDeleted || written.isEmpty()
-                    ? written
-                    : LongStream.rangeClosed(written.first(), written.last())
-                            .boxed()
-                            .collect(Collectors.toCollection(TreeSet::new));
+            Stream<Long> numbers = mayHaveBeenDeleted || written.isEmpty()
+                    ? written.stream()
+                    : LongStream.rangeClosed(written.first(), written.last()).boxed();
+            return numbers.filter(version -> !drafts.contains(version)).collect(Collectors.toCollection(TreeSet::new));
         }
 
         /** The audit has read the last version, unless that is a deletion. */
@@ -50,6 +51,7 @@ final class TriggerCheck {
             return certain().contains(version)
                     || (isInDoubt
                             && !deletions.contains(version)
+                            && !drafts.contains(version)
                             && (mayHaveBeenDeleted || (!written.isEmpty() && version < written.first())));
         }
 
@@ -63,6 +65,7 @@ final class TriggerCheck {
                 }
                 case KeyAccess.Write write when write.version() > 0 -> written.add(write.version());
                 case KeyAccess.Write _ -> isInDoubt = true;
+                case KeyAccess.Draft draft -> drafts.add(draft.version());
                 case KeyAccess.Read read -> written.add(read.version());
                 case KeyAccess.Doubt doubt -> {
                     isInDoubt = true;

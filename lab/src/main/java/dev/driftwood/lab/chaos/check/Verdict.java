@@ -15,6 +15,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -46,15 +47,16 @@ public record Verdict(
         var deployments = new DeploymentCheck(calls);
         var violations = new ArrayList<Violation>();
         var accesses = new ArrayList<KeyAccess>();
+        var commits = new ArrayList<ScriptReplay>();
 
         for (Invocation invocation : invocations) {
             violations.addAll(OutcomeCheck.of(invocation, conditions));
-            CompletionCheck.of(invocation, conditions).ifPresent(violations::add);
             violations.addAll(audit.of(invocation));
             deployments.of(invocation).ifPresent(violations::add);
             ScriptReplay.of(invocation).ifPresent(replay -> {
                 violations.addAll(replay.violations);
                 accesses.addAll(replay.accesses);
+                commits.add(replay);
             });
         }
         var multipart = new MultipartCheck(calls);
@@ -66,12 +68,15 @@ public record Verdict(
             ClientAccesses.of(call, keys, audit.covers(call) ? Promise.SAVED : Promise.LINEARIZABLE)
                     .forEach(accesses::add);
         }
-        accesses.stream()
-                .collect(groupingBy(KeyAccess::key, TreeMap::new, toList()))
-                .forEach((key, ofKey) -> {
-                    violations.addAll(audit.of(key, ofKey));
-                    violations.addAll(KeyCheck.of(key, ofKey));
-                });
+        Map<String, List<KeyAccess>> byKey =
+                accesses.stream().collect(groupingBy(KeyAccess::key, TreeMap::new, toList()));
+        var atomicity = new AtomicityCheck(commits, byKey);
+        byKey.forEach((key, ofKey) -> {
+            violations.addAll(audit.of(key, ofKey));
+            List<Violation> alone = KeyCheck.of(key, ofKey);
+            violations.addAll(alone.isEmpty() ? atomicity.of(key) : alone);
+        });
+        violations.addAll(BalanceCheck.of(commits));
         violations.addAll(deployments.conflictsWithoutARival());
         violations.addAll(TriggerCheck.of(calls, accesses));
         violations.addAll(TriggerCheck.lateAmong(calls, conditions, history.all(Event.Saturation.class)));

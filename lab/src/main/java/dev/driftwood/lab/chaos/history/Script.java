@@ -12,6 +12,9 @@ public record Script(String author, List<Step> steps, int liveStateKib) {
     /** Stands among a step's keys if it lists, and so needs every shard. */
     public static final String EVERY_KEY = "*";
 
+    /** What an account has until it is first written. */
+    public static final int OPENING_BALANCE = 2000;
+
     public enum Action {
         /** Opens the object, reads all of it, and keeps it open. */
         READ,
@@ -26,6 +29,10 @@ public record Script(String author, List<Step> steps, int liveStateKib) {
         SWAP,
         APPEND,
         DELETE,
+        /** Reads an account, whose balance is its size, and writes it with the amount in its label added. */
+        ADD,
+        /** Makes its key exclusively, and removes it again when the script ends. */
+        LOCK,
         /** Keeps a core busy for a moment, so that a fault can fall between two effects. */
         COMPUTE,
         FAIL,
@@ -36,7 +43,7 @@ public record Script(String author, List<Step> steps, int liveStateKib) {
         }
 
         public boolean writes() {
-            return this == WRITE || this == PUT || this == SWAP || this == APPEND || this == DELETE;
+            return this == WRITE || this == PUT || this == SWAP || this == APPEND || this == DELETE || this == ADD;
         }
 
         public boolean fails() {

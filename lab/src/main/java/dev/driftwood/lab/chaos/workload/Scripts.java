@@ -79,6 +79,13 @@ final class Scripts {
         return finish();
     }
 
+    /** A commit of two keys, and no computing. */
+    Script appendingAlsoTo(String log) {
+        append(List.of(log));
+        write(Action.WRITE, keys.own(author));
+        return finish();
+    }
+
     /** The shape of a media function: one source, and an output of its own. */
     Script derivingFrom(String source) {
         read(source);
@@ -113,7 +120,7 @@ final class Scripts {
         return finish();
     }
 
-    /** One task reads the function's own write. A replay that saw other versions in its tasks would append elsewhere. */
+    /** One task reads the function's own write. Another run that sees other versions in its tasks appends elsewhere. */
     Script forking(String output) {
         String log = keys.log(random);
         if (random.nextBoolean()) {
@@ -159,7 +166,7 @@ final class Scripts {
         }
     }
 
-    /** A retry that read afresh would append to another log, where numbering the writes cannot stop it. */
+    /** Two runs may append to different logs, so no shard alone can keep both from committing. */
     private void appendWhereTheReadSays() {
         for (int left = random.nextInt(1, 3); left > 0; left--) {
             read(keys.log(random));
@@ -176,7 +183,6 @@ final class Scripts {
         append(List.of(random.nextBoolean() ? log : keys.log(random)));
     }
 
-    /** A retry must get the remembered verdict of the condition, and not a new one. */
     private void swap() {
         String key = random.nextBoolean() ? keys.slot(random) : keys.register(random);
         read(key);

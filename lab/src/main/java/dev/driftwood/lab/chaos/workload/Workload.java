@@ -6,6 +6,7 @@ import dev.driftwood.lab.LabException;
 import dev.driftwood.lab.Parallel;
 import dev.driftwood.lab.chaos.history.Reply;
 import dev.driftwood.lab.chaos.history.Request;
+import dev.driftwood.lab.chaos.history.Script;
 import dev.driftwood.lab.chaos.history.Span;
 import dev.driftwood.lab.chaos.history.Value;
 import dev.driftwood.lab.chaos.workload.Clients.Fetched;
@@ -149,6 +150,7 @@ public final class Workload {
                         case OUTAGE -> administer(name, current, own);
                         case TRIGGERS -> trigger(name, current, own);
                         case RACES -> race(name, current, own);
+                        case ACCOUNTS -> keepAccounts(name, current, own);
                         case VIRAL -> new ViralWorkload(clients, this::newId, name, current, own).run();
                     }
                     room.release();
@@ -161,17 +163,24 @@ public final class Workload {
         }
     }
 
-    /** Starts an invocation, and returns the key of one of its writes as soon as that is visible. It is still running. */
+    /**
+     * Starts two invocations that append to a new log, and returns its key as soon as it is visible. The quick one has then only just
+     * committed, and the other is still running with its own write to the log uncommitted.
+     */
     public String awaitAWrite() {
         int number = aims.incrementAndGet();
         var random = new SplittableRandom(seed - number);
-        String id = newId(tag + "-aim" + number);
-        String log = keys.ownLog(id);
-        PlannedInvocation order =
-                PlannedInvocation.ofProbe(id, new Scripts(id, keys, random).lingerAfterAppendingTo(log));
-        var invoker = new Invoker(clients, random.split());
+        String slow = tag + "-aim" + number;
+        String quick = slow + "-quick";
+        String log = keys.ownLog(slow);
         Target gateway = clients.any(random);
-        begin(() -> invoker.follow(order, clients.invoke(gateway, order, false)));
+        for (Script script : List.of(
+                new Scripts(slow, keys, random).lingerAfterAppendingTo(log),
+                new Scripts(quick, keys, random).appendingAlsoTo(log))) {
+            PlannedInvocation order = PlannedInvocation.ofProbe(newId(script.author()), script);
+            var invoker = new Invoker(clients, random.split());
+            begin(() -> invoker.follow(order, clients.invoke(gateway, order, false)));
+        }
         Deadline deadline = Deadline.after(AIMING);
         while (!(clients.get(gateway.withTimeout(AIMING), log).reply() instanceof Reply.Found)) {
             if (!deadline.pause(AIMING_PAUSE)) {
@@ -340,6 +349,15 @@ public final class Workload {
             races.endAnUploadSeveralTimes();
         } else {
             runErrand(name, keys, random);
+        }
+    }
+
+    private void keepAccounts(String name, Keys keys, SplittableRandom random) {
+        var accounts = new AccountWorkload(clients, this::newId, name, keys, random);
+        switch (random.nextInt(8)) {
+            case 0, 1, 2 -> accounts.transfer();
+            case 3 -> accounts.sumUnderTheLock();
+            default -> runErrand(name, keys, random);
         }
     }
 

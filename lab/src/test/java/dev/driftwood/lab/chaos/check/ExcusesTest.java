@@ -9,7 +9,6 @@ import static dev.driftwood.lab.chaos.check.HandMade.standing;
 import static dev.driftwood.lab.chaos.check.HandMade.step;
 import static dev.driftwood.lab.chaos.check.HandMade.succeeded;
 import static dev.driftwood.lab.chaos.history.Script.Action.APPEND;
-import static dev.driftwood.lab.chaos.history.Script.Action.READ;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.driftwood.lab.chaos.history.Event;
@@ -31,7 +30,7 @@ class ExcusesTest {
     private static final Invoke APPENDER = probe(ID, step(APPEND, ID, LOG));
     private static final Standing APPENDED = succeeded(APPENDER, List.of(saw(1)), new Write(LOG, 1));
     private static final Standing STILL_PENDING = standing(200, "pending");
-    private static final Standing GAVE_UP = standing(200, "failed", new Write(LOG, 1));
+    private static final Standing GAVE_UP = standing(200, "failed");
 
     private final HandMade story = new HandMade().after(100).place(LOG, "s0", "s1", "s2");
 
@@ -179,28 +178,21 @@ class ExcusesTest {
     @Test
     void aStarvedNodeExcusesNoFailureInOtherShards() {
         story.fault(100, "starve", "s2", "s4").call(APPENDER, PENDING).after(22).find(ID, GAVE_UP);
-        assertThat(endingAs(GAVE_UP)).containsExactlyInAnyOrder(Promise.FINISHED, Promise.PROGRESS);
+        assertThat(story.audit().find(ID, GAVE_UP).broken()).containsExactly(Promise.PROGRESS);
     }
 
     @Test
-    void anOutageThatWasLongOverExcusesNoFailure() {
-        story.place(KEY, "s0", "s1", "s2").call(probe(ID, step(APPEND, ID, LOG), step(READ, "", KEY)), PENDING);
-        story.fault(8, "kill", "s1", "s2").after(20).find(ID, STILL_PENDING).find(ID, GAVE_UP);
-        assertThat(endingAs(GAVE_UP)).containsExactly(Promise.FINISHED);
-    }
-
-    @Test
-    void norDoesOneThatWasOverBeforeTheCall() {
+    void norDoesAnOutageThatWasOverBeforeTheCall() {
         story.fault(8, "kill", "s1", "s2")
                 .after(9)
                 .call(APPENDER, PENDING)
                 .after(22)
                 .find(ID, GAVE_UP);
-        assertThat(endingAs(GAVE_UP)).containsExactlyInAnyOrder(Promise.FINISHED, Promise.PROGRESS);
+        assertThat(story.audit().find(ID, GAVE_UP).broken()).containsExactly(Promise.PROGRESS);
     }
 
     @Test
-    void aFailureThatBlamesAFullDiskOrACollectionNeedsOne() {
+    void aFailureMayBlameAFullDiskOnlyIfThereIsOneAndACollectionNever() {
         for (String code : List.of("disk_full", "version_gone")) {
             var failure = new HandMade().call(APPENDER, PENDING).find(ID, HandMade.foundFailed(code));
             assertThat(failure.audit().find(ID, HandMade.foundFailed(code)).broken())

@@ -72,7 +72,7 @@ class InvocationChecksTest {
     }
 
     @Test
-    void aFailuresWriteIsTheRivalsIfTheOtherGot409() {
+    void aSuccessIsTheRivalsIfTheOtherGot409() {
         assertThat(afterLosingToARival("a+rival")).isEmpty();
     }
 
@@ -82,10 +82,12 @@ class InvocationChecksTest {
     }
 
     private Set<Promise> afterLosingToARival(String line) {
-        Standing failed = standing(200, "failed", new Write(LOG, 1));
-        Invoke rival = probe("a+rival", step(APPEND, "a+rival", LOG), step(Action.TRAP, "", LOG));
+        Invoke rival = probe("a+rival", step(APPEND, "a+rival", LOG));
         story.call(APPENDER, SILENCE).call(rival, SILENCE).call(APPENDER, standing(409, "refused"));
-        return story.audit().find(ID, failed).endsAs(LOG, 1, line).broken();
+        return story.audit()
+                .find(ID, succeeded(rival, List.of(saw(1)), new Write(LOG, 1)))
+                .endsAs(LOG, 1, line)
+                .broken();
     }
 
     @Test
@@ -133,27 +135,10 @@ class InvocationChecksTest {
     }
 
     @Test
-    void aFailureMayWriteOnlyWhatItLists() {
-        Invoke failing = probe(ID, step(APPEND, ID, LOG), step(APPEND, "late", OTHER_LOG), step(FAIL, ""));
-        story.call(failing, standing(500, "failed", new Write(LOG, 1)));
-        story.audit().find(ID, standing(200, "failed", new Write(LOG, 1))).endsAs(LOG, 1, ID);
-        assertThat(story.broken()).isEmpty();
-
-        assertThat(story.endsAs(OTHER_LOG, 1, "late").broken()).containsExactly(Promise.ONCE);
-    }
-
-    @Test
     void aBlindWriteThatTheOutcomeLeavesOutIsCaught() {
         Invoke putter = probe(ID, step(Action.PUT, ID, KEY));
         Standing outcome = succeeded(putter, List.of(saw(0)));
         assertThat(story.call(putter, outcome).audit().find(ID, outcome).broken())
-                .containsExactly(Promise.ONCE);
-    }
-
-    @Test
-    void soIsOneThatATrapAfterItUndoes() {
-        story.call(probe(ID, step(Action.PUT, ID, KEY), step(Action.TRAP, "")), PENDING);
-        assertThat(story.audit().find(ID, HandMade.foundFailed("trap")).broken())
                 .containsExactly(Promise.ONCE);
     }
 
@@ -311,7 +296,7 @@ class InvocationChecksTest {
     }
 
     @Test
-    void aReplayMayNotDivergeEvenIfItsFunctionIsMeantToFail() {
+    void aCodeThatNoLongerExistsIsCaughtEvenIfItsFunctionIsMeantToFail() {
         story.call(probe(ID, step(FAIL, "")), PENDING).audit().find(ID, HandMade.foundFailed("replay_diverged"));
         assertThat(story.broken()).containsExactly(Promise.RIGHT_RESULT);
     }

@@ -37,7 +37,7 @@ class IsolationChecksTest {
     private static final Invoke APPENDER = probe(ID, step(APPEND, ID, LOG));
     private static final Standing APPENDED = succeeded(APPENDER, List.of(saw(1)), new Write(LOG, 1));
     private static final Standing STILL_PENDING = standing(200, "pending");
-    private static final Standing GAVE_UP = standing(200, "failed", new Write(LOG, 1));
+    private static final Standing GAVE_UP = standing(200, "failed");
 
     private final HandMade story = new HandMade().after(20);
 
@@ -210,37 +210,36 @@ class IsolationChecksTest {
     }
 
     @Test
-    void failingAfterAWriteWhileOneRackIsDownIsCaught() {
+    void failingWhileOneRackIsDownIsCaught() {
         story.fault(100, "kill", "s1").call(APPENDER, PENDING).after(22).find(ID, GAVE_UP);
-        assertThat(endingAs(GAVE_UP)).contains(Promise.FINISHED);
+        assertThat(story.audit().find(ID, GAVE_UP).broken()).contains(Promise.PROGRESS);
     }
 
     @Test
-    void soIsFailingWhenHomeComesBack() {
-        story.call(APPENDER, PENDING);
-        loseTheShardOf(ID, 100).after(101).find(ID, GAVE_UP);
-        assertThat(endingAs(GAVE_UP)).containsExactly(Promise.FINISHED);
-    }
-
-    @Test
-    void soIsWaitingForAShardAndFailingWhenItIsBack() {
-        story.call(APPENDER, PENDING);
-        loseTheShardOf(LOG, 100).after(90).find(ID, STILL_PENDING).after(20).find(ID, GAVE_UP);
-        assertThat(endingAs(GAVE_UP)).containsExactly(Promise.FINISHED);
-    }
-
-    @Test
-    void itMayFailWhileAShardThatItNeedsIsStillDown() {
+    void itMayFailWhileAShardThatItNeedsIsDownButMayNotWrite() {
         story.call(probe(ID, step(APPEND, ID, LOG), step(READ, "", STRUCK)), PENDING);
         loseTheShardOf(STRUCK, 100).after(22).find(ID, GAVE_UP);
-        assertThat(endingAs(GAVE_UP)).isEmpty();
+        assertThat(story.audit().find(ID, GAVE_UP).broken()).isEmpty();
+
+        assertThat(story.endsAs(LOG, 1, ID).broken()).containsExactly(Promise.ONCE);
     }
 
     @Test
-    void whichMayBeSoInAnyOutageIfNobodyRecordedWhereTheReplicasWere() {
-        story.call(probe(ID, step(APPEND, ID, LOG), step(READ, "", STRUCK)), PENDING);
-        story.fault(100, "kill", "s1", "s2").after(22).find(ID, GAVE_UP);
-        assertThat(endingAs(GAVE_UP)).isEmpty();
+    void aHomeThatIsDownMayBlockTheKeysOfItsCommitInFlightAndNoOthers() {
+        story.place(ID, "s0", "s1", "s2")
+                .call(probe(ID, step(APPEND, ID, LOG), step(APPEND, ID, SPARED)), PENDING)
+                .after(1);
+        loseTheShardOf(ID, 100).after(10).reads(6, SPARED, UNAVAILABLE, 0);
+        assertThat(story.broken()).doesNotContain(Promise.ISOLATED);
+
+        assertThat(story.reads(6, "b/other", UNAVAILABLE, 0).broken()).contains(Promise.ISOLATED);
+    }
+
+    @Test
+    void aCommitOfOneKeyBlocksNone() {
+        story.place(ID, "s0", "s1", "s2").call(APPENDER, PENDING).after(1);
+        loseTheShardOf(ID, 100).after(10).reads(6, LOG, UNAVAILABLE, 0);
+        assertThat(story.broken()).contains(Promise.ISOLATED);
     }
 
     @Test

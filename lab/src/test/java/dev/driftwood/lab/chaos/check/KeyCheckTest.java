@@ -57,7 +57,7 @@ class KeyCheckTest {
             long condition =
                     List.of(Request.ALWAYS, Request.IF_ABSENT, versionRead).get(random.nextInt(3));
             if (random.nextBoolean()) {
-                Sign sign = exists ? new Sign.Sized(version) : new Sign.Missing(0);
+                Sign sign = exists ? new Sign.Sized(version) : new Sign.Missing();
                 boolean reads = exists && random.nextBoolean();
                 versionRead = reads ? version : versionRead;
                 accesses.add(reads ? new Read(KEY, by, version, content(version)) : new Glimpse(KEY, by, sign));

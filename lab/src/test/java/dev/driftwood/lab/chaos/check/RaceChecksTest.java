@@ -66,7 +66,6 @@ class RaceChecksTest {
     void twoHoldersOfALockThatFindTheSameCountAreCaught() {
         story.audit();
         count("one", "0", new Write(KEY, 1));
-        count("turned-away", "busy");
         count("two", "1", new Write(KEY, 2));
         assertThat(story.broken()).isEmpty();
 

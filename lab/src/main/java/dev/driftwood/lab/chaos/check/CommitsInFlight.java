@@ -1,0 +1,42 @@
+package dev.driftwood.lab.chaos.check;
+
+import dev.driftwood.lab.chaos.history.Span;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/** A home that is down may block the keys of its own commits in flight. */
+final class CommitsInFlight {
+    static final String EXCUSE = "a key of a commit whose home was down";
+
+    private record Commit(String id, Span life) {}
+
+    private final Map<String, List<Commit>> byKey = new HashMap<>();
+
+    /** Only a commit of several keys holds any, and only if it was sent while its home had a majority. */
+    CommitsInFlight(List<Invocation> invocations, FaultConditions conditions) {
+        for (Invocation invocation : invocations) {
+            String id = invocation.id();
+            Span life = invocation.life();
+            Set<String> held = new HashSet<>(invocation.keysThatItsCommitHolds());
+            held.remove(id);
+            if (held.size() > 1
+                    && invocation.acceptance().isPresent()
+                    && conditions.reachable().heldThroughout(new Span(life.start(), life.start()), Set.of(id))) {
+                held.forEach(key ->
+                        byKey.computeIfAbsent(key, _ -> new ArrayList<>()).add(new Commit(id, life)));
+            }
+        }
+    }
+
+    /** Whether an invocation that may have been committing to one of the keys lacked its home's majority within the span. */
+    boolean mayBlock(Set<String> keys, Span span, MajorityTimeline majority) {
+        return keys.stream()
+                .flatMap(key -> byKey.getOrDefault(key, List.of()).stream())
+                .anyMatch(
+                        commit -> commit.life().overlaps(span) && !majority.heldThroughout(span, Set.of(commit.id())));
+    }
+}
