@@ -51,7 +51,7 @@ INCLUDES_picture := $(READING_PICTURES) avif
 INCLUDES_sound := ffmpeg opusenc opus mp3lame
 
 .PHONY: all sdk scripts native tested prefixes
-all: sdk scripts $(FUNCTIONS:%=$(BUILD)/functions/%.wasm) $(BUILD)/chaos/probe.wasm $(BUILD)/chaos/soak.wasm $(BUILD)/examples/resize_ppm.wasm
+all: sdk scripts $(FUNCTIONS:%=$(BUILD)/functions/%.wasm) $(BUILD)/chaos/probe.wasm $(BUILD)/chaos/soak.wasm
 sdk: $(BUILD)/sdk/libdriftwood_picture.a
 scripts: $(BUILD)/sdk/javascript.wasm $(BUILD)/sdk/javascript-pictures.wasm
 native: $(FUNCTIONS:%=$(BUILD)/native/%)
@@ -141,7 +141,7 @@ $(BUILD)/sdk/javascript-pictures.wasm: $(wildcard javascript/*) $(BUILD)/sdk/lib
 	  /usr/share/doc/fonts-dejavu-core/copyright) >$(@:.wasm=.copyright)
 
 # What the history checker and the benchmarks deploy.
-$(BUILD)/chaos/probe.wasm $(BUILD)/chaos/soak.wasm $(BUILD)/examples/resize_ppm.wasm: $(BUILD)/%.wasm: %.c $(RULES)
+$(BUILD)/chaos/probe.wasm $(BUILD)/chaos/soak.wasm: $(BUILD)/%.wasm: %.c $(RULES)
 	mkdir -p $(@D)
 	sdk/cc $(CFLAGS) $< -o $@
 

@@ -13,7 +13,6 @@ import picocli.CommandLine.Command;
             FramesBenchCommand.class,
             MediaBenchCommand.class,
             PeersBenchCommand.class,
-            TriggersBenchCommand.class,
             PicturesBenchCommand.class,
             PlacementBenchCommand.class,
             ViralBenchCommand.class,

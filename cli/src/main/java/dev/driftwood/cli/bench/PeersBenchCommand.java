@@ -30,7 +30,7 @@ public final class PeersBenchCommand implements Runnable {
             names = "--rows",
             paramLabel = "ROW",
             split = ",",
-            defaultValue = "shaped,unshaped,quality,renditions",
+            defaultValue = "shaped,unshaped,quality",
             description = "Default: ${DEFAULT-VALUE}.")
     List<Row> rows;
 

@@ -1,11 +1,9 @@
 package dev.driftwood.cli.bench;
 
 import dev.driftwood.lab.LabException;
+import dev.driftwood.lab.bench.BenchmarkCluster;
 import dev.driftwood.lab.bench.scenario.PlacementScenario;
-import dev.driftwood.lab.bench.scenario.PlacementScenario.Row;
 import dev.driftwood.lab.network.LinkRate;
-import java.util.ArrayList;
-import java.util.EnumSet;
 import java.util.List;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -21,17 +19,9 @@ import picocli.CommandLine.Option;
             "",
             "Examples:",
             "  ./driftwood bench placement --json results/placement.json",
-            "  ./driftwood bench placement --short --rows sweep,sheets --rates 100mbit,10gbit"
+            "  ./driftwood bench placement --short --rates 100mbit,10gbit"
         })
 public final class PlacementBenchCommand implements Runnable {
-    @Option(
-            names = "--rows",
-            paramLabel = "ROW",
-            split = ",",
-            defaultValue = "sweep,goodput,bytes,sheets,heap,change,arca",
-            description = "Default: ${DEFAULT-VALUE}.")
-    List<Row> rows;
-
     @Option(
             names = "--rules",
             paramLabel = "RULE",
@@ -45,7 +35,7 @@ public final class PlacementBenchCommand implements Runnable {
             paramLabel = "POLICY",
             split = ",",
             defaultValue = "ship,pull,route",
-            description = "Their rivals in the sweeps. Default: ${DEFAULT-VALUE}.")
+            description = "Their rivals. Default: ${DEFAULT-VALUE}.")
     List<String> fixed;
 
     @Option(
@@ -56,13 +46,6 @@ public final class PlacementBenchCommand implements Runnable {
             description = "The uplinks of the sweep. Default: ${DEFAULT-VALUE}.")
     List<LinkRate> rates;
 
-    @Option(
-            names = "--goodput-rates",
-            paramLabel = "RATE",
-            split = ",",
-            description = "The uplinks of the goodput row, which is slow. Default: those of the sweep.")
-    List<LinkRate> goodputRates = new ArrayList<>();
-
     @Mixin
     BenchOptions options;
 
@@ -71,8 +54,8 @@ public final class PlacementBenchCommand implements Runnable {
         if (options.cluster().uplink() == null) {
             throw new LabException("this benchmark is about uplinks; leave --unshaped out");
         }
-        var choice = new PlacementScenario.Choice(
-                EnumSet.copyOf(rows), rules, fixed, rates, goodputRates.isEmpty() ? rates : goodputRates);
-        options.publish(PlacementScenario.run(options.plan(), options.cluster(), choice));
+        var choice = new PlacementScenario.Choice(rules, fixed, rates);
+        options.publish(
+                BenchmarkCluster.onLab(options.plan(), options.cluster(), rig -> PlacementScenario.run(rig, choice)));
     }
 }

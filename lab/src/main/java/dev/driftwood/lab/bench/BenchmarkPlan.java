@@ -34,10 +34,4 @@ public record BenchmarkPlan(
     public BenchmarkPlan withMix(MixSpec other) {
         return new BenchmarkPlan(corpus, other, plainKeys, cacheShare, timing, folder, keptCorpora, progress);
     }
-
-    /** For a second cluster in the same benchmark. */
-    public BenchmarkPlan another(String name, CorpusSpec otherCorpus, double otherCacheShare) {
-        return new BenchmarkPlan(
-                otherCorpus, mix, plainKeys, otherCacheShare, timing, folder.resolve(name), null, progress);
-    }
 }

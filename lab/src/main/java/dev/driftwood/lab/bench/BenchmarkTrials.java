@@ -106,15 +106,6 @@ public final class BenchmarkTrials {
                 phase, closedLoop(traffic, saturatingClients(), plan.timing().measure()));
     }
 
-    /** The same for calls that may take as long as a run, most of which would end outside it. It counts until the last reply. */
-    public LoadRun saturateWithSlowCalls(String phase, Traffic traffic) {
-        return check(
-                phase,
-                custom(
-                        traffic,
-                        it -> it.closedLoop(saturatingClients(), plan.timing().measure())));
-    }
-
     /** The run at the highest rate that held, if any did. See {@link RateSearch}. */
     public Optional<LoadRun> goodput(String label, Traffic traffic, double saturated) {
         BenchmarkPlan.Timing timing = plan.timing();

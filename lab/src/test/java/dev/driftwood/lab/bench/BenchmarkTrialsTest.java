@@ -53,8 +53,11 @@ class BenchmarkTrialsTest {
             var plan = new BenchmarkPlan(
                     CorpusSpec.smallest(1), MixSpec.REFERENCE, true, 0, timing, folder, null, _ -> {});
 
-            LoadRun run = new BenchmarkTrials(plan, 1, Optional::empty)
-                    .saturateWithSlowCalls("slow", new Traffic(List.of(node), _ -> new Slow("slow", "{}")));
+            var trials = new BenchmarkTrials(plan, 1, Optional::empty);
+            var traffic = new Traffic(List.of(node), _ -> new Slow("slow", "{}"));
+
+            LoadRun run = trials.check(
+                    "slow", trials.custom(traffic, load -> load.closedLoop(trials.saturatingClients(), RUN)));
 
             assertThat(Math.round(run.correctPerSecond() * run.seconds())).isEqualTo(answered.get());
         } finally {

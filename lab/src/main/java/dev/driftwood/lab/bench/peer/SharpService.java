@@ -31,8 +31,6 @@ import org.jspecify.annotations.Nullable;
 public final class SharpService implements AutoCloseable {
     private static final int NGINX_PORT = 7402;
     private static final int SHARP_PORT = 7403;
-    private static final int EDGE_PORT = 7404;
-    private static final int SHIELD_PORT = 7405;
     private static final List<String> SOURCES = List.of("package.json", "server.mjs", "timer.mjs");
 
     /** What server.mjs is told. */
@@ -73,7 +71,6 @@ public final class SharpService implements AutoCloseable {
             photos.forEach(photo -> holders.put(photo, service.place(photo)));
             lab.nodes(Role.STORAGE).forEach(service::startNginx);
             lab.nodes().forEach(node -> service.startSharp(node, holders, cacheBytes));
-            lab.nodes().forEach(service::startCache);
             return service;
         } catch (RuntimeException e) {
             service.close();
@@ -84,13 +81,6 @@ public final class SharpService implements AutoCloseable {
     /** They speak enough of Driftwood's API to make thumbnails and to read them back. */
     public List<DriftwoodClient> clients() {
         return List.copyOf(clients);
-    }
-
-    /** nginx's cache in front of sharp on every machine. It takes the URLs of renditions, and checks no signature. */
-    public List<URI> caches() {
-        return lab.nodes().stream()
-                .map(node -> URI.create("http://" + node.url().getHost() + ":" + EDGE_PORT))
-                .toList();
     }
 
     @Override
@@ -120,24 +110,6 @@ public final class SharpService implements AutoCloseable {
         ExternalCommand nginx = Nginx.serving(dir, nginxOf(node).getAuthority(), 1);
         daemons.add(new Daemon(node.beside(nginx), dir.resolve("nginx.log"))
                 .await(() -> Files.exists(dir.resolve("nginx.pid"))));
-    }
-
-    private void startCache(LabNode node) {
-        Path dir = filesOf(node).resolve("cache");
-        String host = node.url().getHost();
-        ExternalCommand nginx = Nginx.caching(
-                dir,
-                host + ":" + EDGE_PORT,
-                shieldOf(node),
-                lab.nodes().stream().map(SharpService::shieldOf).toList(),
-                host + ":" + SHARP_PORT,
-                node.cores().count());
-        daemons.add(new Daemon(node.beside(nginx), folder.resolve(node.name()).resolve("cache.log"))
-                .await(() -> Files.exists(dir.resolve("nginx.pid"))));
-    }
-
-    private static String shieldOf(LabNode node) {
-        return nginxOf(node).getHost() + ":" + SHIELD_PORT;
     }
 
     private void startSharp(LabNode node, Map<MediaObject, List<LabNode>> holders, long cacheBytes) {

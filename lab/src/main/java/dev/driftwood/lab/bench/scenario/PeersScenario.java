@@ -41,10 +41,10 @@ import java.util.stream.IntStream;
  */
 public final class PeersScenario {
     /** The lab's namespaces stay, behind uplinks that nothing here can fill. */
-    static final LinkRate UNLIMITED = LinkRate.parse("100gbit");
+    private static final LinkRate UNLIMITED = LinkRate.parse("100gbit");
 
     /** Load that is not counted: sharp fills its cache, and Driftwood's shards find their leaders again. */
-    static final Duration SETTLING = Duration.ofSeconds(6);
+    private static final Duration SETTLING = Duration.ofSeconds(6);
 
     private static final int PHOTOS_JUDGED = 16;
     private static final double LEVEL_DB = -0.5;
@@ -55,8 +55,7 @@ public final class PeersScenario {
     public enum Row {
         SHAPED,
         UNSHAPED,
-        QUALITY,
-        RENDITIONS
+        QUALITY
     }
 
     private record Race(String row, LinkRate uplink, double reach, List<LoadRun> ours, List<LoadRun> theirs) {
@@ -107,9 +106,7 @@ public final class PeersScenario {
             if (rows.contains(Row.QUALITY)) {
                 scenario.compareQuality(photos.stream().limit(PHOTOS_JUDGED).toList());
             }
-            if (rows.contains(Row.RENDITIONS)) {
-                new RenditionRace(rig, service, scenario::looksWrong).run(rounds, scenario.report);
-            }
+
             return scenario.report.add(rig).build();
         }
     }

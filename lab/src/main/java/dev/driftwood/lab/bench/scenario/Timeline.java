@@ -35,16 +35,6 @@ record Timeline(LoadRun run) {
         return (double) count / (to - from);
     }
 
-    /** How many cores the native codecs would need for what succeeded between two seconds of the run. */
-    double nativeCores(int from, int to) {
-        return run.sends().stream()
-                        .filter(send ->
-                                send.succeeded() && send.endedWithin(Duration.ofSeconds(from), Duration.ofSeconds(to)))
-                        .mapToDouble(send -> send.call().nativeCpu().toNanos() / 1e9)
-                        .sum()
-                / (to - from);
-    }
-
     /** Of the calls that were due from this second on, the percentage that was on time. */
     double percentOnTimeFrom(int second) {
         return percentOnTime(second, Integer.MAX_VALUE);

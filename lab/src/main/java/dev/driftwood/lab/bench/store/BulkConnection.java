@@ -10,7 +10,6 @@ import java.net.InetSocketAddress;
 import java.net.URI;
 import java.nio.ByteBuffer;
 import java.nio.channels.SocketChannel;
-import java.util.Optional;
 import java.util.regex.Pattern;
 import java.util.zip.CRC32C;
 
@@ -18,7 +17,7 @@ import java.util.zip.CRC32C;
  * One HTTP connection for large objects. It checksums bytes as they come off the socket and keeps none, because the
  * JDK's client would be slower than the servers that it is meant to measure.
  */
-public final class BulkConnection implements AutoCloseable {
+final class BulkConnection implements AutoCloseable {
     private static final int BUFFER_BYTES = 256 * 1024;
     private static final Pattern LENGTH = Pattern.compile("(?i)\r\ncontent-length: *(\\d+)");
 
@@ -27,7 +26,7 @@ public final class BulkConnection implements AutoCloseable {
     private final SocketChannel socket;
     private final ByteBuffer buffer = Arena.ofAuto().allocate(BUFFER_BYTES).asByteBuffer();
 
-    public BulkConnection(URI server, String token) throws IOException {
+    BulkConnection(URI server, String token) throws IOException {
         this.server = server;
         this.token = token;
         this.socket = SocketChannel.open(new InetSocketAddress(server.getHost(), server.getPort()));
@@ -59,19 +58,6 @@ public final class BulkConnection implements AutoCloseable {
         if (received != content.size() || crc.getValue() != content.crc()) {
             throw new LabException("wrong answer: " + server + " sent other bytes than those of " + content.name());
         }
-    }
-
-    /** The whole body of a small answer, or nothing if the server is too busy. Any other answer throws. */
-    public Optional<byte[]> get(String target) throws IOException {
-        sendHead("GET", target, 0);
-        String head = receiveHead();
-        boolean isRefused = head.startsWith("HTTP/1.1 429") || head.startsWith("HTTP/1.1 503");
-        var body = ByteBuffer.allocate((int) lengthIn(isRefused ? head : requireOk(head, target)))
-                .put(buffer);
-        while (body.hasRemaining()) {
-            fill(body);
-        }
-        return isRefused ? Optional.empty() : Optional.of(body.array());
     }
 
     @Override

@@ -99,9 +99,6 @@ async function thumbnail({source, output, max_side}) {
 
 async function answer(request) {
   if (request.method === 'POST') return thumbnail(/** @type {any} */ (await json(request)));
-  // The nginx in front of it keeps the result.
-  const [, source, side] = request.url.match(/^\/v1\/render\/thumbnail\/(.*)\?max_side=(\d+)/) ?? [];
-  if (source) return shrink(decodeURIComponent(source), Number(side));
   return request.url === '/v1/health' ? '{}' : exchange('GET', resultUrl(request.url.slice(1)));
 }
 
