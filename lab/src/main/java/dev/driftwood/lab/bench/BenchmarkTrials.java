@@ -5,7 +5,7 @@ import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.toList;
 
 import dev.driftwood.base.Deadline;
-import dev.driftwood.lab.load.LoadGenerator;
+import dev.driftwood.lab.load.InvocationWorkload;
 import dev.driftwood.lab.load.RateSearch;
 import dev.driftwood.lab.load.Send;
 import dev.driftwood.lab.load.Tally;
@@ -51,7 +51,7 @@ public final class BenchmarkTrials {
 
     /** Load whose outputs have not been checked yet. Checking waits, so that it disturbs no other load. */
     public record Unchecked(
-            LoadGenerator generator,
+            InvocationWorkload workload,
             @Nullable Double rate,
             Duration length,
             List<Send> sends,
@@ -127,7 +127,7 @@ public final class BenchmarkTrials {
     }
 
     /** Load of another shape, which counts until its last reply. */
-    public Unchecked custom(Traffic traffic, Function<LoadGenerator, List<Send>> load) {
+    public Unchecked custom(Traffic traffic, Function<InvocationWorkload, List<Send>> load) {
         return send(traffic, plan.corpus().seed(), null, Duration.ZERO, load);
     }
 
@@ -139,7 +139,7 @@ public final class BenchmarkTrials {
     /** @param alsoWrong what the caller found by comparing the calls with something else that happened */
     public LoadRun check(String phase, Unchecked load, List<String> alsoWrong) {
         List<Send> sends = load.sends();
-        List<String> wrong = Stream.concat(load.generator().findFaults(sends).stream(), alsoWrong.stream())
+        List<String> wrong = Stream.concat(load.workload().findFaults(sends).stream(), alsoWrong.stream())
                 .toList();
         boolean closed = load.rate() == null && load.length().isPositive();
         Duration last = sends.stream().map(Send::ended).max(Duration::compareTo).orElse(Duration.ZERO);
@@ -182,15 +182,15 @@ public final class BenchmarkTrials {
             long seed,
             @Nullable Double rate,
             Duration length,
-            Function<LoadGenerator, List<Send>> load) {
-        var generator =
-                new LoadGenerator(traffic.nodes(), traffic.balancing(), traffic.mix(), new SplittableRandom(seed));
+            Function<InvocationWorkload, List<Send>> load) {
+        var workload =
+                new InvocationWorkload(traffic.nodes(), traffic.balancing(), traffic.mix(), new SplittableRandom(seed));
         if (plan.plainKeys()) {
-            generator.usePlainKeys();
+            workload.usePlainKeys();
         }
         Optional<KernelCounters> before = usage.get();
-        List<Send> sends = load.apply(generator);
-        return new Unchecked(generator, rate, length, sends, usage.get().flatMap(after -> before.map(after::since)));
+        List<Send> sends = load.apply(workload);
+        return new Unchecked(workload, rate, length, sends, usage.get().flatMap(after -> before.map(after::since)));
     }
 
     private static double sumOfRounds(List<Double> work, int first) {

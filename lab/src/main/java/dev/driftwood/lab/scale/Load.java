@@ -13,6 +13,8 @@ import dev.driftwood.lab.chaos.workload.FinalAudit;
 import dev.driftwood.lab.client.ClusterFile;
 import dev.driftwood.lab.client.DriftwoodClient;
 import dev.driftwood.lab.host.Folders;
+import dev.driftwood.lab.load.Arrivals;
+import dev.driftwood.lab.load.LoadGenerator;
 import dev.driftwood.lab.load.Send;
 import dev.driftwood.lab.media.Zipf;
 import dev.driftwood.lab.scale.Customers.Output;
@@ -28,18 +30,13 @@ import java.util.Optional;
 import java.util.Queue;
 import java.util.SplittableRandom;
 import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.ThreadLocalRandom;
-import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 
 /** One part of an open-loop load: arrivals go on however slowly the cluster answers. It runs once. */
 public final class Load {
-    /** Each holds a socket. An errand that is due beyond this is not sent, and counts against the cluster. */
-    private static final int MAX_IN_FLIGHT = 10_000;
-
     private static final Duration SETTLING = Duration.ofMinutes(2);
 
     /** @param start the same for every part */
@@ -50,7 +47,10 @@ public final class Load {
     private final Consumer<String> progress;
     private final Zipf popularity;
     private final SplittableRandom random = new SplittableRandom();
-    private final Semaphore inFlight = new Semaphore(MAX_IN_FLIGHT);
+
+    /** An errand that is due beyond this is not sent, and counts against the cluster. */
+    private final Semaphore inFlight = new Semaphore(LoadGenerator.MAX_IN_FLIGHT);
+
     private final Map<URI, DriftwoodClient> connections = new HashMap<>();
     private final Clients unrecorded;
     private final Balancer balancer;
@@ -91,11 +91,14 @@ public final class Load {
                     + Duration.between(Instant.now(), plan.start()).toNanos();
             try (var steps = Executors.newVirtualThreadPerTaskExecutor()) {
                 for (Score score : scores) {
-                    ExecutorService errands = offer(score, from, recorded);
+                    LoadGenerator errands = offer(score, from, recorded);
                     from += Duration.ofSeconds(score.step().seconds()).toNanos();
                     steps.execute(() -> {
-                        errands.close();
-                        progress.accept(score.row());
+                        try {
+                            errands.close();
+                        } finally {
+                            progress.accept(score.row());
+                        }
                     });
                 }
             }
@@ -108,36 +111,26 @@ public final class Load {
     }
 
     /** Returns when the step's last errand has begun. */
-    private ExecutorService offer(Score score, long fromNanos, Clients recorded) {
-        ExecutorService errands = Executors.newVirtualThreadPerTaskExecutor();
-        double meanGapNanos = 1e9 * plan.part().count() / score.step().perSecond();
-        double length = 1e9 * score.step().seconds();
-        for (double at = random.nextExponential() * meanGapNanos;
-                at < length;
-                at += random.nextExponential() * meanGapNanos) {
-            String id = plan.start().getEpochSecond() + "-" + plan.part().index() + "-" + sent++;
-            Errand errand = plan.catalogue().errand(id, popularity.draw(random), random);
-            boolean isRecorded = random.nextDouble() < plan.traffic().recorded();
-            var due = Deadline.at(fromNanos + (long) at);
-            while (!due.hasPassed()) {
-                LockSupport.parkNanos(due.remainingNanos());
-            }
-            if (!inFlight.tryAcquire()) {
-                score.count("not sent");
-                continue;
-            }
-            if (isRecorded) {
-                toAudit.add(errand);
-            }
-            errands.execute(() -> {
-                try {
-                    Optional<Output> output = send(errand, isRecorded ? recorded : unrecorded, due, score);
-                    output.filter(_ -> isRecorded).ifPresent(saved -> customers.readBack(saved, recorded));
-                } finally {
-                    inFlight.release();
-                }
-            });
-        }
+    private LoadGenerator offer(Score score, long fromNanos, Clients recorded) {
+        var errands = new LoadGenerator();
+        double perSecond = (double) score.step().perSecond() / plan.part().count();
+        Arrivals.poisson(perSecond, Duration.ofSeconds(score.step().seconds()), random)
+                .forEach(after -> {
+                    String id =
+                            plan.start().getEpochSecond() + "-" + plan.part().index() + "-" + sent++;
+                    Errand errand = plan.catalogue().errand(id, popularity.draw(random), random);
+                    boolean isRecorded = random.nextDouble() < plan.traffic().recorded();
+                    Deadline due = LoadGenerator.waitUntil(fromNanos, after);
+                    boolean isSent = errands.tryBegin(inFlight, () -> {
+                        Optional<Output> output = send(errand, isRecorded ? recorded : unrecorded, due, score);
+                        output.filter(_ -> isRecorded).ifPresent(saved -> customers.readBack(saved, recorded));
+                    });
+                    if (!isSent) {
+                        score.count("not sent");
+                    } else if (isRecorded) {
+                        toAudit.add(errand);
+                    }
+                });
         return errands;
     }
 

@@ -1,137 +1,62 @@
 package dev.driftwood.lab.load;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.awaitility.Awaitility.await;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import com.sun.net.httpserver.HttpServer;
-import dev.driftwood.lab.Json;
-import dev.driftwood.lab.client.DriftwoodClient;
-import dev.driftwood.lab.client.InvocationReply;
-import java.io.IOException;
-import java.net.InetAddress;
-import java.net.InetSocketAddress;
-import java.net.URI;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
-import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.concurrent.Executors;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 
 class LoadGeneratorTest {
-    private record Echo(Duration nativeCpu) implements Call {
-        @Override
-        public String function() {
-            return "echo";
+    /** A campaign's seed names its clients only if this order holds. */
+    @Test
+    void oneSeedDrawsTimesAndRequestsInTurn() {
+        var byHand = new SplittableRandom(7);
+        var expected = new ArrayList<List<Long>>();
+        for (double second = 0; expected.size() < 100; ) {
+            second += byHand.nextExponential() / (second < 1 ? 10 : 50);
+            expected.add(List.of((long) (second * 1e9), byHand.nextLong()));
         }
 
-        @Override
-        public String arguments() {
-            return "{}";
-        }
+        var random = new SplittableRandom(7);
+        var drawn = Arrivals.poisson(second -> second < 1 ? 10 : 50, random)
+                .limit(100)
+                .map(after -> List.of(after.toNanos(), random.nextLong()));
 
-        @Override
-        public Optional<String> findFault(InvocationReply reply, DriftwoodClient client) {
-            return reply.result().equals("right") ? Optional.empty() : Optional.of("it printed " + reply.result());
-        }
+        assertThat(drawn.toList()).isEqualTo(expected);
     }
 
     @Test
-    void keepsSendingWhileNothingIsAnsweredAndChecksEverySuccess() throws IOException {
-        var arrived = new AtomicInteger();
-        var release = new CompletableFuture<Void>();
-        HttpServer server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 1000);
-        server.setExecutor(Executors.newVirtualThreadPerTaskExecutor());
-        server.createContext("/", exchange -> {
-            String result = arrived.incrementAndGet() == 7 ? "wrong" : "right";
-            release.join();
-            exchange.sendResponseHeaders(200, 0);
-            exchange.getResponseBody()
-                    .write("{\"state\": \"succeeded\", \"result\": \"%s\"}"
-                            .formatted(result)
-                            .getBytes(UTF_8));
-            exchange.close();
-        });
-        server.start();
-        try {
-            var node = new DriftwoodClient(
-                    URI.create("http://127.0.0.1:" + server.getAddress().getPort()), "token");
-            var generator = new LoadGenerator(List.of(node), _ -> new Echo(Duration.ZERO), new SplittableRandom(1));
+    void aRequestWithoutRoomIsNotSent() {
+        var room = new Semaphore(1);
+        var reply = new CompletableFuture<Void>();
+        var sent = new AtomicInteger();
+        try (var generator = new LoadGenerator()) {
+            boolean first = generator.tryBegin(room, reply::join);
+            boolean second = generator.tryBegin(room, sent::incrementAndGet);
+            reply.complete(null);
 
-            var run = CompletableFuture.supplyAsync(() -> generator.openLoop(500, Duration.ofMillis(200)));
-            await().atMost(Duration.ofSeconds(30)).until(() -> arrived.get() >= 70);
-            release.complete(null);
-
-            assertThat(run.join()).hasSize(arrived.get()).allMatch(Send::succeeded);
-            assertThat(generator.findFaults(run.join()))
-                    .singleElement()
-                    .asString()
-                    .endsWith("it printed wrong");
-        } finally {
-            release.complete(null);
-            server.stop(0);
+            assertThat(List.of(first, second)).containsExactly(true, false);
         }
+        assertThat(sent).hasValue(0);
+        assertThat(room.availablePermits()).isOne();
     }
 
     @Test
-    void failingOverSendsTheSameKeyUntilItIsSettled() throws IOException {
-        var keys = new CopyOnWriteArrayList<String>();
-        HttpServer server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
-        server.createContext("/", exchange -> {
-            keys.add(exchange.getRequestHeaders().getFirst("Idempotency-Key"));
-            if (keys.size() > 1) {
-                exchange.sendResponseHeaders(200, 0);
-                String state = keys.size() == 2 ? "unknown" : "succeeded";
-                exchange.getResponseBody().write(("{\"state\": \"" + state + "\"}").getBytes(UTF_8));
-            }
-            exchange.close();
-        });
-        server.start();
-        try {
-            var node = new DriftwoodClient(
-                    URI.create("http://127.0.0.1:" + server.getAddress().getPort()), "token");
-            var generator = new LoadGenerator(
-                    Collections.nCopies(5, node),
-                    Balancing.FAILING_OVER,
-                    _ -> new Echo(Duration.ZERO),
-                    new SplittableRandom(1));
+    void pacedLoadEndsAtItsFirstFailure() {
+        var sent = new AtomicInteger();
 
-            assertThat(generator.oneByOne(1)).allMatch(Send::succeeded);
-            assertThat(keys).hasSize(3).containsOnly(keys.getFirst());
-        } finally {
-            server.stop(0);
-        }
-    }
-
-    @Test
-    void onTimeMeansASecondOrThreeTimesNativeAndNeverARefusal() {
-        assertThat(send("succeeded", 1000, 10).onTime()).isTrue();
-        assertThat(send("succeeded", 1001, 10).onTime()).isFalse();
-        assertThat(send("succeeded", 1500, 500).onTime()).isTrue();
-        assertThat(send("succeeded", 1501, 500).onTime()).isFalse();
-        assertThat(send("refused", 1, 10).onTime()).isFalse();
-    }
-
-    @Test
-    void refusalsAndSilenceCountAgainstTheNinetyNinePercent() {
-        var sends = new ArrayList<>(Collections.nCopies(99, send("succeeded", 50, 10)));
-        sends.add(send("refused", 1, 10));
-        assertThat(Tally.of(sends).keptUp()).isTrue();
-
-        sends.add(new Send(new Echo(Duration.ZERO), Duration.ZERO, Duration.ZERO, Duration.ZERO, null));
-        assertThat(Tally.of(sends).keptUp()).isFalse();
-        assertThat(Tally.of(sends)).returns(1L, Tally::refused).returns(1L, Tally::unsettled);
-    }
-
-    private static Send send(String state, long tookMs, long nativeMs) {
-        var reply = new InvocationReply(200, Json.parse("{\"state\": \"" + state + "\"}"));
-        return new Send(
-                new Echo(Duration.ofMillis(nativeMs)), Duration.ZERO, Duration.ZERO, Duration.ofMillis(tookMs), reply);
+        assertThatThrownBy(() -> LoadGenerator.paced(Duration.ofNanos(1), Duration.ofHours(1), 1, _ -> {
+                    if (sent.incrementAndGet() == 3) {
+                        throw new IllegalStateException("a wrong answer");
+                    }
+                }))
+                .hasMessage("a wrong answer");
+        assertThat(sent).hasValue(3);
     }
 }

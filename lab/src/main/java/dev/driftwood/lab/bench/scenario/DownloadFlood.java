@@ -4,6 +4,9 @@ import dev.driftwood.lab.bench.report.Finding;
 import dev.driftwood.lab.client.DriftwoodClient;
 import dev.driftwood.lab.client.NoReplyException;
 import dev.driftwood.lab.client.Response;
+import dev.driftwood.lab.load.Arrivals;
+import dev.driftwood.lab.load.LoadGenerator;
+import dev.driftwood.lab.load.LoadGenerator.Scheduled;
 import dev.driftwood.lab.media.MediaObject;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -15,8 +18,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.Executors;
-import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
@@ -41,7 +43,7 @@ final class DownloadFlood {
     private final List<DriftwoodClient> nodes;
     private final List<MediaObject> objects;
     private final Map<MediaObject, Long> checksums;
-    private final List<Future<Download>> downloads = new ArrayList<>();
+    private final List<Download> downloads = new ArrayList<>();
 
     DownloadFlood(List<DriftwoodClient> nodes, List<MediaObject> objects) {
         this.nodes = nodes;
@@ -51,15 +53,14 @@ final class DownloadFlood {
 
     /** Returns once every download has ended. */
     void run(double perSecond, Duration length, RandomGenerator random) {
-        long start = System.nanoTime();
-        try (var threads = Executors.newVirtualThreadPerTaskExecutor()) {
-            for (int i = 0; i < perSecond * (double) length.toSeconds(); i++) {
-                Timeline.waitUntil(start, Duration.ofNanos((long) (i * 1e9 / perSecond)));
-                DriftwoodClient node = nodes.get(i % nodes.size()).withTimeout(LONGEST_REQUEST);
-                MediaObject object = objects.get(random.nextInt(objects.size()));
-                downloads.add(threads.submit(() -> new Download(object, fetch(node, object))));
-            }
-        }
+        List<Scheduled<MediaObject>> schedule = Arrivals.every(Duration.ofNanos((long) (1e9 / perSecond)), length)
+                .map(after -> new Scheduled<>(after, objects.get(random.nextInt(objects.size()))))
+                .toList();
+        var turn = new AtomicInteger();
+        downloads.addAll(LoadGenerator.openLoop(System.nanoTime(), schedule, (object, _) -> {
+            DriftwoodClient node = nodes.get(turn.getAndIncrement() % nodes.size());
+            return new Download(object, fetch(node.withTimeout(LONGEST_REQUEST), object));
+        }));
     }
 
     List<Finding> findings(String row) {
@@ -81,7 +82,6 @@ final class DownloadFlood {
 
     private List<MediaObject> having(Outcome outcome) {
         return downloads.stream()
-                .map(Future::resultNow)
                 .filter(download -> download.outcome() == outcome)
                 .map(Download::object)
                 .toList();

@@ -9,6 +9,7 @@ import dev.driftwood.lab.bench.Traffic;
 import dev.driftwood.lab.bench.report.Finding;
 import dev.driftwood.lab.cluster.LabNode;
 import dev.driftwood.lab.load.Balancing;
+import dev.driftwood.lab.load.LoadGenerator;
 import dev.driftwood.lab.load.Send;
 import dev.driftwood.lab.load.Tally;
 import dev.driftwood.lab.media.MediaObject;
@@ -39,7 +40,7 @@ record KilledHolder(BenchmarkCluster rig, double capacity) {
         long start = System.nanoTime();
         BenchmarkTrials.Unchecked load =
                 Parallel.alongside(() -> rig.trials().openLoop(traffic, LOAD * capacity, calm.plus(AFTER)), () -> {
-                    Timeline.waitUntil(start, BEFORE);
+                    LoadGenerator.waitUntil(start, BEFORE);
                     victim.kill();
                 });
         victim.start().awaitReady();

@@ -8,6 +8,7 @@ import dev.driftwood.lab.bench.Traffic;
 import dev.driftwood.lab.bench.report.Finding;
 import dev.driftwood.lab.bench.report.Plot;
 import dev.driftwood.lab.bench.report.ScenarioReport;
+import dev.driftwood.lab.load.LoadGenerator;
 import dev.driftwood.lab.load.Send;
 import dev.driftwood.lab.load.Tally;
 import java.time.Duration;
@@ -69,7 +70,7 @@ public record OverloadScenario(BenchmarkCluster rig, Traffic traffic, double cap
         long start = System.nanoTime();
         List<BenchmarkTrials.Unchecked> loads =
                 Parallel.both(() -> trials.openLoop(traffic, TIMES_CAPACITY * capacity, length), () -> {
-                    Timeline.waitUntil(start, length);
+                    LoadGenerator.waitUntil(start, length);
                     return trials.openLoop(traffic, USUAL_LOAD * capacity, Duration.ofSeconds(AFTERMATH_SECONDS));
                 });
         LoadRun flood = trials.check("flood", loads.getFirst());

@@ -18,6 +18,7 @@ import dev.driftwood.lab.host.ByteSize;
 import dev.driftwood.lab.host.HostProcess;
 import dev.driftwood.lab.host.LoopDisk;
 import dev.driftwood.lab.load.Call;
+import dev.driftwood.lab.load.LoadGenerator;
 import dev.driftwood.lab.media.MediaObject;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -75,7 +76,7 @@ public record ParkedScenario(BenchmarkCluster rig, int calls) {
                 () -> rig.trials().custom(traffic, it -> it.openLoopWithoutWaiting(rate, STALL, Timeline.LOOK_AFTER)),
                 () -> {
                     for (int second = 0; second < SECONDS_WATCHED; second++) {
-                        Timeline.waitUntil(start, Duration.ofSeconds(second));
+                        LoadGenerator.waitUntil(start, Duration.ofSeconds(second));
                         if (second == STALL.toSeconds()) {
                             nodes.forEach(LabNode::restoreDiskSpeed);
                         }

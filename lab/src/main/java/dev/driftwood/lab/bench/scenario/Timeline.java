@@ -1,6 +1,5 @@
 package dev.driftwood.lab.bench.scenario;
 
-import dev.driftwood.base.Deadline;
 import dev.driftwood.lab.bench.LoadRun;
 import dev.driftwood.lab.bench.report.Finding;
 import dev.driftwood.lab.bench.report.Plot;
@@ -16,11 +15,6 @@ record Timeline(LoadRun run) {
 
     /** A call that nobody waits for is looked up just before the 30 s within which it must end. */
     static final Duration LOOK_AFTER = Duration.ofMillis(29_500);
-
-    /** Waits until so long after {@code start}, which is a reading of {@link System#nanoTime}. */
-    static void waitUntil(long start, Duration after) {
-        Deadline.at(start + after.toNanos()).pause(after);
-    }
 
     static List<String> labels(int seconds) {
         return IntStream.range(0, seconds).mapToObj(Integer::toString).toList();

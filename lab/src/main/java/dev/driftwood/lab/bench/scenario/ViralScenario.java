@@ -18,6 +18,7 @@ import dev.driftwood.lab.bench.report.ScenarioReport;
 import dev.driftwood.lab.cluster.ClusterSpec;
 import dev.driftwood.lab.cluster.LabNode;
 import dev.driftwood.lab.host.Folders;
+import dev.driftwood.lab.load.LoadGenerator;
 import dev.driftwood.lab.load.Send;
 import dev.driftwood.lab.media.Corpus;
 import dev.driftwood.lab.media.CorpusSpec;
@@ -241,7 +242,7 @@ public final class ViralScenario {
         var overwrittenAfter = new AtomicLong();
         Unchecked load =
                 Parallel.alongside(() -> trials.openLoop(traffic, choice.rate(), Duration.ofSeconds(seconds)), () -> {
-                    Timeline.waitUntil(start, Duration.ofSeconds(SECONDS_BEFORE_OVERWRITE));
+                    LoadGenerator.waitUntil(start, Duration.ofSeconds(SECONDS_BEFORE_OVERWRITE));
                     photo.publish(photo.second());
                     overwrittenAfter.set(System.nanoTime() - start);
                     victim.kill();

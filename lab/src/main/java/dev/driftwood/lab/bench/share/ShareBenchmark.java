@@ -8,6 +8,7 @@ import dev.driftwood.lab.cluster.LabNode;
 import dev.driftwood.lab.cluster.LocalCluster;
 import dev.driftwood.lab.host.Folders;
 import dev.driftwood.lab.host.PageCache;
+import dev.driftwood.lab.load.LoadGenerator;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -122,18 +123,13 @@ public record ShareBenchmark(ClusterSpec spec, Holdings holdings, Duration soak,
     /** Each wait is counted from when the invocation was due. */
     private static Soak soak(Holder holder, Duration length) {
         Histogram micros = new ConcurrentHistogram(3);
-        var sent = new AtomicLong();
+
         var refused = new AtomicLong();
-        long start = System.nanoTime();
-        Parallel.forEach(Collections.nCopies(CLIENTS, holder), _ -> {
-            for (long turn; (turn = sent.getAndIncrement()) < length.toSeconds() * INVOCATIONS_PER_SECOND; ) {
-                var due = Deadline.at(start + turn * 1_000_000_000 / INVOCATIONS_PER_SECOND);
-                due.pause(due.remaining());
-                if (holder.invoke()) {
-                    micros.recordValue(Math.max(0, System.nanoTime() - due.nanoTime()) / 1000);
-                } else {
-                    refused.incrementAndGet();
-                }
+        LoadGenerator.paced(Duration.ofSeconds(1).dividedBy(INVOCATIONS_PER_SECOND), length, CLIENTS, due -> {
+            if (holder.invoke()) {
+                micros.recordValue(Math.max(0, System.nanoTime() - due.nanoTime()) / 1000);
+            } else {
+                refused.incrementAndGet();
             }
         });
         return new Soak(

@@ -11,12 +11,11 @@ import dev.driftwood.lab.cluster.LocalCluster;
 import dev.driftwood.lab.host.ByteSize;
 import dev.driftwood.lab.host.Folders;
 import dev.driftwood.lab.host.HostProcess;
+import dev.driftwood.lab.load.LoadGenerator;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 
@@ -88,11 +87,11 @@ public record SoakBenchmark(Duration length, int functions, int rate, Consumer<S
         Deadline end = Deadline.after(length);
         Duration deployInterval = length.dividedBy(3L * functions);
         List<Runnable> activities = List.of(
-                () -> repeat(end, deployInterval, DEPLOYERS, () -> deployments.deployNext(clients.anyNode())),
-                () -> repeat(end, Duration.ofSeconds(1).dividedBy(rate), CALLERS, clients::callOnce),
-                () -> repeat(end, BURST_INTERVAL, 1, clients::callInABurst),
-                () -> repeat(end, TENANT_INTERVAL, TENANTS_AT_ONCE, clients::visitAsANewTenant),
-                () -> repeat(end, length.dividedBy(SAMPLES), 1, () -> {
+                () -> repeat(deployInterval, DEPLOYERS, () -> deployments.deployNext(clients.anyNode())),
+                () -> repeat(Duration.ofSeconds(1).dividedBy(rate), CALLERS, clients::callOnce),
+                () -> repeat(BURST_INTERVAL, 1, clients::callInABurst),
+                () -> repeat(TENANT_INTERVAL, TENANTS_AT_ONCE, clients::visitAsANewTenant),
+                () -> repeat(length.dividedBy(SAMPLES), 1, () -> {
                     sample(cluster, usage);
                     printIfDue(usage, end, deployments, clients);
                 }));
@@ -114,19 +113,8 @@ public record SoakBenchmark(Duration length, int functions, int rate, Consumer<S
         return new Report(deployments.completed(), clients.succeeded(), clients.refused(), usage, shortfalls);
     }
 
-    /** Starts the action once in each interval, or as soon afterwards as one of the threads is free. */
-    private static void repeat(Deadline end, Duration interval, int threads, Runnable action) {
-        var nextDue = new AtomicLong(System.nanoTime());
-        Parallel.forEach(Collections.nCopies(threads, action), _ -> {
-            while (!Thread.currentThread().isInterrupted()) {
-                Duration wait =
-                        Deadline.at(nextDue.getAndAdd(interval.toNanos())).remaining();
-                if (!end.pause(wait)) {
-                    return;
-                }
-                action.run();
-            }
-        });
+    private void repeat(Duration interval, int atOnce, Runnable action) {
+        LoadGenerator.paced(interval, length, atOnce, _ -> action.run());
     }
 
     private static void sample(LocalCluster cluster, List<Usage> usage) {
