@@ -29,6 +29,12 @@ class LoadGeneratorTest {
                 .map(after -> List.of(after.toNanos(), random.nextLong()));
 
         assertThat(drawn.toList()).isEqualTo(expected);
+
+        var again = new SplittableRandom(7);
+        var times = Arrivals.poisson(second -> second < 1 ? 10 : 50, again).iterator();
+        for (List<Long> arrival : expected) {
+            assertThat(List.of(times.next().toNanos(), again.nextLong())).isEqualTo(arrival);
+        }
     }
 
     @Test

@@ -13,11 +13,14 @@ import dev.driftwood.lab.chaos.workload.Clients.Target;
 import dev.driftwood.lab.client.DriftwoodClient;
 import dev.driftwood.lab.client.Retrying;
 import dev.driftwood.lab.host.Folders;
+import dev.driftwood.lab.load.Arrivals;
+import dev.driftwood.lab.load.LoadGenerator;
 import dev.driftwood.lab.media.Corpus;
 import dev.driftwood.lab.media.MediaObject;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -28,13 +31,11 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BooleanSupplier;
+import java.util.function.DoubleUnaryOperator;
 import java.util.function.Function;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -67,8 +68,7 @@ public final class Workload {
     private final ShippedFunctionCalls shipped;
     private final long seed;
     private final Set<String> ids = ConcurrentHashMap.newKeySet();
-    private final ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
-    private final AtomicReference<RuntimeException> failure = new AtomicReference<>();
+    private final LoadGenerator generator = new LoadGenerator();
     private final List<CompletableFuture<Void>> largeHeaps = new CopyOnWriteArrayList<>();
     private final AtomicInteger aims = new AtomicInteger();
 
@@ -127,38 +127,32 @@ public final class Workload {
         var random = new SplittableRandom(seed);
         var room = new Semaphore(MOST_CLIENTS);
         double calmRate = perSecond * BURST_EVERY / (BURST_EVERY - 1 + BURST_SIZE);
+        DoubleUnaryOperator rate = second ->
+                new SplittableRandom(seed + (long) second).nextInt(BURST_EVERY) == 0 ? BURST_SIZE * calmRate : calmRate;
+        Iterator<Duration> arrivals = Arrivals.poisson(rate, random).iterator();
         long start = System.nanoTime();
-        double second = 0;
         for (int number = 0; !over.getAsBoolean(); number++) {
-            boolean burst = new SplittableRandom(seed + (long) second).nextInt(BURST_EVERY) == 0;
-            second += random.nextExponential() / (burst ? BURST_SIZE * calmRate : calmRate);
-            var due = Deadline.at(start + (long) (second * 1e9));
-            due.pause(GENERATION);
-            Keys current = keys.ofGeneration((int) (second / GENERATION.toSeconds()));
+            Duration after = arrivals.next();
+            LoadGenerator.waitUntil(start, after);
+            Keys current = keys.ofGeneration((int) after.dividedBy(GENERATION));
             keys = current;
             String name = tag + "-" + number;
             SplittableRandom own = random.split();
-            if (room.tryAcquire()) {
-                begin(() -> {
-                    switch (traffic) {
-                        case MIXED -> runErrand(name, current, own);
-                        case THRONGS -> new CrowdWorkload(clients, shipped, this::newId, name, current, own).run();
-                        case HOT_KEY -> pileOn(name, current, own);
-                        case TRANSFERS -> transfer(name, current, own);
-                        case ROUTED -> route(name, current, own);
-                        case OUTAGE -> administer(name, current, own);
-                        case TRIGGERS -> trigger(name, current, own);
-                        case RACES -> race(name, current, own);
-                        case VIRAL -> new ViralWorkload(clients, this::newId, name, current, own).run();
-                    }
-                    room.release();
-                });
-            }
+            generator.tryBegin(room, () -> {
+                switch (traffic) {
+                    case MIXED -> runErrand(name, current, own);
+                    case THRONGS -> new CrowdWorkload(clients, shipped, this::newId, name, current, own).run();
+                    case HOT_KEY -> pileOn(name, current, own);
+                    case TRANSFERS -> transfer(name, current, own);
+                    case ROUTED -> route(name, current, own);
+                    case OUTAGE -> administer(name, current, own);
+                    case TRIGGERS -> trigger(name, current, own);
+                    case RACES -> race(name, current, own);
+                    case VIRAL -> new ViralWorkload(clients, this::newId, name, current, own).run();
+                }
+            });
         }
-        threads.close();
-        if (failure.get() != null) {
-            throw failure.get();
-        }
+        generator.close();
     }
 
     /** Starts an invocation, and returns the key of one of its writes as soon as that is visible. It is still running. */
@@ -171,7 +165,7 @@ public final class Workload {
                 PlannedInvocation.ofProbe(id, new Scripts(id, keys, random).lingerAfterAppendingTo(log));
         var invoker = new Invoker(clients, random.split());
         Target gateway = clients.any(random);
-        begin(() -> invoker.follow(order, clients.invoke(gateway, order, false)));
+        generator.begin(() -> invoker.follow(order, clients.invoke(gateway, order, false)));
         Deadline deadline = Deadline.after(AIMING);
         while (!(clients.get(gateway.withTimeout(AIMING), log).reply() instanceof Reply.Found)) {
             if (!deadline.pause(AIMING_PAUSE)) {
@@ -215,7 +209,7 @@ public final class Workload {
             PlannedInvocation order = PlannedInvocation.ofProbe(id, new Scripts(id, keys, random).withALargeHeap());
             var done = new CompletableFuture<Void>();
             largeHeaps.add(done);
-            begin(() -> {
+            generator.begin(() -> {
                 try {
                     new Invoker(clients, random, RetryPolicy.BACKING_OFF).await(clients.any(random), order);
                 } finally {
@@ -248,16 +242,6 @@ public final class Workload {
         Span audited = new FinalAudit(clients, shipped::inspect).of(ids, keys.used(), prefixes);
         Optional.ofNullable(tallies).ifPresent(kept -> kept.audit(keys.used()));
         return new Span(audited.start(), Span.now());
-    }
-
-    private void begin(Runnable client) {
-        threads.execute(() -> {
-            try {
-                client.run();
-            } catch (RuntimeException e) {
-                failure.compareAndSet(null, e);
-            }
-        });
     }
 
     private void runErrand(String name, Keys keys, RandomGenerator random) {
