@@ -1,5 +1,6 @@
 package dev.driftwood.replication.ratis;
 
+import dev.driftwood.replication.witness.WitnessProtocol;
 import dev.driftwood.base.Deadline;
 import dev.driftwood.net.identity.NodeId;
 import dev.driftwood.net.transport.CallFailed;
@@ -16,8 +17,10 @@ import java.util.function.Predicate;
 import org.apache.ratis.util.Timestamp;
 
 /**
- * One round of heartbeats for groups at rest, in one message for each peer. A follower is at rest once it has said that
- * it holds the leader's whole log and knows it to be committed, so that a heartbeat could tell it nothing.
+ * One round of heartbeats, in one message for each peer, that waits for no disk and no witness. It is for two kinds of
+ * follower. One is at rest: it has said that it holds the leader's whole log and knows it to be committed, so that a
+ * heartbeat could tell it nothing. The other has an {@linkplain AppendInFlight overdue append}, behind which Ratis's own
+ * heartbeat would wait.
  *
  * <p>In a large cluster two nodes share few groups, so sharing messages saves little. What does is that a group which has
  * been quiet for a while also sleeps: its timers are stopped until a later round. That is added to the time that it
@@ -28,7 +31,9 @@ import org.apache.ratis.util.Timestamp;
  *
  * <p>Why it hides no failure: it moves them only where a heartbeat would have. The follower confirms a group only if
  * it still follows the sender, in that term and at that entry, and could acknowledge a heartbeat now. For a group that
- * is not confirmed, Ratis's own heartbeat falls due as if there had been no pulse.
+ * is not confirmed, Ratis's own heartbeat falls due as if there had been no pulse. An overdue append is confirmed by a
+ * follower that is in no later term. It is named only while the call for it is open, and until the leader's own disk has
+ * outlasted {@link WitnessProtocol#LONGEST_ROUND}.
  */
 public final class BatchedHeartbeats {
     public static final Rpc<Pulse, Pulse> RPC =

@@ -1,5 +1,6 @@
 package dev.driftwood.replication.ratis;
 
+import dev.driftwood.replication.wire.Rest;
 import dev.driftwood.base.Deadline;
 import dev.driftwood.net.identity.NodeId;
 import dev.driftwood.replication.ratis.patches.AppenderScheduler;
@@ -175,7 +176,12 @@ final class FollowerTracker {
 
     void beatEarly(BatchedHeartbeats batchedHeartbeats, boolean isQuiet) {
         followers.forEach((node, follower) -> {
-            if (follower.cadence().isLagging()) {
+            if (follower.isAppendOverdue()) {
+                Rest appending = follower.appending(state.context().group(), state.applied().getIndex());
+                if (follower.isVoter() && follower.appender().isRunning()) {
+                    batchedHeartbeats.add(node, appending, follower, false);
+                }
+            } else if (follower.cadence().isLagging()) {
                 follower.cadence().hurry();
             } else if (follower.isDueSoon()) {
                 follower.rest(state.context().group())
@@ -193,20 +199,6 @@ final class FollowerTracker {
                 .filter(FollowerProgressPatch::isMember)
                 .mapToLong(follower -> follower.info().getMatchIndex())
                 .min();
-    }
-
-    /** Whether a majority needs a slow disk because the other voters, however well they seem, have acknowledged nothing in this term. */
-    boolean leansOnSlowDisk() {
-        var roster = state.context().roster();
-        List<NodeId> peers = roster.voters().stream()
-                .filter(voter -> !voter.equals(host.self()))
-                .toList();
-        long quick = peers.stream()
-                .filter(peer -> !host.liveness().hasSlowDisk(peer))
-                .map(followers::get)
-                .filter(follower -> follower != null && follower.info().getMatchIndex() >= 0)
-                .count();
-        return quick + 1 < roster.majority() && peers.stream().anyMatch(host.liveness()::hasSlowDisk);
     }
 
     List<NodeId> votersBehind() {

@@ -59,7 +59,7 @@ final class InboundRaftGate {
     private final ReentrantLock gate = new ReentrantLock();
     private final AtomicReference<CompletableFuture<Void>> nextAppend =
             new AtomicReference<>(new CompletableFuture<>());
-    private boolean shut;
+    private volatile boolean shut;
 
     @FunctionalInterface
     private interface Step<T> {
@@ -118,6 +118,13 @@ final class InboundRaftGate {
 
     /** See {@link BatchedHeartbeats}. It never waits, since the pulse is for other groups too. */
     boolean confirm(NodeId leader, Rest rest) {
+        if (rest.getIsAppending()) {
+            // That append may well be what holds the gate.
+            return !shut
+                    && !voteGuard.isOutlived(rest.getIndex())
+                    && division.getInfo().getCurrentTerm() <= rest.getTerm()
+                    && restartElectionTimer();
+        }
         if (!gate.tryLock()) {
             return false;
         }
@@ -180,13 +187,11 @@ final class InboundRaftGate {
                 pause.endUnlessAlone();
             }
             segments.syncCut();
-            if (host.liveness().isStarved(host.self()) && appended.getResult() != AppendResult.NOT_LEADER) {
-                // Its leader may now leave it alone for a while, and an election would cost more than it has.
-                IdleWakeUpPatch.restartElectionTimer(division, AppenderScheduler.STARVED_INTERVAL.multipliedBy(2));
-            } else if (appended.getResult() == AppendResult.SUCCESS) {
-                voteGuard.allowForOwnDisk();
+            if (appended.getResult() != AppendResult.NOT_LEADER && host.liveness().isStarved(host.self())) {
+                restartElectionTimer();
             }
-            if (appended.getResult() == AppendResult.SUCCESS) {
+
+    if (appended.getResult() == AppendResult.SUCCESS) {
                 // A heartbeat's reply acknowledges earlier entries too.
                 long previous =
                         request.hasPreviousLog() ? request.getPreviousLog().getIndex() : -1;
@@ -204,6 +209,13 @@ final class InboundRaftGate {
             throw new Refused("no witnesses vouch for this disk");
         }
         return reply;
+    }
+
+    /** A starved follower's leader may leave it alone for a while, and an election would cost more than it has. */
+    private boolean restartElectionTimer() {
+        return IdleWakeUpPatch.restartElectionTimer(
+                division,
+                host.liveness().isStarved(host.self()) ? AppenderScheduler.STARVED_INTERVAL.multipliedBy(2) : Duration.ZERO);
     }
 
     private RequestVoteReplyProto vote(RequestVoteRequestProto request) throws Refused {

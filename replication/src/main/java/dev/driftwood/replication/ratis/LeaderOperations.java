@@ -133,10 +133,6 @@ public final class LeaderOperations {
         return followers.hasHeadroomFor(bytes);
     }
 
-    boolean leansOnSlowDisk() {
-        return followers.leansOnSlowDisk();
-    }
-
     /** How many committed entries the slowest peer lacks. Only a leader knows, and any other replica says 0. */
     public long lag() {
         long committed = division.getRaftLog().getLastCommittedIndex();

@@ -1,5 +1,6 @@
 package dev.driftwood.replication.ratis;
 
+import dev.driftwood.replication.witness.WitnessProtocol;
 import dev.driftwood.base.Deadline;
 import dev.driftwood.net.identity.NodeId;
 import dev.driftwood.net.transport.CallFailed;
@@ -89,7 +90,7 @@ final class OutboundRaftRpc implements RaftServerRpc, ServerFactory {
         boolean canWait = request.getEntriesCount() > 0 && followers.isBatching(follower.division());
         request.setLeaderCommit(follower.cadence().commitToTell(committed, canWait));
 
-        Envelope answer = append(node, follower, request.build());
+        Envelope answer = append(node, follower.inFlight(), request.build());
         var reply = AppendEntriesReplyProto.parseFrom(bodyOf(answer));
         if (answer.getLacksState() && reply.getResult() != AppendResult.NOT_LEADER) {
             bringUpTo(
@@ -105,11 +106,11 @@ final class OutboundRaftRpc implements RaftServerRpc, ServerFactory {
         }
         // The leader's own log is the rest of the majority.
         long counted = reply.getResult() == AppendResult.SUCCESS ? reach : -1;
-        if (reply.getResult() != AppendResult.NOT_LEADER
-                && !standing().awaitWitnessed(standing().acknowledge(request.getLeaderTerm(), counted))) {
-            throw new Undelivered("no witnesses vouch for this disk, so it must not count towards a majority");
+        if (reply.getResult() != AppendResult.NOT_LEADER) {
+            addOwnPart(follower.inFlight(), request.getLeaderTerm(), counted);
         }
-        if (reply.getResult() == AppendResult.SUCCESS) {
+
+    if (reply.getResult() == AppendResult.SUCCESS) {
             follower.matched(matched);
         } else if (reply.getResult() == AppendResult.INCONSISTENCY) {
             follower.forgetMatchUnlessBefore(reply.getNextIndex());
@@ -117,19 +118,27 @@ final class OutboundRaftRpc implements RaftServerRpc, ServerFactory {
         return reply;
     }
 
-    /** A leader that hears from no majority steps down. If only slow disks keep them, a sound leader is the best to be had. */
-    private Envelope append(NodeId node, FollowerProgressPatch follower, AppendEntriesRequestProto request)
-            throws IOException {
+    /** A call that has timed out is repeated, and is answered at once if the follower has done its part meanwhile. */
+    private Envelope append(NodeId node, AppendInFlight inFlight, AppendEntriesRequestProto request) throws IOException {
+        Deadline deadline = Deadline.after(CALL_TIMEOUT);
+        inFlight.waitUntil(deadline);
         try {
-            return exchange(node, Envelope.Kind.APPEND, request, CALL_TIMEOUT);
-        } catch (Undelivered e) {
-            boolean isOnlySlow = follower.isVoter()
-                    && host.liveness().hasSlowDisk(node)
-                    && !host.liveness().isSuspect(node);
-            if (isOnlySlow && !standing().hasSlowDisk() && host.witnesses().isVouchedFor()) {
-                follower.answered();
+            return exchange(node, Envelope.Kind.APPEND, request, deadline);
+        } finally {
+            if (!deadline.hasPassed()) {
+                inFlight.noteEnded();
             }
-            throw e;
+        }
+    }
+
+    private void addOwnPart(AppendInFlight inFlight, long term, long index) throws Undelivered {
+        Deadline deadline = Deadline.after(WitnessProtocol.LONGEST_ROUND);
+        inFlight.waitUntil(deadline);
+        boolean counts = standing().awaitWitnessed(standing().acknowledge(term, index));
+        inFlight.noteEnded();
+        inFlight.noteWhetherLeaderStalled(deadline.hasPassed());
+        if (!counts) {
+            throw new Undelivered("no witnesses vouch for this disk, so it must not count towards a majority");
         }
     }
 
@@ -153,7 +162,7 @@ final class OutboundRaftRpc implements RaftServerRpc, ServerFactory {
                 !request.getPreVote() && (own.needsSlowDisk() || host.liveness().hasSlowDisk(voter))
                         ? AdaptiveElectionTimeout.FOR_A_SLOW_DISKS_VOTE
                         : CALL_TIMEOUT;
-        return RequestVoteReplyProto.parseFrom(bodyOf(exchange(voter, Envelope.Kind.VOTE, request, timeout)));
+        return RequestVoteReplyProto.parseFrom(bodyOf(exchange(voter, Envelope.Kind.VOTE, request, Deadline.after(timeout))));
     }
 
     @Override
@@ -161,7 +170,7 @@ final class OutboundRaftRpc implements RaftServerRpc, ServerFactory {
             throws IOException {
         NodeId successor = recipient(request.getServerRequest());
         return StartLeaderElectionReplyProto.parseFrom(
-                bodyOf(exchange(successor, Envelope.Kind.TAKE_OVER, request, CALL_TIMEOUT)));
+                bodyOf(exchange(successor, Envelope.Kind.TAKE_OVER, request, Deadline.after(CALL_TIMEOUT))));
     }
 
     /** Ratis means to send a file. What it needs to know is that the follower holds the entry that the file stands for. */
@@ -195,7 +204,7 @@ final class OutboundRaftRpc implements RaftServerRpc, ServerFactory {
         return followers.enlist(division, leader, info).appender();
     }
 
-    private Envelope exchange(NodeId peer, Envelope.Kind kind, MessageLite message, Duration timeout)
+    private Envelope exchange(NodeId peer, Envelope.Kind kind, MessageLite message, Deadline deadline)
             throws IOException {
         VoteGuard own = standing();
         if (!own.isCleared()) {
@@ -203,7 +212,7 @@ final class OutboundRaftRpc implements RaftServerRpc, ServerFactory {
         }
         try {
             Envelope request = own.enclose(kind, message);
-            Envelope reply = host.transport().call(peer, RaftReplica.MESSAGE, request, Deadline.after(timeout));
+            Envelope reply = host.transport().call(peer, RaftReplica.MESSAGE, request, deadline);
             own.receivedFrom(peer, reply);
             followers.noteDisk(peer, reply.getDisk(), reply.getHeadroom());
             return reply;

@@ -276,15 +276,12 @@ public final class RaftReplica implements AutoCloseable {
     }
 
     /**
-     * Call it a few times a second. A follower with a sound disk stays impatient, so that it soon replaces a leader whose disk has stalled.
+     * Call it a few times a second.
      *
      * @param isSwamped whether this replica is cold or swamped, or needs a swamped one for a majority
      */
     public void allowForSlowness(boolean isSwamped) {
-        boolean waitsForDisks = voteGuard.needsSlowDisk() && (info.isLeader() || voteGuard.hasSlowDisk());
-        AdaptiveElectionTimeout.set(
-                division,
-                isSwamped || waitsForDisks || (info.isLeader() && leadership().leansOnSlowDisk()));
+        AdaptiveElectionTimeout.set(division, isSwamped);
     }
 
     /** Starts an election as if {@code leader} had asked for it, unless the replica has left that term. */

@@ -24,7 +24,7 @@ public final class RatisSettings {
     private static final Duration SHORTEST_FIRST_TIMEOUT = Duration.ofMillis(150);
 
     private static final Duration LONGEST_FIRST_TIMEOUT = Duration.ofMillis(600);
-    private static final Duration RESEND_INTERVAL = Duration.ofMillis(100);
+    static final Duration RESEND_INTERVAL = Duration.ofMillis(100);
     private static final Duration SILENT_NEWCOMER_TIMEOUT = Duration.ofSeconds(5);
     private static final Duration NEVER = Duration.ofDays(3650);
 

@@ -165,7 +165,7 @@ public final class VoteGuard {
         return host.liveness().hasSlowDisk(host.self());
     }
 
-    /** Call it before waiting for witnesses. A slow follower must not take its own delay for its leader's silence. */
+    /** Call it before waiting for witnesses. A slow voter must not take its own delay for its candidate's silence. */
     void allowForOwnDisk() {
         if (hasSlowDisk()) {
             IdleWakeUpPatch.restartElectionTimer(division, AdaptiveElectionTimeout.FOR_A_SLOW_DISKS_ANSWER);

@@ -1,5 +1,10 @@
 package dev.driftwood.replication.replica;
 
+import java.util.concurrent.Executors;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import dev.driftwood.base.PeriodicTask;
 import dev.driftwood.base.Deadline;
 import dev.driftwood.base.FatalError;
 import dev.driftwood.net.identity.NodeId;
@@ -29,7 +34,7 @@ import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 
 /**
- * The thread that looks after this node's replicas. It does the work on files itself, and starts an errand, at most one
+ * The thread that looks after this node's replicas. It opens them itself, leaves heartbeats and flushes to a thread each, and starts an errand, at most one
  * for each group, for whatever has to wait on the network.
  */
 public final class ReplicaMaintenance implements AutoCloseable {
@@ -75,11 +80,13 @@ public final class ReplicaMaintenance implements AutoCloseable {
     private final Semaphore wakeUp = new Semaphore(0);
     private final Thread thread =
             Thread.ofPlatform().name("replica-upkeep").daemon().unstarted(() -> guard(this::run));
+    private final PeriodicTask beat = new PeriodicTask("heartbeats", BEAT_INTERVAL, this::beatTogether);
+    private final ExecutorService compactor = Executors.newSingleThreadExecutor(Thread.ofPlatform().name("log-compaction").daemon().factory());
     private volatile boolean stopping;
     private volatile Deadline stirredUntil = Deadline.after(STIRRED_FOR);
     private volatile boolean resting;
     private Map<GroupId, Deadline> handOversDue = Map.of();
-    private Deadline nextBeat = Deadline.after(Duration.ZERO);
+    private Future<?> compacting = CompletableFuture.completedFuture(null);
 
     public ReplicaMaintenance(ReplicaHost host, LocalReplicas replicas, Inquiry inquiry) {
         this.host = host;
@@ -94,6 +101,7 @@ public final class ReplicaMaintenance implements AutoCloseable {
         });
         host.identity().onRetirement(this::stop);
         thread.start();
+ beat.start();
     }
 
     /** Says that something may be amiss, so that it is looked for soon and often. */
@@ -122,8 +130,10 @@ public final class ReplicaMaintenance implements AutoCloseable {
     @Override
     public void close() {
         stop();
-        try {
-            thread.join();
+ beat.close();
+ try {
+ thread.join();
+ compactor.close();
         } catch (InterruptedException _) {
             Thread.currentThread().interrupt();
         }
@@ -139,7 +149,6 @@ public final class ReplicaMaintenance implements AutoCloseable {
             Thread.sleep(RESTING_INTERVAL);
         }
         while (!stopping) {
-            beatTogether();
             guard(this::turn);
             resting = stirredUntil.hasPassed()
                     && replicas.all().stream()
@@ -169,17 +178,25 @@ public final class ReplicaMaintenance implements AutoCloseable {
 
     /** A heartbeat costs mostly for waking threads with cold caches, so all groups send theirs at the same moment. */
     private void beatTogether() {
-        if (nextBeat.hasPassed()) {
-            nextBeat = Deadline.atNextMultipleOf(BEAT_INTERVAL);
-            long sleep = Deadline.atNextMultipleOf(QUIET_BEAT_INTERVAL).nanoTime() - nextBeat.nanoTime();
-            var batchedHeartbeats = new BatchedHeartbeats(host, Duration.ofNanos(sleep));
-            replicas.all().forEach(replica -> replica.raft().leadership().beatEarly(batchedHeartbeats));
-            batchedHeartbeats.send();
+        long sleep = Deadline.atNextMultipleOf(QUIET_BEAT_INTERVAL).nanoTime() - Deadline.atNextMultipleOf(BEAT_INTERVAL).nanoTime();
+        var heartbeats = new BatchedHeartbeats(host, Duration.ofNanos(Math.max(0, sleep)));
+        replicas.all().forEach(replica -> replica.raft().leadership().beatEarly(heartbeats));
+        heartbeats.send();
+    }
+
+    /** A flush takes several syncs, for which no failover must wait. */
+    private void compactLogs() {
+        for (LocalReplica replica : replicas.all()) {
+            if (!stopping && replica.raft().isRunning() && !replica.state().isDamaged()) {
+                guard(replica.compaction()::runIfDue);
+            }
         }
     }
 
     private void turn() throws IOException, NotApplied {
-        boolean full = host.reserve().isFull();
+        if (!host.reserve().isFull() && compacting.isDone()) {
+            compacting = compactor.submit(this::compactLogs);
+        }
         host.reserve().divideAmong(replicas.all().size());
         calledFor.values().removeIf(Deadline::hasPassed);
         ClusterMap map = host.maps().current();
@@ -209,9 +226,7 @@ public final class ReplicaMaintenance implements AutoCloseable {
                                 errand(replica.group(), new ReplicaRebuild(host, replicas, replica, leader)::run));
             } else {
                 replica.raft().allowForSlowness(host.isCold().getAsBoolean() || reliesOnSwampedNodes(replica));
-                if (!full) {
-                    replica.compaction().runIfDue();
-                }
+                
                 replica.lineage()
                         .pending()
                         .ifPresent(

@@ -84,6 +84,12 @@ final class ProgressReporter {
     private boolean isCleared;
     private boolean isPreparing;
     private boolean isWatchingForOverdue;
+    private boolean isWatchingLease;
+    private volatile boolean isLedgerRefused;
+
+    /** No renewal extends the lease beyond this, so that a disk which has stalled falls silent. */
+    private long stalledAt;
+
     private long wantedRound;
     private long announcedAt;
     private long lastLedgerAt;
@@ -117,7 +123,8 @@ final class ProgressReporter {
                 .setStartedFrom(syncedCounter)
                 .build();
         leaseEnd = node.nanoTime();
-        lastLedgerAt = leaseEnd - IDLE_INTERVAL.toNanos();
+ stalledAt = leaseEnd;
+ lastLedgerAt = leaseEnd - IDLE_INTERVAL.toNanos();
     }
 
     static Ledger readLedger(WitnessEnvironment node) {
@@ -264,8 +271,7 @@ final class ProgressReporter {
             return;
         }
         long now = node.nanoTime();
-        boolean isLeaseShort = leaseEnd - now < WitnessProtocol.LEASE.toNanos() / 2;
-        long wait = (hasNews || isLeaseShort) && isNeeded.getAsBoolean()
+        long wait = (hasNews || isLeaseShort()) && isNeeded.getAsBoolean()
                 ? 0
                 : node.untilNextMultipleOf(IDLE_INTERVAL).toNanos();
         long due = now + Math.max(wait, lastLedgerAt + BUSY_INTERVAL.toNanos() - now);
@@ -314,15 +320,19 @@ final class ProgressReporter {
         });
     }
 
-    /** To the protocol, a disk that takes no writes for a while is one whose sync is slow. */
+    /** To the protocol, a disk that takes no writes for a while is one whose sync is slow, but whose lease is not renewed. */
     private void syncLedger(byte[] ledger, Runnable onSynced) {
         try {
-            node.sync(LEDGER_FILE, ledger, onSynced);
+            node.sync(LEDGER_FILE, ledger, () -> {
+                isLedgerRefused = false;
+                onSynced.run();
+            });
         } catch (UncheckedIOException e) {
             if (!OutOfSpaceException.isShownBy(e)) {
                 throw e;
             }
-            node.schedule(REFUSED_WRITE_PAUSE, () -> syncLedger(ledger, onSynced));
+            isLedgerRefused = true;
+ node.schedule(REFUSED_WRITE_PAUSE, () -> syncLedger(ledger, onSynced));
         }
     }
 
@@ -394,7 +404,7 @@ final class ProgressReporter {
                 round.configuration(),
                 sender.primariesOf(round.configuration().current()),
                 isForAll);
-        unconfirmed.removeIf(old -> round.beganAt() - old.beganAt() > WitnessProtocol.LEASE.toNanos());
+        unconfirmed.removeIf(old -> round.beganAt() - old.beganAt() > WitnessProtocol.LONGEST_ROUND.toNanos());
         unconfirmed.addLast(round);
         announcedAt = node.nanoTime();
         sendLatest();
@@ -444,27 +454,76 @@ final class ProgressReporter {
         for (Round round : unconfirmed.reversed()) {
             if (round.configuration()
                     .isWriteQuorum(witness -> sender.link(witness).confirmed >= round.number(), excused())) {
-                leaseEnd = round.beganAt() + WitnessProtocol.LEASE.toNanos();
+                stalledAt = round.beganAt() + WitnessProtocol.LONGEST_ROUND.toNanos();
+                extendLeaseTo(round.beganAt() + WitnessProtocol.LEASE.toNanos());
                 configuration = configuration.afterConfirmationOf(round.configuration());
                 syncedConfiguration = syncedConfiguration.afterConfirmationOf(round.configuration());
                 unconfirmed.removeIf(each -> each.number() <= round.number());
                 confirmedRound = round.number();
                 stamps.headMap(confirmedRound, true).clear();
-                CompletableFuture<Void> waiting = nextConfirmation;
-                nextConfirmation = new CompletableFuture<>();
-                waiting.complete(null);
+                wakeWaiters();
+                watchLease();
                 beginWantedRound();
                 return;
             }
         }
     }
 
-    private void onReply(NodeId witness, WitnessLink.Route route, long round, Optional<Witnessed> reply) {
-        if (reply.filter(this::showsOldCopy).isPresent()) {
-            node.retire("it went back in time, or another copy of it has been started. %s remembers counter %d"
-                    .formatted(witness, reply.orElseThrow().getCounter()));
+    private void extendLeaseTo(long end) {
+        leaseEnd += Math.max(0, end - leaseEnd);
+    }
+
+    private void wakeWaiters() {
+        CompletableFuture<Void> waiting = nextConfirmation;
+        nextConfirmation = new CompletableFuture<>();
+        waiting.complete(null);
+    }
+
+    /** While rounds are on time, the timer finds the lease extended, and no renewal is sent. */
+    private void watchLease() {
+        if (!isWatchingLease && stalledAt - node.nanoTime() > 0) {
+            isWatchingLease = true;
+            long untilHalfIsLeft = leaseEnd - WitnessProtocol.LEASE.toNanos() / 2 - node.nanoTime();
+            node.schedule(Duration.ofNanos(Math.max(0, untilHalfIsLeft)), this::renewLeaseIfShort);
+        }
+    }
+
+    private synchronized void renewLeaseIfShort() {
+        long now = node.nanoTime();
+        if (latest != null && isLeaseShort() && stalledAt - now > 0) {
+            if (!isLedgerRefused && isNeeded.getAsBoolean()) {
+                LeaseRenewal.attempt(node, latest.testimony(), latest.configuration().audience(node.map()), this::onRenewal);
+            }
+            node.schedule(LeaseRenewal.INTERVAL, this::renewLeaseIfShort);
         } else {
-            // Another member may have taken the witness's address.
+            isWatchingLease = false;
+            watchLease();
+        }
+    }
+
+    private boolean isLeaseShort() {
+        return leaseEnd - node.nanoTime() <= WitnessProtocol.LEASE.toNanos() / 2;
+    }
+
+    private void onRenewal(Witnessed answer, Set<NodeId> inTouch, long beganAt) {
+        if (!retireIfOldCopy(answer)) {
+            renewLease(inTouch, beganAt);
+        }
+    }
+
+    /** The ledger names one configuration or the other, and a copy of it would ask those witnesses. */
+    private synchronized void renewLease(Set<NodeId> inTouch, long beganAt) {
+        inTouch.forEach(witness -> sender.link(witness).noteRenewal(beganAt));
+        if (isWriteQuorum(inTouch) && syncedConfiguration.isWriteQuorum(inTouch::contains, excused())) {
+            extendLeaseTo(beganAt + Math.min(WitnessProtocol.LEASE.toNanos(), stalledAt - beganAt));
+            wakeWaiters();
+        }
+    }
+
+    private void onReply(NodeId witness, WitnessLink.Route route, long round, Optional<Witnessed> reply) {
+        if (reply.filter(this::retireIfOldCopy).isEmpty()) {
+
+    // Another member may have taken the witness's address.
             finish(
                     witness,
                     route,
@@ -474,8 +533,13 @@ final class ProgressReporter {
     }
 
     /** A witness is ahead of a running process if the machine was resumed from a snapshot of its memory. */
-    private boolean showsOldCopy(Witnessed answer) {
-        return answer.getIsOldCopy() || answer.getCounter() > syncedCounter || answer.getRound() > lastRound;
+    private boolean retireIfOldCopy(Witnessed answer) {
+        boolean isOld = answer.getIsOldCopy() || answer.getCounter() > syncedCounter || answer.getRound() > lastRound;
+        if (isOld) {
+            node.retire("it went back in time, or another copy of it has been started. %s remembers counter %d"
+                    .formatted(answer.getWitness(), answer.getCounter()));
+        }
+        return isOld;
     }
 
     private synchronized void finish(NodeId witness, WitnessLink.Route route, long round, Optional<Witnessed> answer) {

@@ -16,6 +16,8 @@ final class WitnessLink {
     /** A standby is sent the first round after this time, or after {@link #SLOW_AFTER} while it is not answering. */
     private static final Duration STANDBY_INTERVAL = Duration.ofMillis(3800);
 
+    private static final Duration SHORTEST_TIMEOUT = WitnessProtocol.LEASE.dividedBy(2);
+
     final Route direct = new Route();
     final Route relayed = new Route();
 
@@ -36,15 +38,28 @@ final class WitnessLink {
         private boolean isBusy;
         private boolean isFailing;
 
+        /** Whether the witness has been reached since the last call was sent, so that only its disk held that call up. */
+        private boolean isOnlySlow;
+
+        private Duration timeout = SHORTEST_TIMEOUT;
+
         /** Returns whether to send that round now. If so, {@link #finish} must follow. */
         boolean begin(long round, long now) {
             if (isBusy || round <= sentRound) {
                 return false;
             }
+            long allowed = isOnlySlow ? 2 * lastDelay : 0;
+            timeout = Duration.ofNanos(Math.clamp(allowed, SHORTEST_TIMEOUT.toNanos(), WitnessProtocol.LONGEST_ROUND.toNanos()));
+            isOnlySlow = false;
             isBusy = true;
             sentRound = round;
             sentAt = now;
             return true;
+        }
+
+        /** For the call that has just begun. A lost call holds up its route for this long, and a slow one that outlasts it is wasted. */
+        Duration timeout() {
+            return timeout;
         }
 
         void finish(boolean wasConfirmed, long now) {
@@ -70,6 +85,11 @@ final class WitnessLink {
 
     WitnessLink(long now) {
         absenceCountsFrom = now;
+    }
+
+    /** The witness has answered a renewal that began then. */
+    void noteRenewal(long beganAt) {
+        direct.isOnlySlow |= beganAt - direct.sentAt >= 0;
     }
 
     void noteConfirmation(long round, long now) {

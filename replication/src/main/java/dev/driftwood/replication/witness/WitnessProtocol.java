@@ -50,6 +50,7 @@ import org.jspecify.annotations.Nullable;
  * <p>A disk whose last confirmed round began within the {@link #LEASE} is <em>vouched for</em>. One that is not falls
  * silent, so that it neither leads a group in which it could commit nothing, nor goes on beside a later copy. Reads need no
  * round, so a start that some peer has not heard of waits until the lease of any other copy has ended. Only that takes clocks to run at about the same rate.
+ * While slow disks hold rounds up, {@link LeaseRenewal} extends the lease without a sync.
  *
  * <p><b>What it costs the shards.</b> A round needs only two witnesses, or three in a large cluster, out of many. No fault
  * stops a round while the nodes that can still reach one another have a majority of every shard. Nor does any other fault
@@ -57,6 +58,9 @@ import org.jspecify.annotations.Nullable;
  */
 public final class WitnessProtocol {
     public static final Duration LEASE = Duration.ofSeconds(4);
+
+    /** A disk counts as stalled once its last confirmed round began this long ago. That is up to four syncs, one after the other. */
+    public static final Duration LONGEST_ROUND = Duration.ofSeconds(16);
 
     private static final Duration RETRY_INTERVAL = Duration.ofMillis(200);
 

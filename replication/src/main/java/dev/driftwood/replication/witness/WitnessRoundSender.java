@@ -20,7 +20,7 @@ import java.util.TreeMap;
  * delays only one. The others are on <em>standby</em>. They hear of a round every few seconds, and of any that is overdue.
  */
 final class WitnessRoundSender {
-    private static final Duration CALL_TIMEOUT = WitnessProtocol.LEASE.dividedBy(2);
+    
 
     /** Takes the end of each call. The reply is empty if it failed. */
     interface Listener {
@@ -110,6 +110,6 @@ final class WitnessRoundSender {
 
     private void call(NodeId witness, WitnessLink.Route route, Address to, Testify request) {
         long round = request.getTestimony().getRound();
-        node.testify(to, request, CALL_TIMEOUT, reply -> listener.onReply(witness, route, round, reply));
+        node.testify(to, request, route.timeout(), reply -> listener.onReply(witness, route, round, reply));
     }
 }

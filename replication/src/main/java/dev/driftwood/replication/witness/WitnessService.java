@@ -78,16 +78,24 @@ public final class WitnessService {
             return;
         }
         Testimony told = request.getTestimony();
-        subject(told.getSubject())
-                .keep(
-                        known -> isSuperseded(told, known) ? known : joined(known, told),
-                        kept -> reply.accept(Optional.of(Witnessed.newBuilder()
-                                .setWitness(node.self().toString())
-                                .setCounter(kept.getCounter())
-                                .setRound(kept.getProcess() == told.getProcess() ? kept.getRound() : 0)
-                                .setIsOldCopy(isSuperseded(told, kept))
-                                .setStarved(node.isStarved())
-                                .build())));
+        Subject subject = subject(told.getSubject());
+        if (request.getOnlyRenewsLease()) {
+            reply.accept(subject.isRefusedByDisk ? Optional.empty() : Optional.of(verdict(told, subject.latest())));
+        } else {
+            subject.keep(
+                    known -> isSuperseded(told, known) ? known : joined(known, told),
+                    kept -> reply.accept(Optional.of(verdict(told, kept))));
+        }
+    }
+
+    private Witnessed verdict(Testimony told, Testimony known) {
+        return Witnessed.newBuilder()
+                .setWitness(node.self().toString())
+                .setCounter(known.getCounter())
+                .setRound(known.getProcess() == told.getProcess() ? known.getRound() : 0)
+                .setIsOldCopy(isSuperseded(told, known))
+                .setStarved(node.isStarved())
+                .build();
     }
 
     /**
@@ -191,6 +199,9 @@ public final class WitnessService {
         private long syncedWrites;
         private boolean isSyncing;
 
+        /** A witness that cannot record a round is of no more use than one that is silent. */
+        private volatile boolean isRefusedByDisk;
+
         Subject(NodeId id) {
             this.id = id;
             this.file = FOLDER + "/" + id;
@@ -261,7 +272,8 @@ public final class WitnessService {
             List<Waiter> served;
             synchronized (this) {
                 syncedWrites = writes;
-                served = waiting.stream()
+ isRefusedByDisk = false;
+ served = waiting.stream()
                         .filter(each -> each.record().getWrites() <= writes)
                         .toList();
                 waiting.removeIf(each -> each.record().getWrites() <= writes);
@@ -276,7 +288,8 @@ public final class WitnessService {
 
         private synchronized void abandonSync() {
             waiting.clear();
-            isSyncing = false;
+ isSyncing = false;
+ isRefusedByDisk = true;
         }
     }
 }

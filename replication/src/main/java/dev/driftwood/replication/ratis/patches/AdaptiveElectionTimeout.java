@@ -8,7 +8,7 @@ import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.util.TimeDuration;
 
 /**
- * Gives replicas more time while they are cold, swamped or need a slow disk. A leader that hears from no majority for an election timeout steps down, and an
+ * Gives replicas more time while they are cold or swamped. A leader that hears from no majority for an election timeout steps down, and an
  * election among nodes that slow would time out too, for ever. Ratis 3.3.0 reads the setting only once.
  *
  * <p>Why this is safe: neither votes, commits nor reads rely on a timer.

@@ -1,5 +1,7 @@
 package dev.driftwood.replication.ratis.patches;
 
+import dev.driftwood.replication.ratis.AppendInFlight;
+import dev.driftwood.base.MonotonicClock;
 import static dev.driftwood.replication.ratis.patches.RatisInternals.call;
 import static dev.driftwood.replication.ratis.patches.RatisInternals.inner;
 import static dev.driftwood.replication.ratis.patches.RatisInternals.method;
@@ -29,10 +31,13 @@ public record FollowerProgressPatch(
         LogAppender appender,
         AppenderScheduler cadence,
         FollowerPace pace,
-        AtomicInteger furthestPage,
+ AppendInFlight inFlight,
+ AtomicInteger furthestPage,
         AtomicLong snapshotIndex) {
     private static final Method CATCH_UP = method(inner("FollowerInfoImpl"), "catchUp");
-    private static final long NO_SNAPSHOT = Long.MAX_VALUE;
+    private static final Duration HEARTBEAT_INTERVAL = RatisSettings.SHORTEST_ELECTION_TIMEOUT.dividedBy(2);
+ private static final Duration JUST_NOW = HEARTBEAT_INTERVAL.dividedBy(4);
+ private static final long NO_SNAPSHOT = Long.MAX_VALUE;
 
     /** A message names the entry before its own, and Ratis steps back by one more for each heartbeat that does not fit. */
     private static final int STEPS_BACK = 16;
@@ -59,7 +64,8 @@ public record FollowerProgressPatch(
                 appender,
                 cadence.resultNow(),
                 new FollowerPace(division.getRaftLog().getNextIndex() - 1),
-                new AtomicInteger(-1),
+ new AppendInFlight(MonotonicClock.SYSTEM),
+ new AtomicInteger(-1),
                 new AtomicLong(NO_SNAPSHOT));
     }
 
@@ -69,9 +75,12 @@ public record FollowerProgressPatch(
 
     /** Whether a heartbeat is near. It is not if the peer has just answered, or is silent and being retried anyway. */
     public boolean isDueSoon() {
-        long quiet = info().getLastRpcResponseTime().elapsedTimeMs();
-        long interval = RatisSettings.SHORTEST_ELECTION_TIMEOUT.toMillis() / 2;
-        return quiet > interval / 4 && quiet < interval && appender.isRunning();
+        return isSilentFor(JUST_NOW) && !isSilentFor(HEARTBEAT_INTERVAL) && appender.isRunning();
+    }
+
+    /** Most appends end sooner, and need no heartbeat beside them. */
+    public boolean isAppendOverdue() {
+        return inFlight.isWaiting() && info().getLastRpcSendTime().elapsedTimeMs() > JUST_NOW.toMillis();
     }
 
     /** Where the peer stands, if it is a voter that holds the whole log and knows that all of it is committed. */
@@ -88,6 +97,16 @@ public record FollowerProgressPatch(
                 .setTerm(division.getInfo().getCurrentTerm())
                 .setIndex(last)
                 .build());
+    }
+
+    /** What to tell a voter whose append is overdue. */
+    public Rest appending(GroupId group, long applied) {
+        return Rest.newBuilder()
+                .setGroup(group.value())
+                .setTerm(division.getInfo().getCurrentTerm())
+                .setIndex(applied)
+                .setIsAppending(true)
+                .build();
     }
 
     public boolean isVoter() {
@@ -114,7 +133,7 @@ public record FollowerProgressPatch(
         return gone;
     }
 
-    public void answered() {
+    private void answered() {
         info().updateLastRpcResponseTime();
     }
 
