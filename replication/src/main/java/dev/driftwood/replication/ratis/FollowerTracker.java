@@ -174,6 +174,10 @@ final class FollowerTracker {
         return node.equals(host.self()) ? host.reserve().level() : disks.getOrDefault(node, DiskLevel.ROOMY);
     }
 
+    boolean hasOverdueAppend() {
+        return followers.values().stream().anyMatch(FollowerProgressPatch::isAppendOverdue);
+    }
+
     void beatEarly(BatchedHeartbeats batchedHeartbeats, boolean isQuiet) {
         followers.forEach((node, follower) -> {
             if (follower.isAppendOverdue()) {

@@ -1,5 +1,6 @@
 package dev.driftwood.replication.ratis;
 
+import dev.driftwood.base.Deadline;
 import dev.driftwood.net.identity.NodeId;
 import dev.driftwood.net.transport.CallFailed;
 import dev.driftwood.net.transport.CallFailed.Refused;
@@ -84,15 +85,16 @@ final class InboundRaftGate {
         this.appends = new RepeatedAppendPatch(division, configurations, voter);
     }
 
-    Envelope receive(NodeId sender, Envelope request) throws CallFailed, IOException {
+    /** @param deadline the sender's, which alone limits the wait for this disk and its witnesses */
+ Envelope receive(NodeId sender, Envelope request, Deadline deadline) throws CallFailed, IOException {
         voteGuard.receivedFrom(sender, request);
         voteGuard.checkNotOutlived(request.getProgress().getLastIndex());
         var body = request.getBody().asReadOnlyByteBuffer();
         return voteGuard.enclose(
                 request.getKind(),
                 switch (request.getKind()) {
-                    case APPEND -> append(takeable(AppendEntriesRequestProto.parseFrom(body)));
-                    case VOTE -> vote(RequestVoteRequestProto.parseFrom(body));
+                    case APPEND -> append(takeable(AppendEntriesRequestProto.parseFrom(body)), deadline);
+                    case VOTE -> vote(RequestVoteRequestProto.parseFrom(body), deadline);
                     case TAKE_OVER -> takeOver(StartLeaderElectionRequestProto.parseFrom(body));
                     case UNRECOGNIZED -> throw new Refused("an unknown kind of message");
                 });
@@ -169,7 +171,7 @@ final class InboundRaftGate {
                 : request;
     }
 
-    private AppendEntriesReplyProto append(AppendEntriesRequestProto request) throws Refused {
+    private AppendEntriesReplyProto append(AppendEntriesRequestProto request, Deadline deadline) throws Refused {
         boolean hasEntries = request.getEntriesCount() > 0;
         if (hasEntries && host.reserve().isExhausted()) {
             throw new Refused("the disk is full");
@@ -196,7 +198,7 @@ final class InboundRaftGate {
                 long previous =
                         request.hasPreviousLog() ? request.getPreviousLog().getIndex() : -1;
                 promise.set(voteGuard.acknowledge(
-                        request.getLeaderTerm(), hasEntries ? appended.getMatchIndex() : previous));
+                        request.getLeaderTerm(), hasEntries ? appended.getMatchIndex() : previous, deadline));
             }
             return appended;
         });
@@ -204,7 +206,7 @@ final class InboundRaftGate {
             nextAppend.getAndSet(new CompletableFuture<>()).complete(null);
         }
         if (reply.getResult() == AppendResult.SUCCESS
-                ? !voteGuard.awaitWitnessed(Objects.requireNonNull(promise.get()))
+                ? !voteGuard.awaitWitnessed(Objects.requireNonNull(promise.get()), deadline)
                 : !host.witnesses().awaitVouchedFor()) {
             throw new Refused("no witnesses vouch for this disk");
         }
@@ -218,7 +220,7 @@ final class InboundRaftGate {
                 host.liveness().isStarved(host.self()) ? AppenderScheduler.STARVED_INTERVAL.multipliedBy(2) : Duration.ZERO);
     }
 
-    private RequestVoteReplyProto vote(RequestVoteRequestProto request) throws Refused {
+    private RequestVoteReplyProto vote(RequestVoteRequestProto request, Deadline deadline) throws Refused {
         LogPosition candidate = RatisConversions.position(request.getCandidateLastEntry());
         if (!voteGuard.maySupport(candidate)
                 || (!request.getPreVote() && request.getCandidateTerm() <= voteGuard.lastDoubtfulTerm())) {
@@ -235,7 +237,10 @@ final class InboundRaftGate {
             return server.requestVote(admitted);
         });
         boolean isVote = !request.getPreVote() && reply.getServerReply().getSuccess();
-        if (isVote && !voteGuard.awaitVoteWitnessed(request.getCandidateTerm())) {
+        if (isVote) {
+            voteGuard.allowForOwnDisk();
+        }
+        if (isVote && !voteGuard.awaitWitnessed(voteGuard.voteIn(request.getCandidateTerm()), deadline)) {
             throw new Refused("no witnesses vouch for this disk");
         }
         // Ratis distrusts a voter with an empty log, which witnesses do better. And only the map retires a replica.

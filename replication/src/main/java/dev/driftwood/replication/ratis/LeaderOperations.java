@@ -151,8 +151,11 @@ public final class LeaderOperations {
         return division.getInfo().isLeader() ? followers.lastUnneededAfterSnapshots() : Long.MAX_VALUE;
     }
 
-    /** If this replica leads, sends the heartbeats that would soon be due, or leaves them to {@code batchedHeartbeats}. */
-    public void beatEarly(BatchedHeartbeats batchedHeartbeats) {
+    boolean hasOverdueAppend() {
+        return division.getInfo().isLeader() && followers.hasOverdueAppend();
+    }
+
+    void beatEarly(BatchedHeartbeats batchedHeartbeats) {
         followers.beatEarly(batchedHeartbeats, applier.isQuiet());
     }
 

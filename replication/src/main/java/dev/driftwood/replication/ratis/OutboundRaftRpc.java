@@ -1,5 +1,6 @@
 package dev.driftwood.replication.ratis;
 
+import dev.driftwood.replication.wire.Progress;
 import dev.driftwood.replication.witness.WitnessProtocol;
 import dev.driftwood.base.Deadline;
 import dev.driftwood.net.identity.NodeId;
@@ -134,7 +135,7 @@ final class OutboundRaftRpc implements RaftServerRpc, ServerFactory {
     private void addOwnPart(AppendInFlight inFlight, long term, long index) throws Undelivered {
         Deadline deadline = Deadline.after(WitnessProtocol.LONGEST_ROUND);
         inFlight.waitUntil(deadline);
-        boolean counts = standing().awaitWitnessed(standing().acknowledge(term, index));
+        boolean counts = standing().awaitWitnessed(standing().acknowledge(term, index, deadline), deadline);
         inFlight.noteEnded();
         inFlight.noteWhetherLeaderStalled(deadline.hasPassed());
         if (!counts) {
@@ -147,7 +148,7 @@ final class OutboundRaftRpc implements RaftServerRpc, ServerFactory {
         VoteGuard own = standing();
         if (!own.guardElection()
                 || own.lacksHistory()
-                || !own.mayStand(RatisConversions.position(request.getCandidateLastEntry()))) {
+                || !own.maySupport(RatisConversions.position(request.getCandidateLastEntry()))) {
             throw new Undelivered("this replica may not stand yet");
         }
         if (!host.reserve().hasRoomToLead()) {
@@ -155,14 +156,28 @@ final class OutboundRaftRpc implements RaftServerRpc, ServerFactory {
         }
         NodeId voter = recipient(request.getServerRequest());
         long term = request.getCandidateTerm();
-        if (!request.getPreVote() && (term <= own.lastDoubtfulTerm() || !own.awaitVoteWitnessed(term))) {
-            throw new Undelivered("this replica's vote for itself does not count yet");
-        }
         Duration timeout =
                 !request.getPreVote() && (own.needsSlowDisk() || host.liveness().hasSlowDisk(voter))
                         ? AdaptiveElectionTimeout.FOR_A_SLOW_DISKS_VOTE
                         : CALL_TIMEOUT;
-        return RequestVoteReplyProto.parseFrom(bodyOf(exchange(voter, Envelope.Kind.VOTE, request, Deadline.after(timeout))));
+        Deadline deadline = Deadline.after(timeout);
+        if (request.getPreVote()) {
+            return askForVote(voter, request, deadline);
+        }
+        Progress ownVote = own.voteIn(term)
+                .filter(_ -> term > own.lastDoubtfulTerm())
+                .orElseThrow(() -> new Undelivered("this replica has no vote of its own in that term"));
+        // Ratis counts the candidate's own vote only together with a reply, so the two rounds can run side by side.
+        host.witnesses().beginTelling(ownVote);
+        RequestVoteReplyProto reply = askForVote(voter, request, deadline);
+        if (reply.getServerReply().getSuccess() && !host.witnesses().awaitWitnessed(ownVote, deadline)) {
+            throw new Undelivered("this replica's vote for itself does not count yet");
+        }
+        return reply;
+    }
+
+    private RequestVoteReplyProto askForVote(NodeId voter, RequestVoteRequestProto request, Deadline deadline) throws IOException {
+        return RequestVoteReplyProto.parseFrom(bodyOf(exchange(voter, Envelope.Kind.VOTE, request, deadline)));
     }
 
     @Override

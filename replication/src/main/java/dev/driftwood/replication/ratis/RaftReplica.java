@@ -253,11 +253,11 @@ public final class RaftReplica implements AutoCloseable {
         return applier.appliedBytes();
     }
 
-    public Envelope receive(NodeId sender, Envelope request) throws CallFailed, IOException {
+    public Envelope receive(NodeId sender, Envelope request, Deadline deadline) throws CallFailed, IOException {
         if (request.getKind() == Envelope.Kind.APPEND) {
             forks.hear(sender, request.getApplied(), request.getHistory());
         }
-        return inbound.receive(sender, request);
+        return inbound.receive(sender, request, deadline);
     }
 
     /** Takes in what a leader said outside Ratis: that it leads in that term, and perhaps that an entry is committed. */
@@ -268,6 +268,15 @@ public final class RaftReplica implements AutoCloseable {
     /** Whether it has applied nothing for a while. */
     public boolean isQuiet() {
         return applier.isQuiet();
+    }
+
+    /** If this replica leads, sends the heartbeats that would soon be due, or leaves them to {@code heartbeats}. */
+    public void beatEarly(BatchedHeartbeats heartbeats) {
+        long term = term();
+        leadership.beatEarly(heartbeats);
+        if (leadership.hasOverdueAppend()) {
+            voteGuard.beginTellingOfOwnLog(term);
+        }
     }
 
     /** Takes a pulse for a heartbeat, if this replica stands where its leader thinks. */

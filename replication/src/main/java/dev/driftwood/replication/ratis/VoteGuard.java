@@ -1,5 +1,7 @@
 package dev.driftwood.replication.ratis;
 
+import java.util.List;
+import java.util.Collections;
 import dev.driftwood.base.Deadline;
 import dev.driftwood.net.identity.NodeId;
 import dev.driftwood.net.transport.CallFailed.Refused;
@@ -25,8 +27,9 @@ import org.apache.ratis.util.TimeDuration;
 
 /** What a replica has promised, and whether it may promise more. Every message to or from a peer passes this way. */
 public final class VoteGuard {
-    private static final Duration FLUSH_TIMEOUT = Duration.ofSeconds(2);
+    
     private static final Duration FIRST_FLUSH_POLL = Duration.ofNanos(100_000);
+ private static final Duration LONGEST_FLUSH_POLL = Duration.ofMillis(20);
 
     private final ReplicaHost host;
     private final RaftServer.Division division;
@@ -59,25 +62,10 @@ public final class VoteGuard {
         return allows(candidate) && host.witnesses().awaitVouchedFor();
     }
 
-    /** Whether it may ask for votes. A slow disk's lease lapses between its rounds, which must not end its election. */
-    boolean mayStand(LogPosition end) {
-        Deadline deadline = Deadline.after(AdaptiveElectionTimeout.FOR_A_SLOW_DISKS_ANSWER);
-        do {
-            if (maySupport(end)) {
-                return true;
-            }
-        } while (allows(end) && waitsForOwnDisk(deadline));
-        return false;
-    }
-
     private boolean allows(LogPosition candidate) {
         return host.witnesses().isCleared(folder.group())
                 && predecessor.allows(candidate)
                 && host.witnesses().maySupport(folder.group(), candidate);
-    }
-
-    private boolean waitsForOwnDisk(Deadline deadline) {
-        return hasSlowDisk() && !Thread.currentThread().isInterrupted() && !deadline.hasPassed();
     }
 
     /** Whether it is empty, though its group {@linkplain GroupPlacement#hasHistory is not}. */
@@ -177,9 +165,9 @@ public final class VoteGuard {
      *
      * @return what must be {@linkplain #awaitWitnessed witnessed} first. Empty if it has left that term
      */
-    Optional<Progress> acknowledge(long term, long index) {
+    Optional<Progress> acknowledge(long term, long index, Deadline deadline) {
         RaftLog entries = division.getRaftLog();
-        Deadline deadline = Deadline.after(FLUSH_TIMEOUT);
+        
         Duration poll = FIRST_FLUSH_POLL;
         try {
             // Only a leader's own entries can still be on their way to the disk, and Ratis does not say when they
@@ -188,7 +176,7 @@ public final class VoteGuard {
                 if (!deadline.pause(poll)) {
                     return Optional.empty();
                 }
-                poll = poll.plus(poll.dividedBy(2));
+                poll = Collections.min(List.of(poll.plus(poll.dividedBy(2)), LONGEST_FLUSH_POLL));
             }
             TermIndex entry = index < 0 ? null : entries.getTermIndex(index);
             Progress.Builder promise = progress().toBuilder();
@@ -207,31 +195,24 @@ public final class VoteGuard {
         }
     }
 
-    boolean awaitWitnessed(Optional<Progress> promise) {
-        return promise.isPresent() && host.witnesses().awaitWitnessed(promise.get());
+    boolean awaitWitnessed(Optional<Progress> promise, Deadline deadline) {
+        return promise.isPresent() && host.witnesses().awaitWitnessed(promise.get(), deadline);
+    }
+
+    /** Has the witnesses told of what this leader has synced, so that their round does not follow its follower's. */
+    void beginTellingOfOwnLog(long term) {
+        acknowledge(term, division.getRaftLog().getFlushIndex(), Deadline.after(Duration.ZERO)).ifPresent(host.witnesses()::beginTelling);
     }
 
     /** Whether its witnesses have heard of its entries up to {@code index}. */
     boolean awaitTold(long term, long index, Deadline deadline) {
-        return acknowledge(term, index)
-                .filter(promise -> host.witnesses().awaitTold(promise, deadline))
+        return acknowledge(term, index, deadline).filter(promise -> host.witnesses().awaitTold(promise, deadline))
                 .isPresent();
     }
 
-    /** Whether its vote in {@code term} may count now. A slow disk's round must wait for its ledger, and nobody asks twice. */
-    boolean awaitVoteWitnessed(long term) {
-        Deadline deadline = Deadline.after(AdaptiveElectionTimeout.FOR_A_SLOW_DISKS_ANSWER);
-        do {
-            Progress promise = progress();
-            if (promise.getTerm() != term || !promise.getVoted()) {
-                return false;
-            }
-            allowForOwnDisk();
-            if (awaitWitnessed(Optional.of(promise))) {
-                return true;
-            }
-        } while (waitsForOwnDisk(deadline));
-        return false;
+    /** What must be witnessed before its vote in {@code term} counts. Empty if it has left that term. */
+    Optional<Progress> voteIn(long term) {
+        return Optional.of(progress()).filter(promise -> promise.getTerm() == term && promise.getVoted());
     }
 
     Envelope enclose(Envelope.Kind kind, MessageLite message) throws Refused {

@@ -180,7 +180,7 @@ public final class ReplicaMaintenance implements AutoCloseable {
     private void beatTogether() {
         long sleep = Deadline.atNextMultipleOf(QUIET_BEAT_INTERVAL).nanoTime() - Deadline.atNextMultipleOf(BEAT_INTERVAL).nanoTime();
         var heartbeats = new BatchedHeartbeats(host, Duration.ofNanos(Math.max(0, sleep)));
-        replicas.all().forEach(replica -> replica.raft().leadership().beatEarly(heartbeats));
+        replicas.all().forEach(replica -> replica.raft().beatEarly(heartbeats));
         heartbeats.send();
     }
 

@@ -56,7 +56,7 @@ public record ReplicaRpcService(
         if (request.getKind() == Envelope.Kind.APPEND) {
             upkeep.calledFor(GroupId.of(group), caller.node());
         }
-        return replica(group).raft().receive(caller.node(), request);
+        return replica(group).raft().receive(caller.node(), request, caller.deadline());
     }
 
     private Pulse pulse(Pulse request, RpcCaller caller) {

@@ -32,9 +32,6 @@ public final class Witnesses implements AutoCloseable {
 
     private static final Duration LONGEST_WAIT_FOR_A_ROUND = Duration.ofMillis(800);
 
-    /** Less than a peer waits for its answer. A promise that takes longer is repeated, and is then witnessed already. */
-    private static final Duration LONGEST_WAIT_FOR_A_PROMISE = Duration.ofSeconds(2);
-
     private static final Duration WATCH_INTERVAL = Duration.ofMillis(800);
     private static final Duration WARNING_INTERVAL = Duration.ofSeconds(10);
 
@@ -98,17 +95,19 @@ public final class Witnesses implements AutoCloseable {
     }
 
     /** Whether others may now rely on what a replica has synced. It waits for the round that tells of it. */
-    public boolean awaitWitnessed(Progress synced) {
-        return awaitTold(synced, Deadline.after(LONGEST_WAIT_FOR_A_PROMISE)) && awaitVouchedFor();
+    public boolean awaitWitnessed(Progress synced, Deadline deadline) {
+        return awaitTold(synced, deadline) && awaitVouchedFor();
     }
 
     /** Whether a round has told of it, however long ago. */
     public boolean awaitTold(Progress synced, Deadline deadline) {
         long round = protocol.promise(synced);
-        return TimeoutScheduler.awaitUntil(
-                () -> protocol.isConfirmed(round),
-                protocol::nextConfirmation,
-                deadline.atMost(LONGEST_WAIT_FOR_A_PROMISE));
+        return TimeoutScheduler.awaitUntil(() -> protocol.isConfirmed(round), protocol::nextConfirmation, deadline);
+    }
+
+    /** Has a round tell of it, so that a later wait is shorter. */
+    public void beginTelling(Progress synced) {
+        var _ = protocol.promise(synced);
     }
 
     /** Whether the ledger is synced once more, and its witnesses told, by the deadline. A disk that keeps none passes. */
