@@ -62,7 +62,7 @@ final class Peer {
     private volatile @Nullable Deadline swampedUntil;
     private volatile @Nullable Deadline starvedUntil;
     private volatile @Nullable Deadline slowDiskUntil;
-    private volatile boolean saidDiskIsSlow;
+    private volatile int slowSyncMillis;
     private volatile @Nullable PeerCpuBacklog backlog;
     private volatile HeardDisk disk = new HeardDisk(DiskLoad.IDLE, System.nanoTime());
 
@@ -128,8 +128,8 @@ final class Peer {
                 ? Deadline.after(FlapDetector.HOLD_DOWN)
                 : reply.getSwamped() ? Deadline.after(SWAMPED_MEMORY) : null;
         starvedUntil = reply.getStarved() ? Deadline.after(STARVED_MEMORY) : null;
-        saidDiskIsSlow = reply.getSlowDisk();
-        if (reply.getSlowDisk()) {
+        slowSyncMillis = reply.getSlowSyncMillis();
+ if (reply.getSlowSyncMillis() > 0) {
             slowDiskUntil = Deadline.after(STARVED_MEMORY);
         }
         backlog = reply.hasBacklogMicros()
@@ -152,8 +152,8 @@ final class Peer {
         return isInFuture(swampedUntil) || isStarved();
     }
 
-    boolean isDiskStillSlow() {
-        return saidDiskIsSlow && hasSlowDisk();
+    Duration slowSyncTime() {
+ return hasSlowDisk() ? Duration.ofMillis(slowSyncMillis) : Duration.ZERO;
     }
 
     boolean hasSlowDisk() {

@@ -76,6 +76,11 @@ public final class SlowDiskDetector {
         return !hasBeenSlow() && lastSyncNanos < BRISK_NANOS;
     }
 
+    /** How long its last sync took, or its present one has taken if that is longer. */
+    public Duration syncTime() {
+        return Duration.ofNanos(Math.max(lastSyncNanos, isSyncing ? nanoTime.getAsLong() - beganAt : 0));
+    }
+
     private void finish(long began, long now) {
         lastSyncNanos = now - began;
         if (showsSlowness(began, now)) {

@@ -188,9 +188,12 @@ public final class Transport implements AutoCloseable {
                 : routeTo(node).map(peers::get).map(Peer::isStarved).orElse(false);
     }
 
-    /** Whether a peer's disk is slow by its very last word. */
-    public boolean isDiskStillSlow(NodeId peer) {
-        return routeTo(peer).map(peers::get).map(Peer::isDiskStillSlow).orElse(false);
+    /** How long the node's syncs take, if its disk is slow by its very last word. Otherwise zero. */
+    public Duration slowSyncTime(NodeId node) {
+        if (node.equals(self())) {
+            return ownDisk().isSlow() ? ownDisk().syncTime() : Duration.ZERO;
+        }
+        return routeTo(node).map(peers::get).map(Peer::slowSyncTime).orElse(Duration.ZERO);
     }
 
     public SlowDiskDetector ownDisk() {

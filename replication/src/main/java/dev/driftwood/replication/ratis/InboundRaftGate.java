@@ -234,12 +234,15 @@ final class InboundRaftGate {
             host.reserve().keepRoomForVotes();
             RequestVoteRequestProto admitted = voter.admit(request);
             wakeFor(RaftPeerId.valueOf(admitted.getServerRequest().getRequestorId()));
-            return server.requestVote(admitted);
+            RequestVoteReplyProto answer = server.requestVote(admitted);
+            Duration ownSync = host.transport().slowSyncTime(host.self());
+            if (answer.getServerReply().getSuccess() && ownSync.isPositive()) {
+                IdleWakeUpPatch.restartElectionTimer(division, ElectionPatience.ofVoter(ownSync));
+            }
+            return answer;
         });
         boolean isVote = !request.getPreVote() && reply.getServerReply().getSuccess();
-        if (isVote) {
-            voteGuard.allowForOwnDisk();
-        }
+        
         if (isVote && !voteGuard.awaitWitnessed(voteGuard.voteIn(request.getCandidateTerm()), deadline)) {
             throw new Refused("no witnesses vouch for this disk");
         }
@@ -264,7 +267,12 @@ final class InboundRaftGate {
         if (!voteGuard.maySupport(voteGuard.end())) {
             throw new Refused("this replica may not lead yet");
         }
-        return alone(() -> server.startLeaderElection(request));
+        return alone(() -> {
+            StartLeaderElectionReplyProto reply = server.startLeaderElection(request);
+            // Such an election asks for real votes at once, and chooses its patience before it has sent the first request.
+            var _ = voteGuard.guardElection();
+            return reply;
+        });
     }
 
     private AppendEntriesRequestProto.Builder heartbeat(RaftPeerId leader, long term) {

@@ -156,12 +156,10 @@ final class OutboundRaftRpc implements RaftServerRpc, ServerFactory {
         }
         NodeId voter = recipient(request.getServerRequest());
         long term = request.getCandidateTerm();
-        Duration timeout =
-                !request.getPreVote() && (own.needsSlowDisk() || host.liveness().hasSlowDisk(voter))
-                        ? AdaptiveElectionTimeout.FOR_A_SLOW_DISKS_VOTE
-                        : CALL_TIMEOUT;
-        Deadline deadline = Deadline.after(timeout);
-        if (request.getPreVote()) {
+        // Ratis interrupts the call when the candidate's patience ends. A silent voter must not draw a split vote out that long.
+        Deadline deadline = Deadline.after(host.liveness().isSuspect(voter) ? RatisSettings.SHORTEST_ELECTION_TIMEOUT : ElectionPatience.LONGEST);
+
+    if (request.getPreVote()) {
             return askForVote(voter, request, deadline);
         }
         Progress ownVote = own.voteIn(term)

@@ -1,5 +1,6 @@
 package dev.driftwood.replication.ratis;
 
+import dev.driftwood.replication.CommittedMembers;
 import java.util.List;
 import java.util.Collections;
 import dev.driftwood.base.Deadline;
@@ -127,37 +128,23 @@ public final class VoteGuard {
 
     /** See {@link ElectionRacePatch#guard}. */
     boolean guardElection() {
-        Deadline toWinQuickly = Deadline.after(AdaptiveElectionTimeout.WITHOUT_A_SLOW_DISKS_VOTE);
-        return ElectionRacePatch.guard(
-                division, new StaleConfigurationPatch(division, state), () -> patienceForVotes(toWinQuickly));
+        return ElectionRacePatch.guard(division, new StaleConfigurationPatch(division, state), this::patienceForVotes);
     }
 
-    /** A candidate needs its own vote, however quick the others seem. And one that seems quick may never give its vote. */
-    private Optional<TimeDuration> patienceForVotes(Deadline toWinQuickly) {
-        boolean fallsBackOnSlowDisk = toWinQuickly.hasPassed()
-                && state.context().roster().voters().stream()
-                        .anyMatch(voter -> host.liveness().hasSlowDisk(voter)
-                                && !host.liveness().isSuspect(voter));
-        return hasSlowDisk() || needsSlowDisk() || fallsBackOnSlowDisk
-                ? Optional.of(AdaptiveElectionTimeout.time(AdaptiveElectionTimeout.FOR_A_SLOW_DISKS_VOTE))
-                : Optional.of(AdaptiveElectionTimeout.WHEN_SLOW)
-                        .filter(_ -> host.isCold().getAsBoolean());
-    }
-
-    /** Whether the group has no majority without a slow disk. */
-    boolean needsSlowDisk() {
-        return host.liveness().needsSlowDisk(state.context().roster().voters());
-    }
-
-    boolean hasSlowDisk() {
-        return host.liveness().hasSlowDisk(host.self());
-    }
-
-    /** Call it before waiting for witnesses. A slow voter must not take its own delay for its candidate's silence. */
-    void allowForOwnDisk() {
-        if (hasSlowDisk()) {
-            IdleWakeUpPatch.restartElectionTimer(division, AdaptiveElectionTimeout.FOR_A_SLOW_DISKS_ANSWER);
-        }
+    private Duration patienceForVotes(Duration usual) {
+        CommittedMembers members = state.context().roster();
+        List<Duration> others = members.voters().stream()
+                .filter(voter -> !voter.equals(host.self()) && !host.liveness().isSuspect(voter))
+                .map(host.transport()::slowSyncTime)
+                .toList();
+        // Every leader begins with an entry, so each term between that and this election's has elected nobody.
+        long failed = division.getInfo().getCurrentTerm() - end().term() - 1;
+        return ElectionPatience.ofCandidate(
+                host.isCold().getAsBoolean() ? AdaptiveElectionTimeout.WHEN_SLOW : usual,
+                failed,
+                host.transport().slowSyncTime(host.self()),
+                others,
+                members.majority() - 1);
     }
 
     /**

@@ -1,5 +1,6 @@
 package dev.driftwood.replication.replica;
 
+import dev.driftwood.net.transport.SlowDiskDetector;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.CompletableFuture;
@@ -58,6 +59,9 @@ public final class ReplicaMaintenance implements AutoCloseable {
 
     /** A leader with a slow disk gets this long to give up the lead by itself, which leaves no write in doubt. */
     private static final Duration TIME_TO_HAND_OVER = Duration.ofSeconds(1);
+
+    /** How much longer a leader's sync must take to be worth an election among slow disks. */
+    private static final Duration STALLED_SYNC = Duration.ofSeconds(4);
 
     private static final Duration INQUIRY_TIMEOUT = Duration.ofSeconds(2);
 
@@ -262,14 +266,12 @@ public final class ReplicaMaintenance implements AutoCloseable {
 
     private void replaceSlowLeaders() {
         var stillSlow = new HashMap<GroupId, Deadline>();
-        // Even a swamped node leads better than a slow disk.
-        boolean isFit = !host.cannotLead() && host.transport().ownDisk().isBrisk();
         for (LocalReplica replica : replicas.all()) {
-            Optional<NodeId> leader = replica.leader().filter(host.transport()::isDiskStillSlow);
+            Optional<NodeId> leader = replica.leader().filter(node -> !node.equals(host.self()) && host.transport().slowSyncTime(node).isPositive());
             if (leader.isPresent()) {
                 Deadline due = handOversDue.getOrDefault(replica.group(), Deadline.after(TIME_TO_HAND_OVER));
                 stillSlow.put(replica.group(), due);
-                if (isFit && due.hasPassed()) {
+                if (due.hasPassed() && wouldLeadBetterThan(leader.get())) {
                     errand(
                             replica.group(),
                             new FastFailover(host, replica, leader.get(), FastFailover.Cause.SLOW_DISK)::run);
@@ -277,6 +279,13 @@ public final class ReplicaMaintenance implements AutoCloseable {
             }
         }
         handOversDue = stillSlow;
+    }
+
+    /** Even a swamped node leads better than a slow disk, and even a slow disk leads better than one that has stalled. */
+    private boolean wouldLeadBetterThan(NodeId slowLeader) {
+        SlowDiskDetector own = host.transport().ownDisk();
+        Duration stalled = STALLED_SYNC.plus(own.syncTime().multipliedBy(2));
+        return !host.cannotLead() && (own.isBrisk() || host.transport().slowSyncTime(slowLeader).compareTo(stalled) > 0);
     }
 
     /** A leader may have called for the replica before the map said that it is one of the founders. */

@@ -1,5 +1,8 @@
 package dev.driftwood.replication.ratis.patches;
 
+import java.util.function.UnaryOperator;
+import java.util.concurrent.TimeUnit;
+import java.time.Duration;
 import static dev.driftwood.replication.ratis.patches.RatisInternals.field;
 import static dev.driftwood.replication.ratis.patches.RatisInternals.inner;
 import static dev.driftwood.replication.ratis.patches.RatisInternals.method;
@@ -32,7 +35,7 @@ public record ElectionRacePatch(
         StaleConfigurationPatch configurations,
         Object election,
         Object wrapper,
-        Supplier<Optional<TimeDuration>> patience)
+        UnaryOperator<Duration> patience)
         implements InvocationHandler {
     private static final Class<?> ELECTION = inner("LeaderElection");
     private static final Field WRAPPER = field(ELECTION, "server");
@@ -44,12 +47,12 @@ public record ElectionRacePatch(
     /**
      * Call it before asking for any vote. Returns false if no election is under way any more.
      *
-     * @param patience how long to wait for them, if not for an election timeout. Each round asks it anew
+     * @param patience how long to wait for them, given the election timeout. Each round asks it anew
      */
     public static boolean guard(
             RaftServer.Division division,
             StaleConfigurationPatch configurations,
-            Supplier<Optional<TimeDuration>> patience) {
+            UnaryOperator<Duration> patience) {
         Object election = ((AtomicReference<?>) read(CURRENT, read(ROLE, division))).get();
         if (election == null) {
             return false;
@@ -67,15 +70,14 @@ public record ElectionRacePatch(
 
     @Override
     public @Nullable Object invoke(Object proxy, Method method, Object @Nullable [] arguments) throws Throwable {
-        if (method.getName().equals("getRandomElectionTimeout")) {
-            Optional<TimeDuration> longer = patience.get();
-            if (longer.isPresent()) {
-                return longer.get();
-            }
-        }
         method.setAccessible(true);
         try {
-            if (!CHANGES.contains(method.getName())) {
+            if (method.getName().equals("getRandomElectionTimeout")) {
+                var usual = (TimeDuration) method.invoke(wrapper, arguments);
+                return AdaptiveElectionTimeout.time(patience.apply(Duration.ofMillis(usual.toLong(TimeUnit.MILLISECONDS))));
+            }
+
+    if (!CHANGES.contains(method.getName())) {
                 return method.invoke(wrapper, arguments);
             }
             synchronized (division) {
