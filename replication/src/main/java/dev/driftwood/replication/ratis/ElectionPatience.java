@@ -10,8 +10,8 @@ import java.util.List;
  * <p>Why this is safe: neither votes, commits nor reads rely on a timer.
  */
 final class ElectionPatience {
-    /** A vote is synced twice. Its witness then finishes one sync and makes another, and one more is slack. */
-    private static final int SYNCS_IN_A_VOTE = 5;
+    /** A vote is synced, and its witness then finishes one sync and makes another. The rest is for an append that was ahead of it. */
+ private static final int SYNCS_IN_A_VOTE = 5;
 
     private static final int MOST_DOUBLINGS = 3;
 

@@ -60,6 +60,9 @@ final class FollowerTracker {
         spare.set(null);
         NodeId node = RatisConversions.node(info.getId());
         var follower = FollowerProgressPatch.of(division, leader, info, new Place(node, division));
+        if (follower.isVoter()) {
+            follower.skipFirstHeartbeat();
+        }
         followers.put(node, follower);
         return follower;
     }

@@ -1,5 +1,6 @@
 package dev.driftwood.replication.ratis;
 
+import java.util.Optional;
 import dev.driftwood.replication.wire.Progress;
 import dev.driftwood.replication.witness.WitnessProtocol;
 import dev.driftwood.base.Deadline;
@@ -167,8 +168,9 @@ final class OutboundRaftRpc implements RaftServerRpc, ServerFactory {
                 .orElseThrow(() -> new Undelivered("this replica has no vote of its own in that term"));
         // Ratis counts the candidate's own vote only together with a reply, so the two rounds can run side by side.
         host.witnesses().beginTelling(ownVote);
+ Thread.startVirtualThread(own::finishSavingVote);
         RequestVoteReplyProto reply = askForVote(voter, request, deadline);
-        if (reply.getServerReply().getSuccess() && !host.witnesses().awaitWitnessed(ownVote, deadline)) {
+        if (reply.getServerReply().getSuccess() && !own.awaitWitnessed(Optional.of(ownVote), deadline)) {
             throw new Undelivered("this replica's vote for itself does not count yet");
         }
         return reply;

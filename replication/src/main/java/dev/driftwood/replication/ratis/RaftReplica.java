@@ -340,6 +340,7 @@ public final class RaftReplica implements AutoCloseable {
             }
         }
         server.close();
+        var _ = voteGuard.finishSavingVote();
     }
 
     private static void checkCarriesOnFrom(long applied, RaftLog entries) {

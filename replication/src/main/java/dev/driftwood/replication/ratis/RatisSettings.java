@@ -73,6 +73,8 @@ public final class RatisSettings {
         Log.setSegmentSizeMax(settings, SizeInBytes.valueOf(SEGMENT_BYTES));
         Log.setPreallocatedSize(settings, SizeInBytes.valueOf(PREALLOCATED_BYTES));
         Log.setSegmentCacheNumMax(settings, CACHED_SEGMENTS);
+        // The name of a new segment is synced beside its first entries, and not before them. Both are waited for.
+        Log.StateMachineData.setSync(settings, false);
         Log.setLogMetadataEnabled(settings, false);
         Log.setPurgeGap(settings, 1);
         // Appends arrive one at a time, so there is nothing to put in order.

@@ -28,7 +28,8 @@ import org.apache.ratis.server.storage.RaftStorageMetadataFile;
  * </pre>
  *
  * <p>Why this is safe. The second copy is overwritten only once the first is synced, so at any moment one of them is
- * whole, and holds every vote that was given. At rest they are alike, so damage to one loses nothing. Ratis, which reads
+ * whole, and holds every vote that was given. They are made alike before a promise counts, so damage to one loses nothing.
+ * That second sync is left to {@link #finishSaving}, so that it can run beside the round of witnesses. Ratis, which reads
  * the file as properties when it starts, is shown it only then. Ratis keeps a term that it could not save, so after a
  * {@linkplain #hasFailed failure} the replica must say nothing more until it has been opened again.
  */
@@ -41,6 +42,7 @@ final class VoteFile implements RaftStorageMetadataFile {
     private final Runnable onSaved;
     private volatile RaftStorageMetadata saved;
     private volatile boolean failed;
+ private volatile boolean isSecondCopyBehind;
 
     /** @throws DamagedReplicaException if neither copy is whole */
     VoteFile(Path path, Runnable onSaved) throws IOException {
@@ -88,9 +90,31 @@ final class VoteFile implements RaftStorageMetadataFile {
         if (next.equals(saved)) {
             return;
         }
+        finishSaving();
+        writeOrFail(0, next);
+        isSecondCopyBehind = true;
+        saved = next;
+        onSaved.run();
+    }
+
+    /** Returns once both copies hold what was last saved. After that this object writes nothing until the next save. */
+    void finishSaving() throws IOException {
+        if (isSecondCopyBehind) {
+            synchronized (this) {
+                if (isSecondCopyBehind && !failed) {
+                    writeOrFail(1, saved);
+                    isSecondCopyBehind = false;
+                }
+            }
+        }
+        if (failed) {
+            throw new IOException(path + " could not be written");
+        }
+    }
+
+    private void writeOrFail(int copy, RaftStorageMetadata vote) throws IOException {
         try {
-            write(0, next);
-            write(1, next);
+            write(copy, vote);
         } catch (IOException e) {
             failed = true;
             if (OutOfSpaceException.isShownBy(e)) {
@@ -98,8 +122,6 @@ final class VoteFile implements RaftStorageMetadataFile {
             }
             throw FatalError.stop("cannot sync " + path, e);
         }
-        saved = next;
-        onSaved.run();
     }
 
     /** Not through a channel, which an interrupt would close. */

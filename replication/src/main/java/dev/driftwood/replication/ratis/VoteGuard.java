@@ -1,5 +1,6 @@
 package dev.driftwood.replication.ratis;
 
+import java.io.IOException;
 import dev.driftwood.replication.CommittedMembers;
 import java.util.List;
 import java.util.Collections;
@@ -183,7 +184,7 @@ public final class VoteGuard {
     }
 
     boolean awaitWitnessed(Optional<Progress> promise, Deadline deadline) {
-        return promise.isPresent() && host.witnesses().awaitWitnessed(promise.get(), deadline);
+        return awaitTold(promise, deadline) && host.witnesses().awaitVouchedFor();
     }
 
     /** Has the witnesses told of what this leader has synced, so that their round does not follow its follower's. */
@@ -193,8 +194,22 @@ public final class VoteGuard {
 
     /** Whether its witnesses have heard of its entries up to {@code index}. */
     boolean awaitTold(long term, long index, Deadline deadline) {
-        return acknowledge(term, index, deadline).filter(promise -> host.witnesses().awaitTold(promise, deadline))
-                .isPresent();
+        return awaitTold(acknowledge(term, index, deadline), deadline);
+    }
+
+    private boolean awaitTold(Optional<Progress> promise, Deadline deadline) {
+        promise.ifPresent(host.witnesses()::beginTelling);
+        return promise.isPresent() && finishSavingVote() && host.witnesses().awaitTold(promise.get(), deadline);
+    }
+
+    /** False if the disk refuses. Call it once Ratis has closed, too, so that nothing writes to the file after another replica has opened it. */
+    boolean finishSavingVote() {
+        try {
+            votes.finishSaving();
+            return true;
+        } catch (IOException _) {
+            return false;
+        }
     }
 
     /** What must be witnessed before its vote in {@code term} counts. Empty if it has left that term. */

@@ -94,11 +94,6 @@ public final class Witnesses implements AutoCloseable {
         return protocol.isCleared(group) && node.isOpen();
     }
 
-    /** Whether others may now rely on what a replica has synced. It waits for the round that tells of it. */
-    public boolean awaitWitnessed(Progress synced, Deadline deadline) {
-        return awaitTold(synced, deadline) && awaitVouchedFor();
-    }
-
     /** Whether a round has told of it, however long ago. */
     public boolean awaitTold(Progress synced, Deadline deadline) {
         long round = protocol.promise(synced);

@@ -34,6 +34,21 @@ class VoteFileTest {
         }
     }
 
+    /** Witnesses may have heard of the earlier vote, and would take a disk that fell back beyond it for an old copy. */
+    @Test
+    void aSaveThatFollowsAHalfSavedOneCannotLoseBoth() throws IOException {
+        VoteFile.create(path());
+        VoteFile file = open();
+        file.persist(OLD);
+        file.persist(NEW);
+
+        byte[] torn = Files.readAllBytes(path());
+        torn[5] ^= 1;
+        Files.write(path(), torn);
+
+        assertThat(open().getMetadata()).isEqualTo(OLD);
+    }
+
     @Test
     void damageToOneCopyForgetsNoVote() throws IOException {
         byte[] whole = fileWith(NEW);
@@ -49,7 +64,9 @@ class VoteFileTest {
 
     private byte[] fileWith(RaftStorageMetadata vote) throws IOException {
         VoteFile.create(path());
-        open().persist(vote);
+        VoteFile file = open();
+ file.persist(vote);
+ file.finishSaving();
         return Files.readAllBytes(path());
     }
 

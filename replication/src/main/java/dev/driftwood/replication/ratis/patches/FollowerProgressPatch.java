@@ -133,6 +133,11 @@ public record FollowerProgressPatch(
         return gone;
     }
 
+    /** A new leader would begin with a heartbeat, and send its first entry only once the witnesses had heard of the reply. */
+    public void skipFirstHeartbeat() {
+        answered();
+    }
+
     private void answered() {
         info().updateLastRpcResponseTime();
     }

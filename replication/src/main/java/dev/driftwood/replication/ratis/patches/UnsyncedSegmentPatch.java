@@ -14,8 +14,8 @@ import org.jspecify.annotations.Nullable;
  * Syncs what Ratis 3.3.0 leaves to the file system's good will: the name of a new segment, and the length of one that it
  * has cut short.
  *
- * <p>Why this is safe: Ratis calls {@link #flush} before each sync of entries, and counts them as saved only if it
- * succeeded. A new segment takes the place of the last, whose name goes. The exception is a segment that a cut deletes
+ * <p>Why this is safe: Ratis calls {@link #flush} before each sync of entries, and counts them as saved only once both
+ * have succeeded. A new segment takes the place of the last, whose name goes. The exception is a segment that a cut deletes
  * and begins again, and only a leader's message causes a cut, so {@link #syncCut} runs before any is answered.
  */
 public final class UnsyncedSegmentPatch implements StateMachine.DataApi {
@@ -24,8 +24,7 @@ public final class UnsyncedSegmentPatch implements StateMachine.DataApi {
     private final RaftLogFolder folder;
     private volatile boolean cut;
 
-    /** Only the thread that writes the log uses this. */
-    private @Nullable Path lastSynced;
+    private volatile @Nullable Path lastSynced;
 
     public UnsyncedSegmentPatch(RaftLogFolder folder) {
         this.folder = folder;
@@ -33,15 +32,20 @@ public final class UnsyncedSegmentPatch implements StateMachine.DataApi {
 
     @Override
     public CompletableFuture<Void> flush(long index) {
-        try {
-            if (lastSynced == null || !Files.exists(lastSynced)) {
+        if (lastSynced != null && Files.exists(lastSynced)) {
+            return DONE;
+        }
+        var synced = new CompletableFuture<Void>();
+        Thread.ofPlatform().name("segment-name-sync").daemon().start(() -> {
+            try {
                 folder.syncNames();
                 lastSynced = folder.openSegment().orElse(null);
+                synced.complete(null);
+            } catch (IOException | RuntimeException e) {
+                synced.completeExceptionally(e);
             }
-            return DONE;
-        } catch (IOException e) {
-            return CompletableFuture.failedFuture(e);
-        }
+        });
+        return synced;
     }
 
     /** Ratis calls this before it cuts. */
