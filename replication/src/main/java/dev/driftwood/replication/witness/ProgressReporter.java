@@ -1,5 +1,6 @@
 package dev.driftwood.replication.witness;
 
+import java.util.HashMap;
 import com.google.protobuf.InvalidProtocolBufferException;
 import dev.driftwood.net.identity.NodeId;
 import dev.driftwood.replication.state.OutOfSpaceException;
@@ -83,6 +84,7 @@ final class ProgressReporter {
     private boolean isStarted;
     private boolean isCleared;
     private boolean isPreparing;
+ private boolean isWritingLedger;
     private boolean isWatchingForOverdue;
     private boolean isWatchingLease;
     private volatile boolean isLedgerRefused;
@@ -251,13 +253,16 @@ final class ProgressReporter {
                 .toByteArray();
     }
 
-    /** A round that only carries promises needs no write here, since each promise is on the disk already. */
+    /**
+     * A round that only carries promises needs no write here, since each promise is on the disk already. One that runs beside
+     * a write of the ledger counts as having begun with it, so that a ledger which has stalled still ends the lease.
+     */
     private void beginWantedRound() {
         boolean isFree = unconfirmed.isEmpty() || isLatestOverdue();
         if (wantedRound > lastRound && lastRound > 0 && isFree && !isPreparing && !isLedgerRoundDue()) {
             isPreparing = true;
-            var round = new Round(lastRound + 1, node.nanoTime(), syncedConfiguration);
-            long wait = announcedAt + node.gapBetweenRounds().toNanos() - round.beganAt();
+            var round = new Round(lastRound + 1, isWritingLedger ? lastLedgerAt : node.nanoTime(), syncedConfiguration);
+            long wait = announcedAt + node.gapBetweenRounds().toNanos() - node.nanoTime();
             node.schedule(Duration.ofNanos(Math.max(0, wait)), () -> announce(round));
         }
     }
@@ -267,7 +272,7 @@ final class ProgressReporter {
     }
 
     private synchronized void scheduleLedgerRound() {
-        if (!isStarted || isPreparing) {
+        if (!isStarted || isPreparing || isWritingLedger) {
             return;
         }
         long now = node.nanoTime();
@@ -284,6 +289,7 @@ final class ProgressReporter {
     private void runLedgerRound(long due) {
         Round round;
         boolean writesLedger;
+        boolean holdsRounds;
         synchronized (this) {
             if (nextLedgerAt == null || nextLedgerAt != due) {
                 return;
@@ -299,25 +305,44 @@ final class ProgressReporter {
                 scheduleLedgerRound();
                 return;
             }
-            isPreparing = true;
             hasNews = false;
             writesLedger = isCleared;
             if (writesLedger) {
                 reconsiderWitnesses();
             }
             round = new Round(lastRound + 1, lastLedgerAt, configuration);
-        }
+            // While the disk may name either of two sets of witnesses, no round must go to just one of them.
+            holdsRounds = !writesLedger || !configuration.equals(syncedConfiguration);
+            isPreparing = holdsRounds;
+            isWritingLedger = writesLedger;
+ beginWantedRound();
+ }
         if (!writesLedger) {
             announce(round);
             return;
         }
-        forgetGroupsThatHaveLeft(node.replicas());
+        Map<Integer, Promise> left = promisesOfGroupsThatHaveLeft(node.replicas());
         long counter = syncedCounter + 1;
         Ledger ledger = round.configuration().encode(generation, counter);
-        syncLedger(marked(ledger, node.birthmarkOf(LEDGER_FILE)), () -> {
-            syncedCounter = counter;
-            announce(round);
-        });
+        syncLedger(marked(ledger, node.birthmarkOf(LEDGER_FILE)), () -> afterLedger(round, counter, left, holdsRounds).ifPresent(this::announce));
+    }
+
+    /**
+     * From this counter on, witnesses can tell any copy that still has the replicas which have left.
+     *
+     * @return the round that is to tell of it, unless another is being announced
+     */
+    private synchronized Optional<Round> afterLedger(Round written, long counter, Map<Integer, Promise> left, boolean heldRounds) {
+        isWritingLedger = false;
+        syncedCounter = counter;
+        
+        left.forEach(promises::remove);
+        if (isPreparing && !heldRounds) {
+            wantedRound = Math.max(wantedRound, lastRound + 1);
+            return Optional.empty();
+        }
+        isPreparing = true;
+        return Optional.of(new Round(lastRound + 1, written.beganAt(), written.configuration()));
     }
 
     /** To the protocol, a disk that takes no writes for a while is one whose sync is slow, but whose lease is not renewed. */
@@ -336,14 +361,12 @@ final class ProgressReporter {
         }
     }
 
-    /** From this round on, the counter shows up any copy that still has their replicas. */
-    private synchronized void forgetGroupsThatHaveLeft(List<Progress> running) {
-        var kept = new HashSet<Integer>();
-        running.forEach(replica -> kept.add(replica.getGroup()));
-        node.map().groupsOn(node.self()).forEach(group -> kept.add(group.id().value()));
-        promises.entrySet()
-                .removeIf(
-                        each -> !kept.contains(each.getKey()) && each.getValue().round() <= confirmedRound);
+    private synchronized Map<Integer, Promise> promisesOfGroupsThatHaveLeft(List<Progress> running) {
+        var left = new HashMap<>(promises);
+        running.forEach(replica -> left.remove(replica.getGroup()));
+        node.map().groupsOn(node.self()).forEach(group -> left.remove(group.id().value()));
+        left.values().removeIf(promise -> promise.round() > confirmedRound);
+        return left;
     }
 
     /** A candidate is present once it answers, and remains so until it has been silent for long. */
@@ -454,7 +477,7 @@ final class ProgressReporter {
         for (Round round : unconfirmed.reversed()) {
             if (round.configuration()
                     .isWriteQuorum(witness -> sender.link(witness).confirmed >= round.number(), excused())) {
-                stalledAt = round.beganAt() + WitnessProtocol.LONGEST_ROUND.toNanos();
+                stalledAt += Math.max(0, round.beganAt() + WitnessProtocol.LONGEST_ROUND.toNanos() - stalledAt);
                 extendLeaseTo(round.beganAt() + WitnessProtocol.LEASE.toNanos());
                 configuration = configuration.afterConfirmationOf(round.configuration());
                 syncedConfiguration = syncedConfiguration.afterConfirmationOf(round.configuration());
