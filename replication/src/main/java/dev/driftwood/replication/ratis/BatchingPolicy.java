@@ -14,7 +14,9 @@ import java.util.function.Supplier;
  */
 public record BatchingPolicy(Supplier<Duration> schedulingDelay) {
     private static final int GAP_OVER_DELAY = 64;
-    private static final Duration LONGEST_GAP = Duration.ofMillis(75);
+    private static final int SYNC_OVER_LINGER = 4;
+ private static final Duration LONGEST_LINGER = Duration.ofMillis(250);
+ private static final Duration LONGEST_GAP = Duration.ofMillis(75);
 
     /** Waking a thread on an idle core takes less than this. */
     private static final Duration BUSY_ABOVE = Duration.ofNanos(250_000);
@@ -25,6 +27,11 @@ public record BatchingPolicy(Supplier<Duration> schedulingDelay) {
         return delayNanos > BUSY_ABOVE.toNanos()
                 ? Duration.ofNanos(Math.min(LONGEST_GAP.toNanos(), GAP_OVER_DELAY * delayNanos))
                 : Duration.ZERO;
+    }
+
+    /** How long a lone command waits for company, given the slow sync that its entry will wait for two or three times. */
+    public static Duration linger(Duration slowSync) {
+        return Duration.ofNanos(Math.min(LONGEST_LINGER.toNanos(), slowSync.toNanos() / SYNC_OVER_LINGER));
     }
 
     /** Whether followers may be sent their entries, and told of commits, in batches. See {@link AppenderScheduler}. */

@@ -21,21 +21,13 @@ final class ElectionPatience {
     private ElectionPatience() {}
 
     /**
-     * The first election waits only for the disks that a majority seems to need. A voter that seems quick may never give
-     * its vote, so the next waits for the slowest, and each is twice as patient as the last.
-     *
      * @param usual Ratis's own timeout, which is random
-     * @param failed the elections that have failed since the group last had a leader
-     * @param own how long the candidate's syncs take, or zero if they are quick
-     * @param others the same for the other voters that it hears from
-     * @param needed how many of them make a majority with it
+     * @param failed the elections that have failed since the group last had a leader. Each doubles that timeout
+     * @param sync how long the syncs take that the votes must wait for, or zero if they are quick
      */
-    static Duration ofCandidate(Duration usual, long failed, Duration own, List<Duration> others, int needed) {
-        Duration sync = others.stream()
-                .sorted()
-                .limit(failed > 0 ? others.size() : needed)
-                .reduce(own, (one, other) -> one.compareTo(other) < 0 ? other : one);
-        return atMostTheLongest(usual.multipliedBy(1L << Math.clamp(failed, 0, MOST_DOUBLINGS)).plus(sync.multipliedBy(SYNCS_IN_A_VOTE)));
+    static Duration ofCandidate(Duration usual, long failed, Duration sync) {
+
+    return atMostTheLongest(usual.multipliedBy(1L << Math.clamp(failed, 0, MOST_DOUBLINGS)).plus(sync.multipliedBy(SYNCS_IN_A_VOTE)));
     }
 
     /** How much later than usual a replica stands itself, once it has supported a candidate whose disk may be like its own. */

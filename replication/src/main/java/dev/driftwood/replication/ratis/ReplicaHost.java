@@ -1,5 +1,9 @@
 package dev.driftwood.replication.ratis;
 
+import dev.driftwood.replication.CommittedMembers;
+import java.util.function.BinaryOperator;
+import java.util.Comparator;
+import java.time.Duration;
 import dev.driftwood.net.identity.Identity;
 import dev.driftwood.net.identity.NodeId;
 import dev.driftwood.net.transport.Transport;
@@ -33,6 +37,21 @@ public record ReplicaHost(
         MeterRegistry metrics) {
     public NodeId self() {
         return identity.id();
+    }
+
+    /** The slowest sync that a commit or an election here must wait for, or zero if it needs no slow disk. */
+    public Duration syncTimeOfACommit(CommittedMembers members) {
+        return slowestSync(members, members.majority() - 1);
+    }
+
+    /** The slowest among this node's own and those of so many other voters, the quickest that it hears from. */
+    Duration slowestSync(CommittedMembers members, int others) {
+        return members.voters().stream()
+                .filter(voter -> !voter.equals(self()) && !liveness.isSuspect(voter))
+                .map(transport::slowSyncTime)
+                .sorted()
+                .limit(others)
+                .reduce(transport.slowSyncTime(self()), BinaryOperator.maxBy(Comparator.naturalOrder()));
     }
 
     /** Whether others should lead if they can, because this node {@link #isUnwell} or has a slow disk. */

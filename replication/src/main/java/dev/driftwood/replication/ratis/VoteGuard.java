@@ -134,18 +134,11 @@ public final class VoteGuard {
 
     private Duration patienceForVotes(Duration usual) {
         CommittedMembers members = state.context().roster();
-        List<Duration> others = members.voters().stream()
-                .filter(voter -> !voter.equals(host.self()) && !host.liveness().isSuspect(voter))
-                .map(host.transport()::slowSyncTime)
-                .toList();
         // Every leader begins with an entry, so each term between that and this election's has elected nobody.
         long failed = division.getInfo().getCurrentTerm() - end().term() - 1;
-        return ElectionPatience.ofCandidate(
-                host.isCold().getAsBoolean() ? AdaptiveElectionTimeout.WHEN_SLOW : usual,
-                failed,
-                host.transport().slowSyncTime(host.self()),
-                others,
-                members.majority() - 1);
+        // A voter that seems quick may never give its vote, so only the first election counts on the quickest.
+        Duration sync = failed > 0 ? host.slowestSync(members, members.voters().size()) : host.syncTimeOfACommit(members);
+        return ElectionPatience.ofCandidate(host.isCold().getAsBoolean() ? AdaptiveElectionTimeout.WHEN_SLOW : usual, failed, sync);
     }
 
     /**

@@ -22,7 +22,8 @@ import java.util.function.Supplier;
 /**
  * Puts many commands in one entry, since an entry costs far more than a command. A lone command goes at once; those that
  * arrive while an entry is being committed share the next. While the node is busy, a group with several writers
- * also leaves a gap between its entries, so that more of them do.
+ * also leaves a gap between its entries, so that more of them do. And where slow disks make an entry take seconds, even a
+ * lone command waits a moment, or those that came just after it would take twice as long.
  *
  * <p>Why a failure is named rightly: a command leaves the queue either into an entry or back to its caller, under one
  * lock. Only the second, or an entry that was refused before it reached the log, counts as not applied. A command returns
@@ -65,8 +66,11 @@ final class BatchingProposer {
     private final Semaphore turn = new Semaphore(1, true);
 
     private final Supplier<Duration> gap;
+ private final Supplier<Duration> linger;
 
-    BatchingProposer(Log log, Supplier<Duration> gap) {
+    /** @param linger how long a lone command waits for company */
+    BatchingProposer(Log log, Supplier<Duration> gap, Supplier<Duration> linger) {
+        this.linger = linger;
         this.log = log;
         this.gap = gap;
     }
@@ -74,6 +78,10 @@ final class BatchingProposer {
     Reply propose(Command command, Deadline deadline) throws NotApplied, OutcomeUnknown {
         var waiting = new Waiting(command, deadline, new CompletableFuture<>());
         if (enqueue(waiting)) {
+            Duration forCompany = linger.get();
+            if (forCompany.compareTo(nextEntry.remaining()) > 0) {
+                nextEntry = Deadline.after(forCompany);
+            }
             if (nextEntry.hasPassed() && !turn.hasQueuedThreads() && turn.tryAcquire()) {
                 commitNextEntry();
             } else {

@@ -1,5 +1,7 @@
 package dev.driftwood.replication.replica;
 
+import dev.driftwood.replication.ratis.BatchingPolicy;
+import java.time.Duration;
 import com.google.protobuf.ByteString;
 import dev.driftwood.base.Deadline;
 import dev.driftwood.net.identity.NodeId;
@@ -94,7 +96,7 @@ public final class LocalReplica implements Replica {
             state.close();
             throw e;
         }
-        proposer = new BatchingProposer(this::commit, host.batching()::gap);
+        proposer = new BatchingProposer(this::commit, host.batching()::gap, this::linger);
         barrier = new ReadBarrier(host, folder.group(), raft);
         rehearsal = new TransferPrecheck(host, folder.group());
         compaction = new LogCompaction(state, raft, host.reserve());
@@ -256,6 +258,10 @@ public final class LocalReplica implements Replica {
         raft.close();
         snapshots.close();
         state.close();
+    }
+
+    private Duration linger() {
+        return BatchingPolicy.linger(host.syncTimeOfACommit(context().roster()));
     }
 
     private CompletableFuture<List<Reply>> commit(Batch batch) {
