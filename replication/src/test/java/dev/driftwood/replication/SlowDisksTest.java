@@ -98,17 +98,77 @@ class SlowDisksTest {
         }
     }
 
+    /** No node knows that a disk is slow, so only heartbeats can keep the lead where it is. */
     @Test
-    void aGroupThatNeedsASlowDiskWaitsLongerForItsFollowersAndOneThatDoesNotKeepsItsPace() throws Exception {
+    void aGroupKeepsItsLeaderAndItsPaceWhileEveryAppendTakesSeveralElectionTimeouts() throws Exception {
         try (var cluster = new TestCluster(folder, 3)) {
             cluster.settle();
             Node leader = cluster.node(0);
+            leader.save("first");
+            long term = leader.replica().orElseThrow().term();
+            var isHeld = new AtomicBoolean(true);
+            for (Node follower : List.of(cluster.node(1), cluster.node(2))) {
+                follower.tap(RaftReplica.MESSAGE, (request, caller, node) -> {
+                    Envelope reply = node.handle(request, caller);
+                    pauseUntil(() -> !isHeld.get() || request.getKind() != Envelope.Kind.APPEND);
+                    return reply;
+                });
+            }
 
+            assertThatThrownBy(() -> leader.append("waits", Duration.ofSeconds(1)))
+                    .isInstanceOf(GroupFailure.class);
+            Deadline.after(LONGER_THAN_A_CALL).pause(LONGER_THAN_A_CALL);
+            boolean hasLed = leader.leads();
+            isHeld.set(false);
+
+            boolean keptItsLead = hasLed && leader.replica().orElseThrow().term() == term;
+            assertThat(keptItsLead || isUnwell(leader))
+                    .as("it kept its lead, unless the real machine has been slow")
+                    .isTrue();
+            cluster.runUntil(() -> electionTimeoutMillis(leader) < 2000);
+        }
+    }
+
+    /** Its own disk, its follower's and its witness's all take longer than a call for an append lasts. */
+    @Test
+    void twoDisksWhoseRoundsTakeSecondsElectALeaderAndCommit() throws Exception {
+        try (var cluster = new TestCluster(folder, 3)) {
+            cluster.settle();
+            cluster.node(0).save("first");
+            Runnable sync = () -> Deadline.after(OVER_HALF_A_LEASE).await(isOver::get);
+            for (Node slow : List.of(cluster.node(1), cluster.node(2))) {
+                SlowSyncs.beforeEveryRecord(slow.groups().witnesses(), sync);
+            }
+            cluster.runUntil(
+                    () -> knowsOf(cluster.node(1), cluster.node(2)) && knowsOf(cluster.node(2), cluster.node(1)));
+
+            cluster.node(0).stop();
+
+            cluster.node(1).save("second");
+            assertThat(cluster.node(2).items()).startsWith("first", "second");
+            endTheFault();
+        }
+    }
+
+    @Test
+    void aSlowFollowerReplacesALeaderWhoseDiskHasStalled() throws Exception {
+        try (var cluster = new TestCluster(folder, 3)) {
+            cluster.settle();
+            Node leader = cluster.node(0);
             slowDown(cluster.node(1));
-            cluster.runUntil(() -> knowsOf(leader, cluster.node(1)) && electionTimeoutMillis(leader) < 2000);
             slowDown(cluster.node(2));
+            cluster.runUntil(
+                    () -> knowsOf(leader, cluster.node(1)) && knowsOf(leader, cluster.node(2)) && leader.leads());
 
-            cluster.runUntil(() -> electionTimeoutMillis(leader) > 4000);
+            SlowSyncs.beforeLedger(
+                    leader.groups().witnesses(),
+                    () -> Deadline.after(TestCluster.PATIENCE).await(isOver::get));
+
+            cluster.runUntil(() -> cluster.node(1).leads() || cluster.node(2).leads());
+            assertThat(leader.groups().witnesses().isVouchedFor())
+                    .as("its lease has yet to end")
+                    .isTrue();
+            endTheFault();
         }
     }
 
@@ -119,9 +179,9 @@ class SlowDisksTest {
             Node leader = cluster.node(0);
             List<Node> followers = List.of(cluster.node(1), cluster.node(2));
             followers.forEach(this::slowDown);
-            cluster.runUntil(() -> followers.stream().allMatch(follower -> knowsOf(leader, follower))
-                    && electionTimeoutMillis(leader) > 4000
-                    && leader.leads());
+            cluster.runUntil(
+                    () -> followers.stream().allMatch(follower -> knowsOf(leader, follower)) && leader.leads());
+
             long term = leader.replica().orElseThrow().term();
             for (Node follower : followers) {
                 follower.tap(RaftReplica.MESSAGE, (request, caller, node) -> {
@@ -269,9 +329,8 @@ class SlowDisksTest {
         }
     }
 
-    /** A node stands and votes only while it has a lease, and each of these has run out before it is granted. */
+    /** A node stands and votes only while it has a lease, and each round is older than a lease by the time that it is confirmed. */
     @Test
-    @ExpectedToFail(issue = "A shard that needs a very slow disk can elect nobody", with = "it may stand or vote")
     void aDiskWhoseSyncsOutlastALeaseStillTakesPartInElections() throws Exception {
         Duration sync = WitnessProtocol.LEASE.plusMillis(200);
         try (var cluster = new TestCluster(folder, 3)) {
@@ -340,7 +399,7 @@ class SlowDisksTest {
 
             refuseLogsAndVotes(first, slow, sound);
             refuseLogsAndVotes(sound, first, slow);
-            refuse(slow, BatchedHeartbeats.RPC, List.of(first.id(), sound.id()));
+            refuse(slow, BatchedHeartbeats.RPC, List.of(first.id()));
             slow.tap(RaftReplica.MESSAGE, (request, caller, node) -> {
                 if (caller.node().equals(first.id())) {
                     throw new CallFailed.Refused("a test says so");
@@ -396,10 +455,9 @@ class SlowDisksTest {
             Node leader = cluster.node(0);
             slowDown(cluster.node(1));
             slowDown(cluster.node(2));
-            cluster.runUntil(() -> knowsOf(leader, cluster.node(1))
-                    && knowsOf(leader, cluster.node(2))
-                    && electionTimeoutMillis(leader) > 4000
-                    && leader.leads());
+            cluster.runUntil(
+                    () -> knowsOf(leader, cluster.node(1)) && knowsOf(leader, cluster.node(2)) && leader.leads());
+
             leader.save("first");
             var commitTime = Duration.ofSeconds(3);
             leader.tap(PROPOSE, (request, caller, node) -> {
@@ -421,6 +479,12 @@ class SlowDisksTest {
                 node.transport().ownDisk().time(() -> Deadline.after(SLOW_SYNC).pause(SLOW_SYNC));
             }
         });
+    }
+
+    private static boolean isUnwell(Node node) {
+        return node.transport().ownDisk().hasBeenSlow()
+                || node.transport().lag().hasBeenSwamped()
+                || node.transport().isFlapping();
     }
 
     private static boolean knowsOf(Node observer, Node slow) {

@@ -590,6 +590,73 @@ class WitnessProtocolTest {
     }
 
     @Test
+    void aLeaseOutlastsSlowSyncsButNeitherACutNorADiskThatHasStalled() {
+        startAndChooseWitnesses();
+        node.syncTime = WitnessProtocol.LEASE.plusSeconds(1);
+        for (int tenth = 0; tenth < 300; tenth++) {
+            node.runFor(Duration.ofMillis(100));
+            assertThat(protocol.isVouchedFor()).isTrue();
+        }
+
+        node.isReachable = _ -> false;
+        node.runFor(WitnessProtocol.LEASE);
+        assertThat(protocol.isVouchedFor()).as("it is cut off").isFalse();
+
+        node.isReachable = _ -> true;
+        node.runFor(A_WHILE.multipliedBy(3));
+        assertThat(protocol.isVouchedFor()).as("the cut has healed").isTrue();
+        node.syncTime = Duration.ofHours(1);
+        node.runFor(A_WHILE.plus(WitnessProtocol.LONGEST_ROUND));
+        assertThat(protocol.isVouchedFor()).as("its disk has stalled").isFalse();
+    }
+
+    @Test
+    void aRenewalConfirmsNoPromise() {
+        startAndChooseWitnesses();
+        node.answersOnlyRenewals = true;
+
+        long round = protocol.promise(acknowledged(7));
+        node.runFor(A_WHILE.multipliedBy(2));
+
+        assertThat(protocol.isVouchedFor()).isTrue();
+        assertThat(protocol.isConfirmed(round)).isFalse();
+    }
+
+    @Test
+    void aWitnessJudgesARenewalWithoutASyncAndRefusesItOnceACopyHasAsked() {
+        NodeId subject = aPeerOtherThan(List.of());
+        var testimony = Testimony.newBuilder()
+                .setSubject(subject.toString())
+                .setGeneration(1)
+                .setCounter(1);
+        var renewal = Testify.newBuilder()
+                .setTestimony(testimony)
+                .setOnlyRenewsLease(true)
+                .build();
+        var replies = new ArrayList<Optional<Witnessed>>();
+
+        protocol.service().testify(renewal, A_WHILE, replies::add);
+        assertThat(recall(protocol, subject, 2)).isPresent();
+        protocol.service().testify(renewal, A_WHILE, replies::add);
+
+        assertThat(replies)
+                .extracting(reply -> reply.orElseThrow().getIsOldCopy())
+                .containsExactly(false, true);
+    }
+
+    @Test
+    void aPromiseDoesNotWaitForTheLedger() {
+        startAndChooseWitnesses();
+        node.syncTime = Duration.ofSeconds(3);
+        node.runFor(BETWEEN_ROUNDS);
+
+        long round = protocol.promise(acknowledged(7));
+        node.runFor(SYNC);
+
+        assertThat(protocol.isConfirmed(round)).isTrue();
+    }
+
+    @Test
     void aBacklogOfTestimoniesIsConfirmedWithinTwoSyncs() {
         String subject = aPeerOtherThan(List.of()).toString();
         var replies = new ArrayList<Optional<Witnessed>>();
@@ -747,6 +814,7 @@ class WitnessProtocolTest {
         List<Progress> replicas = List.of(PromiseVerifier.none(1));
         List<Progress> remembered = List.of();
         boolean arePeersUnsure;
+        boolean answersOnlyRenewals;
         Testimony lastTestimony = Testimony.getDefaultInstance();
         Optional<byte[]> bootFile = Optional.empty();
         final Map<NodeId, Long> lastTold = new HashMap<>();
@@ -807,6 +875,10 @@ class WitnessProtocolTest {
 
         @Override
         public void testify(Address to, Testify request, Duration timeout, Consumer<Optional<Witnessed>> onReply) {
+            if (answersOnlyRenewals && !request.getOnlyRenewsLease()) {
+                schedule(timeout, () -> onReply.accept(Optional.empty()));
+                return;
+            }
             lastTestimony = request.getTestimony();
             relayed += request.getPassTo().isEmpty() ? 0 : 1;
             Address witness = request.getPassTo().isEmpty() ? to : Address.parse(request.getPassTo());

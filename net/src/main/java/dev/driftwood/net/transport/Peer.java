@@ -129,7 +129,7 @@ final class Peer {
                 : reply.getSwamped() ? Deadline.after(SWAMPED_MEMORY) : null;
         starvedUntil = reply.getStarved() ? Deadline.after(STARVED_MEMORY) : null;
         slowSyncMillis = reply.getSlowSyncMillis();
- if (reply.getSlowSyncMillis() > 0) {
+        if (reply.getSlowSyncMillis() > 0) {
             slowDiskUntil = Deadline.after(STARVED_MEMORY);
         }
         backlog = reply.hasBacklogMicros()
@@ -153,7 +153,7 @@ final class Peer {
     }
 
     Duration slowSyncTime() {
- return hasSlowDisk() ? Duration.ofMillis(slowSyncMillis) : Duration.ZERO;
+        return hasSlowDisk() ? Duration.ofMillis(slowSyncMillis) : Duration.ZERO;
     }
 
     boolean hasSlowDisk() {

@@ -130,7 +130,10 @@ final class ServerConnection extends PeerConnection {
                 .setSwamped(services.lag().isSwamped())
                 .setStarved(services.lag().isStarved())
                 .setFlapping(services.flaps().isHeldDown())
-                .setSlowSyncMillis(services.ownDisk().isSlow() ? Math.clamp(services.ownDisk().syncTime().toMillis(), 1, Integer.MAX_VALUE) : 0)
+                .setSlowSyncMillis(
+                        services.ownDisk().isSlow()
+                                ? Math.clamp(services.ownDisk().syncTime().toMillis(), 1, Integer.MAX_VALUE)
+                                : 0)
                 .setLagNanos(services.lag().ownNanos());
     }
 

@@ -1,6 +1,5 @@
 package dev.driftwood.replication.ratis;
 
-import dev.driftwood.replication.witness.WitnessProtocol;
 import dev.driftwood.base.Deadline;
 import dev.driftwood.net.identity.NodeId;
 import dev.driftwood.net.transport.CallFailed;
@@ -10,6 +9,7 @@ import dev.driftwood.replication.ratis.patches.FollowerProgressPatch;
 import dev.driftwood.replication.ratis.patches.IdleWakeUpPatch;
 import dev.driftwood.replication.wire.Pulse;
 import dev.driftwood.replication.wire.Rest;
+import dev.driftwood.replication.witness.WitnessProtocol;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;

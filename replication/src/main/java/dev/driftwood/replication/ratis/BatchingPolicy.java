@@ -15,8 +15,8 @@ import java.util.function.Supplier;
 public record BatchingPolicy(Supplier<Duration> schedulingDelay) {
     private static final int GAP_OVER_DELAY = 64;
     private static final int SYNC_OVER_LINGER = 4;
- private static final Duration LONGEST_LINGER = Duration.ofMillis(250);
- private static final Duration LONGEST_GAP = Duration.ofMillis(75);
+    private static final Duration LONGEST_LINGER = Duration.ofMillis(250);
+    private static final Duration LONGEST_GAP = Duration.ofMillis(75);
 
     /** Waking a thread on an idle core takes less than this. */
     private static final Duration BUSY_ABOVE = Duration.ofNanos(250_000);

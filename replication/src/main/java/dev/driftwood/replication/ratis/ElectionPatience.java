@@ -1,7 +1,6 @@
 package dev.driftwood.replication.ratis;
 
 import java.time.Duration;
-import java.util.List;
 
 /**
  * How long an election is given. One that is given up on wastes the syncs of every vote in it, and the next would be no
@@ -11,7 +10,7 @@ import java.util.List;
  */
 final class ElectionPatience {
     /** A vote is synced, and its witness then finishes one sync and makes another. The rest is for an append that was ahead of it. */
- private static final int SYNCS_IN_A_VOTE = 5;
+    private static final int SYNCS_IN_A_VOTE = 5;
 
     private static final int MOST_DOUBLINGS = 3;
 
@@ -27,7 +26,8 @@ final class ElectionPatience {
      */
     static Duration ofCandidate(Duration usual, long failed, Duration sync) {
 
-    return atMostTheLongest(usual.multipliedBy(1L << Math.clamp(failed, 0, MOST_DOUBLINGS)).plus(sync.multipliedBy(SYNCS_IN_A_VOTE)));
+        return atMostTheLongest(usual.multipliedBy(1L << Math.clamp(failed, 0, MOST_DOUBLINGS))
+                .plus(sync.multipliedBy(SYNCS_IN_A_VOTE)));
     }
 
     /** How much later than usual a replica stands itself, once it has supported a candidate whose disk may be like its own. */

@@ -1,6 +1,5 @@
 package dev.driftwood.replication.ratis;
 
-import dev.driftwood.replication.wire.Rest;
 import dev.driftwood.base.Deadline;
 import dev.driftwood.net.identity.NodeId;
 import dev.driftwood.replication.ratis.patches.AppenderScheduler;
@@ -10,6 +9,7 @@ import dev.driftwood.replication.state.DiskReserve;
 import dev.driftwood.replication.state.ReplicaDatabase;
 import dev.driftwood.replication.wire.DiskLevel;
 import dev.driftwood.replication.wire.Headroom;
+import dev.driftwood.replication.wire.Rest;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
@@ -184,7 +184,8 @@ final class FollowerTracker {
     void beatEarly(BatchedHeartbeats batchedHeartbeats, boolean isQuiet) {
         followers.forEach((node, follower) -> {
             if (follower.isAppendOverdue()) {
-                Rest appending = follower.appending(state.context().group(), state.applied().getIndex());
+                Rest appending = follower.appending(
+                        state.context().group(), state.applied().getIndex());
                 if (follower.isVoter() && follower.appender().isRunning()) {
                     batchedHeartbeats.add(node, appending, follower, false);
                 }

@@ -86,7 +86,7 @@ final class InboundRaftGate {
     }
 
     /** @param deadline the sender's, which alone limits the wait for this disk and its witnesses */
- Envelope receive(NodeId sender, Envelope request, Deadline deadline) throws CallFailed, IOException {
+    Envelope receive(NodeId sender, Envelope request, Deadline deadline) throws CallFailed, IOException {
         voteGuard.receivedFrom(sender, request);
         voteGuard.checkNotOutlived(request.getProgress().getLastIndex());
         var body = request.getBody().asReadOnlyByteBuffer();
@@ -189,11 +189,12 @@ final class InboundRaftGate {
                 pause.endUnlessAlone();
             }
             segments.syncCut();
-            if (appended.getResult() != AppendResult.NOT_LEADER && host.liveness().isStarved(host.self())) {
+            if (appended.getResult() != AppendResult.NOT_LEADER
+                    && host.liveness().isStarved(host.self())) {
                 restartElectionTimer();
             }
 
-    if (appended.getResult() == AppendResult.SUCCESS) {
+            if (appended.getResult() == AppendResult.SUCCESS) {
                 // A heartbeat's reply acknowledges earlier entries too.
                 long previous =
                         request.hasPreviousLog() ? request.getPreviousLog().getIndex() : -1;
@@ -217,7 +218,9 @@ final class InboundRaftGate {
     private boolean restartElectionTimer() {
         return IdleWakeUpPatch.restartElectionTimer(
                 division,
-                host.liveness().isStarved(host.self()) ? AppenderScheduler.STARVED_INTERVAL.multipliedBy(2) : Duration.ZERO);
+                host.liveness().isStarved(host.self())
+                        ? AppenderScheduler.STARVED_INTERVAL.multipliedBy(2)
+                        : Duration.ZERO);
     }
 
     private RequestVoteReplyProto vote(RequestVoteRequestProto request, Deadline deadline) throws Refused {
@@ -242,7 +245,7 @@ final class InboundRaftGate {
             return answer;
         });
         boolean isVote = !request.getPreVote() && reply.getServerReply().getSuccess();
-        
+
         if (isVote && !voteGuard.awaitWitnessed(voteGuard.voteIn(request.getCandidateTerm()), deadline)) {
             throw new Refused("no witnesses vouch for this disk");
         }
@@ -269,7 +272,8 @@ final class InboundRaftGate {
         }
         return alone(() -> {
             StartLeaderElectionReplyProto reply = server.startLeaderElection(request);
-            // Such an election asks for real votes at once, and chooses its patience before it has sent the first request.
+            // Such an election asks for real votes at once, and chooses its patience before it has sent the first
+            // request.
             var _ = voteGuard.guardElection();
             return reply;
         });

@@ -1,24 +1,23 @@
 package dev.driftwood.replication.ratis;
 
-import java.util.Optional;
-import dev.driftwood.replication.wire.Progress;
-import dev.driftwood.replication.witness.WitnessProtocol;
 import dev.driftwood.base.Deadline;
 import dev.driftwood.net.identity.NodeId;
 import dev.driftwood.net.transport.CallFailed;
 import dev.driftwood.replication.NotApplied;
-import dev.driftwood.replication.ratis.patches.AdaptiveElectionTimeout;
 import dev.driftwood.replication.ratis.patches.FollowerProgressPatch;
 import dev.driftwood.replication.state.ReplicaDatabase;
 import dev.driftwood.replication.wire.Envelope;
+import dev.driftwood.replication.wire.Progress;
 import dev.driftwood.replication.wire.SnapshotReceipt;
 import dev.driftwood.replication.witness.LogPosition;
+import dev.driftwood.replication.witness.WitnessProtocol;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.Collection;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto.AppendResult;
@@ -112,7 +111,7 @@ final class OutboundRaftRpc implements RaftServerRpc, ServerFactory {
             addOwnPart(follower.inFlight(), request.getLeaderTerm(), counted);
         }
 
-    if (reply.getResult() == AppendResult.SUCCESS) {
+        if (reply.getResult() == AppendResult.SUCCESS) {
             follower.matched(matched);
         } else if (reply.getResult() == AppendResult.INCONSISTENCY) {
             follower.forgetMatchUnlessBefore(reply.getNextIndex());
@@ -121,7 +120,8 @@ final class OutboundRaftRpc implements RaftServerRpc, ServerFactory {
     }
 
     /** A call that has timed out is repeated, and is answered at once if the follower has done its part meanwhile. */
-    private Envelope append(NodeId node, AppendInFlight inFlight, AppendEntriesRequestProto request) throws IOException {
+    private Envelope append(NodeId node, AppendInFlight inFlight, AppendEntriesRequestProto request)
+            throws IOException {
         Deadline deadline = Deadline.after(CALL_TIMEOUT);
         inFlight.waitUntil(deadline);
         try {
@@ -157,10 +157,12 @@ final class OutboundRaftRpc implements RaftServerRpc, ServerFactory {
         }
         NodeId voter = recipient(request.getServerRequest());
         long term = request.getCandidateTerm();
-        // Ratis interrupts the call when the candidate's patience ends. A silent voter must not draw a split vote out that long.
-        Deadline deadline = Deadline.after(host.liveness().isSuspect(voter) ? RatisSettings.SHORTEST_ELECTION_TIMEOUT : ElectionPatience.LONGEST);
+        // Ratis interrupts the call when the candidate's patience ends. A silent voter must not draw a split vote out
+        // that long.
+        Deadline deadline = Deadline.after(
+                host.liveness().isSuspect(voter) ? RatisSettings.SHORTEST_ELECTION_TIMEOUT : ElectionPatience.LONGEST);
 
-    if (request.getPreVote()) {
+        if (request.getPreVote()) {
             return askForVote(voter, request, deadline);
         }
         Progress ownVote = own.voteIn(term)
@@ -168,7 +170,7 @@ final class OutboundRaftRpc implements RaftServerRpc, ServerFactory {
                 .orElseThrow(() -> new Undelivered("this replica has no vote of its own in that term"));
         // Ratis counts the candidate's own vote only together with a reply, so the two rounds can run side by side.
         host.witnesses().beginTelling(ownVote);
- Thread.startVirtualThread(own::finishSavingVote);
+        Thread.startVirtualThread(own::finishSavingVote);
         RequestVoteReplyProto reply = askForVote(voter, request, deadline);
         if (reply.getServerReply().getSuccess() && !own.awaitWitnessed(Optional.of(ownVote), deadline)) {
             throw new Undelivered("this replica's vote for itself does not count yet");
@@ -176,7 +178,8 @@ final class OutboundRaftRpc implements RaftServerRpc, ServerFactory {
         return reply;
     }
 
-    private RequestVoteReplyProto askForVote(NodeId voter, RequestVoteRequestProto request, Deadline deadline) throws IOException {
+    private RequestVoteReplyProto askForVote(NodeId voter, RequestVoteRequestProto request, Deadline deadline)
+            throws IOException {
         return RequestVoteReplyProto.parseFrom(bodyOf(exchange(voter, Envelope.Kind.VOTE, request, deadline)));
     }
 

@@ -1,12 +1,9 @@
 package dev.driftwood.replication.ratis;
 
-import dev.driftwood.replication.CommittedMembers;
-import java.util.function.BinaryOperator;
-import java.util.Comparator;
-import java.time.Duration;
 import dev.driftwood.net.identity.Identity;
 import dev.driftwood.net.identity.NodeId;
 import dev.driftwood.net.transport.Transport;
+import dev.driftwood.replication.CommittedMembers;
 import dev.driftwood.replication.liveness.PeerSuspicion;
 import dev.driftwood.replication.map.MapCache;
 import dev.driftwood.replication.state.DiskReserve;
@@ -14,7 +11,10 @@ import dev.driftwood.replication.state.MachineRegistry;
 import dev.driftwood.replication.state.RocksMemoryBudget;
 import dev.driftwood.replication.witness.Witnesses;
 import io.micrometer.core.instrument.MeterRegistry;
+import java.time.Duration;
+import java.util.Comparator;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BinaryOperator;
 import java.util.function.BooleanSupplier;
 
 /**

@@ -42,7 +42,7 @@ final class VoteFile implements RaftStorageMetadataFile {
     private final Runnable onSaved;
     private volatile RaftStorageMetadata saved;
     private volatile boolean failed;
- private volatile boolean isSecondCopyBehind;
+    private volatile boolean isSecondCopyBehind;
 
     /** @throws DamagedReplicaException if neither copy is whole */
     VoteFile(Path path, Runnable onSaved) throws IOException {

@@ -1,37 +1,35 @@
 package dev.driftwood.replication.ratis;
 
-import java.io.IOException;
-import dev.driftwood.replication.CommittedMembers;
-import java.util.List;
-import java.util.Collections;
 import dev.driftwood.base.Deadline;
 import dev.driftwood.net.identity.NodeId;
 import dev.driftwood.net.transport.CallFailed.Refused;
+import dev.driftwood.replication.CommittedMembers;
 import dev.driftwood.replication.RecoveryEpoch;
 import dev.driftwood.replication.map.GroupPlacement;
 import dev.driftwood.replication.ratis.patches.AdaptiveElectionTimeout;
 import dev.driftwood.replication.ratis.patches.ElectionRacePatch;
-import dev.driftwood.replication.ratis.patches.IdleWakeUpPatch;
 import dev.driftwood.replication.ratis.patches.StaleConfigurationPatch;
 import dev.driftwood.replication.state.ReplicaDatabase;
 import dev.driftwood.replication.wire.Applied;
 import dev.driftwood.replication.wire.Envelope;
 import dev.driftwood.replication.wire.Progress;
 import dev.driftwood.replication.witness.LogPosition;
+import java.io.IOException;
 import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
 import java.util.Optional;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.server.storage.RaftStorageMetadata;
 import org.apache.ratis.thirdparty.com.google.protobuf.MessageLite;
-import org.apache.ratis.util.TimeDuration;
 
 /** What a replica has promised, and whether it may promise more. Every message to or from a peer passes this way. */
 public final class VoteGuard {
-    
+
     private static final Duration FIRST_FLUSH_POLL = Duration.ofNanos(100_000);
- private static final Duration LONGEST_FLUSH_POLL = Duration.ofMillis(20);
+    private static final Duration LONGEST_FLUSH_POLL = Duration.ofMillis(20);
 
     private final ReplicaHost host;
     private final RaftServer.Division division;
@@ -137,8 +135,10 @@ public final class VoteGuard {
         // Every leader begins with an entry, so each term between that and this election's has elected nobody.
         long failed = division.getInfo().getCurrentTerm() - end().term() - 1;
         // A voter that seems quick may never give its vote, so only the first election counts on the quickest.
-        Duration sync = failed > 0 ? host.slowestSync(members, members.voters().size()) : host.syncTimeOfACommit(members);
-        return ElectionPatience.ofCandidate(host.isCold().getAsBoolean() ? AdaptiveElectionTimeout.WHEN_SLOW : usual, failed, sync);
+        Duration sync =
+                failed > 0 ? host.slowestSync(members, members.voters().size()) : host.syncTimeOfACommit(members);
+        return ElectionPatience.ofCandidate(
+                host.isCold().getAsBoolean() ? AdaptiveElectionTimeout.WHEN_SLOW : usual, failed, sync);
     }
 
     /**
@@ -148,7 +148,7 @@ public final class VoteGuard {
      */
     Optional<Progress> acknowledge(long term, long index, Deadline deadline) {
         RaftLog entries = division.getRaftLog();
-        
+
         Duration poll = FIRST_FLUSH_POLL;
         try {
             // Only a leader's own entries can still be on their way to the disk, and Ratis does not say when they
@@ -182,7 +182,8 @@ public final class VoteGuard {
 
     /** Has the witnesses told of what this leader has synced, so that their round does not follow its follower's. */
     void beginTellingOfOwnLog(long term) {
-        acknowledge(term, division.getRaftLog().getFlushIndex(), Deadline.after(Duration.ZERO)).ifPresent(host.witnesses()::beginTelling);
+        acknowledge(term, division.getRaftLog().getFlushIndex(), Deadline.after(Duration.ZERO))
+                .ifPresent(host.witnesses()::beginTelling);
     }
 
     /** Whether its witnesses have heard of its entries up to {@code index}. */

@@ -66,7 +66,7 @@ final class BatchingProposer {
     private final Semaphore turn = new Semaphore(1, true);
 
     private final Supplier<Duration> gap;
- private final Supplier<Duration> linger;
+    private final Supplier<Duration> linger;
 
     /** @param linger how long a lone command waits for company */
     BatchingProposer(Log log, Supplier<Duration> gap, Supplier<Duration> linger) {

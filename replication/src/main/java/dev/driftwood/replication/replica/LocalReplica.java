@@ -1,7 +1,5 @@
 package dev.driftwood.replication.replica;
 
-import dev.driftwood.replication.ratis.BatchingPolicy;
-import java.time.Duration;
 import com.google.protobuf.ByteString;
 import dev.driftwood.base.Deadline;
 import dev.driftwood.net.identity.NodeId;
@@ -18,6 +16,7 @@ import dev.driftwood.replication.Replica.TableFile;
 import dev.driftwood.replication.TableView;
 import dev.driftwood.replication.map.GroupId;
 import dev.driftwood.replication.map.ShardId;
+import dev.driftwood.replication.ratis.BatchingPolicy;
 import dev.driftwood.replication.ratis.LeaderOperations;
 import dev.driftwood.replication.ratis.PriorIncarnation;
 import dev.driftwood.replication.ratis.RaftReplica;
@@ -34,6 +33,7 @@ import dev.driftwood.replication.wire.StatusRequest;
 import io.micrometer.core.instrument.DistributionSummary;
 import io.micrometer.core.instrument.Timer;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;

@@ -1,14 +1,10 @@
 package dev.driftwood.replication.replica;
 
-import dev.driftwood.net.transport.SlowDiskDetector;
-import java.util.concurrent.Executors;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Future;
-import dev.driftwood.base.PeriodicTask;
 import dev.driftwood.base.Deadline;
 import dev.driftwood.base.FatalError;
+import dev.driftwood.base.PeriodicTask;
 import dev.driftwood.net.identity.NodeId;
+import dev.driftwood.net.transport.SlowDiskDetector;
 import dev.driftwood.replication.CommittedMembers;
 import dev.driftwood.replication.NotApplied;
 import dev.driftwood.replication.Replica;
@@ -30,7 +26,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 
@@ -85,7 +85,8 @@ public final class ReplicaMaintenance implements AutoCloseable {
     private final Thread thread =
             Thread.ofPlatform().name("replica-upkeep").daemon().unstarted(() -> guard(this::run));
     private final PeriodicTask beat = new PeriodicTask("heartbeats", BEAT_INTERVAL, this::beatTogether);
-    private final ExecutorService compactor = Executors.newSingleThreadExecutor(Thread.ofPlatform().name("log-compaction").daemon().factory());
+    private final ExecutorService compactor = Executors.newSingleThreadExecutor(
+            Thread.ofPlatform().name("log-compaction").daemon().factory());
     private volatile boolean stopping;
     private volatile Deadline stirredUntil = Deadline.after(STIRRED_FOR);
     private volatile boolean resting;
@@ -105,7 +106,7 @@ public final class ReplicaMaintenance implements AutoCloseable {
         });
         host.identity().onRetirement(this::stop);
         thread.start();
- beat.start();
+        beat.start();
     }
 
     /** Says that something may be amiss, so that it is looked for soon and often. */
@@ -134,10 +135,10 @@ public final class ReplicaMaintenance implements AutoCloseable {
     @Override
     public void close() {
         stop();
- beat.close();
- try {
- thread.join();
- compactor.close();
+        beat.close();
+        try {
+            thread.join();
+            compactor.close();
         } catch (InterruptedException _) {
             Thread.currentThread().interrupt();
         }
@@ -182,7 +183,8 @@ public final class ReplicaMaintenance implements AutoCloseable {
 
     /** A heartbeat costs mostly for waking threads with cold caches, so all groups send theirs at the same moment. */
     private void beatTogether() {
-        long sleep = Deadline.atNextMultipleOf(QUIET_BEAT_INTERVAL).nanoTime() - Deadline.atNextMultipleOf(BEAT_INTERVAL).nanoTime();
+        long sleep = Deadline.atNextMultipleOf(QUIET_BEAT_INTERVAL).nanoTime()
+                - Deadline.atNextMultipleOf(BEAT_INTERVAL).nanoTime();
         var heartbeats = new BatchedHeartbeats(host, Duration.ofNanos(Math.max(0, sleep)));
         replicas.all().forEach(replica -> replica.raft().beatEarly(heartbeats));
         heartbeats.send();
@@ -230,7 +232,7 @@ public final class ReplicaMaintenance implements AutoCloseable {
                                 errand(replica.group(), new ReplicaRebuild(host, replicas, replica, leader)::run));
             } else {
                 replica.raft().allowForSlowness(host.isCold().getAsBoolean() || reliesOnSwampedNodes(replica));
-                
+
                 replica.lineage()
                         .pending()
                         .ifPresent(
@@ -267,7 +269,9 @@ public final class ReplicaMaintenance implements AutoCloseable {
     private void replaceSlowLeaders() {
         var stillSlow = new HashMap<GroupId, Deadline>();
         for (LocalReplica replica : replicas.all()) {
-            Optional<NodeId> leader = replica.leader().filter(node -> !node.equals(host.self()) && host.transport().slowSyncTime(node).isPositive());
+            Optional<NodeId> leader = replica.leader()
+                    .filter(node -> !node.equals(host.self())
+                            && host.transport().slowSyncTime(node).isPositive());
             if (leader.isPresent()) {
                 Deadline due = handOversDue.getOrDefault(replica.group(), Deadline.after(TIME_TO_HAND_OVER));
                 stillSlow.put(replica.group(), due);
@@ -285,7 +289,8 @@ public final class ReplicaMaintenance implements AutoCloseable {
     private boolean wouldLeadBetterThan(NodeId slowLeader) {
         SlowDiskDetector own = host.transport().ownDisk();
         Duration stalled = STALLED_SYNC.plus(own.syncTime().multipliedBy(2));
-        return !host.cannotLead() && (own.isBrisk() || host.transport().slowSyncTime(slowLeader).compareTo(stalled) > 0);
+        return !host.cannotLead()
+                && (own.isBrisk() || host.transport().slowSyncTime(slowLeader).compareTo(stalled) > 0);
     }
 
     /** A leader may have called for the replica before the map said that it is one of the founders. */

@@ -1,10 +1,10 @@
 package dev.driftwood.replication.witness;
 
+import dev.driftwood.net.identity.NodeId;
+import dev.driftwood.net.transport.Address;
 import dev.driftwood.replication.wire.Testify;
 import dev.driftwood.replication.wire.Testimony;
 import dev.driftwood.replication.wire.Witnessed;
-import dev.driftwood.net.identity.NodeId;
-import dev.driftwood.net.transport.Address;
 import java.time.Duration;
 import java.util.Map;
 import java.util.Set;
@@ -33,18 +33,22 @@ final class LeaseRenewal {
     static void attempt(WitnessEnvironment node, Testimony latest, Map<NodeId, Address> witnesses, Listener listener) {
         long beganAt = node.nanoTime();
         Set<NodeId> inTouch = ConcurrentHashMap.newKeySet();
-        var request = Testify.newBuilder().setTestimony(latest).setOnlyRenewsLease(true).build();
+        var request = Testify.newBuilder()
+                .setTestimony(latest)
+                .setOnlyRenewsLease(true)
+                .build();
         witnesses.forEach((witness, listed) -> node.testify(
                 node.locate(witness, listed),
                 request,
                 INTERVAL.multipliedBy(2),
                 // Another member may have taken the witness's address.
-                reply -> reply.filter(answer -> answer.getWitness().equals(witness.toString())).ifPresent(answer -> {
-                    // A witness that has heard of a later round cannot compare this one with it.
-                    if (!answer.getIsOldCopy() && answer.getRound() <= latest.getRound()) {
-                        inTouch.add(witness);
-                    }
-                    listener.onAnswer(answer, Set.copyOf(inTouch), beganAt);
-                })));
+                reply -> reply.filter(answer -> answer.getWitness().equals(witness.toString()))
+                        .ifPresent(answer -> {
+                            // A witness that has heard of a later round cannot compare this one with it.
+                            if (!answer.getIsOldCopy() && answer.getRound() <= latest.getRound()) {
+                                inTouch.add(witness);
+                            }
+                            listener.onAnswer(answer, Set.copyOf(inTouch), beganAt);
+                        })));
     }
 }

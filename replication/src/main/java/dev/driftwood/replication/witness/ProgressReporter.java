@@ -1,6 +1,5 @@
 package dev.driftwood.replication.witness;
 
-import java.util.HashMap;
 import com.google.protobuf.InvalidProtocolBufferException;
 import dev.driftwood.net.identity.NodeId;
 import dev.driftwood.replication.state.OutOfSpaceException;
@@ -14,7 +13,7 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Collection;
 import java.util.Deque;
-import java.util.HashSet;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -84,7 +83,7 @@ final class ProgressReporter {
     private boolean isStarted;
     private boolean isCleared;
     private boolean isPreparing;
- private boolean isWritingLedger;
+    private boolean isWritingLedger;
     private boolean isWatchingForOverdue;
     private boolean isWatchingLease;
     private volatile boolean isLedgerRefused;
@@ -125,8 +124,8 @@ final class ProgressReporter {
                 .setStartedFrom(syncedCounter)
                 .build();
         leaseEnd = node.nanoTime();
- stalledAt = leaseEnd;
- lastLedgerAt = leaseEnd - IDLE_INTERVAL.toNanos();
+        stalledAt = leaseEnd;
+        lastLedgerAt = leaseEnd - IDLE_INTERVAL.toNanos();
     }
 
     static Ledger readLedger(WitnessEnvironment node) {
@@ -315,8 +314,8 @@ final class ProgressReporter {
             holdsRounds = !writesLedger || !configuration.equals(syncedConfiguration);
             isPreparing = holdsRounds;
             isWritingLedger = writesLedger;
- beginWantedRound();
- }
+            beginWantedRound();
+        }
         if (!writesLedger) {
             announce(round);
             return;
@@ -324,7 +323,9 @@ final class ProgressReporter {
         Map<Integer, Promise> left = promisesOfGroupsThatHaveLeft(node.replicas());
         long counter = syncedCounter + 1;
         Ledger ledger = round.configuration().encode(generation, counter);
-        syncLedger(marked(ledger, node.birthmarkOf(LEDGER_FILE)), () -> afterLedger(round, counter, left, holdsRounds).ifPresent(this::announce));
+        syncLedger(
+                marked(ledger, node.birthmarkOf(LEDGER_FILE)),
+                () -> afterLedger(round, counter, left, holdsRounds).ifPresent(this::announce));
     }
 
     /**
@@ -332,10 +333,11 @@ final class ProgressReporter {
      *
      * @return the round that is to tell of it, unless another is being announced
      */
-    private synchronized Optional<Round> afterLedger(Round written, long counter, Map<Integer, Promise> left, boolean heldRounds) {
+    private synchronized Optional<Round> afterLedger(
+            Round written, long counter, Map<Integer, Promise> left, boolean heldRounds) {
         isWritingLedger = false;
         syncedCounter = counter;
-        
+
         left.forEach(promises::remove);
         if (isPreparing && !heldRounds) {
             wantedRound = Math.max(wantedRound, lastRound + 1);
@@ -357,7 +359,7 @@ final class ProgressReporter {
                 throw e;
             }
             isLedgerRefused = true;
- node.schedule(REFUSED_WRITE_PAUSE, () -> syncLedger(ledger, onSynced));
+            node.schedule(REFUSED_WRITE_PAUSE, () -> syncLedger(ledger, onSynced));
         }
     }
 
@@ -493,7 +495,9 @@ final class ProgressReporter {
     }
 
     private void extendLeaseTo(long end) {
-        leaseEnd += Math.max(0, end - leaseEnd);
+        if (end - leaseEnd > 0) {
+ leaseEnd = end;
+}
     }
 
     private void wakeWaiters() {
@@ -515,7 +519,8 @@ final class ProgressReporter {
         long now = node.nanoTime();
         if (latest != null && isLeaseShort() && stalledAt - now > 0) {
             if (!isLedgerRefused && isNeeded.getAsBoolean()) {
-                LeaseRenewal.attempt(node, latest.testimony(), latest.configuration().audience(node.map()), this::onRenewal);
+                LeaseRenewal.attempt(
+                        node, latest.testimony(), latest.configuration().audience(node.map()), this::onRenewal);
             }
             node.schedule(LeaseRenewal.INTERVAL, this::renewLeaseIfShort);
         } else {
@@ -546,7 +551,7 @@ final class ProgressReporter {
     private void onReply(NodeId witness, WitnessLink.Route route, long round, Optional<Witnessed> reply) {
         if (reply.filter(this::retireIfOldCopy).isEmpty()) {
 
-    // Another member may have taken the witness's address.
+            // Another member may have taken the witness's address.
             finish(
                     witness,
                     route,

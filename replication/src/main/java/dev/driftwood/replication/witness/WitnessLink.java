@@ -1,5 +1,6 @@
 package dev.driftwood.replication.witness;
 
+import org.jspecify.annotations.Nullable;
 import java.time.Duration;
 
 /**
@@ -18,7 +19,9 @@ final class WitnessLink {
 
     private static final Duration SHORTEST_TIMEOUT = WitnessProtocol.LEASE.dividedBy(2);
 
-    final Route direct = new Route();
+    private static final Duration BETWEEN_RENEWALS = WitnessProtocol.LEASE.dividedBy(2).plus(LeaseRenewal.INTERVAL);
+
+ final Route direct = new Route();
     final Route relayed = new Route();
 
     /** The last round that the witness has confirmed. */
@@ -38,8 +41,7 @@ final class WitnessLink {
         private boolean isBusy;
         private boolean isFailing;
 
-        /** Whether the witness has been reached since the last call was sent, so that only its disk held that call up. */
-        private boolean isOnlySlow;
+        private @Nullable Long renewedAt;
 
         private Duration timeout = SHORTEST_TIMEOUT;
 
@@ -48,9 +50,10 @@ final class WitnessLink {
             if (isBusy || round <= sentRound) {
                 return false;
             }
-            long allowed = isOnlySlow ? 2 * lastDelay : 0;
-            timeout = Duration.ofNanos(Math.clamp(allowed, SHORTEST_TIMEOUT.toNanos(), WitnessProtocol.LONGEST_ROUND.toNanos()));
-            isOnlySlow = false;
+            long allowed = isOnlySlow(now) ? 3 * lastDelay : 0;
+            timeout = Duration.ofNanos(
+                    Math.clamp(allowed, SHORTEST_TIMEOUT.toNanos(), WitnessProtocol.LONGEST_ROUND.toNanos()));
+            
             isBusy = true;
             sentRound = round;
             sentAt = now;
@@ -74,6 +77,11 @@ final class WitnessLink {
             return isBusy ? Math.max(lastDelay, now - sentAt) : lastDelay;
         }
 
+        /** Whether the witness has just renewed the lease, so that it is its disk that holds a call up, and not this route. */
+        boolean isOnlySlow(long now) {
+            return renewedAt != null && now - renewedAt < BETWEEN_RENEWALS.toNanos();
+        }
+
         boolean isIdleAndSound() {
             return !isFailing && !isBusy;
         }
@@ -89,7 +97,7 @@ final class WitnessLink {
 
     /** The witness has answered a renewal that began then. */
     void noteRenewal(long beganAt) {
-        direct.isOnlySlow |= beganAt - direct.sentAt >= 0;
+        direct.renewedAt = beganAt;
     }
 
     void noteConfirmation(long round, long now) {

@@ -5,7 +5,6 @@ import dev.driftwood.net.transport.Address;
 import dev.driftwood.replication.wire.Testify;
 import dev.driftwood.replication.wire.Testimony;
 import dev.driftwood.replication.wire.Witnessed;
-import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -20,7 +19,6 @@ import java.util.TreeMap;
  * delays only one. The others are on <em>standby</em>. They hear of a round every few seconds, and of any that is overdue.
  */
 final class WitnessRoundSender {
-    
 
     /** Takes the end of each call. The reply is empty if it failed. */
     interface Listener {
@@ -95,7 +93,7 @@ final class WitnessRoundSender {
             }
             Address address = node.locate(witness, each.getValue());
             Testify.Builder request = Testify.newBuilder().setTestimony(round.testimony());
-            boolean isWorking = link.direct.isWorking(now);
+            boolean isWorking = link.direct.isWorking(now) || link.direct.isOnlySlow(now);
             if (link.direct.begin(number, now)) {
                 call(witness, link.direct, address, request.build());
                 hasCalled = true;

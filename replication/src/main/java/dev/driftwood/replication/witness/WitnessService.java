@@ -272,8 +272,8 @@ public final class WitnessService {
             List<Waiter> served;
             synchronized (this) {
                 syncedWrites = writes;
- isRefusedByDisk = false;
- served = waiting.stream()
+                isRefusedByDisk = false;
+                served = waiting.stream()
                         .filter(each -> each.record().getWrites() <= writes)
                         .toList();
                 waiting.removeIf(each -> each.record().getWrites() <= writes);
@@ -288,8 +288,8 @@ public final class WitnessService {
 
         private synchronized void abandonSync() {
             waiting.clear();
- isSyncing = false;
- isRefusedByDisk = true;
+            isSyncing = false;
+            isRefusedByDisk = true;
         }
     }
 }

@@ -65,8 +65,8 @@ class VoteFileTest {
     private byte[] fileWith(RaftStorageMetadata vote) throws IOException {
         VoteFile.create(path());
         VoteFile file = open();
- file.persist(vote);
- file.finishSaving();
+        file.persist(vote);
+        file.finishSaving();
         return Files.readAllBytes(path());
     }
 

@@ -44,7 +44,8 @@ class BatchingProposerTest {
                         },
                         Thread::startVirtualThread);
             },
-            () -> Duration.ZERO, () -> Duration.ZERO);
+            () -> Duration.ZERO,
+            () -> Duration.ZERO);
 
     @Test
     void aCommandThatIsGivenUpInTheQueueNeverReachesTheLogAndOneInTheLogIsInDoubt() throws Exception {
@@ -77,7 +78,8 @@ class BatchingProposerTest {
                             ? CompletableFuture.completedFuture(
                                     List.of(Reply.newBuilder().setDeferred(true).build()))
                             : CompletableFuture.failedFuture(fate),
-                    () -> Duration.ZERO, () -> Duration.ZERO);
+                    () -> Duration.ZERO,
+                    () -> Duration.ZERO);
 
             assertThatThrownBy(
                             () -> deposed.propose(Command.getDefaultInstance(), Deadline.after(Duration.ofMinutes(1))))
@@ -105,7 +107,8 @@ class BatchingProposerTest {
                     }
                     return first.thenApply(_ -> replies);
                 },
-                () -> Duration.ZERO, () -> Duration.ZERO);
+                () -> Duration.ZERO,
+                () -> Duration.ZERO);
         List<Command> commands = IntStream.range(0, 11)
                 .mapToObj(i -> Command.newBuilder()
                         .setBody(ByteString.copyFromUtf8("" + i))

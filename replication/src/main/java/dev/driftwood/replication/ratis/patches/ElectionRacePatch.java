@@ -1,8 +1,5 @@
 package dev.driftwood.replication.ratis.patches;
 
-import java.util.function.UnaryOperator;
-import java.util.concurrent.TimeUnit;
-import java.time.Duration;
 import static dev.driftwood.replication.ratis.patches.RatisInternals.field;
 import static dev.driftwood.replication.ratis.patches.RatisInternals.inner;
 import static dev.driftwood.replication.ratis.patches.RatisInternals.method;
@@ -14,10 +11,11 @@ import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Method;
 import java.lang.reflect.Proxy;
-import java.util.Optional;
+import java.time.Duration;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
-import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.util.TimeDuration;
 import org.jspecify.annotations.Nullable;
@@ -50,9 +48,7 @@ public record ElectionRacePatch(
      * @param patience how long to wait for them, given the election timeout. Each round asks it anew
      */
     public static boolean guard(
-            RaftServer.Division division,
-            StaleConfigurationPatch configurations,
-            UnaryOperator<Duration> patience) {
+            RaftServer.Division division, StaleConfigurationPatch configurations, UnaryOperator<Duration> patience) {
         Object election = ((AtomicReference<?>) read(CURRENT, read(ROLE, division))).get();
         if (election == null) {
             return false;
@@ -74,10 +70,11 @@ public record ElectionRacePatch(
         try {
             if (method.getName().equals("getRandomElectionTimeout")) {
                 var usual = (TimeDuration) method.invoke(wrapper, arguments);
-                return AdaptiveElectionTimeout.time(patience.apply(Duration.ofMillis(usual.toLong(TimeUnit.MILLISECONDS))));
+                return AdaptiveElectionTimeout.time(
+                        patience.apply(Duration.ofMillis(usual.toLong(TimeUnit.MILLISECONDS))));
             }
 
-    if (!CHANGES.contains(method.getName())) {
+            if (!CHANGES.contains(method.getName())) {
                 return method.invoke(wrapper, arguments);
             }
             synchronized (division) {

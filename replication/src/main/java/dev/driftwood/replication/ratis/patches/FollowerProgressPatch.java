@@ -1,12 +1,12 @@
 package dev.driftwood.replication.ratis.patches;
 
-import dev.driftwood.replication.ratis.AppendInFlight;
-import dev.driftwood.base.MonotonicClock;
 import static dev.driftwood.replication.ratis.patches.RatisInternals.call;
 import static dev.driftwood.replication.ratis.patches.RatisInternals.inner;
 import static dev.driftwood.replication.ratis.patches.RatisInternals.method;
 
+import dev.driftwood.base.MonotonicClock;
 import dev.driftwood.replication.map.GroupId;
+import dev.driftwood.replication.ratis.AppendInFlight;
 import dev.driftwood.replication.ratis.FollowerPace;
 import dev.driftwood.replication.ratis.RatisSettings;
 import dev.driftwood.replication.wire.Rest;
@@ -31,13 +31,13 @@ public record FollowerProgressPatch(
         LogAppender appender,
         AppenderScheduler cadence,
         FollowerPace pace,
- AppendInFlight inFlight,
- AtomicInteger furthestPage,
+        AppendInFlight inFlight,
+        AtomicInteger furthestPage,
         AtomicLong snapshotIndex) {
     private static final Method CATCH_UP = method(inner("FollowerInfoImpl"), "catchUp");
     private static final Duration HEARTBEAT_INTERVAL = RatisSettings.SHORTEST_ELECTION_TIMEOUT.dividedBy(2);
- private static final Duration JUST_NOW = HEARTBEAT_INTERVAL.dividedBy(4);
- private static final long NO_SNAPSHOT = Long.MAX_VALUE;
+    private static final Duration JUST_NOW = HEARTBEAT_INTERVAL.dividedBy(4);
+    private static final long NO_SNAPSHOT = Long.MAX_VALUE;
 
     /** A message names the entry before its own, and Ratis steps back by one more for each heartbeat that does not fit. */
     private static final int STEPS_BACK = 16;
@@ -64,8 +64,8 @@ public record FollowerProgressPatch(
                 appender,
                 cadence.resultNow(),
                 new FollowerPace(division.getRaftLog().getNextIndex() - 1),
- new AppendInFlight(MonotonicClock.SYSTEM),
- new AtomicInteger(-1),
+                new AppendInFlight(MonotonicClock.SYSTEM),
+                new AtomicInteger(-1),
                 new AtomicLong(NO_SNAPSHOT));
     }
 
