@@ -22,7 +22,7 @@ public interface ReplicatedMachine {
     /**
      * Whether the command is still taken once the group's disks have only their reserve left. Return false for a command
      * that adds data at a client's wish. Commands that free space, or that finish work which was already accepted, must
-     * return true. Only the leader asks, before it proposes the command.
+     * return true. Only the leader asks, before it proposes the command. Slow disks refuse the same commands.
      */
     default boolean mayUseDiskReserve(ByteString command) {
         return true;

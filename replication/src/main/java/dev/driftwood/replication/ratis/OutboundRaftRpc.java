@@ -1,5 +1,7 @@
 package dev.driftwood.replication.ratis;
 
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import java.util.List;
 import dev.driftwood.base.Deadline;
 import dev.driftwood.net.identity.NodeId;
 import dev.driftwood.net.transport.CallFailed;
@@ -72,8 +74,9 @@ final class OutboundRaftRpc implements RaftServerRpc, ServerFactory {
                 .setInitializing(!follower.isVoter())
                 .clearCommitInfos();
         boolean spared = original.getEntriesCount() > 0 && followers.isSparedEntries(node);
-        if (spared) {
-            request.clearEntries();
+        List<LogEntryProto> entries = spared ? List.of() : follower.credit().covered(original.getEntriesList());
+        if (entries.size() < original.getEntriesCount()) {
+            request.clearEntries().addAllEntries(entries);
         }
         long matched = (request.hasPreviousLog() ? request.getPreviousLog().getIndex() : -1);
         long reach = request.getEntriesCount() > 0
@@ -91,7 +94,7 @@ final class OutboundRaftRpc implements RaftServerRpc, ServerFactory {
         boolean canWait = request.getEntriesCount() > 0 && followers.isBatching(follower.division());
         request.setLeaderCommit(follower.cadence().commitToTell(committed, canWait));
 
-        Envelope answer = append(node, follower.inFlight(), request.build());
+        Envelope answer = append(node, follower, request.build());
         var reply = AppendEntriesReplyProto.parseFrom(bodyOf(answer));
         if (answer.getLacksState() && reply.getResult() != AppendResult.NOT_LEADER) {
             bringUpTo(
@@ -120,15 +123,22 @@ final class OutboundRaftRpc implements RaftServerRpc, ServerFactory {
     }
 
     /** A call that has timed out is repeated, and is answered at once if the follower has done its part meanwhile. */
-    private Envelope append(NodeId node, AppendInFlight inFlight, AppendEntriesRequestProto request)
-            throws IOException {
+    private Envelope append(NodeId node, FollowerProgressPatch follower, AppendEntriesRequestProto request) throws IOException {
         Deadline deadline = Deadline.after(CALL_TIMEOUT);
-        inFlight.waitUntil(deadline);
+        follower.inFlight().waitUntil(deadline);
         try {
             return exchange(node, Envelope.Kind.APPEND, request, deadline);
         } finally {
             if (!deadline.hasPassed()) {
-                inFlight.noteEnded();
+                follower.inFlight().noteEnded();
+            }
+            if (request.getEntriesCount() > 0) {
+                boolean hasSlowDisk = host.liveness().hasSlowDisk(node);
+                follower.credit().note(
+                        request.getSerializedSize(),
+                        CALL_TIMEOUT.minus(deadline.remaining()),
+                        hasSlowDisk,
+                        hasSlowDisk && host.liveness().needsSlowDisk(state.context().roster().voters()));
             }
         }
     }

@@ -62,7 +62,8 @@ public final class LocalReplica implements Replica {
     private final ReplicaDatabase state;
     private final RaftReplica raft;
     private final BatchingProposer proposer;
-    private final ReadBarrier barrier;
+    private final NewDataAdmission newData = new NewDataAdmission();
+ private final ReadBarrier barrier;
     private final TransferPrecheck rehearsal;
     private final LogCompaction compaction;
     private final SnapshotReceiver snapshots;
@@ -214,7 +215,20 @@ public final class LocalReplica implements Replica {
 
     /** Commits a command, if this replica leads. */
     public Reply propose(Command command, Deadline deadline) throws NotApplied, OutcomeUnknown {
-        return proposer.propose(command, deadline);
+        if (host.syncTimeOfACommit(context().roster()).isZero() || !addsData(command)) {
+            return proposer.propose(command, deadline);
+        }
+        int bytes = command.getSerializedSize();
+        newData.admit(bytes);
+        try {
+            return proposer.propose(command, deadline);
+        } finally {
+            newData.release(bytes);
+        }
+    }
+
+    private boolean addsData(Command command) {
+        return command.getMachine() != SplitState.SPLIT_STEP && !host.machines().get(command.getMachine()).mayUseDiskReserve(command.getBody());
     }
 
     /** Waits until reads here see every write that was saved before this call. Returns false if it cannot be sure. */
@@ -275,7 +289,9 @@ public final class LocalReplica implements Replica {
         }
         long start = System.nanoTime();
         return raft.leadership().commit(batch).thenApply(results -> {
-            commits.record(System.nanoTime() - start, TimeUnit.NANOSECONDS);
+            Duration took = Duration.ofNanos(System.nanoTime() - start);
+            commits.record(took);
+            newData.noteCommit(batch.getSerializedSize(), took);
             batches.record(batch.getCommandsCount());
             return results;
         });

@@ -67,13 +67,14 @@ final class LogCompaction {
         flushes.add(new Flush(state.applied().getIndex(), 0));
     }
 
-    void runIfDue() throws NotApplied {
+    /** @param hasSlowDisk whether to flush only for a log that has grown long */
+ void runIfDue(boolean hasSlowDisk) throws NotApplied {
         raft.dropOutdatedConfigurations();
         long entries = state.applied().getIndex() - flushes.getLast().index;
         long appliedBytes = raft.appliedBytes();
         boolean grown =
                 entries >= FLUSH_AFTER_ENTRIES || appliedBytes - flushes.getLast().appliedBytes >= FLUSH_AFTER_BYTES;
-        if (entries > 0 && (grown || due.hasPassed())) {
+        if (entries > 0 && (grown || (due.hasPassed() && !hasSlowDisk))) {
             flushAndTrim();
         }
         if (keepsLongerTail) {

@@ -194,7 +194,7 @@ public final class ReplicaMaintenance implements AutoCloseable {
     private void compactLogs() {
         for (LocalReplica replica : replicas.all()) {
             if (!stopping && replica.raft().isRunning() && !replica.state().isDamaged()) {
-                guard(replica.compaction()::runIfDue);
+                guard(() -> replica.compaction().runIfDue(host.liveness().hasSlowDisk(host.self())));
             }
         }
     }

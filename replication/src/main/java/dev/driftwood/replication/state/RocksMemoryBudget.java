@@ -34,6 +34,9 @@ public final class RocksMemoryBudget implements AutoCloseable {
     private static final double FILTER_SHARE_OF_WRITE_BUFFER = 1.0 / 128;
 
     private static final long TABLE_FILE_BYTES = 16 << 20;
+    /** A table file goes to the disk in such steps, so that no log's sync finds the whole of it there. */
+    private static final long UNSYNCED_BYTES = 256 << 10;
+
     private static final long DIARY_BYTES = 256 << 10;
     private static final long MANIFEST_BYTES = 1 << 20;
     private static final int CACHE_SHARD_BITS = 3;
@@ -73,7 +76,9 @@ public final class RocksMemoryBudget implements AutoCloseable {
                 .setMaxBytesForLevelBase(4 * TABLE_FILE_BYTES)
                 .setMaxCompactionBytes(LARGEST_COMPACTION_BYTES)
                 .setCompressionType(CompressionType.LZ4_COMPRESSION)
-                .setMaxOpenFiles(OPEN_FILES_PER_DATABASE)
+                .setBytesPerSync(UNSYNCED_BYTES)
+.setStrictBytesPerSync(true)
+.setMaxOpenFiles(OPEN_FILES_PER_DATABASE)
                 .setMaxFileOpeningThreads(1)
                 .setMaxManifestFileSize(MANIFEST_BYTES)
                 .setAllowFAllocate(false)

@@ -1,5 +1,6 @@
 package dev.driftwood.store.file;
 
+import dev.driftwood.base.load.WriteCredit;
 import dev.driftwood.base.Deadline;
 import java.io.IOException;
 import java.time.Duration;
@@ -21,14 +22,20 @@ import java.util.function.LongSupplier;
  * files wait here and not there, and one that is larger than the window goes in steps. They go in the order of their arrival,
  * but a long file counts as having come later than a short one, and a repair as later still.
  *
- * <p>The window narrows only when a step is late, to what the disk wrote in the time that was allowed. It is wider than any
- * file's unsynced part until then, and doubles again with each step that shows room for that.
+ * <p>The window is the disk's {@link WriteCredit}. But a disk may have turned slow since that was measured, and small syncs
+ * would not show it. So the window is also no more than half of what the disk has written in about the last second.
  */
 final class SyncWindow {
     /** A commit waits this long at each of two disks, one after the other. */
     private static final long TARGET_NANOS = Duration.ofMillis(150).toNanos();
 
-    private static final long NARROWEST_BYTES = 16 << 10;
+    /** What a disk is given that has been idle. */
+    private static final long UNEARNED_BYTES = 512 << 10;
+
+    private static final long MEMORY_NANOS = Duration.ofSeconds(1).toNanos();
+
+    /** A disk that takes long for a sync of any size must be remembered for several of them. */
+    private static final int STEPS_REMEMBERED = 3;
 
     /** A disk that turns out to be slow must still end a step before its uploads take it for stalled. */
     private static final long WIDEST_BYTES = 16 << 20;
@@ -50,7 +57,9 @@ final class SyncWindow {
     private final Queue<Waiter> waiting = new PriorityQueue<>(Comparator.comparingLong(Waiter::rank));
     private final Queue<Step> atTheDisk = new ArrayDeque<>();
     private long bytesAtTheDisk;
-    private long window = WIDEST_BYTES;
+    private final WriteCredit credit = new WriteCredit(WIDEST_BYTES);
+ private double writtenLately;
+ private long lastEndedAt;
     private final AtomicLong stepsEnded = new AtomicLong();
 
     /** What the disk takes for a sync of next to nothing, which no narrower window would shorten. */
@@ -58,6 +67,7 @@ final class SyncWindow {
 
     SyncWindow(LongSupplier nanoTime) {
         this.nanoTime = nanoTime;
+ this.lastEndedAt = nanoTime.getAsLong();
     }
 
     /**
@@ -104,7 +114,7 @@ final class SyncWindow {
         waiting.add(waiter);
         wakeTheFirst();
         try {
-            while (!waiter.equals(waiting.peek()) || !hasRoomFor(Math.min(bytesLeft, window))) {
+            while (!waiter.equals(waiting.peek()) || !hasRoomFor(Math.min(bytesLeft, window()))) {
                 if (deadline.isEmpty()) {
                     waiter.turn().await();
                 } else if (!waiter.turn().await(deadline.get().remainingNanos(), TimeUnit.NANOSECONDS)) {
@@ -117,7 +127,7 @@ final class SyncWindow {
         } finally {
             waiting.remove(waiter);
         }
-        long bytes = Math.min(bytesLeft, window);
+        long bytes = Math.min(bytesLeft, window());
         bytesAtTheDisk += bytes;
         var step = new Step(bytes, bytesAtTheDisk, nanoTime.getAsLong());
         atTheDisk.add(step);
@@ -128,18 +138,29 @@ final class SyncWindow {
     private boolean hasRoomFor(long bytes) {
         Step oldest = atTheDisk.peek();
         return oldest == null
-                || (bytesAtTheDisk + bytes <= window && nanoTime.getAsLong() - oldest.beganAt() < allowedNanos());
+                || (bytesAtTheDisk + bytes <= window() && nanoTime.getAsLong() - oldest.beganAt() < allowedNanos());
     }
 
     private void end(Step step) {
         stepsEnded.incrementAndGet();
         atTheDisk.remove(step);
         bytesAtTheDisk -= step.bytes();
-        long took = Math.max(1, nanoTime.getAsLong() - step.beganAt());
-        latencyNanos = step.bytesAtTheDisk() <= NARROWEST_BYTES ? took : Math.min(latencyNanos, took);
-        long fitting = (long) ((double) step.bytesAtTheDisk() * (double) allowedNanos() / (double) took);
-        long next = took > allowedNanos() ? Math.min(window, fitting) : Math.clamp(fitting, window, 2 * window);
-        window = Math.clamp(next, NARROWEST_BYTES, WIDEST_BYTES);
+        long now = nanoTime.getAsLong();
+        long took = Math.max(1, now - step.beganAt());
+        latencyNanos = step.bytesAtTheDisk() <= WriteCredit.LEAST_BYTES ? took : Math.min(latencyNanos, took);
+        credit.note(step.bytesAtTheDisk(), Duration.ofNanos(took), Duration.ofNanos(allowedNanos()));
+        writtenLately = writtenLatelyAt(now) + (double) step.bytes();
+        lastEndedAt = now;
+    }
+
+    private long window() {
+        long earned = Math.max(UNEARNED_BYTES, (long) (writtenLatelyAt(nanoTime.getAsLong()) / 2));
+        return Math.min(credit.bytes(), earned);
+    }
+
+    private double writtenLatelyAt(long now) {
+        long memory = Math.max(MEMORY_NANOS, STEPS_REMEMBERED * allowedNanos());
+        return writtenLately * Math.exp((double) (lastEndedAt - now) / (double) memory);
     }
 
     private long allowedNanos() {

@@ -1,5 +1,6 @@
 package dev.driftwood.replication.ratis.patches;
 
+import dev.driftwood.replication.ratis.AppendCredit;
 import static dev.driftwood.replication.ratis.patches.RatisInternals.call;
 import static dev.driftwood.replication.ratis.patches.RatisInternals.inner;
 import static dev.driftwood.replication.ratis.patches.RatisInternals.method;
@@ -32,6 +33,7 @@ public record FollowerProgressPatch(
         AppenderScheduler cadence,
         FollowerPace pace,
         AppendInFlight inFlight,
+ AppendCredit credit,
         AtomicInteger furthestPage,
         AtomicLong snapshotIndex) {
     private static final Method CATCH_UP = method(inner("FollowerInfoImpl"), "catchUp");
@@ -65,6 +67,7 @@ public record FollowerProgressPatch(
                 cadence.resultNow(),
                 new FollowerPace(division.getRaftLog().getNextIndex() - 1),
                 new AppendInFlight(MonotonicClock.SYSTEM),
+ new AppendCredit(),
                 new AtomicInteger(-1),
                 new AtomicLong(NO_SNAPSHOT));
     }
