@@ -272,7 +272,7 @@ class SlowDisksTest {
         }
     }
 
-    /** The old leader answers, so the candidate takes it for a quick voter. Each vote is saved just as the lease lapses. */
+    /** The old leader answers, so the candidate takes it for a quick voter. Saving each vote takes as long as a lease lasts. */
     @Test
     void aSlowDiskThatHasTheLongestLogIsElected() throws Exception {
         try (var cluster = new TestCluster(folder, 3)) {
@@ -287,13 +287,10 @@ class SlowDisksTest {
             Witnesses witnesses = slow.groups().witnesses();
             SlowSyncs.beforeLedger(
                     witnesses, () -> Deadline.after(OVER_HALF_A_LEASE).pause(OVER_HALF_A_LEASE));
-            cluster.runUntil(() -> !witnesses.isVouchedFor());
-            SlowSyncs.afterVote(slow.replica().orElseThrow(), () -> {
-                pauseUntil(witnesses::isVouchedFor);
-                pauseUntil(() -> !witnesses.isVouchedFor());
-            });
+            cluster.runUntil(() -> slow.transport().ownDisk().isSlow());
+            SlowSyncs.afterVote(slow.replica().orElseThrow(), () -> Deadline.after(WitnessProtocol.LEASE).pause(WitnessProtocol.LEASE));
 
-            refuseLogsAndVotes(slow, first);
+    refuseLogsAndVotes(slow, first);
             refuseLogsAndVotes(first, slow, sound);
 
             cluster.runUntil(() -> sound.leads()

@@ -139,6 +139,10 @@ final class Peer {
         disk = new HeardDisk(new DiskLoad(diskBacklog, reply.getDiskNanosPerByte()), atNanos);
     }
 
+    boolean hasRepliedSince(Peer other) {
+        return disk.atNanos() - other.disk.atNanos() > 0;
+    }
+
     DiskLoad diskLoad() {
         HeardDisk heard = disk;
         return heard.load().after(System.nanoTime() - heard.atNanos());

@@ -1,5 +1,7 @@
 package dev.driftwood.net.transport;
 
+import java.util.stream.Stream;
+import java.util.Comparator;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.protobuf.MessageLite;
@@ -193,7 +195,19 @@ public final class Transport implements AutoCloseable {
         if (node.equals(self())) {
             return ownDisk().isSlow() ? ownDisk().syncTime() : Duration.ZERO;
         }
-        return routeTo(node).map(peers::get).map(Peer::slowSyncTime).orElse(Duration.ZERO);
+        return lastToSpeakFor(node).map(Peer::slowSyncTime).orElse(Duration.ZERO);
+    }
+
+    /** A follower seldom calls its leader by name, but may well call its address, as it does a witness's. */
+    private Optional<Peer> lastToSpeakFor(NodeId node) {
+        return routeTo(node).map(route -> {
+            Peer byName = peers.get(route);
+            Peer byAddress = peers.get(new Route(route.address(), null));
+            boolean isLater = byAddress != null
+                    && byAddress.lastAnswerer().equals(Optional.of(node))
+                    && (byName == null || byAddress.hasRepliedSince(byName));
+            return isLater ? byAddress : byName;
+        });
     }
 
     public SlowDiskDetector ownDisk() {
@@ -204,7 +218,7 @@ public final class Transport implements AutoCloseable {
     public boolean hasSlowDisk(NodeId node) {
         return node.equals(self())
                 ? ownDisk().hasBeenSlow()
-                : routeTo(node).map(peers::get).map(Peer::hasSlowDisk).orElse(false);
+                : routeTo(node).map(peers::get).map(Peer::hasSlowDisk).orElse(false) || slowSyncTime(node).isPositive();
     }
 
     /** Has every reply carry this node's {@link PeerCpuBacklog}, whenever {@code source} gives one. It must not block. */
