@@ -1,5 +1,7 @@
 package dev.driftwood.replication;
 
+import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
+import java.util.concurrent.CopyOnWriteArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
@@ -169,6 +171,38 @@ class SlowDisksTest {
                     .as("its lease has yet to end")
                     .isTrue();
             endTheFault();
+        }
+    }
+
+    @Test
+    void aSlowFollowerThatHasFallenBehindIsSentOnlyWhatItsDiskTakes() throws Exception {
+        try (var cluster = new TestCluster(folder, 3)) {
+            cluster.settle();
+            Node leader = cluster.node(0);
+            Node slow = cluster.node(1);
+            slowDown(slow);
+            cluster.runUntil(() -> knowsOf(leader, slow) && leader.leads());
+            var entriesInEach = new CopyOnWriteArrayList<Integer>();
+            var isHeld = new AtomicBoolean(true);
+            slow.tap(RaftReplica.MESSAGE, (request, caller, node) -> {
+                int entries = request.getKind() != Envelope.Kind.APPEND
+                        ? 0
+                        : AppendEntriesRequestProto.parseFrom(request.getBody().toByteArray()).getEntriesCount();
+                if (entries > 0) {
+                    entriesInEach.add(entries);
+                    pauseUntil(() -> !isHeld.get());
+                    Thread.sleep(SLOW_SYNC);
+                }
+                return node.handle(request, caller);
+            });
+
+            for (int i = 0; i < 8; i++) {
+                leader.save("x".repeat(20 << 10));
+            }
+            isHeld.set(false);
+
+            cluster.runUntil(() -> entriesInEach.size() >= 3 || slow.localItems().size() >= 8);
+            assertThat(entriesInEach.subList(1, entriesInEach.size())).containsOnly(1);
         }
     }
 

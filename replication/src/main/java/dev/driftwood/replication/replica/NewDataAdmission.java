@@ -11,7 +11,7 @@ import java.time.Duration;
  * never counted here, so they find about a second of other work ahead of them, and not all that clients have sent. Thread-safe.
  */
 final class NewDataAdmission {
-    /** The entry that is being committed and the next one share the credit. */
+    
     private static final Duration ALLOWED_FOR_A_COMMIT = Duration.ofSeconds(1);
 
     private final WriteCredit credit = new WriteCredit(Groups.MAX_COMMAND_BYTES);

@@ -20,10 +20,19 @@ class SyncWindowTest {
     private final SyncWindow window = new SyncWindow(() -> now);
 
     @Test
-    void aDiskThatKeepsUpSyncsFilesWholeAndSideBySide() throws IOException {
-        syncAt(100 * MIB, 8 * MIB);
+    void aDiskThatKeepsUpWithManyFilesSyncsThemWholeAndSideBySide() throws IOException {
+        keepBusy();
 
         syncNow(8 * MIB, (_, _) -> assertThat(syncAt(100 * MIB, 8 * MIB)).containsExactly(8 * MIB));
+    }
+
+    /** It may have turned slow meanwhile, and nothing would have shown that. */
+    @Test
+    void aDiskThatHasBeenIdleIsGivenLittleAtFirstHoweverQuickItWas() throws IOException {
+        keepBusy();
+        now += Duration.ofSeconds(10).toNanos();
+
+        assertThat(syncAt(256 * KIB, 8 * MIB)).startsWith(512 * KIB).allMatch(step -> step <= 512 * KIB);
     }
 
     @Test
@@ -44,6 +53,7 @@ class SyncWindowTest {
 
     @Test
     void aDiskThatMayYetTurnOutSlowIsNotGivenEveryLongFileAtOnce() throws IOException {
+ keepBusy();
         syncNow(8 * MIB, (_, _) -> syncNow(8 * MIB, (_, _) -> assertThatAnotherHasToWait()));
     }
 
@@ -51,12 +61,14 @@ class SyncWindowTest {
     void quickStepsOpenItAgain() throws IOException {
         syncAt(16 * KIB, 300 * KIB);
 
-        assertThat(syncAt(100 * MIB, 8 * MIB)).hasSizeLessThan(12);
+        assertThat(syncAt(100 * MIB, 8 * MIB)).hasSizeLessThan(16);
+ keepBusy();
         assertThat(syncAt(100 * MIB, 8 * MIB)).hasSize(1);
     }
 
     @Test
     void aSmallFileThatIsSyncedInTimeDoesNotNarrowIt() throws IOException {
+ keepBusy();
         syncNow(KIB, (_, _) -> now += Duration.ofMillis(50).toNanos());
 
         assertThat(syncAt(100 * MIB, 8 * MIB)).hasSize(1);
@@ -85,6 +97,10 @@ class SyncWindowTest {
                 .hasMessage("it was deleted");
 
         assertThat(syncAt(256 * KIB, 16 * KIB)).containsExactly(16 * KIB);
+    }
+
+    private void keepBusy() throws IOException {
+        syncAt(100 * MIB, 200 * MIB);
     }
 
     private void assertThatAnotherHasToWait() {
