@@ -90,7 +90,7 @@ class OutOfRoomTest {
 
     /** The followers say that their disks are just above the reserve. */
     @Test
-    @ExpectedToFail(issue = "A split can take the last room on a disk", with = "a split without room")
+    
     void aShardDoesNotSplitWhileItsDisksHaveNoRoomToRewriteItsHalves() throws Exception {
         try (var cluster = clusterWithASavedWrite()) {
             for (Node follower : List.of(cluster.node(1), cluster.node(2))) {

@@ -213,6 +213,14 @@ public final class LocalReplica implements Replica {
         return counted.isEmpty() || raft.leadership().hasHeadroomFor(Math.min(counted.get(), state.bytesOfRows()));
     }
 
+    /**
+     * Whether the group's disks would stay above their reserve if it split. Until both halves are rewritten, the table takes
+     * half as much room again. Shards split at about the same time, so each counts on only its share of what is free.
+     */
+    public boolean hasRoomToSplit() throws NotApplied {
+        return raft.leadership().hasHeadroomFor(state.bytesOfRows() / 2);
+    }
+
     /** Commits a command, if this replica leads. */
     public Reply propose(Command command, Deadline deadline) throws NotApplied, OutcomeUnknown {
         if (host.syncTimeOfACommit(context().roster()).isZero() || !addsData(command)) {

@@ -1,5 +1,6 @@
 package dev.driftwood.replication.routing;
 
+import dev.driftwood.replication.state.SplitState;
 import com.google.protobuf.ByteString;
 import dev.driftwood.base.Deadline;
 import dev.driftwood.net.identity.NodeId;
@@ -92,6 +93,9 @@ public record GroupRequestService(ReplicaHost host, LocalReplicas replicas) {
                     .build();
         }
         try {
+            if (request.getCommand().getMachine() == SplitState.SPLIT_STEP && !replica.hasRoomToSplit()) {
+                return Reply.newBuilder().setNoRoom("the disks of " + replica.group() + " have no room to rewrite its two halves").build();
+            }
             if (!replica.isWithinItsShare(request.getCommand())) {
                 return Reply.newBuilder()
                         .setNoRoom("this key has used its share of the disks of " + replica.group())
