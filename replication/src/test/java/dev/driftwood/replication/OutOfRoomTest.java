@@ -19,7 +19,6 @@ import dev.driftwood.replication.state.SplitState;
 import dev.driftwood.replication.wire.DiskLevel;
 import dev.driftwood.replication.wire.Headroom;
 import dev.driftwood.replication.wire.SnapshotPage;
-import dev.driftwood.testing.ExpectedToFail;
 import java.io.FileOutputStream;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -90,7 +89,6 @@ class OutOfRoomTest {
 
     /** The followers say that their disks are just above the reserve. */
     @Test
-    
     void aShardDoesNotSplitWhileItsDisksHaveNoRoomToRewriteItsHalves() throws Exception {
         try (var cluster = clusterWithASavedWrite()) {
             for (Node follower : List.of(cluster.node(1), cluster.node(2))) {

@@ -1,7 +1,5 @@
 package dev.driftwood.replication;
 
-import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
-import java.util.concurrent.CopyOnWriteArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
@@ -28,11 +26,13 @@ import dev.driftwood.testing.ExpectedToFail;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.stream.Stream;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
 import org.apache.ratis.proto.RaftProtos.RoleInfoProto;
 import org.apache.ratis.server.RaftServer;
@@ -187,7 +187,8 @@ class SlowDisksTest {
             slow.tap(RaftReplica.MESSAGE, (request, caller, node) -> {
                 int entries = request.getKind() != Envelope.Kind.APPEND
                         ? 0
-                        : AppendEntriesRequestProto.parseFrom(request.getBody().toByteArray()).getEntriesCount();
+                        : AppendEntriesRequestProto.parseFrom(request.getBody().toByteArray())
+                                .getEntriesCount();
                 if (entries > 0) {
                     entriesInEach.add(entries);
                     pauseUntil(() -> !isHeld.get());
@@ -201,7 +202,8 @@ class SlowDisksTest {
             }
             isHeld.set(false);
 
-            cluster.runUntil(() -> entriesInEach.size() >= 3 || slow.localItems().size() >= 8);
+            cluster.runUntil(
+                    () -> entriesInEach.size() >= 3 || slow.localItems().size() >= 8);
             assertThat(entriesInEach.subList(1, entriesInEach.size())).containsOnly(1);
         }
     }
@@ -322,9 +324,11 @@ class SlowDisksTest {
             SlowSyncs.beforeLedger(
                     witnesses, () -> Deadline.after(OVER_HALF_A_LEASE).pause(OVER_HALF_A_LEASE));
             cluster.runUntil(() -> slow.transport().ownDisk().isSlow());
-            SlowSyncs.afterVote(slow.replica().orElseThrow(), () -> Deadline.after(WitnessProtocol.LEASE).pause(WitnessProtocol.LEASE));
+            SlowSyncs.afterVote(
+                    slow.replica().orElseThrow(),
+                    () -> Deadline.after(WitnessProtocol.LEASE).pause(WitnessProtocol.LEASE));
 
-    refuseLogsAndVotes(slow, first);
+            refuseLogsAndVotes(slow, first);
             refuseLogsAndVotes(first, slow, sound);
 
             cluster.runUntil(() -> sound.leads()

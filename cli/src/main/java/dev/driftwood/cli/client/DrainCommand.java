@@ -16,7 +16,8 @@ import picocli.CommandLine.Parameters;
 @Command(
         name = "drain",
         header = "Move a node's replicas away, so that it can be retired.",
-        description = "Waits until it holds nothing. The drain goes on if this command is interrupted.",
+        description =
+                "Waits until it holds nothing, and says what is in the way. The drain goes on if this command is interrupted.",
         footer = {"", "Example:", "  ./driftwood drain s3 && ./driftwood lab kill s3"})
 public final class DrainCommand implements Runnable {
     private static final Duration POLL = Duration.ofMillis(500);
@@ -31,6 +32,9 @@ public final class DrainCommand implements Runnable {
     @Option(names = "--async", description = "Return once the drain has begun.")
     boolean async;
 
+    @Option(names = "--cancel", description = "End its drain, so that it takes replicas again.")
+    boolean cancel;
+
     @Mixin
     Output output;
 
@@ -40,14 +44,19 @@ public final class DrainCommand implements Runnable {
     @Override
     public void run() {
         DriftwoodClient client = connection.client();
-        Replies.require(client.send("POST", "/v1/nodes" + DriftwoodClient.path(name) + "/drain"));
+        Replies.require(client.send(cancel ? "DELETE" : "POST", "/v1/nodes" + DriftwoodClient.path(name) + "/drain"));
+        if (cancel) {
+            output.print(new Result(name, "cancelled"), name + " is not draining, and takes its share of replicas.");
+            return;
+        }
         Optional<ClusterStatus.Node> holding = stillHolding(client);
-        int reported = -1;
+        String reported = "";
         while (!async && holding.isPresent()) {
-            if (holding.get().replicas() != reported) {
-                reported = holding.get().replicas();
-                System.err.println("driftwood: " + name + " still holds " + reported + " replicas");
+            if (!describe(holding.get()).equals(reported)) {
+                reported = describe(holding.get());
+                System.err.println("driftwood: " + reported);
             }
+
             Deadline.after(POLL).pause(POLL);
             holding = stillHolding(client);
         }
@@ -56,6 +65,13 @@ public final class DrainCommand implements Runnable {
         } else {
             output.print(new Result(name, "drained"), name + " is drained, and can be stopped.");
         }
+    }
+
+    private String describe(ClusterStatus.Node node) {
+        String holds = name + " still holds " + node.replicas() + " replicas";
+        return node.drainObstacles().isEmpty()
+                ? holds
+                : holds + ". It waits because " + String.join("; ", node.drainObstacles());
     }
 
     private record Result(String name, String state) {}

@@ -19,7 +19,8 @@ class StatusSummaryTest {
     }
 
     private static String summaryOf(String role, List<String> waitingFor) {
-        var node = new ClusterStatus.Node("s0", "s0-0", role, "r0", "127.0.0.1:7500", "up", 1, 1, waitingFor);
+        var node =
+                new ClusterStatus.Node("s0", "s0-0", role, "r0", "127.0.0.1:7500", "up", 1, 1, waitingFor, List.of());
         return StatusCommand.summary(new ClusterStatus(1, false, 1, 0, 0, List.of("s0"), List.of(node)));
     }
 }

@@ -31,6 +31,7 @@ public record ClusterStatus(
      * @param replicas the shards in which it votes
      * @param leaders the shards that prefer it as their leader
      * @param waitingFor the witnesses without which it does not vote, if it is waiting
+     * @param drainObstacles what keeps its replicas from moving away, if they should
      */
     public record Node(
             String name,
@@ -41,7 +42,8 @@ public record ClusterStatus(
             String state,
             int replicas,
             int leaders,
-            List<String> waitingFor) {}
+            List<String> waitingFor,
+            List<String> drainObstacles) {}
 
     static ClusterStatus of(
             ClusterMap map,
@@ -79,11 +81,13 @@ public record ClusterStatus(
                                 map,
                                 member,
                                 healthOf(member.id(), suspects, isStarved, behind),
-                                waiting.getOrDefault(member.id(), List.of())))
+                                waiting.getOrDefault(member.id(), List.of()),
+                                new DrainObstacles(map, suspects, placementExclusions).of(member)))
                         .toList());
     }
 
-    private static Node describe(ClusterMap map, Member member, String health, List<String> waitingFor) {
+    private static Node describe(
+            ClusterMap map, Member member, String health, List<String> waitingFor, List<String> drainObstacles) {
         NodeId id = member.id();
         List<GroupPlacement> shards = map.groupsOn(id).stream()
                 .filter(group -> group.id() instanceof ShardId)
@@ -97,7 +101,8 @@ public record ClusterStatus(
                 waitingFor.isEmpty() ? stateOf(map, member, health) : "waiting",
                 count(shards, group -> group.voters().contains(id)),
                 count(shards, group -> group.preferredLeader().equals(id)),
-                waitingFor);
+                waitingFor,
+                drainObstacles);
     }
 
     private static String stateOf(ClusterMap map, Member member, String health) {

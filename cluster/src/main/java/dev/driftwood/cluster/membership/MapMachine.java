@@ -3,6 +3,7 @@ package dev.driftwood.cluster.membership;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import dev.driftwood.cluster.balance.RebalancePlanner;
+import dev.driftwood.cluster.membership.wire.Drain;
 import dev.driftwood.cluster.membership.wire.Join;
 import dev.driftwood.cluster.membership.wire.MapCommand;
 import dev.driftwood.cluster.membership.wire.MapQuery;
@@ -20,6 +21,7 @@ import dev.driftwood.replication.map.GroupId;
 import dev.driftwood.replication.map.GroupPlacement;
 import dev.driftwood.replication.map.MapUpdates;
 import dev.driftwood.replication.map.Member;
+import dev.driftwood.replication.map.Role;
 import dev.driftwood.replication.map.Shard;
 import dev.driftwood.replication.map.ShardId;
 import dev.driftwood.replication.map.wire.MapUpdate;
@@ -62,7 +64,7 @@ public final class MapMachine implements ReplicatedMachine {
     public ByteString apply(ByteString command, Table state, ApplyContext context) {
         ClusterMap map = newerThan(0, state).orElse(ClusterMap.NONE);
         try {
-            ClusterMap next = change(map, MapCommand.parseFrom(command));
+            ClusterMap next = change(map, MapCommand.parseFrom(command), state.isCommandFromV37());
             if (next.epoch() > map.epoch()) {
                 MapUpdate whole = MapUpdates.whole(next);
                 // Every later command begins by reading it back, so that has to be possible.
@@ -114,7 +116,7 @@ public final class MapMachine implements ReplicatedMachine {
         }
     }
 
-    private static ClusterMap change(ClusterMap map, MapCommand command) throws Refused {
+    private static ClusterMap change(ClusterMap map, MapCommand command, boolean isFromV37) throws Refused {
         require(map.isFounded() || command.hasRevise(), Refusal.OUTDATED);
         return switch (command.getCommandCase()) {
             case REVISE -> {
@@ -123,19 +125,22 @@ public final class MapMachine implements ReplicatedMachine {
                 require(update.getBaseEpoch() == base.epoch(), Refusal.OUTDATED);
                 yield MapUpdates.apply(base, update);
             }
-            case JOIN -> join(map, command.getJoin());
-            case DRAIN -> drain(map, command.getDrain().getName());
+            case JOIN -> join(map, command.getJoin(), isFromV37);
+            case DRAIN -> drain(map, command.getDrain());
             case REPORT -> report(map, command.getReport());
             case COMMAND_NOT_SET -> throw new Refused(Refusal.MALFORMED);
         };
     }
 
-    private static ClusterMap join(ClusterMap map, Join join) throws Refused {
+    private static ClusterMap join(ClusterMap map, Join join, boolean isFromV37) throws Refused {
         Member newcomer = MapUpdates.memberOf(NodeId.parse(join.getNode()), join.getProfile());
         Optional<Member> known = map.member(newcomer.id());
         if (known.isPresent()) {
             Member updated = newcomer.withDraining(known.get().draining())
                     .withLost(known.get().lost());
+            if (updated.role() == Role.COMPUTE && !isFromV37) {
+                requireOthersToTakeOver(map, known.get());
+            }
             return updated.equals(known.get()) ? map : map.next(List.of(updated), List.of());
         }
         Optional<Member> namesake = map.memberNamed(newcomer.name()).filter(member -> !member.lost());
@@ -146,11 +151,16 @@ public final class MapMachine implements ReplicatedMachine {
         return map.next(List.of(newcomer, namesake.get().withLost(true)), List.of());
     }
 
-    private static ClusterMap drain(ClusterMap map, String name) throws Refused {
-        Member member = map.memberNamed(name).orElseThrow(() -> new Refused(Refusal.NO_SUCH_NODE));
-        if (member.draining()) {
-            return map;
+    private static ClusterMap drain(ClusterMap map, Drain drain) throws Refused {
+        Member member = map.memberNamed(drain.getName()).orElseThrow(() -> new Refused(Refusal.NO_SUCH_NODE));
+        Member updated = member.withDraining(!drain.getCancels());
+        if (updated.draining()) {
+            requireOthersToTakeOver(map, member);
         }
+        return updated.equals(member) ? map : map.next(List.of(updated), List.of());
+    }
+
+    private static void requireOthersToTakeOver(ClusterMap map, Member member) throws Refused {
         long remaining = map.members().stream()
                 .filter(other -> other.takesReplicas() && !other.equals(member))
                 .count();
@@ -162,7 +172,6 @@ public final class MapMachine implements ReplicatedMachine {
                 .orElse(0);
         int copies = Math.min(most, RebalancePlanner.REPLICAS);
         require(!member.takesReplicas() || remaining >= copies, Refusal.TOO_FEW_NODES);
-        return map.next(List.of(member.withDraining(true)), List.of());
     }
 
     private static ClusterMap report(ClusterMap before, Report report) throws Refused {

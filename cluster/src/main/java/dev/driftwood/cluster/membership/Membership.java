@@ -216,8 +216,16 @@ public final class Membership implements AutoCloseable {
 
     /** Has the node's replicas moved away, whether it is running or not. It is safe to ask again. */
     public DrainResult drain(String name, Deadline deadline) throws NotApplied, OutcomeUnknown {
-        return switch (mapLog.propose(
-                MapCommand.newBuilder().setDrain(Drain.newBuilder().setName(name)), deadline)) {
+        return propose(Drain.newBuilder().setName(name), deadline);
+    }
+
+    /** Has the node take its share of replicas again. It is safe to ask again. */
+    public DrainResult cancelDrain(String name, Deadline deadline) throws NotApplied, OutcomeUnknown {
+        return propose(Drain.newBuilder().setName(name).setCancels(true), deadline);
+    }
+
+    private DrainResult propose(Drain.Builder drain, Deadline deadline) throws NotApplied, OutcomeUnknown {
+        return switch (mapLog.propose(MapCommand.newBuilder().setDrain(drain), deadline)) {
             case NONE -> DrainResult.ACCEPTED;
             case NO_SUCH_NODE -> DrainResult.NO_SUCH_NODE;
             case TOO_FEW_NODES -> DrainResult.TOO_FEW_NODES;

@@ -4,11 +4,13 @@ import dev.driftwood.base.Deadline;
 import dev.driftwood.base.PeriodicTask;
 import dev.driftwood.cluster.membership.wire.Join;
 import dev.driftwood.cluster.membership.wire.MapCommand;
+import dev.driftwood.cluster.membership.wire.MapResult.Refusal;
 import dev.driftwood.net.identity.Identity;
 import dev.driftwood.replication.GroupFailure;
 import dev.driftwood.replication.map.ClusterMap;
 import dev.driftwood.replication.map.MapUpdates;
 import dev.driftwood.replication.map.Member;
+import dev.driftwood.replication.map.Role;
 import java.time.Duration;
 import java.util.Optional;
 import org.slf4j.Logger;
@@ -112,7 +114,15 @@ final class NodeRegistration implements AutoCloseable {
             join.setReplaces(namesake.get().id().toString());
         }
         Deadline deadline = Deadline.after(MapClient.PATIENCE);
-        mapLog.propose(MapCommand.newBuilder().setJoin(join), deadline);
+        if (mapLog.propose(MapCommand.newBuilder().setJoin(join), deadline) == Refusal.TOO_FEW_NODES) {
+            log.warn(
+                    "This node goes on storing until there are enough other storage nodes to take its replicas. Add one, or set its role back");
+            // Its address or its rack may have changed too. Every new map, as of a node that joins, has this tried
+            // again.
+            var storing = new Member(self.id(), Role.STORAGE, self.rack(), self.address());
+            mapLog.propose(MapCommand.newBuilder().setJoin(join.setProfile(MapUpdates.profileOf(storing))), deadline);
+            return Optional.empty();
+        }
         return isListedTruly(mapLog.latest(deadline)) ? Optional.empty() : Optional.of("the map changed meanwhile");
     }
 

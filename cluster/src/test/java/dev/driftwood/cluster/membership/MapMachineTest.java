@@ -2,6 +2,8 @@ package dev.driftwood.cluster.membership;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.driftwood.cluster.balance.PlacementExclusions;
+import dev.driftwood.cluster.membership.wire.Drain;
 import dev.driftwood.cluster.membership.wire.MapCommand;
 import dev.driftwood.cluster.membership.wire.MapResult.Refusal;
 import dev.driftwood.cluster.membership.wire.Report;
@@ -12,8 +14,8 @@ import dev.driftwood.replication.map.MapUpdates;
 import dev.driftwood.replication.map.Member;
 import dev.driftwood.replication.map.Members;
 import dev.driftwood.replication.map.Role;
-import dev.driftwood.testing.ExpectedToFail;
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 
 class MapMachineTest {
@@ -129,11 +131,13 @@ class MapMachineTest {
         assertThat(cluster.drain("s0")).isEqualTo(Refusal.TOO_FEW_NODES);
     }
 
+    /** V37 allowed such a change of role, and its entries still apply as they did. */
     @Test
     void aClusterIsNotSettledWhileAComputeNodeHasReplicasWithNowhereToGo() {
         var grown = new SimulatedCluster(first, 0).withSplits().settle();
         assertThat(grown.status().settled()).isTrue();
 
+        grown.state.setCommandsFromV37(true);
         grown.join(new Member(s0.id(), Role.COMPUTE, s0.rack(), s0.address()));
         assertThat(grown.settle().status().settled()).as("settled").isFalse();
 
@@ -142,11 +146,34 @@ class MapMachineTest {
     }
 
     @Test
-    @ExpectedToFail(issue = "A change of role can leave too few storage nodes", with = "the change of role")
     void aChangeOfRoleThatLeavesTooFewStorageNodesIsRefusedLikeADrain() {
         assertThat(cluster.join(new Member(s0.id(), Role.COMPUTE, s0.rack(), s0.address())))
                 .as("the change of role")
                 .isEqualTo(Refusal.TOO_FEW_NODES);
+
+        cluster.join(Members.storage(3, 3));
+        assertThat(cluster.join(new Member(s0.id(), Role.COMPUTE, s0.rack(), s0.address())))
+                .isEqualTo(Refusal.NONE);
+        assertThat(cluster.settle().map().groupsOn(s0.id())).isEmpty();
+    }
+
+    @Test
+    void aDrainSaysWhyItWaitsAndCanBeCancelled() {
+        Member receiver = Members.storage(3, 3);
+        cluster.join(receiver);
+        cluster.placementExclusions = new PlacementExclusions(Set.of(receiver.id()), Set.of());
+        cluster.drain("s0");
+
+        assertThat(cluster.settle().status().nodes())
+                .flatExtracting(ClusterStatus.Node::drainObstacles)
+                .containsExactly("s3 could take its replicas, but is short of room");
+
+        cluster.apply(MapCommand.newBuilder()
+                .setDrain(Drain.newBuilder().setName("s0").setCancels(true)));
+
+        assertThat(cluster.settle().status().nodes())
+                .allMatch(node ->
+                        node.state().equals("up") && node.drainObstacles().isEmpty());
     }
 
     @Test

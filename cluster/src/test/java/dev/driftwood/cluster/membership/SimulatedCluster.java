@@ -40,7 +40,7 @@ final class SimulatedCluster {
     private static final int MAX_ROUNDS = 1000;
 
     private final MapMachine machine = new MapMachine();
-    private final MemoryTable state = new MemoryTable();
+    final MemoryTable state = new MemoryTable();
     private final Random random;
     private final Set<NodeId> silent = new HashSet<>();
     private final Set<NodeId> overdue = new HashSet<>();

@@ -1,6 +1,7 @@
 package dev.driftwood.gateway.api;
 
 import dev.driftwood.base.Deadline;
+import dev.driftwood.cluster.membership.DrainResult;
 import dev.driftwood.cluster.membership.Membership;
 import dev.driftwood.gateway.api.Endpoint.Audience;
 import dev.driftwood.gateway.http.ErrorCode;
@@ -38,6 +39,7 @@ public record ClusterEndpoints(Membership membership, MapCache maps, Groups grou
                         .openTo(Audience.MONITORS),
                 Endpoint.of("init", "POST", "/v1/cluster/init", _ -> found()),
                 Endpoint.of("drain", "POST", "/v1/nodes/{name}/drain", call -> drain(call.variable())),
+                Endpoint.of("cancel_drain", "DELETE", "/v1/nodes/{name}/drain", call -> cancelDrain(call.variable())),
                 Endpoint.of("trust", "POST", "/v1/nodes/{names}/trust", call -> trust(call.variable())),
                 Endpoint.of("split", "POST", "/v1/objects/{name}/split", call -> split(call.variable())),
                 Endpoint.of("replicas", "GET", "/v1/objects/{name}/replicas", call -> replicas(call.variable()))
@@ -114,12 +116,28 @@ public record ClusterEndpoints(Membership membership, MapCache maps, Groups grou
         return Json.response(200, Map.of("trusted", trusted));
     }
 
+    private static RequestFailure noSuchNode(String node) {
+        return ErrorCode.NO_SUCH_NODE.because("The cluster has no node named " + node + ".");
+    }
+
+    private Response cancelDrain(String node) throws RequestFailure {
+        try {
+            if (membership.cancelDrain(node, Api.deadline()) == DrainResult.NO_SUCH_NODE) {
+                throw noSuchNode(node);
+            }
+            return Json.response(200, Map.of("cancelled", node));
+        } catch (NotApplied e) {
+            throw ErrorCode.SERVICE_UNAVAILABLE.because("The drain goes on: " + e.getMessage());
+        } catch (OutcomeUnknown e) {
+            throw ErrorCode.OUTCOME_UNKNOWN.because("The drain may have been cancelled. It is safe to ask again.");
+        }
+    }
+
     private Response drain(String node) throws RequestFailure {
         try {
             return switch (membership.drain(node, Api.deadline())) {
                 case ACCEPTED -> Json.response(202, Map.of("draining", node));
-                case NO_SUCH_NODE ->
-                    throw ErrorCode.NO_SUCH_NODE.because("The cluster has no node named " + node + ".");
+                case NO_SUCH_NODE -> throw noSuchNode(node);
                 case TOO_FEW_NODES ->
                     throw ErrorCode.TOO_FEW_NODES.because("Its replicas would have nowhere to go. Add a node first.");
             };

@@ -490,6 +490,23 @@ paths:
                 properties:
                   draining: {type: string}
         default: {$ref: "#/components/responses/Error"}
+    delete:
+      operationId: cancelDrain
+      summary: Have a draining node take its share of replicas again. It is safe to ask again
+      parameters:
+        - {name: name, in: path, required: true, schema: {type: string}}
+      responses:
+        "200":
+          description: The node is not draining
+          content:
+            application/json:
+              schema:
+                type: object
+                additionalProperties: false
+                required: [cancelled]
+                properties:
+                  cancelled: {type: string}
+        default: {$ref: "#/components/responses/Error"}
 
   /v1/nodes/{names}/trust:
     post:
@@ -951,7 +968,7 @@ components:
           items:
             type: object
             additionalProperties: false
-            required: [name, id, role, rack, address, state, replicas, leaders, waiting_for]
+            required: [name, id, role, rack, address, state, replicas, leaders, waiting_for, drain_obstacles]
             properties:
               name: {type: string}
               id: {type: string}
@@ -962,3 +979,4 @@ components:
               replicas: {type: integer}
               leaders: {type: integer}
               waiting_for: {type: array, items: {type: string}, description: The witnesses without which it does not vote}
+              drain_obstacles: {type: array, items: {type: string}, description: What keeps its replicas from moving away if they should}

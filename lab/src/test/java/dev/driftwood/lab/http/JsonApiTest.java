@@ -200,6 +200,11 @@ class JsonApiTest {
                 409,
                 other.send("POST", "/v1/nodes/" + cluster.nodes().getFirst().name() + "/drain"));
         api.check("drain", 404, other.send("POST", "/v1/nodes/nobody/drain"));
+        api.check("cancelDrain", 404, other.send("DELETE", "/v1/nodes/nobody/drain"));
+        api.check(
+                "cancelDrain",
+                200,
+                other.send("DELETE", "/v1/nodes/" + cluster.nodes().getFirst().name() + "/drain"));
         api.check(
                 "revive",
                 404,

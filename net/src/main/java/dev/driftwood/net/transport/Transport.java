@@ -1,7 +1,5 @@
 package dev.driftwood.net.transport;
 
-import java.util.stream.Stream;
-import java.util.Comparator;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.protobuf.MessageLite;
@@ -218,7 +216,8 @@ public final class Transport implements AutoCloseable {
     public boolean hasSlowDisk(NodeId node) {
         return node.equals(self())
                 ? ownDisk().hasBeenSlow()
-                : routeTo(node).map(peers::get).map(Peer::hasSlowDisk).orElse(false) || slowSyncTime(node).isPositive();
+                : routeTo(node).map(peers::get).map(Peer::hasSlowDisk).orElse(false)
+                        || slowSyncTime(node).isPositive();
     }
 
     /** Has every reply carry this node's {@link PeerCpuBacklog}, whenever {@code source} gives one. It must not block. */

@@ -1,7 +1,5 @@
 package dev.driftwood.replication.ratis;
 
-import org.apache.ratis.proto.RaftProtos.LogEntryProto;
-import java.util.List;
 import dev.driftwood.base.Deadline;
 import dev.driftwood.net.identity.NodeId;
 import dev.driftwood.net.transport.CallFailed;
@@ -19,6 +17,7 @@ import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.Collection;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
@@ -27,6 +26,7 @@ import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotReplyProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotResult;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.proto.RaftProtos.RaftRpcReplyProto;
 import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
@@ -123,7 +123,8 @@ final class OutboundRaftRpc implements RaftServerRpc, ServerFactory {
     }
 
     /** A call that has timed out is repeated, and is answered at once if the follower has done its part meanwhile. */
-    private Envelope append(NodeId node, FollowerProgressPatch follower, AppendEntriesRequestProto request) throws IOException {
+    private Envelope append(NodeId node, FollowerProgressPatch follower, AppendEntriesRequestProto request)
+            throws IOException {
         Deadline deadline = Deadline.after(CALL_TIMEOUT);
         follower.inFlight().waitUntil(deadline);
         try {
@@ -134,11 +135,15 @@ final class OutboundRaftRpc implements RaftServerRpc, ServerFactory {
             }
             if (request.getEntriesCount() > 0) {
                 boolean hasSlowDisk = host.liveness().hasSlowDisk(node);
-                follower.credit().note(
-                        request.getSerializedSize(),
-                        CALL_TIMEOUT.minus(deadline.remaining()),
-                        hasSlowDisk,
-                        hasSlowDisk && host.liveness().needsSlowDisk(state.context().roster().voters()));
+                follower.credit()
+                        .note(
+                                request.getSerializedSize(),
+                                CALL_TIMEOUT.minus(deadline.remaining()),
+                                hasSlowDisk,
+                                hasSlowDisk
+                                        && host.liveness()
+                                                .needsSlowDisk(
+                                                        state.context().roster().voters()));
             }
         }
     }

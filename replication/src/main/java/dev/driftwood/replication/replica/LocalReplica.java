@@ -39,7 +39,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -63,7 +62,7 @@ public final class LocalReplica implements Replica {
     private final RaftReplica raft;
     private final BatchingProposer proposer;
     private final NewDataAdmission newData = new NewDataAdmission();
- private final ReadBarrier barrier;
+    private final ReadBarrier barrier;
     private final TransferPrecheck rehearsal;
     private final LogCompaction compaction;
     private final SnapshotReceiver snapshots;
@@ -236,7 +235,8 @@ public final class LocalReplica implements Replica {
     }
 
     private boolean addsData(Command command) {
-        return command.getMachine() != SplitState.SPLIT_STEP && !host.machines().get(command.getMachine()).mayUseDiskReserve(command.getBody());
+        return command.getMachine() != SplitState.SPLIT_STEP
+                && !host.machines().get(command.getMachine()).mayUseDiskReserve(command.getBody());
     }
 
     /** Waits until reads here see every write that was saved before this call. Returns false if it cannot be sure. */

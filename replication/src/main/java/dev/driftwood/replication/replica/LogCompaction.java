@@ -68,7 +68,7 @@ final class LogCompaction {
     }
 
     /** @param hasSlowDisk whether to flush only for a log that has grown long */
- void runIfDue(boolean hasSlowDisk) throws NotApplied {
+    void runIfDue(boolean hasSlowDisk) throws NotApplied {
         raft.dropOutdatedConfigurations();
         long entries = state.applied().getIndex() - flushes.getLast().index;
         long appliedBytes = raft.appliedBytes();

@@ -1,6 +1,5 @@
 package dev.driftwood.replication.replica;
 
-import dev.driftwood.base.Budget;
 import dev.driftwood.base.load.WriteCredit;
 import dev.driftwood.replication.Groups;
 import dev.driftwood.replication.NotApplied;
@@ -11,7 +10,7 @@ import java.time.Duration;
  * never counted here, so they find about a second of other work ahead of them, and not all that clients have sent. Thread-safe.
  */
 final class NewDataAdmission {
-    
+
     private static final Duration ALLOWED_FOR_A_COMMIT = Duration.ofSeconds(1);
 
     private final WriteCredit credit = new WriteCredit(Groups.MAX_COMMAND_BYTES);

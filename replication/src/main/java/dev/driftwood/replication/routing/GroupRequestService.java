@@ -1,6 +1,5 @@
 package dev.driftwood.replication.routing;
 
-import dev.driftwood.replication.state.SplitState;
 import com.google.protobuf.ByteString;
 import dev.driftwood.base.Deadline;
 import dev.driftwood.net.identity.NodeId;
@@ -15,6 +14,7 @@ import dev.driftwood.replication.map.GroupId;
 import dev.driftwood.replication.ratis.ReplicaHost;
 import dev.driftwood.replication.replica.LocalReplica;
 import dev.driftwood.replication.replica.LocalReplicas;
+import dev.driftwood.replication.state.SplitState;
 import dev.driftwood.replication.wire.Command;
 import dev.driftwood.replication.wire.Reply;
 import dev.driftwood.replication.wire.Request;
@@ -94,7 +94,9 @@ public record GroupRequestService(ReplicaHost host, LocalReplicas replicas) {
         }
         try {
             if (request.getCommand().getMachine() == SplitState.SPLIT_STEP && !replica.hasRoomToSplit()) {
-                return Reply.newBuilder().setNoRoom("the disks of " + replica.group() + " have no room to rewrite its two halves").build();
+                return Reply.newBuilder()
+                        .setNoRoom("the disks of " + replica.group() + " have no room to rewrite its two halves")
+                        .build();
             }
             if (!replica.isWithinItsShare(request.getCommand())) {
                 return Reply.newBuilder()

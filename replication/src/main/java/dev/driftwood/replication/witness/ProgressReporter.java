@@ -496,8 +496,8 @@ final class ProgressReporter {
 
     private void extendLeaseTo(long end) {
         if (end - leaseEnd > 0) {
- leaseEnd = end;
-}
+            leaseEnd = end;
+        }
     }
 
     private void wakeWaiters() {

@@ -1,7 +1,7 @@
 package dev.driftwood.replication.witness;
 
-import org.jspecify.annotations.Nullable;
 import java.time.Duration;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a {@link ProgressReporter} knows of one witness, or of a node that may become one. At most one testimony is on its
@@ -19,9 +19,10 @@ final class WitnessLink {
 
     private static final Duration SHORTEST_TIMEOUT = WitnessProtocol.LEASE.dividedBy(2);
 
-    private static final Duration BETWEEN_RENEWALS = WitnessProtocol.LEASE.dividedBy(2).plus(LeaseRenewal.INTERVAL);
+    private static final Duration BETWEEN_RENEWALS =
+            WitnessProtocol.LEASE.dividedBy(2).plus(LeaseRenewal.INTERVAL);
 
- final Route direct = new Route();
+    final Route direct = new Route();
     final Route relayed = new Route();
 
     /** The last round that the witness has confirmed. */
@@ -53,7 +54,7 @@ final class WitnessLink {
             long allowed = isOnlySlow(now) ? 3 * lastDelay : 0;
             timeout = Duration.ofNanos(
                     Math.clamp(allowed, SHORTEST_TIMEOUT.toNanos(), WitnessProtocol.LONGEST_ROUND.toNanos()));
-            
+
             isBusy = true;
             sentRound = round;
             sentAt = now;

@@ -1,7 +1,7 @@
 package dev.driftwood.store.file;
 
-import dev.driftwood.base.load.WriteCredit;
 import dev.driftwood.base.Deadline;
+import dev.driftwood.base.load.WriteCredit;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -58,8 +58,8 @@ final class SyncWindow {
     private final Queue<Step> atTheDisk = new ArrayDeque<>();
     private long bytesAtTheDisk;
     private final WriteCredit credit = new WriteCredit(WIDEST_BYTES);
- private double writtenLately;
- private long lastEndedAt;
+    private double writtenLately;
+    private long lastEndedAt;
     private final AtomicLong stepsEnded = new AtomicLong();
 
     /** What the disk takes for a sync of next to nothing, which no narrower window would shorten. */
@@ -67,7 +67,7 @@ final class SyncWindow {
 
     SyncWindow(LongSupplier nanoTime) {
         this.nanoTime = nanoTime;
- this.lastEndedAt = nanoTime.getAsLong();
+        this.lastEndedAt = nanoTime.getAsLong();
     }
 
     /**

@@ -53,7 +53,7 @@ class SyncWindowTest {
 
     @Test
     void aDiskThatMayYetTurnOutSlowIsNotGivenEveryLongFileAtOnce() throws IOException {
- keepBusy();
+        keepBusy();
         syncNow(8 * MIB, (_, _) -> syncNow(8 * MIB, (_, _) -> assertThatAnotherHasToWait()));
     }
 
@@ -62,13 +62,13 @@ class SyncWindowTest {
         syncAt(16 * KIB, 300 * KIB);
 
         assertThat(syncAt(100 * MIB, 8 * MIB)).hasSizeLessThan(16);
- keepBusy();
+        keepBusy();
         assertThat(syncAt(100 * MIB, 8 * MIB)).hasSize(1);
     }
 
     @Test
     void aSmallFileThatIsSyncedInTimeDoesNotNarrowIt() throws IOException {
- keepBusy();
+        keepBusy();
         syncNow(KIB, (_, _) -> now += Duration.ofMillis(50).toNanos());
 
         assertThat(syncAt(100 * MIB, 8 * MIB)).hasSize(1);

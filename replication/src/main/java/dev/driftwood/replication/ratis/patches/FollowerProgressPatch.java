@@ -1,12 +1,12 @@
 package dev.driftwood.replication.ratis.patches;
 
-import dev.driftwood.replication.ratis.AppendCredit;
 import static dev.driftwood.replication.ratis.patches.RatisInternals.call;
 import static dev.driftwood.replication.ratis.patches.RatisInternals.inner;
 import static dev.driftwood.replication.ratis.patches.RatisInternals.method;
 
 import dev.driftwood.base.MonotonicClock;
 import dev.driftwood.replication.map.GroupId;
+import dev.driftwood.replication.ratis.AppendCredit;
 import dev.driftwood.replication.ratis.AppendInFlight;
 import dev.driftwood.replication.ratis.FollowerPace;
 import dev.driftwood.replication.ratis.RatisSettings;
@@ -33,7 +33,7 @@ public record FollowerProgressPatch(
         AppenderScheduler cadence,
         FollowerPace pace,
         AppendInFlight inFlight,
- AppendCredit credit,
+        AppendCredit credit,
         AtomicInteger furthestPage,
         AtomicLong snapshotIndex) {
     private static final Method CATCH_UP = method(inner("FollowerInfoImpl"), "catchUp");
@@ -67,7 +67,7 @@ public record FollowerProgressPatch(
                 cadence.resultNow(),
                 new FollowerPace(division.getRaftLog().getNextIndex() - 1),
                 new AppendInFlight(MonotonicClock.SYSTEM),
- new AppendCredit(),
+                new AppendCredit(),
                 new AtomicInteger(-1),
                 new AtomicLong(NO_SNAPSHOT));
     }
