@@ -26,7 +26,7 @@
 
 ## Tests
 
-`LoopDisk` zeroes synced bytes in the image under a loop device, which leaves what a failed sync leaves: clean pages that the disk lacks. It does not make the kernel fail a write.
+`LossyDisk` zeroes synced bytes in the image under a loop device, which leaves what a failed sync leaves: clean pages that the disk lacks. It does not make the kernel fail a write.
 The three tests that use it, and `TranslatedErrorsTest`, failed with the fix taken out. `DamagedFilesTest.scrubbingReplacesATableThatNobodyReads` runs on real nodes. Its first form wrote the same
 bytes a hundred times, which the store deduplicates, so it never saw a large table file.
 

@@ -17,7 +17,10 @@ import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Few machines that run tests have a second language, so this makes a locale with one translated message. */
+/**
+ * Few machines that run tests have a second language, so this makes a locale with one translated message. It needs a JVM of
+ * its own, since it changes the environment, and a node's start installs {@link FairScheduler}.
+ */
 class TranslatedErrorsTest {
     private static final String LOCALE = "de_DE.UTF-8";
     private static final String ENGLISH = "No space left on device";

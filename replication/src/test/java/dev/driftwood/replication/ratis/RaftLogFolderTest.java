@@ -4,7 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
-import dev.driftwood.base.LoopDisk;
+import dev.driftwood.base.LossyDisk;
 import dev.driftwood.replication.map.GroupId;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -14,7 +14,7 @@ import org.junit.jupiter.api.io.TempDir;
 class RaftLogFolderTest {
     @Test
     void aLogIsOpenedFromWhatItsDiskHoldsAndNotFromThePageCache(@TempDir Path folder) throws Exception {
-        try (var disk = new LoopDisk(folder)) {
+        try (var disk = new LossyDisk(folder)) {
             var log = new RaftLogFolder(GroupId.MAP, disk.root().resolve("group"));
             log.format();
             byte[] unsynced = "the sync of this segment failed".getBytes(UTF_8);

@@ -3,7 +3,7 @@ package dev.driftwood.replication.witness;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.driftwood.base.LoopDisk;
+import dev.driftwood.base.LossyDisk;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
@@ -13,7 +13,7 @@ import org.junit.jupiter.api.io.TempDir;
 class DoubleBufferedFileTest {
     @Test
     void aValueThatReachedOnlyThePageCacheIsNotBelievedAfterARestart(@TempDir Path folder) throws Exception {
-        try (var disk = new LoopDisk(folder)) {
+        try (var disk = new LossyDisk(folder)) {
             Path path = disk.root().resolve("register");
             byte[] unsynced = "the sync of this value failed".getBytes(UTF_8);
             var register = new DoubleBufferedFile(path);

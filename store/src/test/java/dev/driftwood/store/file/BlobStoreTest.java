@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.driftwood.base.Deadline;
-import dev.driftwood.base.LoopDisk;
+import dev.driftwood.base.LossyDisk;
 import dev.driftwood.replication.map.HashRange;
 import dev.driftwood.store.wire.StoredFile;
 import dev.driftwood.store.wire.Ticket;
@@ -195,7 +195,7 @@ class BlobStoreTest {
     void chunksThatReachedOnlyThePageCacheAreNotSealedAfterARestart() throws IOException {
         byte[] content = content(100);
         StoredFile file = store(content);
-        try (var disk = new LoopDisk(folder)) {
+        try (var disk = new LossyDisk(folder)) {
             new BlobStore(disk.root(), 0)
                     .receive(TICKET, 0, ByteBuffer.wrap(Files.readAllBytes(blobStore.pathOf(TICKET))));
             disk.lose(

@@ -12,12 +12,12 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 
 /** A small ext4 file system whose disk can lose what the page cache still shows, as after a sync that has failed. */
-public final class LoopDisk implements AutoCloseable {
+public final class LossyDisk implements AutoCloseable {
     private final Path image;
     private final Path root;
 
     /** Skips the test unless this process may mount it. */
-    public LoopDisk(Path folder) throws IOException {
+    public LossyDisk(Path folder) throws IOException {
         image = folder.resolve("image");
         root = Files.createDirectory(folder.resolve("disk"));
         assumeTrue(
