@@ -68,10 +68,10 @@ class BlobStoreTest {
     void aSyncIsProgressForEveryFileAndACheckOnlyForItsOwn() throws IOException {
         Ticket other = TICKET.toBuilder().setNonce(5).build();
 
-        store(content(4 * ChecksumVerifyingFile.STEP_BYTES));
+        store(content(ChecksumVerifyingFile.STEP_BYTES + 1));
 
         assertThat(blobStore.progressTowards(other)).isEqualTo(1);
-        assertThat(blobStore.progressTowards(TICKET)).isEqualTo(1 + 4);
+        assertThat(blobStore.progressTowards(TICKET)).isEqualTo(1 + 2);
     }
 
     @Test

@@ -100,7 +100,7 @@ class SyncWindowTest {
     }
 
     private void keepBusy() throws IOException {
-        syncAt(100 * MIB, 200 * MIB);
+        syncAt(1024 * MIB, 200 * MIB);
     }
 
     private void assertThatAnotherHasToWait() {
