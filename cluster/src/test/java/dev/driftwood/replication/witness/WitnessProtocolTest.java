@@ -611,6 +611,17 @@ class WitnessProtocolTest {
     }
 
     @Test
+    void aWitnessThatTakesLongerThanItsRouteWaitsStillConfirms() {
+        startAndChooseWitnesses();
+        node.timeToAnswer = A_WHILE;
+
+        long round = protocol.promise(acknowledged(7));
+        node.runFor(A_WHILE.plus(SYNC));
+
+        assertThat(protocol.isConfirmed(round)).isTrue();
+    }
+
+    @Test
     void aRenewalConfirmsNoPromise() {
         startAndChooseWitnesses();
         node.answersOnlyRenewals = true;
@@ -819,6 +830,7 @@ class WitnessProtocolTest {
         Optional<byte[]> bootFile = Optional.empty();
         final Map<NodeId, Long> lastTold = new HashMap<>();
         Duration syncTime = SYNC;
+        Duration timeToAnswer = Duration.ofMillis(1);
         int relayed;
         long generationShown;
         int roundsSinceTheSnapshot;
@@ -939,9 +951,9 @@ class WitnessProtocolTest {
         }
 
         private <R> void answer(Address from, Duration timeout, R reply, Consumer<Optional<R>> onReply) {
-            boolean arrives = isReachable.test(memberAt(from));
+            boolean arrives = isReachable.test(memberAt(from)) && timeToAnswer.compareTo(timeout) < 0;
             schedule(
-                    arrives ? Duration.ofMillis(1) : timeout,
+                    arrives ? timeToAnswer : timeout,
                     () -> onReply.accept(arrives ? Optional.of(reply) : Optional.empty()));
         }
 

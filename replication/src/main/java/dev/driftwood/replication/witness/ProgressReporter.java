@@ -541,7 +541,7 @@ final class ProgressReporter {
 
     /** The ledger names one configuration or the other, and a copy of it would ask those witnesses. */
     private synchronized void renewLease(Set<NodeId> inTouch, long beganAt) {
-        inTouch.forEach(witness -> sender.link(witness).noteRenewal(beganAt));
+
         if (isWriteQuorum(inTouch) && syncedConfiguration.isWriteQuorum(inTouch::contains, excused())) {
             extendLeaseTo(beganAt + Math.min(WitnessProtocol.LEASE.toNanos(), stalledAt - beganAt));
             wakeWaiters();
@@ -572,7 +572,7 @@ final class ProgressReporter {
 
     private synchronized void finish(NodeId witness, WitnessLink.Route route, long round, Optional<Witnessed> answer) {
         boolean wasAnswering = isAnswering(witness);
-        route.finish(answer.isPresent(), node.nanoTime());
+        route.finish(round, answer.isPresent(), node.nanoTime());
         // A witness that had heard of a later round could not compare this one with it.
         if (answer.isPresent() && answer.get().getRound() <= round) {
             sender.link(witness).noteConfirmation(round, node.nanoTime());

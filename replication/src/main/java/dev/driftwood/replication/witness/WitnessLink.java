@@ -1,11 +1,10 @@
 package dev.driftwood.replication.witness;
 
 import java.time.Duration;
-import org.jspecify.annotations.Nullable;
 
 /**
- * What a {@link ProgressReporter} knows of one witness, or of a node that may become one. At most one testimony is on its
- * way by each route, so a slow witness is sent fewer and never builds up a queue. Guarded by the reporter's lock.
+ * What a {@link ProgressReporter} knows of one witness, or of a node that may become one. Each route waits for one
+ * testimony at a time, so a slow witness is sent fewer. Guarded by the reporter's lock.
  */
 final class WitnessLink {
     /** A call that takes longer than this may have been dropped, so another route is tried meanwhile. */
@@ -17,10 +16,8 @@ final class WitnessLink {
     /** A standby is sent the first round after this time, or after {@link #SLOW_AFTER} while it is not answering. */
     private static final Duration STANDBY_INTERVAL = Duration.ofMillis(3800);
 
-    private static final Duration SHORTEST_TIMEOUT = WitnessProtocol.LEASE.dividedBy(2);
-
-    private static final Duration BETWEEN_RENEWALS =
-            WitnessProtocol.LEASE.dividedBy(2).plus(LeaseRenewal.INTERVAL);
+    /** A route goes on without a call that has taken this long, since it may have been dropped. Its answer still counts. */
+    private static final Duration GIVEN_UP_AFTER = WitnessProtocol.LEASE.dividedBy(2);
 
     final Route direct = new Route();
     final Route relayed = new Route();
@@ -42,31 +39,24 @@ final class WitnessLink {
         private boolean isBusy;
         private boolean isFailing;
 
-        private @Nullable Long renewedAt;
-
-        private Duration timeout = SHORTEST_TIMEOUT;
-
         /** Returns whether to send that round now. If so, {@link #finish} must follow. */
         boolean begin(long round, long now) {
+            if (isBusy && now - sentAt >= GIVEN_UP_AFTER.toNanos()) {
+                finish(sentRound, false, now);
+            }
             if (isBusy || round <= sentRound) {
                 return false;
             }
-            long allowed = isOnlySlow(now) ? 3 * lastDelay : 0;
-            timeout = Duration.ofNanos(
-                    Math.clamp(allowed, SHORTEST_TIMEOUT.toNanos(), WitnessProtocol.LONGEST_ROUND.toNanos()));
-
             isBusy = true;
             sentRound = round;
             sentAt = now;
             return true;
         }
 
-        /** For the call that has just begun. A lost call holds up its route for this long, and a slow one that outlasts it is wasted. */
-        Duration timeout() {
-            return timeout;
-        }
-
-        void finish(boolean wasConfirmed, long now) {
+        void finish(long round, boolean wasConfirmed, long now) {
+            if (round != sentRound) {
+                return;
+            }
             confirmedRound = wasConfirmed ? sentRound : confirmedRound;
             lastDelay = now - sentAt;
             isBusy = false;
@@ -76,11 +66,6 @@ final class WitnessLink {
         /** How long the last call took, or the present one has taken if that is longer. */
         long delay(long now) {
             return isBusy ? Math.max(lastDelay, now - sentAt) : lastDelay;
-        }
-
-        /** Whether the witness has just renewed the lease, so that it is its disk that holds a call up, and not this route. */
-        boolean isOnlySlow(long now) {
-            return renewedAt != null && now - renewedAt < BETWEEN_RENEWALS.toNanos();
         }
 
         boolean isIdleAndSound() {
@@ -94,11 +79,6 @@ final class WitnessLink {
 
     WitnessLink(long now) {
         absenceCountsFrom = now;
-    }
-
-    /** The witness has answered a renewal that began then. */
-    void noteRenewal(long beganAt) {
-        direct.renewedAt = beganAt;
     }
 
     void noteConfirmation(long round, long now) {

@@ -93,12 +93,14 @@ final class WitnessRoundSender {
             }
             Address address = node.locate(witness, each.getValue());
             Testify.Builder request = Testify.newBuilder().setTestimony(round.testimony());
-            boolean isWorking = link.direct.isWorking(now) || link.direct.isOnlySlow(now);
+            boolean isWorking = link.direct.isWorking(now);
             if (link.direct.begin(number, now)) {
                 call(witness, link.direct, address, request.build());
                 hasCalled = true;
             }
-            if (!isWorking && relay.isPresent() && link.relayed.begin(number, now)) {
+            // A second call to a slow witness would only keep the next testimony waiting for one more of its syncs.
+            boolean hasOtherRoute = relay.isPresent() && !relay.get().equals(address);
+            if (!isWorking && hasOtherRoute && link.relayed.begin(number, now)) {
                 request.setPassTo(address.toString());
                 call(witness, link.relayed, relay.get(), request.build());
             }
@@ -108,6 +110,7 @@ final class WitnessRoundSender {
 
     private void call(NodeId witness, WitnessLink.Route route, Address to, Testify request) {
         long round = request.getTestimony().getRound();
-        node.testify(to, request, route.timeout(), reply -> listener.onReply(witness, route, round, reply));
+        node.testify(
+                to, request, WitnessProtocol.LONGEST_ROUND, reply -> listener.onReply(witness, route, round, reply));
     }
 }
