@@ -201,6 +201,8 @@ public final class ReplicaMaintenance implements AutoCloseable {
 
     private void turn() throws IOException, NotApplied {
         if (!host.reserve().isFull() && compacting.isDone()) {
+            // This throws if the last pass met an error.
+            var _ = compacting.resultNow();
             compacting = compactor.submit(this::compactLogs);
         }
         host.reserve().divideAmong(replicas.all().size());
