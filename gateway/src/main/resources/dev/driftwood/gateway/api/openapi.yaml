@@ -491,7 +491,7 @@ paths:
                   draining: {type: string}
         default: {$ref: "#/components/responses/Error"}
     delete:
-      operationId: cancelDrain
+      operationId: cancel_drain
       summary: Have a draining node take its share of replicas again. It is safe to ask again
       parameters:
         - {name: name, in: path, required: true, schema: {type: string}}

@@ -200,9 +200,9 @@ class JsonApiTest {
                 409,
                 other.send("POST", "/v1/nodes/" + cluster.nodes().getFirst().name() + "/drain"));
         api.check("drain", 404, other.send("POST", "/v1/nodes/nobody/drain"));
-        api.check("cancelDrain", 404, other.send("DELETE", "/v1/nodes/nobody/drain"));
+        api.check("cancel_drain", 404, other.send("DELETE", "/v1/nodes/nobody/drain"));
         api.check(
-                "cancelDrain",
+                "cancel_drain",
                 200,
                 other.send("DELETE", "/v1/nodes/" + cluster.nodes().getFirst().name() + "/drain"));
         api.check(
