@@ -30,8 +30,6 @@ Each figure is one run, on four cores of a machine whose load average was betwee
 
 What is left is a timeout of 1 to 3 s, two votes, a round, the header and the entry of a new segment, a round, and then the write with its round.
 
-MEASURED
-
 ## Why each is safe
 
 - **Pulses** move two timers. No vote, commit or read relies on a timer. They could hide a leader whose own log has hung, so they stop once that has lasted 16 s.

@@ -29,10 +29,6 @@ The campaign caps disks at 256 KiB a second. A disk cannot be told to drop what 
 
 A refusal comes before the command is queued. A shortened append is one that the leader could have sent. The last step of a file syncs all of it, as before. A table that is flushed later keeps its log for longer.
 
-## Measured
-
-CAMPAIGNS
-
 ## Cost, and what is left
 
 - A lone file of 6 MiB is synced in about seven steps, and not one. That was not timed.

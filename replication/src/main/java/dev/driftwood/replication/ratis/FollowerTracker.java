@@ -1,6 +1,7 @@
 package dev.driftwood.replication.ratis;
 
 import dev.driftwood.base.Deadline;
+import dev.driftwood.base.MonotonicClock;
 import dev.driftwood.net.identity.NodeId;
 import dev.driftwood.replication.ratis.patches.AppenderScheduler;
 import dev.driftwood.replication.ratis.patches.DuplicateAppenderPatch;
@@ -59,7 +60,8 @@ final class FollowerTracker {
         headrooms.keySet().retainAll(followers.keySet());
         spare.set(null);
         NodeId node = RatisConversions.node(info.getId());
-        var follower = FollowerProgressPatch.of(division, leader, info, new Place(node, division));
+        var follower =
+                FollowerProgressPatch.of(division, leader, info, new Place(node, division), MonotonicClock.SYSTEM);
         if (follower.isVoter()) {
             follower.skipFirstHeartbeat();
         }

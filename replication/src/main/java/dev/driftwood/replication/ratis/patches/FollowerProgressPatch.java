@@ -49,7 +49,11 @@ public record FollowerProgressPatch(
 
     /** Ratis's own appender, which runs when its {@link AppenderScheduler} says. */
     public static FollowerProgressPatch of(
-            RaftServer.Division division, LeaderState leader, FollowerInfo info, AppenderScheduler.Spare spare) {
+            RaftServer.Division division,
+            LeaderState leader,
+            FollowerInfo info,
+            AppenderScheduler.Spare spare,
+            MonotonicClock clock) {
         var cadence = new CompletableFuture<AppenderScheduler>();
         LogAppender appender = LogAppender.newLogAppenderDefault(
                 division,
@@ -66,7 +70,7 @@ public record FollowerProgressPatch(
                 appender,
                 cadence.resultNow(),
                 new FollowerPace(division.getRaftLog().getNextIndex() - 1),
-                new AppendInFlight(MonotonicClock.SYSTEM),
+                new AppendInFlight(clock),
                 new AppendCredit(),
                 new AtomicInteger(-1),
                 new AtomicLong(NO_SNAPSHOT));
