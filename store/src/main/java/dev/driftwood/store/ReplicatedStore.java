@@ -136,8 +136,7 @@ public final class ReplicatedStore implements ObjectStore, AutoCloseable {
                 StoreCounter.READ.in(meters, "from", "here"));
         buckets = new Buckets(this, shards, rows, catalog);
         var permits = new BucketWritePermits(catalog);
-        writer = new ObjectWriter(
-                uploads, settings.uploadLife(), permits, rows, catalog::leased);
+        writer = new ObjectWriter(uploads, settings.uploadLife(), permits, rows, catalog::leased);
         encoder = new UploadingEncoder(writer, uploads, permits, readers::ofUpload);
         commits = new Committer(port, encoder, homes);
         turns = new TurnService(transport, groups, shards, port, rows, MonotonicClock.SYSTEM);

@@ -12,7 +12,6 @@ import dev.driftwood.replication.map.HashRange;
 import dev.driftwood.store.ObjectStore.BucketRemoval;
 import dev.driftwood.store.StoreRig.Node;
 import dev.driftwood.store.catalog.CatalogMachine;
-import dev.driftwood.store.catalog.CatalogSnapshot;
 import dev.driftwood.store.commit.Change;
 import dev.driftwood.store.commit.ChangeSet;
 import dev.driftwood.store.commit.CommitResult;

@@ -1,10 +1,10 @@
 package dev.driftwood.invocation.commit;
 
-import java.util.concurrent.atomic.AtomicInteger;
 import dev.driftwood.invocation.home.InvocationDeadline;
 import java.util.Optional;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 
 /**
  * Lets one node's large commits begin a few at a time, in the order of their arrival. If a whole burst advanced together, each

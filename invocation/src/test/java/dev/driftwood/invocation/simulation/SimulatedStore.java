@@ -101,9 +101,11 @@ final class SimulatedStore implements ObjectCalls {
         Write.Builder write = world.tables.newPlainPut(key);
         Deadline deadline = patience();
         RowWait wait = writers.newWait();
-        for (Applied answer; (answer = propose(key, Command.newBuilder().setWrite(write), deadline)).hasBlockedBy(); ) {
+        Applied answer = propose(key, Command.newBuilder().setWrite(write), deadline);
+        while (answer.hasBlockedBy()) {
             var _ = wait.makeWay(
                     List.of(new RowWait.Blocked(write, answer.getBlockedBy())), Optional.empty(), deadline);
+            answer = propose(key, Command.newBuilder().setWrite(write), deadline);
         }
     }
 

@@ -188,9 +188,24 @@ public final class Transport implements AutoCloseable {
                 : routeTo(node).map(peers::get).map(Peer::isStarved).orElse(false);
     }
 
-    /** Whether a peer's disk is slow by its very last word. */
-    public boolean isDiskStillSlow(NodeId peer) {
-        return routeTo(peer).map(peers::get).map(Peer::isDiskStillSlow).orElse(false);
+    /** How long the node's syncs take, if its disk is slow by its very last word. Otherwise zero. */
+    public Duration slowSyncTime(NodeId node) {
+        if (node.equals(self())) {
+            return ownDisk().isSlow() ? ownDisk().syncTime() : Duration.ZERO;
+        }
+        return lastToSpeakFor(node).map(Peer::slowSyncTime).orElse(Duration.ZERO);
+    }
+
+    /** A follower seldom calls its leader by name, but may well call its address, as it does a witness's. */
+    private Optional<Peer> lastToSpeakFor(NodeId node) {
+        return routeTo(node).map(route -> {
+            Peer byName = peers.get(route);
+            Peer byAddress = peers.get(new Route(route.address(), null));
+            boolean isLater = byAddress != null
+                    && byAddress.lastAnswerer().equals(Optional.of(node))
+                    && (byName == null || byAddress.hasRepliedSince(byName));
+            return isLater ? byAddress : byName;
+        });
     }
 
     public SlowDiskDetector ownDisk() {
@@ -201,7 +216,8 @@ public final class Transport implements AutoCloseable {
     public boolean hasSlowDisk(NodeId node) {
         return node.equals(self())
                 ? ownDisk().hasBeenSlow()
-                : routeTo(node).map(peers::get).map(Peer::hasSlowDisk).orElse(false);
+                : routeTo(node).map(peers::get).map(Peer::hasSlowDisk).orElse(false)
+                        || slowSyncTime(node).isPositive();
     }
 
     /** Has every reply carry this node's {@link PeerCpuBacklog}, whenever {@code source} gives one. It must not block. */

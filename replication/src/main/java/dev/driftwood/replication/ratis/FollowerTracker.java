@@ -1,6 +1,7 @@
 package dev.driftwood.replication.ratis;
 
 import dev.driftwood.base.Deadline;
+import dev.driftwood.base.MonotonicClock;
 import dev.driftwood.net.identity.NodeId;
 import dev.driftwood.replication.ratis.patches.AppenderScheduler;
 import dev.driftwood.replication.ratis.patches.DuplicateAppenderPatch;
@@ -9,6 +10,7 @@ import dev.driftwood.replication.state.DiskReserve;
 import dev.driftwood.replication.state.ReplicaDatabase;
 import dev.driftwood.replication.wire.DiskLevel;
 import dev.driftwood.replication.wire.Headroom;
+import dev.driftwood.replication.wire.Rest;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
@@ -58,7 +60,11 @@ final class FollowerTracker {
         headrooms.keySet().retainAll(followers.keySet());
         spare.set(null);
         NodeId node = RatisConversions.node(info.getId());
-        var follower = FollowerProgressPatch.of(division, leader, info, new Place(node, division));
+        var follower =
+                FollowerProgressPatch.of(division, leader, info, new Place(node, division), MonotonicClock.SYSTEM);
+        if (follower.isVoter()) {
+            follower.skipFirstHeartbeat();
+        }
         followers.put(node, follower);
         return follower;
     }
@@ -173,9 +179,19 @@ final class FollowerTracker {
         return node.equals(host.self()) ? host.reserve().level() : disks.getOrDefault(node, DiskLevel.ROOMY);
     }
 
+    boolean hasOverdueAppend() {
+        return followers.values().stream().anyMatch(FollowerProgressPatch::isAppendOverdue);
+    }
+
     void beatEarly(BatchedHeartbeats batchedHeartbeats, boolean isQuiet) {
         followers.forEach((node, follower) -> {
-            if (follower.cadence().isLagging()) {
+            if (follower.isAppendOverdue()) {
+                Rest appending = follower.appending(
+                        state.context().group(), state.applied().getIndex());
+                if (follower.isVoter() && follower.appender().isRunning()) {
+                    batchedHeartbeats.add(node, appending, follower, false);
+                }
+            } else if (follower.cadence().isLagging()) {
                 follower.cadence().hurry();
             } else if (follower.isDueSoon()) {
                 follower.rest(state.context().group())
@@ -193,20 +209,6 @@ final class FollowerTracker {
                 .filter(FollowerProgressPatch::isMember)
                 .mapToLong(follower -> follower.info().getMatchIndex())
                 .min();
-    }
-
-    /** Whether a majority needs a slow disk because the other voters, however well they seem, have acknowledged nothing in this term. */
-    boolean leansOnSlowDisk() {
-        var roster = state.context().roster();
-        List<NodeId> peers = roster.voters().stream()
-                .filter(voter -> !voter.equals(host.self()))
-                .toList();
-        long quick = peers.stream()
-                .filter(peer -> !host.liveness().hasSlowDisk(peer))
-                .map(followers::get)
-                .filter(follower -> follower != null && follower.info().getMatchIndex() >= 0)
-                .count();
-        return quick + 1 < roster.majority() && peers.stream().anyMatch(host.liveness()::hasSlowDisk);
     }
 
     List<NodeId> votersBehind() {

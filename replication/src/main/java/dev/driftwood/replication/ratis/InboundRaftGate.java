@@ -1,5 +1,6 @@
 package dev.driftwood.replication.ratis;
 
+import dev.driftwood.base.Deadline;
 import dev.driftwood.net.identity.NodeId;
 import dev.driftwood.net.transport.CallFailed;
 import dev.driftwood.net.transport.CallFailed.Refused;
@@ -59,7 +60,7 @@ final class InboundRaftGate {
     private final ReentrantLock gate = new ReentrantLock();
     private final AtomicReference<CompletableFuture<Void>> nextAppend =
             new AtomicReference<>(new CompletableFuture<>());
-    private boolean shut;
+    private volatile boolean shut;
 
     @FunctionalInterface
     private interface Step<T> {
@@ -84,15 +85,16 @@ final class InboundRaftGate {
         this.appends = new RepeatedAppendPatch(division, configurations, voter);
     }
 
-    Envelope receive(NodeId sender, Envelope request) throws CallFailed, IOException {
+    /** @param deadline the sender's, which alone limits the wait for this disk and its witnesses */
+    Envelope receive(NodeId sender, Envelope request, Deadline deadline) throws CallFailed, IOException {
         voteGuard.receivedFrom(sender, request);
         voteGuard.checkNotOutlived(request.getProgress().getLastIndex());
         var body = request.getBody().asReadOnlyByteBuffer();
         return voteGuard.enclose(
                 request.getKind(),
                 switch (request.getKind()) {
-                    case APPEND -> append(takeable(AppendEntriesRequestProto.parseFrom(body)));
-                    case VOTE -> vote(RequestVoteRequestProto.parseFrom(body));
+                    case APPEND -> append(takeable(AppendEntriesRequestProto.parseFrom(body)), deadline);
+                    case VOTE -> vote(RequestVoteRequestProto.parseFrom(body), deadline);
                     case TAKE_OVER -> takeOver(StartLeaderElectionRequestProto.parseFrom(body));
                     case UNRECOGNIZED -> throw new Refused("an unknown kind of message");
                 });
@@ -118,6 +120,13 @@ final class InboundRaftGate {
 
     /** See {@link BatchedHeartbeats}. It never waits, since the pulse is for other groups too. */
     boolean confirm(NodeId leader, Rest rest) {
+        if (rest.getIsAppending()) {
+            // That append may well be what holds the gate.
+            return !shut
+                    && !voteGuard.isOutlived(rest.getIndex())
+                    && division.getInfo().getCurrentTerm() <= rest.getTerm()
+                    && restartElectionTimer();
+        }
         if (!gate.tryLock()) {
             return false;
         }
@@ -162,7 +171,7 @@ final class InboundRaftGate {
                 : request;
     }
 
-    private AppendEntriesReplyProto append(AppendEntriesRequestProto request) throws Refused {
+    private AppendEntriesReplyProto append(AppendEntriesRequestProto request, Deadline deadline) throws Refused {
         boolean hasEntries = request.getEntriesCount() > 0;
         if (hasEntries && host.reserve().isExhausted()) {
             throw new Refused("the disk is full");
@@ -180,18 +189,17 @@ final class InboundRaftGate {
                 pause.endUnlessAlone();
             }
             segments.syncCut();
-            if (host.liveness().isStarved(host.self()) && appended.getResult() != AppendResult.NOT_LEADER) {
-                // Its leader may now leave it alone for a while, and an election would cost more than it has.
-                IdleWakeUpPatch.restartElectionTimer(division, AppenderScheduler.STARVED_INTERVAL.multipliedBy(2));
-            } else if (appended.getResult() == AppendResult.SUCCESS) {
-                voteGuard.allowForOwnDisk();
+            if (appended.getResult() != AppendResult.NOT_LEADER
+                    && host.liveness().isStarved(host.self())) {
+                restartElectionTimer();
             }
+
             if (appended.getResult() == AppendResult.SUCCESS) {
                 // A heartbeat's reply acknowledges earlier entries too.
                 long previous =
                         request.hasPreviousLog() ? request.getPreviousLog().getIndex() : -1;
                 promise.set(voteGuard.acknowledge(
-                        request.getLeaderTerm(), hasEntries ? appended.getMatchIndex() : previous));
+                        request.getLeaderTerm(), hasEntries ? appended.getMatchIndex() : previous, deadline));
             }
             return appended;
         });
@@ -199,14 +207,23 @@ final class InboundRaftGate {
             nextAppend.getAndSet(new CompletableFuture<>()).complete(null);
         }
         if (reply.getResult() == AppendResult.SUCCESS
-                ? !voteGuard.awaitWitnessed(Objects.requireNonNull(promise.get()))
+                ? !voteGuard.awaitWitnessed(Objects.requireNonNull(promise.get()), deadline)
                 : !host.witnesses().awaitVouchedFor()) {
             throw new Refused("no witnesses vouch for this disk");
         }
         return reply;
     }
 
-    private RequestVoteReplyProto vote(RequestVoteRequestProto request) throws Refused {
+    /** A starved follower's leader may leave it alone for a while, and an election would cost more than it has. */
+    private boolean restartElectionTimer() {
+        return IdleWakeUpPatch.restartElectionTimer(
+                division,
+                host.liveness().isStarved(host.self())
+                        ? AppenderScheduler.STARVED_INTERVAL.multipliedBy(2)
+                        : Duration.ZERO);
+    }
+
+    private RequestVoteReplyProto vote(RequestVoteRequestProto request, Deadline deadline) throws Refused {
         LogPosition candidate = RatisConversions.position(request.getCandidateLastEntry());
         if (!voteGuard.maySupport(candidate)
                 || (!request.getPreVote() && request.getCandidateTerm() <= voteGuard.lastDoubtfulTerm())) {
@@ -220,10 +237,16 @@ final class InboundRaftGate {
             host.reserve().keepRoomForVotes();
             RequestVoteRequestProto admitted = voter.admit(request);
             wakeFor(RaftPeerId.valueOf(admitted.getServerRequest().getRequestorId()));
-            return server.requestVote(admitted);
+            RequestVoteReplyProto answer = server.requestVote(admitted);
+            Duration ownSync = host.transport().slowSyncTime(host.self());
+            if (answer.getServerReply().getSuccess() && ownSync.isPositive()) {
+                IdleWakeUpPatch.restartElectionTimer(division, ElectionPatience.ofVoter(ownSync));
+            }
+            return answer;
         });
         boolean isVote = !request.getPreVote() && reply.getServerReply().getSuccess();
-        if (isVote && !voteGuard.awaitVoteWitnessed(request.getCandidateTerm())) {
+
+        if (isVote && !voteGuard.awaitWitnessed(voteGuard.voteIn(request.getCandidateTerm()), deadline)) {
             throw new Refused("no witnesses vouch for this disk");
         }
         // Ratis distrusts a voter with an empty log, which witnesses do better. And only the map retires a replica.
@@ -247,7 +270,13 @@ final class InboundRaftGate {
         if (!voteGuard.maySupport(voteGuard.end())) {
             throw new Refused("this replica may not lead yet");
         }
-        return alone(() -> server.startLeaderElection(request));
+        return alone(() -> {
+            StartLeaderElectionReplyProto reply = server.startLeaderElection(request);
+            // Such an election asks for real votes at once, and chooses its patience before it has sent the first
+            // request.
+            var _ = voteGuard.guardElection();
+            return reply;
+        });
     }
 
     private AppendEntriesRequestProto.Builder heartbeat(RaftPeerId leader, long term) {

@@ -133,10 +133,6 @@ public final class LeaderOperations {
         return followers.hasHeadroomFor(bytes);
     }
 
-    boolean leansOnSlowDisk() {
-        return followers.leansOnSlowDisk();
-    }
-
     /** How many committed entries the slowest peer lacks. Only a leader knows, and any other replica says 0. */
     public long lag() {
         long committed = division.getRaftLog().getLastCommittedIndex();
@@ -155,8 +151,11 @@ public final class LeaderOperations {
         return division.getInfo().isLeader() ? followers.lastUnneededAfterSnapshots() : Long.MAX_VALUE;
     }
 
-    /** If this replica leads, sends the heartbeats that would soon be due, or leaves them to {@code batchedHeartbeats}. */
-    public void beatEarly(BatchedHeartbeats batchedHeartbeats) {
+    boolean hasOverdueAppend() {
+        return division.getInfo().isLeader() && followers.hasOverdueAppend();
+    }
+
+    void beatEarly(BatchedHeartbeats batchedHeartbeats) {
         followers.beatEarly(batchedHeartbeats, applier.isQuiet());
     }
 

@@ -4,18 +4,21 @@ import dev.driftwood.base.Deadline;
 import dev.driftwood.net.identity.NodeId;
 import dev.driftwood.net.transport.CallFailed;
 import dev.driftwood.replication.NotApplied;
-import dev.driftwood.replication.ratis.patches.AdaptiveElectionTimeout;
 import dev.driftwood.replication.ratis.patches.FollowerProgressPatch;
 import dev.driftwood.replication.state.ReplicaDatabase;
 import dev.driftwood.replication.wire.Envelope;
+import dev.driftwood.replication.wire.Progress;
 import dev.driftwood.replication.wire.SnapshotReceipt;
 import dev.driftwood.replication.witness.LogPosition;
+import dev.driftwood.replication.witness.WitnessProtocol;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.Collection;
+import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto.AppendResult;
@@ -23,6 +26,7 @@ import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotReplyProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotResult;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.proto.RaftProtos.RaftRpcReplyProto;
 import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
@@ -70,8 +74,9 @@ final class OutboundRaftRpc implements RaftServerRpc, ServerFactory {
                 .setInitializing(!follower.isVoter())
                 .clearCommitInfos();
         boolean spared = original.getEntriesCount() > 0 && followers.isSparedEntries(node);
-        if (spared) {
-            request.clearEntries();
+        List<LogEntryProto> entries = spared ? List.of() : follower.credit().covered(original.getEntriesList());
+        if (entries.size() < original.getEntriesCount()) {
+            request.clearEntries().addAllEntries(entries);
         }
         long matched = (request.hasPreviousLog() ? request.getPreviousLog().getIndex() : -1);
         long reach = request.getEntriesCount() > 0
@@ -105,10 +110,10 @@ final class OutboundRaftRpc implements RaftServerRpc, ServerFactory {
         }
         // The leader's own log is the rest of the majority.
         long counted = reply.getResult() == AppendResult.SUCCESS ? reach : -1;
-        if (reply.getResult() != AppendResult.NOT_LEADER
-                && !standing().awaitWitnessed(standing().acknowledge(request.getLeaderTerm(), counted))) {
-            throw new Undelivered("no witnesses vouch for this disk, so it must not count towards a majority");
+        if (reply.getResult() != AppendResult.NOT_LEADER) {
+            addOwnPart(follower.inFlight(), request.getLeaderTerm(), counted);
         }
+
         if (reply.getResult() == AppendResult.SUCCESS) {
             follower.matched(matched);
         } else if (reply.getResult() == AppendResult.INCONSISTENCY) {
@@ -117,19 +122,40 @@ final class OutboundRaftRpc implements RaftServerRpc, ServerFactory {
         return reply;
     }
 
-    /** A leader that hears from no majority steps down. If only slow disks keep them, a sound leader is the best to be had. */
+    /** A call that has timed out is repeated, and is answered at once if the follower has done its part meanwhile. */
     private Envelope append(NodeId node, FollowerProgressPatch follower, AppendEntriesRequestProto request)
             throws IOException {
+        Deadline deadline = Deadline.after(CALL_TIMEOUT);
+        follower.inFlight().waitUntil(deadline);
         try {
-            return exchange(node, Envelope.Kind.APPEND, request, CALL_TIMEOUT);
-        } catch (Undelivered e) {
-            boolean isOnlySlow = follower.isVoter()
-                    && host.liveness().hasSlowDisk(node)
-                    && !host.liveness().isSuspect(node);
-            if (isOnlySlow && !standing().hasSlowDisk() && host.witnesses().isVouchedFor()) {
-                follower.answered();
+            return exchange(node, Envelope.Kind.APPEND, request, deadline);
+        } finally {
+            if (!deadline.hasPassed()) {
+                follower.inFlight().noteEnded();
             }
-            throw e;
+            if (request.getEntriesCount() > 0) {
+                boolean hasSlowDisk = host.liveness().hasSlowDisk(node);
+                follower.credit()
+                        .note(
+                                request.getSerializedSize(),
+                                CALL_TIMEOUT.minus(deadline.remaining()),
+                                hasSlowDisk,
+                                hasSlowDisk
+                                        && host.liveness()
+                                                .needsSlowDisk(
+                                                        state.context().roster().voters()));
+            }
+        }
+    }
+
+    private void addOwnPart(AppendInFlight inFlight, long term, long index) throws Undelivered {
+        Deadline deadline = Deadline.after(WitnessProtocol.LONGEST_ROUND);
+        inFlight.waitUntil(deadline);
+        boolean counts = standing().awaitWitnessed(standing().acknowledge(term, index, deadline), deadline);
+        inFlight.noteEnded();
+        inFlight.noteWhetherLeaderStalled(deadline.hasPassed());
+        if (!counts) {
+            throw new Undelivered("no witnesses vouch for this disk, so it must not count towards a majority");
         }
     }
 
@@ -138,7 +164,7 @@ final class OutboundRaftRpc implements RaftServerRpc, ServerFactory {
         VoteGuard own = standing();
         if (!own.guardElection()
                 || own.lacksHistory()
-                || !own.mayStand(RatisConversions.position(request.getCandidateLastEntry()))) {
+                || !own.maySupport(RatisConversions.position(request.getCandidateLastEntry()))) {
             throw new Undelivered("this replica may not stand yet");
         }
         if (!host.reserve().hasRoomToLead()) {
@@ -146,14 +172,30 @@ final class OutboundRaftRpc implements RaftServerRpc, ServerFactory {
         }
         NodeId voter = recipient(request.getServerRequest());
         long term = request.getCandidateTerm();
-        if (!request.getPreVote() && (term <= own.lastDoubtfulTerm() || !own.awaitVoteWitnessed(term))) {
+        // Ratis interrupts the call when the candidate's patience ends. A silent voter must not draw a split vote out
+        // that long.
+        Deadline deadline = Deadline.after(
+                host.liveness().isSuspect(voter) ? RatisSettings.SHORTEST_ELECTION_TIMEOUT : ElectionPatience.LONGEST);
+
+        if (request.getPreVote()) {
+            return askForVote(voter, request, deadline);
+        }
+        Progress ownVote = own.voteIn(term)
+                .filter(_ -> term > own.lastDoubtfulTerm())
+                .orElseThrow(() -> new Undelivered("this replica has no vote of its own in that term"));
+        // Ratis counts the candidate's own vote only together with a reply, so the two rounds can run side by side.
+        host.witnesses().beginTelling(ownVote);
+        Thread.startVirtualThread(own::finishSavingVote);
+        RequestVoteReplyProto reply = askForVote(voter, request, deadline);
+        if (reply.getServerReply().getSuccess() && !own.awaitWitnessed(Optional.of(ownVote), deadline)) {
             throw new Undelivered("this replica's vote for itself does not count yet");
         }
-        Duration timeout =
-                !request.getPreVote() && (own.needsSlowDisk() || host.liveness().hasSlowDisk(voter))
-                        ? AdaptiveElectionTimeout.FOR_A_SLOW_DISKS_VOTE
-                        : CALL_TIMEOUT;
-        return RequestVoteReplyProto.parseFrom(bodyOf(exchange(voter, Envelope.Kind.VOTE, request, timeout)));
+        return reply;
+    }
+
+    private RequestVoteReplyProto askForVote(NodeId voter, RequestVoteRequestProto request, Deadline deadline)
+            throws IOException {
+        return RequestVoteReplyProto.parseFrom(bodyOf(exchange(voter, Envelope.Kind.VOTE, request, deadline)));
     }
 
     @Override
@@ -161,7 +203,7 @@ final class OutboundRaftRpc implements RaftServerRpc, ServerFactory {
             throws IOException {
         NodeId successor = recipient(request.getServerRequest());
         return StartLeaderElectionReplyProto.parseFrom(
-                bodyOf(exchange(successor, Envelope.Kind.TAKE_OVER, request, CALL_TIMEOUT)));
+                bodyOf(exchange(successor, Envelope.Kind.TAKE_OVER, request, Deadline.after(CALL_TIMEOUT))));
     }
 
     /** Ratis means to send a file. What it needs to know is that the follower holds the entry that the file stands for. */
@@ -195,7 +237,7 @@ final class OutboundRaftRpc implements RaftServerRpc, ServerFactory {
         return followers.enlist(division, leader, info).appender();
     }
 
-    private Envelope exchange(NodeId peer, Envelope.Kind kind, MessageLite message, Duration timeout)
+    private Envelope exchange(NodeId peer, Envelope.Kind kind, MessageLite message, Deadline deadline)
             throws IOException {
         VoteGuard own = standing();
         if (!own.isCleared()) {
@@ -203,7 +245,7 @@ final class OutboundRaftRpc implements RaftServerRpc, ServerFactory {
         }
         try {
             Envelope request = own.enclose(kind, message);
-            Envelope reply = host.transport().call(peer, RaftReplica.MESSAGE, request, Deadline.after(timeout));
+            Envelope reply = host.transport().call(peer, RaftReplica.MESSAGE, request, deadline);
             own.receivedFrom(peer, reply);
             followers.noteDisk(peer, reply.getDisk(), reply.getHeadroom());
             return reply;

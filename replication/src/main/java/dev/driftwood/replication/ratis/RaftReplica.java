@@ -253,11 +253,11 @@ public final class RaftReplica implements AutoCloseable {
         return applier.appliedBytes();
     }
 
-    public Envelope receive(NodeId sender, Envelope request) throws CallFailed, IOException {
+    public Envelope receive(NodeId sender, Envelope request, Deadline deadline) throws CallFailed, IOException {
         if (request.getKind() == Envelope.Kind.APPEND) {
             forks.hear(sender, request.getApplied(), request.getHistory());
         }
-        return inbound.receive(sender, request);
+        return inbound.receive(sender, request, deadline);
     }
 
     /** Takes in what a leader said outside Ratis: that it leads in that term, and perhaps that an entry is committed. */
@@ -270,21 +270,27 @@ public final class RaftReplica implements AutoCloseable {
         return applier.isQuiet();
     }
 
+    /** If this replica leads, sends the heartbeats that would soon be due, or leaves them to {@code heartbeats}. */
+    public void beatEarly(BatchedHeartbeats heartbeats) {
+        long term = term();
+        leadership.beatEarly(heartbeats);
+        if (leadership.hasOverdueAppend()) {
+            voteGuard.beginTellingOfOwnLog(term);
+        }
+    }
+
     /** Takes a pulse for a heartbeat, if this replica stands where its leader thinks. */
     public boolean confirm(NodeId leader, Rest rest) {
         return inbound.confirm(leader, rest);
     }
 
     /**
-     * Call it a few times a second. A follower with a sound disk stays impatient, so that it soon replaces a leader whose disk has stalled.
+     * Call it a few times a second.
      *
      * @param isSwamped whether this replica is cold or swamped, or needs a swamped one for a majority
      */
     public void allowForSlowness(boolean isSwamped) {
-        boolean waitsForDisks = voteGuard.needsSlowDisk() && (info.isLeader() || voteGuard.hasSlowDisk());
-        AdaptiveElectionTimeout.set(
-                division,
-                isSwamped || waitsForDisks || (info.isLeader() && leadership().leansOnSlowDisk()));
+        AdaptiveElectionTimeout.set(division, isSwamped);
     }
 
     /** Starts an election as if {@code leader} had asked for it, unless the replica has left that term. */
@@ -334,6 +340,7 @@ public final class RaftReplica implements AutoCloseable {
             }
         }
         server.close();
+        var _ = voteGuard.finishSavingVote();
     }
 
     private static void checkCarriesOnFrom(long applied, RaftLog entries) {

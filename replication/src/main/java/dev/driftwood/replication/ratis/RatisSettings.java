@@ -24,7 +24,7 @@ public final class RatisSettings {
     private static final Duration SHORTEST_FIRST_TIMEOUT = Duration.ofMillis(150);
 
     private static final Duration LONGEST_FIRST_TIMEOUT = Duration.ofMillis(600);
-    private static final Duration RESEND_INTERVAL = Duration.ofMillis(100);
+    static final Duration RESEND_INTERVAL = Duration.ofMillis(100);
     private static final Duration SILENT_NEWCOMER_TIMEOUT = Duration.ofSeconds(5);
     private static final Duration NEVER = Duration.ofDays(3650);
 
@@ -73,6 +73,8 @@ public final class RatisSettings {
         Log.setSegmentSizeMax(settings, SizeInBytes.valueOf(SEGMENT_BYTES));
         Log.setPreallocatedSize(settings, SizeInBytes.valueOf(PREALLOCATED_BYTES));
         Log.setSegmentCacheNumMax(settings, CACHED_SEGMENTS);
+        // The name of a new segment is synced beside its first entries, and not before them. Both are waited for.
+        Log.StateMachineData.setSync(settings, false);
         Log.setLogMetadataEnabled(settings, false);
         Log.setPurgeGap(settings, 1);
         // Appends arrive one at a time, so there is nothing to put in order.

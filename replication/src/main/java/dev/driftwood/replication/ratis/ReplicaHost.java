@@ -3,6 +3,7 @@ package dev.driftwood.replication.ratis;
 import dev.driftwood.net.identity.Identity;
 import dev.driftwood.net.identity.NodeId;
 import dev.driftwood.net.transport.Transport;
+import dev.driftwood.replication.CommittedMembers;
 import dev.driftwood.replication.liveness.PeerSuspicion;
 import dev.driftwood.replication.map.MapCache;
 import dev.driftwood.replication.state.DiskReserve;
@@ -10,7 +11,10 @@ import dev.driftwood.replication.state.MachineRegistry;
 import dev.driftwood.replication.state.RocksMemoryBudget;
 import dev.driftwood.replication.witness.Witnesses;
 import io.micrometer.core.instrument.MeterRegistry;
+import java.time.Duration;
+import java.util.Comparator;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BinaryOperator;
 import java.util.function.BooleanSupplier;
 
 /**
@@ -33,6 +37,21 @@ public record ReplicaHost(
         MeterRegistry metrics) {
     public NodeId self() {
         return identity.id();
+    }
+
+    /** The slowest sync that a commit or an election here must wait for, or zero if it needs no slow disk. */
+    public Duration syncTimeOfACommit(CommittedMembers members) {
+        return slowestSync(members, members.majority() - 1);
+    }
+
+    /** The slowest among this node's own and those of so many other voters, the quickest that it hears from. */
+    Duration slowestSync(CommittedMembers members, int others) {
+        return members.voters().stream()
+                .filter(voter -> !voter.equals(self()) && !liveness.isSuspect(voter))
+                .map(transport::slowSyncTime)
+                .sorted()
+                .limit(others)
+                .reduce(transport.slowSyncTime(self()), BinaryOperator.maxBy(Comparator.naturalOrder()));
     }
 
     /** Whether others should lead if they can, because this node {@link #isUnwell} or has a slow disk. */

@@ -3,30 +3,33 @@ package dev.driftwood.replication.ratis;
 import dev.driftwood.base.Deadline;
 import dev.driftwood.net.identity.NodeId;
 import dev.driftwood.net.transport.CallFailed.Refused;
+import dev.driftwood.replication.CommittedMembers;
 import dev.driftwood.replication.RecoveryEpoch;
 import dev.driftwood.replication.map.GroupPlacement;
 import dev.driftwood.replication.ratis.patches.AdaptiveElectionTimeout;
 import dev.driftwood.replication.ratis.patches.ElectionRacePatch;
-import dev.driftwood.replication.ratis.patches.IdleWakeUpPatch;
 import dev.driftwood.replication.ratis.patches.StaleConfigurationPatch;
 import dev.driftwood.replication.state.ReplicaDatabase;
 import dev.driftwood.replication.wire.Applied;
 import dev.driftwood.replication.wire.Envelope;
 import dev.driftwood.replication.wire.Progress;
 import dev.driftwood.replication.witness.LogPosition;
+import java.io.IOException;
 import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
 import java.util.Optional;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.server.storage.RaftStorageMetadata;
 import org.apache.ratis.thirdparty.com.google.protobuf.MessageLite;
-import org.apache.ratis.util.TimeDuration;
 
 /** What a replica has promised, and whether it may promise more. Every message to or from a peer passes this way. */
 public final class VoteGuard {
-    private static final Duration FLUSH_TIMEOUT = Duration.ofSeconds(2);
+
     private static final Duration FIRST_FLUSH_POLL = Duration.ofNanos(100_000);
+    private static final Duration LONGEST_FLUSH_POLL = Duration.ofMillis(20);
 
     private final ReplicaHost host;
     private final RaftServer.Division division;
@@ -59,25 +62,10 @@ public final class VoteGuard {
         return allows(candidate) && host.witnesses().awaitVouchedFor();
     }
 
-    /** Whether it may ask for votes. A slow disk's lease lapses between its rounds, which must not end its election. */
-    boolean mayStand(LogPosition end) {
-        Deadline deadline = Deadline.after(AdaptiveElectionTimeout.FOR_A_SLOW_DISKS_ANSWER);
-        do {
-            if (maySupport(end)) {
-                return true;
-            }
-        } while (allows(end) && waitsForOwnDisk(deadline));
-        return false;
-    }
-
     private boolean allows(LogPosition candidate) {
         return host.witnesses().isCleared(folder.group())
                 && predecessor.allows(candidate)
                 && host.witnesses().maySupport(folder.group(), candidate);
-    }
-
-    private boolean waitsForOwnDisk(Deadline deadline) {
-        return hasSlowDisk() && !Thread.currentThread().isInterrupted() && !deadline.hasPassed();
     }
 
     /** Whether it is empty, though its group {@linkplain GroupPlacement#hasHistory is not}. */
@@ -139,37 +127,18 @@ public final class VoteGuard {
 
     /** See {@link ElectionRacePatch#guard}. */
     boolean guardElection() {
-        Deadline toWinQuickly = Deadline.after(AdaptiveElectionTimeout.WITHOUT_A_SLOW_DISKS_VOTE);
-        return ElectionRacePatch.guard(
-                division, new StaleConfigurationPatch(division, state), () -> patienceForVotes(toWinQuickly));
+        return ElectionRacePatch.guard(division, new StaleConfigurationPatch(division, state), this::patienceForVotes);
     }
 
-    /** A candidate needs its own vote, however quick the others seem. And one that seems quick may never give its vote. */
-    private Optional<TimeDuration> patienceForVotes(Deadline toWinQuickly) {
-        boolean fallsBackOnSlowDisk = toWinQuickly.hasPassed()
-                && state.context().roster().voters().stream()
-                        .anyMatch(voter -> host.liveness().hasSlowDisk(voter)
-                                && !host.liveness().isSuspect(voter));
-        return hasSlowDisk() || needsSlowDisk() || fallsBackOnSlowDisk
-                ? Optional.of(AdaptiveElectionTimeout.time(AdaptiveElectionTimeout.FOR_A_SLOW_DISKS_VOTE))
-                : Optional.of(AdaptiveElectionTimeout.WHEN_SLOW)
-                        .filter(_ -> host.isCold().getAsBoolean());
-    }
-
-    /** Whether the group has no majority without a slow disk. */
-    boolean needsSlowDisk() {
-        return host.liveness().needsSlowDisk(state.context().roster().voters());
-    }
-
-    boolean hasSlowDisk() {
-        return host.liveness().hasSlowDisk(host.self());
-    }
-
-    /** Call it before waiting for witnesses. A slow follower must not take its own delay for its leader's silence. */
-    void allowForOwnDisk() {
-        if (hasSlowDisk()) {
-            IdleWakeUpPatch.restartElectionTimer(division, AdaptiveElectionTimeout.FOR_A_SLOW_DISKS_ANSWER);
-        }
+    private Duration patienceForVotes(Duration usual) {
+        CommittedMembers members = state.context().roster();
+        // Every leader begins with an entry, so each term between that and this election's has elected nobody.
+        long failed = division.getInfo().getCurrentTerm() - end().term() - 1;
+        // A voter that seems quick may never give its vote, so only the first election counts on the quickest.
+        Duration sync =
+                failed > 0 ? host.slowestSync(members, members.voters().size()) : host.syncTimeOfACommit(members);
+        return ElectionPatience.ofCandidate(
+                host.isCold().getAsBoolean() ? AdaptiveElectionTimeout.WHEN_SLOW : usual, failed, sync);
     }
 
     /**
@@ -177,9 +146,9 @@ public final class VoteGuard {
      *
      * @return what must be {@linkplain #awaitWitnessed witnessed} first. Empty if it has left that term
      */
-    Optional<Progress> acknowledge(long term, long index) {
+    Optional<Progress> acknowledge(long term, long index, Deadline deadline) {
         RaftLog entries = division.getRaftLog();
-        Deadline deadline = Deadline.after(FLUSH_TIMEOUT);
+
         Duration poll = FIRST_FLUSH_POLL;
         try {
             // Only a leader's own entries can still be on their way to the disk, and Ratis does not say when they
@@ -188,7 +157,7 @@ public final class VoteGuard {
                 if (!deadline.pause(poll)) {
                     return Optional.empty();
                 }
-                poll = poll.plus(poll.dividedBy(2));
+                poll = Collections.min(List.of(poll.plus(poll.dividedBy(2)), LONGEST_FLUSH_POLL));
             }
             TermIndex entry = index < 0 ? null : entries.getTermIndex(index);
             Progress.Builder promise = progress().toBuilder();
@@ -207,31 +176,39 @@ public final class VoteGuard {
         }
     }
 
-    boolean awaitWitnessed(Optional<Progress> promise) {
-        return promise.isPresent() && host.witnesses().awaitWitnessed(promise.get());
+    boolean awaitWitnessed(Optional<Progress> promise, Deadline deadline) {
+        return awaitTold(promise, deadline) && host.witnesses().awaitVouchedFor();
+    }
+
+    /** Has the witnesses told of what this leader has synced, so that their round does not follow its follower's. */
+    void beginTellingOfOwnLog(long term) {
+        acknowledge(term, division.getRaftLog().getFlushIndex(), Deadline.after(Duration.ZERO))
+                .ifPresent(host.witnesses()::beginTelling);
     }
 
     /** Whether its witnesses have heard of its entries up to {@code index}. */
     boolean awaitTold(long term, long index, Deadline deadline) {
-        return acknowledge(term, index)
-                .filter(promise -> host.witnesses().awaitTold(promise, deadline))
-                .isPresent();
+        return awaitTold(acknowledge(term, index, deadline), deadline);
     }
 
-    /** Whether its vote in {@code term} may count now. A slow disk's round must wait for its ledger, and nobody asks twice. */
-    boolean awaitVoteWitnessed(long term) {
-        Deadline deadline = Deadline.after(AdaptiveElectionTimeout.FOR_A_SLOW_DISKS_ANSWER);
-        do {
-            Progress promise = progress();
-            if (promise.getTerm() != term || !promise.getVoted()) {
-                return false;
-            }
-            allowForOwnDisk();
-            if (awaitWitnessed(Optional.of(promise))) {
-                return true;
-            }
-        } while (waitsForOwnDisk(deadline));
-        return false;
+    private boolean awaitTold(Optional<Progress> promise, Deadline deadline) {
+        promise.ifPresent(host.witnesses()::beginTelling);
+        return promise.isPresent() && finishSavingVote() && host.witnesses().awaitTold(promise.get(), deadline);
+    }
+
+    /** False if the disk refuses. Call it once Ratis has closed, too, so that nothing writes to the file after another replica has opened it. */
+    boolean finishSavingVote() {
+        try {
+            votes.finishSaving();
+            return true;
+        } catch (IOException _) {
+            return false;
+        }
+    }
+
+    /** What must be witnessed before its vote in {@code term} counts. Empty if it has left that term. */
+    Optional<Progress> voteIn(long term) {
+        return Optional.of(progress()).filter(promise -> promise.getTerm() == term && promise.getVoted());
     }
 
     Envelope enclose(Envelope.Kind kind, MessageLite message) throws Refused {

@@ -16,6 +16,7 @@ import dev.driftwood.replication.Replica.TableFile;
 import dev.driftwood.replication.TableView;
 import dev.driftwood.replication.map.GroupId;
 import dev.driftwood.replication.map.ShardId;
+import dev.driftwood.replication.ratis.BatchingPolicy;
 import dev.driftwood.replication.ratis.LeaderOperations;
 import dev.driftwood.replication.ratis.PriorIncarnation;
 import dev.driftwood.replication.ratis.RaftReplica;
@@ -32,12 +33,12 @@ import dev.driftwood.replication.wire.StatusRequest;
 import io.micrometer.core.instrument.DistributionSummary;
 import io.micrometer.core.instrument.Timer;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -60,6 +61,7 @@ public final class LocalReplica implements Replica {
     private final ReplicaDatabase state;
     private final RaftReplica raft;
     private final BatchingProposer proposer;
+    private final NewDataAdmission newData = new NewDataAdmission();
     private final ReadBarrier barrier;
     private final TransferPrecheck rehearsal;
     private final LogCompaction compaction;
@@ -94,7 +96,7 @@ public final class LocalReplica implements Replica {
             state.close();
             throw e;
         }
-        proposer = new BatchingProposer(this::commit, host.batching()::gap);
+        proposer = new BatchingProposer(this::commit, host.batching()::gap, this::linger);
         barrier = new ReadBarrier(host, folder.group(), raft);
         rehearsal = new TransferPrecheck(host, folder.group());
         compaction = new LogCompaction(state, raft, host.reserve());
@@ -210,9 +212,31 @@ public final class LocalReplica implements Replica {
         return counted.isEmpty() || raft.leadership().hasHeadroomFor(Math.min(counted.get(), state.bytesOfRows()));
     }
 
+    /**
+     * Whether the group's disks would stay above their reserve if it split. Until both halves are rewritten, the table takes
+     * half as much room again. Shards split at about the same time, so each counts on only its share of what is free.
+     */
+    public boolean hasRoomToSplit() throws NotApplied {
+        return raft.leadership().hasHeadroomFor(state.bytesOfRows() / 2);
+    }
+
     /** Commits a command, if this replica leads. */
     public Reply propose(Command command, Deadline deadline) throws NotApplied, OutcomeUnknown {
-        return proposer.propose(command, deadline);
+        if (host.syncTimeOfACommit(context().roster()).isZero() || !addsData(command)) {
+            return proposer.propose(command, deadline);
+        }
+        int bytes = command.getSerializedSize();
+        newData.admit(bytes);
+        try {
+            return proposer.propose(command, deadline);
+        } finally {
+            newData.release(bytes);
+        }
+    }
+
+    private boolean addsData(Command command) {
+        return command.getMachine() != SplitState.SPLIT_STEP
+                && !host.machines().get(command.getMachine()).mayUseDiskReserve(command.getBody());
     }
 
     /** Waits until reads here see every write that was saved before this call. Returns false if it cannot be sure. */
@@ -258,6 +282,10 @@ public final class LocalReplica implements Replica {
         state.close();
     }
 
+    private Duration linger() {
+        return BatchingPolicy.linger(host.syncTimeOfACommit(context().roster()));
+    }
+
     private CompletableFuture<List<Reply>> commit(Batch batch) {
         if (state.isDamaged()) {
             return CompletableFuture.failedFuture(new NotApplied("the leader of " + group() + " is damaged"));
@@ -269,7 +297,9 @@ public final class LocalReplica implements Replica {
         }
         long start = System.nanoTime();
         return raft.leadership().commit(batch).thenApply(results -> {
-            commits.record(System.nanoTime() - start, TimeUnit.NANOSECONDS);
+            Duration took = Duration.ofNanos(System.nanoTime() - start);
+            commits.record(took);
+            newData.noteCommit(batch.getSerializedSize(), took);
             batches.record(batch.getCommandsCount());
             return results;
         });

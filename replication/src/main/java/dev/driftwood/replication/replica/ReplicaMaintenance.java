@@ -2,7 +2,9 @@ package dev.driftwood.replication.replica;
 
 import dev.driftwood.base.Deadline;
 import dev.driftwood.base.FatalError;
+import dev.driftwood.base.PeriodicTask;
 import dev.driftwood.net.identity.NodeId;
+import dev.driftwood.net.transport.SlowDiskDetector;
 import dev.driftwood.replication.CommittedMembers;
 import dev.driftwood.replication.NotApplied;
 import dev.driftwood.replication.Replica;
@@ -24,12 +26,16 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 
 /**
- * The thread that looks after this node's replicas. It does the work on files itself, and starts an errand, at most one
+ * The thread that looks after this node's replicas. It opens them itself, leaves heartbeats and flushes to a thread each, and starts an errand, at most one
  * for each group, for whatever has to wait on the network.
  */
 public final class ReplicaMaintenance implements AutoCloseable {
@@ -54,6 +60,9 @@ public final class ReplicaMaintenance implements AutoCloseable {
     /** A leader with a slow disk gets this long to give up the lead by itself, which leaves no write in doubt. */
     private static final Duration TIME_TO_HAND_OVER = Duration.ofSeconds(1);
 
+    /** How much longer a leader's sync must take to be worth an election among slow disks. */
+    private static final Duration STALLED_SYNC = Duration.ofSeconds(4);
+
     private static final Duration INQUIRY_TIMEOUT = Duration.ofSeconds(2);
 
     /** Asks a group where it stands, linearizably. */
@@ -75,11 +84,14 @@ public final class ReplicaMaintenance implements AutoCloseable {
     private final Semaphore wakeUp = new Semaphore(0);
     private final Thread thread =
             Thread.ofPlatform().name("replica-upkeep").daemon().unstarted(() -> guard(this::run));
+    private final PeriodicTask beat = new PeriodicTask("heartbeats", BEAT_INTERVAL, this::beatTogether);
+    private final ExecutorService compactor = Executors.newSingleThreadExecutor(
+            Thread.ofPlatform().name("log-compaction").daemon().factory());
     private volatile boolean stopping;
     private volatile Deadline stirredUntil = Deadline.after(STIRRED_FOR);
     private volatile boolean resting;
     private Map<GroupId, Deadline> handOversDue = Map.of();
-    private Deadline nextBeat = Deadline.after(Duration.ZERO);
+    private Future<?> compacting = CompletableFuture.completedFuture(null);
 
     public ReplicaMaintenance(ReplicaHost host, LocalReplicas replicas, Inquiry inquiry) {
         this.host = host;
@@ -94,6 +106,7 @@ public final class ReplicaMaintenance implements AutoCloseable {
         });
         host.identity().onRetirement(this::stop);
         thread.start();
+        beat.start();
     }
 
     /** Says that something may be amiss, so that it is looked for soon and often. */
@@ -122,8 +135,10 @@ public final class ReplicaMaintenance implements AutoCloseable {
     @Override
     public void close() {
         stop();
+        beat.close();
         try {
             thread.join();
+            compactor.close();
         } catch (InterruptedException _) {
             Thread.currentThread().interrupt();
         }
@@ -139,7 +154,6 @@ public final class ReplicaMaintenance implements AutoCloseable {
             Thread.sleep(RESTING_INTERVAL);
         }
         while (!stopping) {
-            beatTogether();
             guard(this::turn);
             resting = stirredUntil.hasPassed()
                     && replicas.all().stream()
@@ -169,17 +183,28 @@ public final class ReplicaMaintenance implements AutoCloseable {
 
     /** A heartbeat costs mostly for waking threads with cold caches, so all groups send theirs at the same moment. */
     private void beatTogether() {
-        if (nextBeat.hasPassed()) {
-            nextBeat = Deadline.atNextMultipleOf(BEAT_INTERVAL);
-            long sleep = Deadline.atNextMultipleOf(QUIET_BEAT_INTERVAL).nanoTime() - nextBeat.nanoTime();
-            var batchedHeartbeats = new BatchedHeartbeats(host, Duration.ofNanos(sleep));
-            replicas.all().forEach(replica -> replica.raft().leadership().beatEarly(batchedHeartbeats));
-            batchedHeartbeats.send();
+        long sleep = Deadline.atNextMultipleOf(QUIET_BEAT_INTERVAL).nanoTime()
+                - Deadline.atNextMultipleOf(BEAT_INTERVAL).nanoTime();
+        var heartbeats = new BatchedHeartbeats(host, Duration.ofNanos(Math.max(0, sleep)));
+        replicas.all().forEach(replica -> replica.raft().beatEarly(heartbeats));
+        heartbeats.send();
+    }
+
+    /** A flush takes several syncs, for which no failover must wait. */
+    private void compactLogs() {
+        for (LocalReplica replica : replicas.all()) {
+            if (!stopping && replica.raft().isRunning() && !replica.state().isDamaged()) {
+                guard(() -> replica.compaction().runIfDue(host.liveness().hasSlowDisk(host.self())));
+            }
         }
     }
 
     private void turn() throws IOException, NotApplied {
-        boolean full = host.reserve().isFull();
+        if (!host.reserve().isFull() && compacting.isDone()) {
+            // This throws if the last pass met an error.
+            var _ = compacting.resultNow();
+            compacting = compactor.submit(this::compactLogs);
+        }
         host.reserve().divideAmong(replicas.all().size());
         calledFor.values().removeIf(Deadline::hasPassed);
         ClusterMap map = host.maps().current();
@@ -209,9 +234,7 @@ public final class ReplicaMaintenance implements AutoCloseable {
                                 errand(replica.group(), new ReplicaRebuild(host, replicas, replica, leader)::run));
             } else {
                 replica.raft().allowForSlowness(host.isCold().getAsBoolean() || reliesOnSwampedNodes(replica));
-                if (!full) {
-                    replica.compaction().runIfDue();
-                }
+
                 replica.lineage()
                         .pending()
                         .ifPresent(
@@ -247,14 +270,14 @@ public final class ReplicaMaintenance implements AutoCloseable {
 
     private void replaceSlowLeaders() {
         var stillSlow = new HashMap<GroupId, Deadline>();
-        // Even a swamped node leads better than a slow disk.
-        boolean isFit = !host.cannotLead() && host.transport().ownDisk().isBrisk();
         for (LocalReplica replica : replicas.all()) {
-            Optional<NodeId> leader = replica.leader().filter(host.transport()::isDiskStillSlow);
+            Optional<NodeId> leader = replica.leader()
+                    .filter(node -> !node.equals(host.self())
+                            && host.transport().slowSyncTime(node).isPositive());
             if (leader.isPresent()) {
                 Deadline due = handOversDue.getOrDefault(replica.group(), Deadline.after(TIME_TO_HAND_OVER));
                 stillSlow.put(replica.group(), due);
-                if (isFit && due.hasPassed()) {
+                if (due.hasPassed() && wouldLeadBetterThan(leader.get())) {
                     errand(
                             replica.group(),
                             new FastFailover(host, replica, leader.get(), FastFailover.Cause.SLOW_DISK)::run);
@@ -262,6 +285,14 @@ public final class ReplicaMaintenance implements AutoCloseable {
             }
         }
         handOversDue = stillSlow;
+    }
+
+    /** Even a swamped node leads better than a slow disk, and even a slow disk leads better than one that has stalled. */
+    private boolean wouldLeadBetterThan(NodeId slowLeader) {
+        SlowDiskDetector own = host.transport().ownDisk();
+        Duration stalled = STALLED_SYNC.plus(own.syncTime().multipliedBy(2));
+        return !host.cannotLead()
+                && (own.isBrisk() || host.transport().slowSyncTime(slowLeader).compareTo(stalled) > 0);
     }
 
     /** A leader may have called for the replica before the map said that it is one of the founders. */

@@ -14,6 +14,7 @@ import dev.driftwood.replication.map.GroupId;
 import dev.driftwood.replication.ratis.ReplicaHost;
 import dev.driftwood.replication.replica.LocalReplica;
 import dev.driftwood.replication.replica.LocalReplicas;
+import dev.driftwood.replication.state.SplitState;
 import dev.driftwood.replication.wire.Command;
 import dev.driftwood.replication.wire.Reply;
 import dev.driftwood.replication.wire.Request;
@@ -92,6 +93,11 @@ public record GroupRequestService(ReplicaHost host, LocalReplicas replicas) {
                     .build();
         }
         try {
+            if (request.getCommand().getMachine() == SplitState.SPLIT_STEP && !replica.hasRoomToSplit()) {
+                return Reply.newBuilder()
+                        .setNoRoom("the disks of " + replica.group() + " have no room to rewrite its two halves")
+                        .build();
+            }
             if (!replica.isWithinItsShare(request.getCommand())) {
                 return Reply.newBuilder()
                         .setNoRoom("this key has used its share of the disks of " + replica.group())

@@ -13,7 +13,7 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Collection;
 import java.util.Deque;
-import java.util.HashSet;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -83,7 +83,14 @@ final class ProgressReporter {
     private boolean isStarted;
     private boolean isCleared;
     private boolean isPreparing;
+    private boolean isWritingLedger;
     private boolean isWatchingForOverdue;
+    private boolean isWatchingLease;
+    private volatile boolean isLedgerRefused;
+
+    /** No renewal extends the lease beyond this, so that a disk which has stalled falls silent. */
+    private long stalledAt;
+
     private long wantedRound;
     private long announcedAt;
     private long lastLedgerAt;
@@ -117,6 +124,7 @@ final class ProgressReporter {
                 .setStartedFrom(syncedCounter)
                 .build();
         leaseEnd = node.nanoTime();
+        stalledAt = leaseEnd;
         lastLedgerAt = leaseEnd - IDLE_INTERVAL.toNanos();
     }
 
@@ -244,13 +252,16 @@ final class ProgressReporter {
                 .toByteArray();
     }
 
-    /** A round that only carries promises needs no write here, since each promise is on the disk already. */
+    /**
+     * A round that only carries promises needs no write here, since each promise is on the disk already. One that runs beside
+     * a write of the ledger counts as having begun with it, so that a ledger which has stalled still ends the lease.
+     */
     private void beginWantedRound() {
         boolean isFree = unconfirmed.isEmpty() || isLatestOverdue();
         if (wantedRound > lastRound && lastRound > 0 && isFree && !isPreparing && !isLedgerRoundDue()) {
             isPreparing = true;
-            var round = new Round(lastRound + 1, node.nanoTime(), syncedConfiguration);
-            long wait = announcedAt + node.gapBetweenRounds().toNanos() - round.beganAt();
+            var round = new Round(lastRound + 1, isWritingLedger ? lastLedgerAt : node.nanoTime(), syncedConfiguration);
+            long wait = announcedAt + node.gapBetweenRounds().toNanos() - node.nanoTime();
             node.schedule(Duration.ofNanos(Math.max(0, wait)), () -> announce(round));
         }
     }
@@ -260,12 +271,11 @@ final class ProgressReporter {
     }
 
     private synchronized void scheduleLedgerRound() {
-        if (!isStarted || isPreparing) {
+        if (!isStarted || isPreparing || isWritingLedger) {
             return;
         }
         long now = node.nanoTime();
-        boolean isLeaseShort = leaseEnd - now < WitnessProtocol.LEASE.toNanos() / 2;
-        long wait = (hasNews || isLeaseShort) && isNeeded.getAsBoolean()
+        long wait = (hasNews || isLeaseShort()) && isNeeded.getAsBoolean()
                 ? 0
                 : node.untilNextMultipleOf(IDLE_INTERVAL).toNanos();
         long due = now + Math.max(wait, lastLedgerAt + BUSY_INTERVAL.toNanos() - now);
@@ -278,6 +288,7 @@ final class ProgressReporter {
     private void runLedgerRound(long due) {
         Round round;
         boolean writesLedger;
+        boolean holdsRounds;
         synchronized (this) {
             if (nextLedgerAt == null || nextLedgerAt != due) {
                 return;
@@ -293,47 +304,71 @@ final class ProgressReporter {
                 scheduleLedgerRound();
                 return;
             }
-            isPreparing = true;
             hasNews = false;
             writesLedger = isCleared;
             if (writesLedger) {
                 reconsiderWitnesses();
             }
             round = new Round(lastRound + 1, lastLedgerAt, configuration);
+            // While the disk may name either of two sets of witnesses, no round must go to just one of them.
+            holdsRounds = !writesLedger || !configuration.equals(syncedConfiguration);
+            isPreparing = holdsRounds;
+            isWritingLedger = writesLedger;
+            beginWantedRound();
         }
         if (!writesLedger) {
             announce(round);
             return;
         }
-        forgetGroupsThatHaveLeft(node.replicas());
+        Map<Integer, Promise> left = promisesOfGroupsThatHaveLeft(node.replicas());
         long counter = syncedCounter + 1;
         Ledger ledger = round.configuration().encode(generation, counter);
-        syncLedger(marked(ledger, node.birthmarkOf(LEDGER_FILE)), () -> {
-            syncedCounter = counter;
-            announce(round);
-        });
+        syncLedger(
+                marked(ledger, node.birthmarkOf(LEDGER_FILE)),
+                () -> afterLedger(round, counter, left, holdsRounds).ifPresent(this::announce));
     }
 
-    /** To the protocol, a disk that takes no writes for a while is one whose sync is slow. */
+    /**
+     * From this counter on, witnesses can tell any copy that still has the replicas which have left.
+     *
+     * @return the round that is to tell of it, unless another is being announced
+     */
+    private synchronized Optional<Round> afterLedger(
+            Round written, long counter, Map<Integer, Promise> left, boolean heldRounds) {
+        isWritingLedger = false;
+        syncedCounter = counter;
+
+        left.forEach(promises::remove);
+        if (isPreparing && !heldRounds) {
+            wantedRound = Math.max(wantedRound, lastRound + 1);
+            return Optional.empty();
+        }
+        isPreparing = true;
+        return Optional.of(new Round(lastRound + 1, written.beganAt(), written.configuration()));
+    }
+
+    /** To the protocol, a disk that takes no writes for a while is one whose sync is slow, but whose lease is not renewed. */
     private void syncLedger(byte[] ledger, Runnable onSynced) {
         try {
-            node.sync(LEDGER_FILE, ledger, onSynced);
+            node.sync(LEDGER_FILE, ledger, () -> {
+                isLedgerRefused = false;
+                onSynced.run();
+            });
         } catch (UncheckedIOException e) {
             if (!OutOfSpaceException.isShownBy(e)) {
                 throw e;
             }
+            isLedgerRefused = true;
             node.schedule(REFUSED_WRITE_PAUSE, () -> syncLedger(ledger, onSynced));
         }
     }
 
-    /** From this round on, the counter shows up any copy that still has their replicas. */
-    private synchronized void forgetGroupsThatHaveLeft(List<Progress> running) {
-        var kept = new HashSet<Integer>();
-        running.forEach(replica -> kept.add(replica.getGroup()));
-        node.map().groupsOn(node.self()).forEach(group -> kept.add(group.id().value()));
-        promises.entrySet()
-                .removeIf(
-                        each -> !kept.contains(each.getKey()) && each.getValue().round() <= confirmedRound);
+    private synchronized Map<Integer, Promise> promisesOfGroupsThatHaveLeft(List<Progress> running) {
+        var left = new HashMap<>(promises);
+        running.forEach(replica -> left.remove(replica.getGroup()));
+        node.map().groupsOn(node.self()).forEach(group -> left.remove(group.id().value()));
+        left.values().removeIf(promise -> promise.round() > confirmedRound);
+        return left;
     }
 
     /** A candidate is present once it answers, and remains so until it has been silent for long. */
@@ -394,7 +429,7 @@ final class ProgressReporter {
                 round.configuration(),
                 sender.primariesOf(round.configuration().current()),
                 isForAll);
-        unconfirmed.removeIf(old -> round.beganAt() - old.beganAt() > WitnessProtocol.LEASE.toNanos());
+        unconfirmed.removeIf(old -> round.beganAt() - old.beganAt() > WitnessProtocol.LONGEST_ROUND.toNanos());
         unconfirmed.addLast(round);
         announcedAt = node.nanoTime();
         sendLatest();
@@ -444,26 +479,78 @@ final class ProgressReporter {
         for (Round round : unconfirmed.reversed()) {
             if (round.configuration()
                     .isWriteQuorum(witness -> sender.link(witness).confirmed >= round.number(), excused())) {
-                leaseEnd = round.beganAt() + WitnessProtocol.LEASE.toNanos();
+                stalledAt += Math.max(0, round.beganAt() + WitnessProtocol.LONGEST_ROUND.toNanos() - stalledAt);
+                extendLeaseTo(round.beganAt() + WitnessProtocol.LEASE.toNanos());
                 configuration = configuration.afterConfirmationOf(round.configuration());
                 syncedConfiguration = syncedConfiguration.afterConfirmationOf(round.configuration());
                 unconfirmed.removeIf(each -> each.number() <= round.number());
                 confirmedRound = round.number();
                 stamps.headMap(confirmedRound, true).clear();
-                CompletableFuture<Void> waiting = nextConfirmation;
-                nextConfirmation = new CompletableFuture<>();
-                waiting.complete(null);
+                wakeWaiters();
+                watchLease();
                 beginWantedRound();
                 return;
             }
         }
     }
 
-    private void onReply(NodeId witness, WitnessLink.Route route, long round, Optional<Witnessed> reply) {
-        if (reply.filter(this::showsOldCopy).isPresent()) {
-            node.retire("it went back in time, or another copy of it has been started. %s remembers counter %d"
-                    .formatted(witness, reply.orElseThrow().getCounter()));
+    private void extendLeaseTo(long end) {
+        if (end - leaseEnd > 0) {
+            leaseEnd = end;
+        }
+    }
+
+    private void wakeWaiters() {
+        CompletableFuture<Void> waiting = nextConfirmation;
+        nextConfirmation = new CompletableFuture<>();
+        waiting.complete(null);
+    }
+
+    /** While rounds are on time, the timer finds the lease extended, and no renewal is sent. */
+    private void watchLease() {
+        if (!isWatchingLease && stalledAt - node.nanoTime() > 0) {
+            isWatchingLease = true;
+            long untilHalfIsLeft = leaseEnd - WitnessProtocol.LEASE.toNanos() / 2 - node.nanoTime();
+            node.schedule(Duration.ofNanos(Math.max(0, untilHalfIsLeft)), this::renewLeaseIfShort);
+        }
+    }
+
+    private synchronized void renewLeaseIfShort() {
+        long now = node.nanoTime();
+        if (latest != null && isLeaseShort() && stalledAt - now > 0) {
+            if (!isLedgerRefused && isNeeded.getAsBoolean()) {
+                LeaseRenewal.attempt(
+                        node, latest.testimony(), latest.configuration().audience(node.map()), this::onRenewal);
+            }
+            node.schedule(LeaseRenewal.INTERVAL, this::renewLeaseIfShort);
         } else {
+            isWatchingLease = false;
+            watchLease();
+        }
+    }
+
+    private boolean isLeaseShort() {
+        return leaseEnd - node.nanoTime() <= WitnessProtocol.LEASE.toNanos() / 2;
+    }
+
+    private void onRenewal(Witnessed answer, Set<NodeId> inTouch, long beganAt) {
+        if (!retireIfOldCopy(answer)) {
+            renewLease(inTouch, beganAt);
+        }
+    }
+
+    /** The ledger names one configuration or the other, and a copy of it would ask those witnesses. */
+    private synchronized void renewLease(Set<NodeId> inTouch, long beganAt) {
+
+        if (isWriteQuorum(inTouch) && syncedConfiguration.isWriteQuorum(inTouch::contains, excused())) {
+            extendLeaseTo(beganAt + Math.min(WitnessProtocol.LEASE.toNanos(), stalledAt - beganAt));
+            wakeWaiters();
+        }
+    }
+
+    private void onReply(NodeId witness, WitnessLink.Route route, long round, Optional<Witnessed> reply) {
+        if (reply.filter(this::retireIfOldCopy).isEmpty()) {
+
             // Another member may have taken the witness's address.
             finish(
                     witness,
@@ -474,13 +561,18 @@ final class ProgressReporter {
     }
 
     /** A witness is ahead of a running process if the machine was resumed from a snapshot of its memory. */
-    private boolean showsOldCopy(Witnessed answer) {
-        return answer.getIsOldCopy() || answer.getCounter() > syncedCounter || answer.getRound() > lastRound;
+    private boolean retireIfOldCopy(Witnessed answer) {
+        boolean isOld = answer.getIsOldCopy() || answer.getCounter() > syncedCounter || answer.getRound() > lastRound;
+        if (isOld) {
+            node.retire("it went back in time, or another copy of it has been started. %s remembers counter %d"
+                    .formatted(answer.getWitness(), answer.getCounter()));
+        }
+        return isOld;
     }
 
     private synchronized void finish(NodeId witness, WitnessLink.Route route, long round, Optional<Witnessed> answer) {
         boolean wasAnswering = isAnswering(witness);
-        route.finish(answer.isPresent(), node.nanoTime());
+        route.finish(round, answer.isPresent(), node.nanoTime());
         // A witness that had heard of a later round could not compare this one with it.
         if (answer.isPresent() && answer.get().getRound() <= round) {
             sender.link(witness).noteConfirmation(round, node.nanoTime());

@@ -3,8 +3,8 @@ package dev.driftwood.replication.witness;
 import java.time.Duration;
 
 /**
- * What a {@link ProgressReporter} knows of one witness, or of a node that may become one. At most one testimony is on its
- * way by each route, so a slow witness is sent fewer and never builds up a queue. Guarded by the reporter's lock.
+ * What a {@link ProgressReporter} knows of one witness, or of a node that may become one. Each route waits for one
+ * testimony at a time, so a slow witness is sent fewer. Guarded by the reporter's lock.
  */
 final class WitnessLink {
     /** A call that takes longer than this may have been dropped, so another route is tried meanwhile. */
@@ -15,6 +15,9 @@ final class WitnessLink {
 
     /** A standby is sent the first round after this time, or after {@link #SLOW_AFTER} while it is not answering. */
     private static final Duration STANDBY_INTERVAL = Duration.ofMillis(3800);
+
+    /** A route goes on without a call that has taken this long, since it may have been dropped. Its answer still counts. */
+    private static final Duration GIVEN_UP_AFTER = WitnessProtocol.LEASE.dividedBy(2);
 
     final Route direct = new Route();
     final Route relayed = new Route();
@@ -38,6 +41,9 @@ final class WitnessLink {
 
         /** Returns whether to send that round now. If so, {@link #finish} must follow. */
         boolean begin(long round, long now) {
+            if (isBusy && now - sentAt >= GIVEN_UP_AFTER.toNanos()) {
+                finish(sentRound, false, now);
+            }
             if (isBusy || round <= sentRound) {
                 return false;
             }
@@ -47,7 +53,10 @@ final class WitnessLink {
             return true;
         }
 
-        void finish(boolean wasConfirmed, long now) {
+        void finish(long round, boolean wasConfirmed, long now) {
+            if (round != sentRound) {
+                return;
+            }
             confirmedRound = wasConfirmed ? sentRound : confirmedRound;
             lastDelay = now - sentAt;
             isBusy = false;

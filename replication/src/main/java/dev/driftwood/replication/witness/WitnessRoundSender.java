@@ -5,7 +5,6 @@ import dev.driftwood.net.transport.Address;
 import dev.driftwood.replication.wire.Testify;
 import dev.driftwood.replication.wire.Testimony;
 import dev.driftwood.replication.wire.Witnessed;
-import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -20,7 +19,6 @@ import java.util.TreeMap;
  * delays only one. The others are on <em>standby</em>. They hear of a round every few seconds, and of any that is overdue.
  */
 final class WitnessRoundSender {
-    private static final Duration CALL_TIMEOUT = WitnessProtocol.LEASE.dividedBy(2);
 
     /** Takes the end of each call. The reply is empty if it failed. */
     interface Listener {
@@ -100,7 +98,9 @@ final class WitnessRoundSender {
                 call(witness, link.direct, address, request.build());
                 hasCalled = true;
             }
-            if (!isWorking && relay.isPresent() && link.relayed.begin(number, now)) {
+            // A second call to a slow witness would only keep the next testimony waiting for one more of its syncs.
+            boolean hasOtherRoute = relay.isPresent() && !relay.get().equals(address);
+            if (!isWorking && hasOtherRoute && link.relayed.begin(number, now)) {
                 request.setPassTo(address.toString());
                 call(witness, link.relayed, relay.get(), request.build());
             }
@@ -110,6 +110,7 @@ final class WitnessRoundSender {
 
     private void call(NodeId witness, WitnessLink.Route route, Address to, Testify request) {
         long round = request.getTestimony().getRound();
-        node.testify(to, request, CALL_TIMEOUT, reply -> listener.onReply(witness, route, round, reply));
+        node.testify(
+                to, request, WitnessProtocol.LONGEST_ROUND, reply -> listener.onReply(witness, route, round, reply));
     }
 }

@@ -44,6 +44,7 @@ class BatchingProposerTest {
                         },
                         Thread::startVirtualThread);
             },
+            () -> Duration.ZERO,
             () -> Duration.ZERO);
 
     @Test
@@ -77,6 +78,7 @@ class BatchingProposerTest {
                             ? CompletableFuture.completedFuture(
                                     List.of(Reply.newBuilder().setDeferred(true).build()))
                             : CompletableFuture.failedFuture(fate),
+                    () -> Duration.ZERO,
                     () -> Duration.ZERO);
 
             assertThatThrownBy(
@@ -105,6 +107,7 @@ class BatchingProposerTest {
                     }
                     return first.thenApply(_ -> replies);
                 },
+                () -> Duration.ZERO,
                 () -> Duration.ZERO);
         List<Command> commands = IntStream.range(0, 11)
                 .mapToObj(i -> Command.newBuilder()

@@ -4,7 +4,10 @@ import static dev.driftwood.replication.ratis.patches.RatisInternals.call;
 import static dev.driftwood.replication.ratis.patches.RatisInternals.inner;
 import static dev.driftwood.replication.ratis.patches.RatisInternals.method;
 
+import dev.driftwood.base.MonotonicClock;
 import dev.driftwood.replication.map.GroupId;
+import dev.driftwood.replication.ratis.AppendCredit;
+import dev.driftwood.replication.ratis.AppendInFlight;
 import dev.driftwood.replication.ratis.FollowerPace;
 import dev.driftwood.replication.ratis.RatisSettings;
 import dev.driftwood.replication.wire.Rest;
@@ -29,9 +32,13 @@ public record FollowerProgressPatch(
         LogAppender appender,
         AppenderScheduler cadence,
         FollowerPace pace,
+        AppendInFlight inFlight,
+        AppendCredit credit,
         AtomicInteger furthestPage,
         AtomicLong snapshotIndex) {
     private static final Method CATCH_UP = method(inner("FollowerInfoImpl"), "catchUp");
+    private static final Duration HEARTBEAT_INTERVAL = RatisSettings.SHORTEST_ELECTION_TIMEOUT.dividedBy(2);
+    private static final Duration JUST_NOW = HEARTBEAT_INTERVAL.dividedBy(4);
     private static final long NO_SNAPSHOT = Long.MAX_VALUE;
 
     /** A message names the entry before its own, and Ratis steps back by one more for each heartbeat that does not fit. */
@@ -42,7 +49,11 @@ public record FollowerProgressPatch(
 
     /** Ratis's own appender, which runs when its {@link AppenderScheduler} says. */
     public static FollowerProgressPatch of(
-            RaftServer.Division division, LeaderState leader, FollowerInfo info, AppenderScheduler.Spare spare) {
+            RaftServer.Division division,
+            LeaderState leader,
+            FollowerInfo info,
+            AppenderScheduler.Spare spare,
+            MonotonicClock clock) {
         var cadence = new CompletableFuture<AppenderScheduler>();
         LogAppender appender = LogAppender.newLogAppenderDefault(
                 division,
@@ -59,6 +70,8 @@ public record FollowerProgressPatch(
                 appender,
                 cadence.resultNow(),
                 new FollowerPace(division.getRaftLog().getNextIndex() - 1),
+                new AppendInFlight(clock),
+                new AppendCredit(),
                 new AtomicInteger(-1),
                 new AtomicLong(NO_SNAPSHOT));
     }
@@ -69,9 +82,12 @@ public record FollowerProgressPatch(
 
     /** Whether a heartbeat is near. It is not if the peer has just answered, or is silent and being retried anyway. */
     public boolean isDueSoon() {
-        long quiet = info().getLastRpcResponseTime().elapsedTimeMs();
-        long interval = RatisSettings.SHORTEST_ELECTION_TIMEOUT.toMillis() / 2;
-        return quiet > interval / 4 && quiet < interval && appender.isRunning();
+        return isSilentFor(JUST_NOW) && !isSilentFor(HEARTBEAT_INTERVAL) && appender.isRunning();
+    }
+
+    /** Most appends end sooner, and need no heartbeat beside them. */
+    public boolean isAppendOverdue() {
+        return inFlight.isWaiting() && info().getLastRpcSendTime().elapsedTimeMs() > JUST_NOW.toMillis();
     }
 
     /** Where the peer stands, if it is a voter that holds the whole log and knows that all of it is committed. */
@@ -88,6 +104,16 @@ public record FollowerProgressPatch(
                 .setTerm(division.getInfo().getCurrentTerm())
                 .setIndex(last)
                 .build());
+    }
+
+    /** What to tell a voter whose append is overdue. */
+    public Rest appending(GroupId group, long applied) {
+        return Rest.newBuilder()
+                .setGroup(group.value())
+                .setTerm(division.getInfo().getCurrentTerm())
+                .setIndex(applied)
+                .setIsAppending(true)
+                .build();
     }
 
     public boolean isVoter() {
@@ -114,7 +140,12 @@ public record FollowerProgressPatch(
         return gone;
     }
 
-    public void answered() {
+    /** A new leader would begin with a heartbeat, and send its first entry only once the witnesses had heard of the reply. */
+    public void skipFirstHeartbeat() {
+        answered();
+    }
+
+    private void answered() {
         info().updateLastRpcResponseTime();
     }
 
