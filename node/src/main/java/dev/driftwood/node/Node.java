@@ -71,7 +71,14 @@ final class Node implements AutoCloseable {
         var membership = own(new Membership(config.membership(), identity, transport, maps, groups, meters));
         var store = own(new ReplicatedStore(config.store(), transport, maps, liveness, groups, meters));
         var admission = new AdmissionController(config.functions().cores(), transport.lag()::recent, System::nanoTime);
-        var cluster = new InvocationService.Cluster(transport, maps, liveness, groups, store, admission, config.transport().secret());
+        var cluster = new InvocationService.Cluster(
+                transport,
+                maps,
+                liveness,
+                groups,
+                store,
+                admission,
+                config.transport().secret());
         functions = own(new InvocationService(config.functions(), cluster, meters));
         var keys = new AccessKeys(store.catalog(), config.gateway().credentials());
         var triggers = own(new TriggerService(

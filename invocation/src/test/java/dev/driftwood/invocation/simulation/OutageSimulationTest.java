@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -26,7 +27,7 @@ class OutageSimulationTest {
             total.accumulateAndGet(outage.punctuality(), LongOutage.Punctuality::plus);
         });
         System.out.println(total);
-        total.get().check();
+        Objects.requireNonNull(total.get()).check();
     }
 
     @Test
