@@ -5,7 +5,7 @@ were written at the time and are numbered in that order, so an early figure may 
 say how things are now.
 
 If you read only five, read [the starting design](00-the-starting-design.md), [what a continuation is](08-a-continuation-is-a-repeatable-call.md),
-[how a write happens once](05-one-history-at-home.md), [where a function resumes](32-a-cost-model-against-a-feedback-rule.md) and
+[how an invocation commits](1520-an-invocation-commits-all-or-nothing.md), [where a function resumes](32-a-cost-model-against-a-feedback-rule.md) and
 [what the fault campaigns found](33-what-the-campaigns-found.md).
 
 ## Functions and continuations
@@ -160,9 +160,50 @@ If you read only five, read [the starting design](00-the-starting-design.md), [w
 | [75](75-an-hour-of-deploying-and-calling.md) | Does a node level off under an hour of deployments and calls? | Within 6%. Memory was still rising slowly |
 | [65](65-one-format-version.md) | How can a format not change unnoticed? | One number for all of them, and a fingerprint of the compiled classes |
 
+## Since 0.2.0
+
+Earlier entries use the [old names](1500-names-and-modules.md) of classes.
+
+| | The decision | It supersedes |
+|---|---|---|
+| [1500](1500-names-and-modules.md) | Names and modules | |
+| [1502](1502-a-file-that-never-came-back.md) | A file that never came back | |
+| [1510](1510-rows-are-staged-by-key.md) | Rows are staged by key, and hold their own files | |
+| [1511](1511-an-output-never-goes-back-in-time.md) | An output never goes back in time | |
+| [1512](1512-rivals-take-turns.md) | Rivals take turns at the key's leader | |
+| [1520](1520-an-invocation-commits-all-or-nothing.md) | An invocation commits all or nothing | 05, 35, 95, 96 |
+| [1521](1521-one-deadline.md) | One deadline | 131 |
+| [1522](1522-what-is-kept-of-format-v37.md) | What a home keeps of format V37 | |
+| [1523](1523-admission-cannot-see-a-keys-queue.md) | Admission cannot see a key's queue | |
+| [1530](1530-the-overlay.md) | A run's writes go into an overlay | 69 |
+| [1531](1531-random-bytes-were-predictable.md) | Random bytes were predictable | |
+| [1540](1540-upgrades-are-tested-against-the-real-old-release.md) | Upgrades are tested against the real old release | |
+| [1545](1545-a-cluster-is-founded-only-on-request.md) | A cluster is founded only on request | 04 |
+| [1546](1546-one-procedure-for-a-revival.md) | One procedure for a revival | 700, 1370, 1371 |
+| [1547](1547-epochs-without-a-clock.md) | Epochs without a clock | |
+| [1548](1548-an-object-belongs-to-its-buckets-id.md) | An object belongs to its bucket's id | |
+| [1555](1555-three-things-assumed-of-the-disk.md) | Tables are scrubbed, and three things are no longer assumed of the disk | |
+| [1556](1556-liveness-does-not-wait-for-disks.md) | Liveness does not wait for disks | |
+| [1557](1557-bytes-are-admitted-by-credit.md) | Bytes are admitted by credit | |
+| [1558](1558-splits-roles-and-drains-ask-first.md) | Splits, changes of role and drains ask first | |
+| [1570](1570-locale-methods-without-icu.md) | Locale methods without ICU | |
+| [1571](1571-triggers-without-clocks-or-a-cap.md) | Triggers need no clock, and keep every failure | 1046, 1220, 1221, 1310 |
+| [1572](1572-a-copy-in-parts-onto-itself.md) | A copy in parts onto itself | |
+| [1573](1573-unclear-settings-are-refused.md) | An unclear setting is refused, and not read in a new way | |
+| [1574](1574-one-list-of-issued-certificates.md) | One list of issued certificates | 1101, 1248 |
+| [1575](1575-a-deployment-keeps-grants-and-limits.md) | A deployment keeps the grants and limits that it does not name | |
+| [1580](1580-one-tone-mapping-for-pictures-and-clips.md) | Bright colours in HDR photos changed their hue | |
+| [1581](1581-the-matrix-of-a-clip-that-names-none.md) | Which matrix does a clip get that names none? | |
+| [1582](1582-transparency-and-animation-were-dropped.md) | Transparency and animation were dropped without a word | |
+| [1583](1583-recorders-were-silent-or-clipped.md) | A recorder's WAV came out silent, or clipped | |
+| [1584](1584-a-join-is-searched-for-up-to-the-excerpt.md) | A join in a large FLAC or Ogg file passed unnoticed | 1241 |
+| [1590](1590-the-simulator-runs-the-real-commit.md) | The simulator runs the real commit | |
+| [1600](1600-one-load-generator.md) | One load generator | |
+| [1601](1601-scenarios-that-have-answered.md) | Scenarios that have answered their question | |
+
 ## Bugs
 
-From 133 on, each entry is one bug: how it showed, its cause, its fix, its test and its cost. The [README](../docs/known-issues.md) says which are open.
+From 133 to 1402, each entry is one bug: how it showed, its cause, its fix, its test and its cost. The [known issues](../docs/known-issues.md) say which are open.
 
 ### Saved data: consensus, old disks and full disks
 
