@@ -25,6 +25,7 @@
     <module>gateway</module>
     <module>node</module>
     <module>client</module>
+    <module>tooling</module>
     <module>lab</module>
     <module>cli</module>
   </modules>
@@ -50,6 +51,7 @@
       <dependency><groupId>dev.driftwood</groupId><artifactId>driftwood-gateway</artifactId><version>${project.version}</version></dependency>
       <dependency><groupId>dev.driftwood</groupId><artifactId>driftwood-node</artifactId><version>${project.version}</version></dependency>
       <dependency><groupId>dev.driftwood</groupId><artifactId>driftwood-client</artifactId><version>${project.version}</version></dependency>
+      <dependency><groupId>dev.driftwood</groupId><artifactId>driftwood-tooling</artifactId><version>${project.version}</version></dependency>
       <dependency><groupId>dev.driftwood</groupId><artifactId>driftwood-lab</artifactId><version>${project.version}</version></dependency>
       <dependency><groupId>dev.driftwood</groupId><artifactId>driftwood-testing</artifactId><version>${project.version}</version><scope>test</scope></dependency>
       <dependency><groupId>dev.driftwood</groupId><artifactId>driftwood-continuation</artifactId><version>${project.version}</version><type>test-jar</type><scope>test</scope></dependency>

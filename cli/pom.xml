@@ -10,6 +10,7 @@
 
   <dependencies>
     <dependency><groupId>dev.driftwood</groupId><artifactId>driftwood-testing</artifactId></dependency>
+    <dependency><groupId>dev.driftwood</groupId><artifactId>driftwood-tooling</artifactId></dependency>
     <dependency><groupId>dev.driftwood</groupId><artifactId>driftwood-lab</artifactId></dependency>
     <dependency><groupId>info.picocli</groupId><artifactId>picocli</artifactId></dependency>
     <dependency><groupId>com.tngtech.archunit</groupId><artifactId>archunit</artifactId></dependency>

@@ -12,6 +12,7 @@
     <dependency><groupId>dev.driftwood</groupId><artifactId>driftwood-testing</artifactId></dependency>
     <dependency><groupId>dev.driftwood</groupId><artifactId>driftwood-node</artifactId></dependency>
     <dependency><groupId>dev.driftwood</groupId><artifactId>driftwood-client</artifactId></dependency>
+    <dependency><groupId>dev.driftwood</groupId><artifactId>driftwood-tooling</artifactId></dependency>
     <dependency><groupId>org.hdrhistogram</groupId><artifactId>HdrHistogram</artifactId></dependency>
     <dependency><groupId>io.opentelemetry.proto</groupId><artifactId>opentelemetry-proto</artifactId><version>1.11.0-alpha</version><scope>test</scope></dependency>
     <dependency><groupId>com.networknt</groupId><artifactId>json-schema-validator</artifactId><version>2.0.8</version><scope>test</scope></dependency>

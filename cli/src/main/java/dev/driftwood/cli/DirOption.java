@@ -1,6 +1,5 @@
 package dev.driftwood.cli;
 
-import dev.driftwood.lab.cluster.LocalCluster;
 import java.nio.file.Path;
 import picocli.CommandLine.Option;
 
@@ -15,9 +14,5 @@ public final class DirOption {
 
     public Path path() {
         return dir;
-    }
-
-    public LocalCluster open() {
-        return LocalCluster.open(dir);
     }
 }

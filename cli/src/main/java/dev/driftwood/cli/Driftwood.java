@@ -19,18 +19,19 @@ import dev.driftwood.cli.client.TriggerCommand;
 import dev.driftwood.cli.client.TrustCommand;
 import dev.driftwood.cli.client.UndeployCommand;
 import dev.driftwood.cli.client.UrlCommand;
-import dev.driftwood.cli.cluster.CertsCommand;
 import dev.driftwood.cli.cluster.DownCommand;
 import dev.driftwood.cli.cluster.LabCommand;
-import dev.driftwood.cli.cluster.NodeCommand;
 import dev.driftwood.cli.cluster.UpCommand;
 import dev.driftwood.cli.load.LoadCommand;
-import dev.driftwood.lab.LabException;
+import dev.driftwood.cli.node.CertsCommand;
+import dev.driftwood.cli.node.NodeCommand;
+import dev.driftwood.client.RequestException;
 import dev.driftwood.lab.host.ByteSize;
 import dev.driftwood.lab.host.Cores;
 import dev.driftwood.lab.network.LinkRate;
 import dev.driftwood.lab.scale.Part;
 import dev.driftwood.lab.scale.Step;
+import dev.driftwood.tooling.CommandException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.charset.Charset;
@@ -171,7 +172,7 @@ public final class Driftwood {
         return text -> {
             try {
                 return parse.apply(text);
-            } catch (LabException e) {
+            } catch (CommandException e) {
                 throw new TypeConversionException(e.getMessage());
             }
         };
@@ -189,9 +190,9 @@ public final class Driftwood {
         return CommandLine.ExitCode.USAGE;
     }
 
-    /** A {@link LabException} is worded for people. Anything else is a bug, and gets its stack trace. */
+    /** These two are worded for people. Anything else is a bug, and gets its stack trace. */
     private static int explainFailure(Exception e, CommandLine command, ParseResult parsed) throws Exception {
-        if (!(e instanceof LabException)) {
+        if (!(e instanceof CommandException || e instanceof RequestException)) {
             throw e;
         }
         command.getErr().println("driftwood: " + e.getMessage());

@@ -1,6 +1,6 @@
 package dev.driftwood.cli;
 
-import dev.driftwood.lab.Json;
+import dev.driftwood.tooling.Json;
 import picocli.CommandLine.Option;
 
 /** {@code --json}: whether a command's answer is for a program or for a person. */

@@ -1,10 +1,10 @@
 package dev.driftwood.cli;
 
-import dev.driftwood.lab.Checkout;
-import dev.driftwood.lab.LabException;
-import dev.driftwood.lab.client.ClusterFile;
 import dev.driftwood.lab.cluster.LabNode;
 import dev.driftwood.lab.cluster.LocalCluster;
+import dev.driftwood.tooling.Checkout;
+import dev.driftwood.tooling.ClusterFile;
+import dev.driftwood.tooling.CommandException;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;
@@ -34,7 +34,8 @@ final class SiteCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException, InterruptedException {
-        if (!LocalCluster.existsIn(dir.path()) || dir.open().nodes().stream().noneMatch(LabNode::isRunning)) {
+        if (!LocalCluster.existsIn(dir.path())
+                || LocalCluster.open(dir.path()).nodes().stream().noneMatch(LabNode::isRunning)) {
             int status =
                     Driftwood.commandLine().execute("up", "--dir", dir.path().toString());
             if (status != 0) {
@@ -45,7 +46,7 @@ final class SiteCommand implements Callable<Integer> {
         System.err.println("driftwood: making the gallery's buckets, keys and triggers");
         if (runScript("setup.js", dir.path().resolve(ClusterFile.NAME).toString(), keys, "http://localhost:" + port)
                 != 0) {
-            throw new LabException("the gallery could not be set up. Look at ./driftwood status");
+            throw new CommandException("the gallery could not be set up. Look at ./driftwood status");
         }
         return runScript("server.js", keys);
     }

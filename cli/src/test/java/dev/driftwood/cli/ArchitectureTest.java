@@ -1,5 +1,8 @@
 package dev.driftwood.cli;
 
+import static com.tngtech.archunit.base.DescribedPredicate.not;
+import static com.tngtech.archunit.core.domain.JavaClass.Predicates.belongToAnyOf;
+import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAnyPackage;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -26,6 +29,7 @@ class ArchitectureTest {
             "gateway",
             "node",
             "client",
+            "tooling",
             "lab",
             "cli");
     private static final Pattern REAL_CLOCK = Pattern.compile(
@@ -52,6 +56,19 @@ class ArchitectureTest {
                 .forEach(other -> forbid(packageOf("client"), packageOf(other)));
     }
 
+    /** The entry point names every command, and the demo and the example site start a lab. */
+    @Test
+    void usersCommandsDoNotDependOnTheLab() {
+        var lab = resideInAnyPackage(
+                        packageOf("lab"),
+                        packageOf("cli.cluster"),
+                        packageOf("cli.bench"),
+                        packageOf("cli.chaos"),
+                        packageOf("cli.load"))
+                .or(belongToAnyOf(Driftwood.class, DemoCommand.class, SiteCommand.class));
+        noClasses().that(not(lab)).should().dependOnClassesThat(lab).check(PRODUCT);
+    }
+
     @Test
     void continuationsKnowNoNetwork() {
         forbid(packageOf("wasm"), "java.net..", "io.netty..");
@@ -73,7 +90,7 @@ class ArchitectureTest {
     /** Such a class cannot run in virtual time. A new one is given a {@code MonotonicClock} or a {@code Deadline}. */
     @Test
     void onlyTheListedClassesOfANodeReadTheRealClock() throws IOException {
-        List<String> wiring = List.of("node", "client", "lab", "cli");
+        List<String> wiring = List.of("node", "client", "tooling", "lab", "cli");
         var readers = PRODUCT.stream()
                 .filter(type -> !wiring.contains(type.getPackageName().split("\\.")[2]))
                 .filter(type -> type.getAccessesFromSelf().stream()

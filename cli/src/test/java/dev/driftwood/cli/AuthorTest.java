@@ -4,10 +4,10 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.net.httpserver.HttpServer;
-import dev.driftwood.lab.Checkout;
-import dev.driftwood.lab.client.ClusterFile;
-import dev.driftwood.lab.client.DriftwoodClient;
-import dev.driftwood.lab.host.Folders;
+import dev.driftwood.client.NodeClient;
+import dev.driftwood.tooling.Checkout;
+import dev.driftwood.tooling.ClusterFile;
+import dev.driftwood.tooling.Folders;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -62,7 +62,7 @@ class AuthorTest {
         return build(folder.resolve("function.c"));
     }
 
-    private static DriftwoodClient computeNode() {
+    private static NodeClient computeNode() {
         return TERMINAL.cluster().clients().getLast();
     }
 

@@ -2,7 +2,7 @@ package dev.driftwood.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.driftwood.lab.host.Folders;
+import dev.driftwood.tooling.Folders;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.regex.Pattern;

@@ -4,15 +4,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import dev.driftwood.lab.Checkout;
-import dev.driftwood.lab.Json;
-import dev.driftwood.lab.client.ClusterFile;
-import dev.driftwood.lab.client.DriftwoodClient;
+import dev.driftwood.client.NodeClient;
 import dev.driftwood.lab.cluster.LocalCluster;
 import dev.driftwood.lab.host.ExternalCommand;
-import dev.driftwood.lab.host.Folders;
 import dev.driftwood.lab.host.HostPrivileges;
 import dev.driftwood.lab.host.HostProcess;
+import dev.driftwood.tooling.Checkout;
+import dev.driftwood.tooling.ClusterFile;
+import dev.driftwood.tooling.Folders;
+import dev.driftwood.tooling.Json;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -55,7 +55,7 @@ class EverydayUseTest {
                 .toIterable()
                 .contains("name", "role", "rack", "url", "pid", "data_dir");
         assertThat(file.findValuesAsText("role")).containsExactly("storage", "storage", "storage", "compute");
-        assertThat(TERMINAL.cluster().clients()).allMatch(DriftwoodClient::isReady);
+        assertThat(TERMINAL.cluster().clients()).allMatch(NodeClient::isReady);
         assertThat(TERMINAL.succeeds("status").out()).contains("s0", "s1", "s2", "c0");
         assertThat(TERMINAL.succeeds("functions").out())
                 .contains("thumbnail", "preview", "transcode", "contact_sheet", "append", "sample");
@@ -134,7 +134,7 @@ class EverydayUseTest {
                 .contains("0 discarded");
         assertThat(TERMINAL.succeeds("trigger", "retry", "crc").out()).contains("1 retried");
 
-        DriftwoodClient client = TERMINAL.cluster().clients().getFirst();
+        NodeClient client = TERMINAL.cluster().clients().getFirst();
         await().atMost(PATIENCE).until(() -> client.get("notes/crc/in/a").text().equals("cbf43926"));
         TERMINAL.succeeds("trigger", "delete", "crc");
         assertThat(TERMINAL.fails("trigger", "failures", "crc")).contains("No trigger is named 'crc'");
@@ -177,7 +177,7 @@ class EverydayUseTest {
                 .contains("as root");
         assertThat(TERMINAL.cluster().clients())
                 .as("a refused command changes nothing")
-                .allMatch(DriftwoodClient::isReady);
+                .allMatch(NodeClient::isReady);
     }
 
     @Test
@@ -186,7 +186,7 @@ class EverydayUseTest {
         ClusterFile.Node before = TERMINAL.node("s1");
         HostProcess process =
                 LocalCluster.open(TERMINAL.dir()).node("s1").process().orElseThrow();
-        var client = new DriftwoodClient(before.url(), TERMINAL.cluster().token());
+        var client = new NodeClient(before.url(), TERMINAL.cluster().token());
 
         TERMINAL.succeeds("lab", "pause", "s1");
         assertThat(process.paused()).isTrue();
@@ -227,8 +227,8 @@ class EverydayUseTest {
                 .inside(ExternalCommand.of("sh", "-c", "exec \"$@\" >>\"$DRIFTWOOD_DIR/c0/node.log\" 2>&1", "sh"));
         Process foreground = TERMINAL.start(node, Map.of());
         try {
-            var client = new DriftwoodClient(
-                    TERMINAL.node("c0").url(), TERMINAL.cluster().token());
+            var client =
+                    new NodeClient(TERMINAL.node("c0").url(), TERMINAL.cluster().token());
             await().atMost(PATIENCE).until(client::isReady);
             assertThat(client.get("notes/hello").text()).isEqualTo("123456789");
         } finally {

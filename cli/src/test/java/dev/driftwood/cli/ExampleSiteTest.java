@@ -3,11 +3,11 @@ package dev.driftwood.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import dev.driftwood.lab.Checkout;
-import dev.driftwood.lab.Json;
-import dev.driftwood.lab.client.DriftwoodClient;
+import dev.driftwood.client.NodeClient;
 import dev.driftwood.lab.host.ExternalCommand;
-import dev.driftwood.lab.host.Folders;
+import dev.driftwood.tooling.Checkout;
+import dev.driftwood.tooling.Folders;
+import dev.driftwood.tooling.Json;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.net.ServerSocket;
@@ -78,9 +78,9 @@ class ExampleSiteTest {
 
     @Test
     void visitorsCannotReadOriginalsAndTheKeyThatSignsTheirFormsCannotPublish() {
-        DriftwoodClient owner = TERMINAL.cluster().clients().getFirst();
+        NodeClient owner = TERMINAL.cluster().clients().getFirst();
         JsonNode keys = Json.read(TERMINAL.dir().resolve("site.json"), JsonNode.class);
-        var web = new DriftwoodClient(owner.url(), keys.at("/webKey/token").asText());
+        var web = new NodeClient(owner.url(), keys.at("/webKey/token").asText());
 
         assertThat(keys.toString())
                 .doesNotContain(owner.token(), TERMINAL.cluster().secretKey());

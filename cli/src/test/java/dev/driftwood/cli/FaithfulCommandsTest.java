@@ -5,8 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.net.httpserver.HttpServer;
 import dev.driftwood.cli.Terminal.Result;
-import dev.driftwood.lab.Checkout;
 import dev.driftwood.lab.host.ExternalCommand;
+import dev.driftwood.tooling.Checkout;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;

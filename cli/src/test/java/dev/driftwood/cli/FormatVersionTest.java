@@ -6,8 +6,8 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.driftwood.base.FormatVersion;
 import dev.driftwood.base.HashAlgorithm;
-import dev.driftwood.lab.Checkout;
 import dev.driftwood.lab.host.ExternalCommand;
+import dev.driftwood.tooling.Checkout;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HexFormat;

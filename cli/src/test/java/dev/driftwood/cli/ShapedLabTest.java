@@ -5,15 +5,15 @@ import static org.awaitility.Awaitility.await;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import dev.driftwood.lab.Json;
-import dev.driftwood.lab.client.ClusterFile;
-import dev.driftwood.lab.client.DriftwoodClient;
+import dev.driftwood.client.NodeClient;
 import dev.driftwood.lab.client.Retrying;
 import dev.driftwood.lab.cluster.LocalCluster;
 import dev.driftwood.lab.host.ExternalCommand;
-import dev.driftwood.lab.host.Folders;
 import dev.driftwood.lab.host.HostPrivileges;
 import dev.driftwood.lab.network.AddressBlock;
+import dev.driftwood.tooling.ClusterFile;
+import dev.driftwood.tooling.Folders;
+import dev.driftwood.tooling.Json;
 import java.math.BigInteger;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -46,7 +46,7 @@ class ShapedLabTest {
     @Test
     void theKernelEnforcesWhatWasAskedForAndDownRemovesIt() {
         terminal.succeeds(UP);
-        DriftwoodClient s0 = terminal.cluster().clients().getFirst();
+        NodeClient s0 = terminal.cluster().clients().getFirst();
         Retrying.untilOk(PATIENCE, () -> s0.createBucket("lab"));
 
         eachNodeIsPinnedAndCapped();
@@ -92,7 +92,7 @@ class ShapedLabTest {
         }
     }
 
-    private void copiesCrossTheShapedUplinksButClientsDoNot(DriftwoodClient s0) {
+    private void copiesCrossTheShapedUplinksButClientsDoNot(NodeClient s0) {
         terminal.succeeds("lab", "uplink", "16mbit");
         long before = sentByFirstRack();
 
@@ -104,11 +104,11 @@ class ShapedLabTest {
         terminal.succeeds("lab", "uplink", "1gbit");
     }
 
-    private void aRackThatIsCutOffStillAnswersClientsButCannotWrite(DriftwoodClient s0) {
+    private void aRackThatIsCutOffStillAnswersClientsButCannotWrite(NodeClient s0) {
         terminal.succeeds("lab", "cut", "r0");
 
         assertThat(s0.put("lab/cut", "alone").status()).isIn(503, 504);
-        DriftwoodClient s1 = terminal.cluster().clients().get(1);
+        NodeClient s1 = terminal.cluster().clients().get(1);
         Retrying.untilOk(PATIENCE, () -> s1.put("lab/majority", "saved"));
 
         terminal.succeeds("lab", "heal");
@@ -116,7 +116,7 @@ class ShapedLabTest {
                 .isEqualTo("saved");
     }
 
-    private void aSlowDiskSlowsWrites(DriftwoodClient s0) {
+    private void aSlowDiskSlowsWrites(NodeClient s0) {
         terminal.succeeds("lab", "disk", "s0", "2m");
         terminal.succeeds("lab", "disk", "s1", "2m");
 
@@ -125,7 +125,7 @@ class ShapedLabTest {
         terminal.succeeds("lab", "disk", "s0", "full");
     }
 
-    private static Duration timeToSave(DriftwoodClient client, String object) {
+    private static Duration timeToSave(NodeClient client, String object) {
         byte[] noise = new byte[OBJECT_BYTES];
         new Random(object.hashCode()).nextBytes(noise);
         long start = System.nanoTime();

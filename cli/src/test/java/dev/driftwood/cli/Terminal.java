@@ -3,13 +3,13 @@ package dev.driftwood.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import dev.driftwood.lab.Checkout;
-import dev.driftwood.lab.Json;
-import dev.driftwood.lab.client.ClusterFile;
+import dev.driftwood.lab.ChildJvm;
 import dev.driftwood.lab.cluster.LocalCluster;
 import dev.driftwood.lab.cluster.OrphanedLabReaper;
 import dev.driftwood.lab.host.ExternalCommand;
-import dev.driftwood.lab.host.Folders;
+import dev.driftwood.tooling.ClusterFile;
+import dev.driftwood.tooling.Folders;
+import dev.driftwood.tooling.Json;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
@@ -62,7 +62,8 @@ final class Terminal implements AutoCloseable {
     }
 
     static ExternalCommand command(String... arguments) {
-        return Checkout.java(List.of("-XX:TieredStopAtLevel=1", "-XX:MaxRAM=3g"), Driftwood.class.getName(), arguments);
+        return ChildJvm.command(
+                List.of("-XX:TieredStopAtLevel=1", "-XX:MaxRAM=3g"), Driftwood.class.getName(), arguments);
     }
 
     Process start(ExternalCommand command, Map<String, String> environment) {

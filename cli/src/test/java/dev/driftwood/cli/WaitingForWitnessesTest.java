@@ -3,14 +3,14 @@ package dev.driftwood.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
-import dev.driftwood.lab.Checkout;
-import dev.driftwood.lab.Json;
-import dev.driftwood.lab.client.DriftwoodClient;
+import dev.driftwood.client.NodeClient;
 import dev.driftwood.lab.client.Retrying;
 import dev.driftwood.lab.cluster.ClusterSpec;
 import dev.driftwood.lab.cluster.LabNode;
 import dev.driftwood.lab.cluster.LocalCluster;
 import dev.driftwood.lab.host.ExternalCommand;
+import dev.driftwood.tooling.Checkout;
+import dev.driftwood.tooling.Json;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -28,7 +28,7 @@ class WaitingForWitnessesTest {
         try (var terminal = new Terminal()) {
             LocalCluster cluster =
                     LocalCluster.create(terminal.dir(), ClusterSpec.of(3, 1)).start();
-            DriftwoodClient client = cluster.node("c0").client();
+            NodeClient client = cluster.node("c0").client();
             Retrying.untilOk(PATIENCE, () -> client.createBucket("box"));
             Retrying.untilOk(PATIENCE, () -> client.put("box/key", "saved"));
             assertThat(terminal.succeeds("trust", "--not-restored", "s0").out()).contains("nothing has changed");

@@ -6,17 +6,13 @@ import java.net.ConnectException;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpConnectTimeoutException;
-import java.net.http.HttpRequest;
+import java.net.http.HttpRequest.BodyPublisher;
 import java.net.http.HttpRequest.BodyPublishers;
-import java.net.http.HttpResponse;
 import java.net.http.HttpResponse.BodyHandlers;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
-import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ThreadLocalRandom;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.TimeoutException;
 import java.util.function.IntSupplier;
 import java.util.regex.Pattern;
 
@@ -79,7 +75,7 @@ public final class DriftwoodClient {
     }
 
     public static DriftwoodClient of(List<URI> nodes, String token) {
-        var http = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).connectTimeout(Duration.ofSeconds(3));
+        var http = NodeClient.connections().connectTimeout(Duration.ofSeconds(3));
         int count = nodes.size();
         IntSupplier anyNode = () -> ThreadLocalRandom.current().nextInt(count);
         return new DriftwoodClient(nodes, anyNode, token, http.build(), USUAL_TIMEOUT);
@@ -148,17 +144,14 @@ public final class DriftwoodClient {
             throw new IllegalArgumentException(
                     "an id is 1 to 256 printable ASCII characters, with no blank at either end, and is not . or ..");
         }
-        var request = HttpRequest.newBuilder()
-                .POST(BodyPublishers.ofString(JsonText.of(arguments)))
-                .header("Idempotency-Key", id)
-                .header("Prefer", preference);
+        BodyPublisher body = BodyPublishers.ofString(JsonText.of(arguments));
         String path = "/v1/functions/" + UrlEscaping.escape(function) + "/invocations";
         boolean mayBeAccepted = false;
         for (int node = firstNode.getAsInt(); ; node++) {
             RefusedException last;
             Duration retryAfter = Duration.ZERO;
             try {
-                Reply reply = exchange(node, path, request, retries);
+                Reply reply = exchange(node, retries, "POST", path, body, "Idempotency-Key", id, "Prefer", preference);
                 if (reply.hasRecord()) {
                     return new Invocation(reply.json());
                 }
@@ -202,8 +195,8 @@ public final class DriftwoodClient {
         for (int node = firstNode.getAsInt(); ; node++) {
             RefusedException last;
             try {
-                Reply reply =
-                        exchange(node, "/v1/invocations/" + UrlEscaping.escape(id), HttpRequest.newBuilder(), retries);
+                Reply reply = exchange(
+                        node, retries, "GET", "/v1/invocations/" + UrlEscaping.escape(id), BodyPublishers.noBody());
                 if (reply.hasRecord() || reply.status() == 404) {
                     return Optional.of(reply).filter(Reply::hasRecord).map(found -> new Invocation(found.json()));
                 }
@@ -220,31 +213,20 @@ public final class DriftwoodClient {
         }
     }
 
-    private Reply exchange(int node, String path, HttpRequest.Builder request, RetrySchedule retries)
+    private Reply exchange(
+            int node, RetrySchedule retries, String method, String path, BodyPublisher body, String... headers)
             throws IOException, InterruptedException {
         URI url = nodes.get(node % nodes.size());
-        request.uri(url.resolve(path)).setHeader("Authorization", "Bearer " + token);
-        // A request's own timeout ends with the headers, and a node can stop in the middle of a body.
-        var pending = http.sendAsync(request.build(), BodyHandlers.ofString());
-        try {
-            HttpResponse<String> response =
-                    pending.get(retries.atMost(PATIENCE_WITH_A_NODE).toNanos(), TimeUnit.NANOSECONDS);
-            JsonNode json = JsonText.parse(response.body())
-                    .filter(body -> body.has("state") || body.at("/error/code").isTextual())
-                    .orElseThrow(
-                            () -> new IOException(url + " answered " + response.statusCode() + ", but is no node"));
-            long retryAfter = response.headers()
-                    .firstValue("Retry-After")
-                    .filter(seconds -> seconds.matches("\\d{1,4}"))
-                    .map(Long::parseLong)
-                    .orElse(0L);
-            return new Reply(response.statusCode(), json, Duration.ofSeconds(retryAfter));
-        } catch (ExecutionException e) {
-            throw e.getCause() instanceof IOException cause ? cause : new IOException(e.getCause());
-        } catch (TimeoutException e) {
-            throw new IOException(url + " did not answer in time", e);
-        } finally {
-            pending.cancel(true);
-        }
+        Response response = new NodeClient(url, token, retries.atMost(PATIENCE_WITH_A_NODE), http)
+                .exchange(method, path, body, BodyHandlers.ofByteArray(), headers);
+        JsonNode json = JsonText.parse(response.text())
+                .filter(parsed ->
+                        parsed.has("state") || parsed.at("/error/code").isTextual())
+                .orElseThrow(() -> new IOException(url + " answered " + response.status() + ", but is no node"));
+        long retryAfter = response.header("Retry-After")
+                .filter(seconds -> seconds.matches("\\d{1,4}"))
+                .map(Long::parseLong)
+                .orElse(0L);
+        return new Reply(response.status(), json, Duration.ofSeconds(retryAfter));
     }
 }

@@ -2,6 +2,7 @@ package dev.driftwood.client;
 
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.JsonSerializer;
 import com.fasterxml.jackson.databind.ObjectMapper;
@@ -20,8 +21,9 @@ import java.util.regex.Pattern;
 
 /** Reads and writes the little JSON that the client needs. */
 final class JsonText {
-    private static final ObjectMapper MAPPER =
-            new ObjectMapper().registerModule(new SimpleModule().addSerializer(Set.class, new SetWriter()));
+    private static final ObjectMapper MAPPER = new ObjectMapper()
+            .registerModule(new SimpleModule().addSerializer(Set.class, new SetWriter()))
+            .enable(DeserializationFeature.FAIL_ON_TRAILING_TOKENS);
 
     private static final Pattern HALF_A_PAIR = Pattern.compile("\\p{Cs}");
 
@@ -30,6 +32,13 @@ final class JsonText {
     /** Text is taken to be JSON already. */
     static String of(Object arguments) {
         return arguments instanceof String text ? withHalvesEscaped(text) : write(arguments);
+    }
+
+    /** Text as it is, and anything else with its members in their own order. */
+    static String asGiven(Object arguments) {
+        return arguments instanceof String text
+                ? text
+                : MAPPER.valueToTree(arguments).toString();
     }
 
     /** Equal values give the same text in every process, since the cluster compares a resend's bytes. */
@@ -60,7 +69,7 @@ final class JsonText {
 
     static Optional<JsonNode> parse(String text) {
         try {
-            return Optional.of(MAPPER.readTree(text));
+            return Optional.of(MAPPER.readValue(text, JsonNode.class));
         } catch (JsonProcessingException e) {
             return Optional.empty();
         }

@@ -31,7 +31,7 @@ final class RoutedIds {
         return recentOutputs.getAndSet(Math.floorMod(hash, OUTPUTS_REMEMBERED), hash) != hash;
     }
 
-    private static String suffixFor(String object) {
+    static String suffixFor(String object) {
         try {
             byte[] digest = MessageDigest.getInstance("SHA-256").digest(object.getBytes(UTF_8));
             return "@" + HexFormat.of().formatHex(digest, 0, HASH_BYTES);

@@ -1,5 +1,6 @@
 package dev.driftwood.lab;
 
+import dev.driftwood.tooling.CommandException;
 import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
@@ -53,9 +54,11 @@ public final class Parallel {
                 if (e.getCause() instanceof Error error) {
                     throw error;
                 }
-                throw e.getCause() instanceof RuntimeException failure ? failure : new LabException(e.toString(), e);
+                throw e.getCause() instanceof RuntimeException failure
+                        ? failure
+                        : new CommandException(e.toString(), e);
             } catch (InterruptedException e) {
-                throw LabException.interrupted(e);
+                throw CommandException.interrupted(e);
             } finally {
                 threads.shutdownNow();
             }

@@ -1,7 +1,7 @@
 package dev.driftwood.cli.author;
 
-import dev.driftwood.lab.Checkout;
-import dev.driftwood.lab.LabException;
+import dev.driftwood.tooling.Checkout;
+import dev.driftwood.tooling.CommandException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -74,21 +74,21 @@ public final class BuildCommand implements Callable<Integer> {
             build.output = Files.createTempFile("driftwood-", ".wasm");
             try {
                 if (build.call() != 0) {
-                    throw new LabException(source + " did not build");
+                    throw new CommandException(source + " did not build");
                 }
                 return Files.readAllBytes(build.output);
             } finally {
                 Files.deleteIfExists(build.output);
             }
         } catch (IOException | InterruptedException e) {
-            throw new LabException("cannot build " + source + ": " + e.getMessage(), e);
+            throw new CommandException("cannot build " + source + ": " + e.getMessage(), e);
         }
     }
 
     private static String compilerFor(String source) {
         String compiler = COMPILERS.get(extensionOf(source));
         if (compiler == null) {
-            throw new LabException(
+            throw new CommandException(
                     "cannot tell the language of " + source + "; it must end in .js, .ts, .c, .rs or .java");
         }
         return compiler;

@@ -2,8 +2,8 @@ package dev.driftwood.cli.author;
 
 import dev.driftwood.continuation.Effect;
 import dev.driftwood.continuation.local.LocalObjects;
-import dev.driftwood.lab.LabException;
-import dev.driftwood.lab.host.Folders;
+import dev.driftwood.tooling.CommandException;
+import dev.driftwood.tooling.Folders;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.InvalidPathException;
@@ -20,7 +20,7 @@ final class ObjectFolder {
 
     ObjectFolder(Path folder) throws IOException {
         if (!Files.isDirectory(folder)) {
-            throw new LabException(folder + " is not a folder");
+            throw new CommandException(folder + " is not a folder");
         }
         root = folder.toRealPath();
         long bytes = 0;
@@ -28,12 +28,13 @@ final class ObjectFolder {
             for (Path path : paths.skip(1).sorted().toList()) {
                 String name = root.relativize(path).toString();
                 if (!leadsBackTo(path, name)) {
-                    throw new LabException("the name of " + path + " is not text in this locale. Rename it to UTF-8");
+                    throw new CommandException(
+                            "the name of " + path + " is not text in this locale. Rename it to UTF-8");
                 }
                 if (Files.isRegularFile(path)) {
                     bytes += Files.size(path);
                     if (bytes > MAX_BYTES) {
-                        throw new LabException(folder + " holds over 1 GiB; give the function a folder of its own");
+                        throw new CommandException(folder + " holds over 1 GiB; give the function a folder of its own");
                     }
                     objects.put(
                             name,
@@ -66,7 +67,7 @@ final class ObjectFolder {
         Optional<byte[]> bytes = objects.get(key);
         boolean marksAFolder = key.endsWith("/") && bytes.orElse(new byte[0]).length == 0;
         if (!file.startsWith(root) || !key.equals(root.relativize(file) + (marksAFolder ? "/" : ""))) {
-            throw new LabException("the function changed " + key + ", which no file in " + root + " can be named");
+            throw new CommandException("the function changed " + key + ", which no file in " + root + " can be named");
         }
         if (bytes.isPresent() && marksAFolder) {
             Files.createDirectories(file);

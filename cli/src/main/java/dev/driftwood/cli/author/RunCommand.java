@@ -8,9 +8,9 @@ import dev.driftwood.continuation.Outcome;
 import dev.driftwood.continuation.Seed;
 import dev.driftwood.continuation.local.LocalRunner;
 import dev.driftwood.continuation.run.FunctionRuntime;
-import dev.driftwood.lab.Json;
-import dev.driftwood.lab.LabException;
-import dev.driftwood.lab.host.Folders;
+import dev.driftwood.tooling.CommandException;
+import dev.driftwood.tooling.Folders;
+import dev.driftwood.tooling.Json;
 import dev.driftwood.wasm.InvalidModuleException;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -55,7 +55,7 @@ public final class RunCommand implements Callable<Integer> {
     @Override
     public Integer call() throws IOException {
         if (!Json.parse(arguments).isObject()) {
-            throw new LabException("the arguments must be a JSON object");
+            throw new CommandException("the arguments must be a JSON object");
         }
         var files = new ObjectFolder(folder);
         var inputs = new Inputs(arguments, Seed.random(), Instant.now(), false);
@@ -76,7 +76,7 @@ public final class RunCommand implements Callable<Integer> {
             }
             case Outcome.Failed(var code, var message, var stderr) -> {
                 System.err.print(stderr);
-                throw new LabException(module + " failed: " + message + " (" + code + ")");
+                throw new CommandException(module + " failed: " + message + " (" + code + ")");
             }
         }
         return 0;
@@ -87,7 +87,7 @@ public final class RunCommand implements Callable<Integer> {
         try {
             return runtime.load(runtime.prepare(Folders.readBytes(module)));
         } catch (InvalidModuleException e) {
-            throw new LabException(module + " cannot be a function: " + e.getMessage(), e);
+            throw new CommandException(module + " cannot be a function: " + e.getMessage(), e);
         }
     }
 

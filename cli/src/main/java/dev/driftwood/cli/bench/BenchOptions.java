@@ -3,9 +3,6 @@ package dev.driftwood.cli.bench;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.driftwood.cli.cluster.ClusterOptions;
-import dev.driftwood.lab.Checkout;
-import dev.driftwood.lab.Json;
-import dev.driftwood.lab.LabException;
 import dev.driftwood.lab.bench.BenchmarkPlan;
 import dev.driftwood.lab.bench.report.Chart;
 import dev.driftwood.lab.bench.report.Report;
@@ -17,6 +14,9 @@ import dev.driftwood.lab.host.HostPrivileges;
 import dev.driftwood.lab.media.CorpusSpec;
 import dev.driftwood.lab.media.MixSpec;
 import dev.driftwood.lab.network.LinkRate;
+import dev.driftwood.tooling.Checkout;
+import dev.driftwood.tooling.CommandException;
+import dev.driftwood.tooling.Json;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
@@ -178,10 +178,10 @@ final class BenchOptions {
         ClusterSpec spec = lab.over(
                 REFERENCE_LAB.withMemory(uncapped ? null : usualMemory).withUplink(unshaped ? null : REFERENCE_UPLINK));
         if ((spec.uplink() != null || spec.memory() != null) && !HostPrivileges.overNetwork()) {
-            throw new LabException("shaped racks and memory caps need root. Without it, add --unshaped --uncapped");
+            throw new CommandException("shaped racks and memory caps need root. Without it, add --unshaped --uncapped");
         }
         if (!"off".equals(spec.settings().get("reuse"))) {
-            throw new LabException("benchmarks turn reuse on where they mean to; leave --reuse out");
+            throw new CommandException("benchmarks turn reuse on where they mean to; leave --reuse out");
         }
         return spec;
     }
@@ -202,20 +202,20 @@ final class BenchOptions {
         System.out.print(report.summary());
         Totals totals = report.totals();
         if (totals.wrong() > 0) {
-            throw new LabException(
+            throw new CommandException(
                     totals.wrong() + " answers were wrong, such as:\n" + String.join("\n", totals.wrongExamples()));
         }
         if (!report.nodesThatDied().isEmpty()) {
-            throw new LabException(report.nodesThatDied() + " died. The logs are in " + folder);
+            throw new CommandException(report.nodesThatDied() + " died. The logs are in " + folder);
         }
         if (totals.outputsChecked() == 0) {
-            throw new LabException("no invocation succeeded");
+            throw new CommandException("no invocation succeeded");
         }
     }
 
     private static List<Integer> numbers(String flag, String text, int count) {
         if (!text.matches("\\d{1,7}(,\\d{1,7}){" + (count - 1) + "}")) {
-            throw new LabException(flag + " takes " + count + " numbers with commas between them");
+            throw new CommandException(flag + " takes " + count + " numbers with commas between them");
         }
         return Arrays.stream(text.split(",")).map(Integer::valueOf).toList();
     }

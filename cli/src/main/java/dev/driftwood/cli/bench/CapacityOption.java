@@ -1,6 +1,6 @@
 package dev.driftwood.cli.bench;
 
-import dev.driftwood.lab.LabException;
+import dev.driftwood.tooling.CommandException;
 import java.util.OptionalDouble;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
@@ -13,7 +13,7 @@ final class CapacityOption {
 
     OptionalDouble known() {
         if (perSecond != null && perSecond <= 0) {
-            throw new LabException("--capacity must be above zero");
+            throw new CommandException("--capacity must be above zero");
         }
         return perSecond == null ? OptionalDouble.empty() : OptionalDouble.of(perSecond);
     }

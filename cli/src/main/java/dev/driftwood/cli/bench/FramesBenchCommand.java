@@ -1,13 +1,13 @@
 package dev.driftwood.cli.bench;
 
 import dev.driftwood.invocation.function.EngineChoice;
-import dev.driftwood.lab.Checkout;
-import dev.driftwood.lab.Json;
 import dev.driftwood.lab.Parallel;
 import dev.driftwood.lab.bench.capture.FrameBenchmark;
 import dev.driftwood.lab.bench.capture.Ratio;
-import dev.driftwood.lab.host.Folders;
 import dev.driftwood.lab.media.synthesis.Clips;
+import dev.driftwood.tooling.Checkout;
+import dev.driftwood.tooling.Folders;
+import dev.driftwood.tooling.Json;
 import dev.driftwood.wasm.engine.aot.NativeEngine;
 import dev.driftwood.wasm.engine.jvm.JvmEngine;
 import java.nio.file.Path;

@@ -1,11 +1,11 @@
 package dev.driftwood.cli.bench;
 
 import dev.driftwood.cli.client.Connection;
-import dev.driftwood.lab.LabException;
 import dev.driftwood.lab.bench.BenchmarkCluster;
 import dev.driftwood.lab.bench.report.MediaReport;
 import dev.driftwood.lab.bench.scenario.MediaScenario;
 import dev.driftwood.lab.bench.scenario.MediaScenario.Row;
+import dev.driftwood.tooling.CommandException;
 import java.net.URI;
 import java.util.ArrayList;
 import java.util.EnumSet;
@@ -67,7 +67,8 @@ public final class MediaBenchCommand implements Runnable {
         if (urls.isEmpty()) {
             options.publish(BenchmarkCluster.onLab(options.plan(), options.cluster(), scenario));
         } else if (clusterCores < 1 || options.describesALab()) {
-            throw new LabException("--url needs --cluster-cores N, and takes none of the flags that describe a lab");
+            throw new CommandException(
+                    "--url needs --cluster-cores N, and takes none of the flags that describe a lab");
         } else {
             options.publish(
                     BenchmarkCluster.onCluster(options.plan(), Connection.clientsAt(urls), clusterCores, scenario));

@@ -1,11 +1,11 @@
 package dev.driftwood.cli.bench;
 
-import dev.driftwood.lab.LabException;
 import dev.driftwood.lab.bench.BenchmarkCluster;
 import dev.driftwood.lab.bench.BenchmarkPlan;
 import dev.driftwood.lab.bench.peer.SharpService;
 import dev.driftwood.lab.bench.scenario.PeersScenario;
 import dev.driftwood.lab.bench.scenario.PeersScenario.Row;
+import dev.driftwood.tooling.CommandException;
 import java.util.EnumSet;
 import java.util.List;
 import picocli.CommandLine.Command;
@@ -43,10 +43,11 @@ public final class PeersBenchCommand implements Runnable {
     @Override
     public void run() {
         if (options.cluster().uplink() == null || rounds < 1) {
-            throw new LabException("give at least one round, and for unshaped links --rows unshaped, not --unshaped");
+            throw new CommandException(
+                    "give at least one round, and for unshaped links --rows unshaped, not --unshaped");
         }
         if (options.hasOwnWeights()) {
-            throw new LabException("sharp makes only thumbnails, so here --mix is reference or phones");
+            throw new CommandException("sharp makes only thumbnails, so here --mix is reference or phones");
         }
         SharpService.install();
         BenchmarkPlan plan = options.plan();

@@ -1,13 +1,13 @@
 package dev.driftwood.cli.bench;
 
-import dev.driftwood.lab.Checkout;
-import dev.driftwood.lab.Json;
 import dev.driftwood.lab.bench.pictures.PicturesBenchmark;
 import dev.driftwood.lab.bench.pictures.PicturesBenchmark.Comparison;
 import dev.driftwood.lab.bench.pictures.PicturesBenchmark.Step;
 import dev.driftwood.lab.host.ExternalCommand;
-import dev.driftwood.lab.host.Folders;
 import dev.driftwood.lab.media.synthesis.Photos;
+import dev.driftwood.tooling.Checkout;
+import dev.driftwood.tooling.Folders;
+import dev.driftwood.tooling.Json;
 import dev.driftwood.wasm.engine.aot.NativeEngine;
 import java.nio.file.Path;
 import java.util.ArrayList;

@@ -1,9 +1,9 @@
 package dev.driftwood.cli.bench;
 
-import dev.driftwood.lab.LabException;
 import dev.driftwood.lab.bench.BenchmarkCluster;
 import dev.driftwood.lab.bench.scenario.PlacementScenario;
 import dev.driftwood.lab.network.LinkRate;
+import dev.driftwood.tooling.CommandException;
 import java.util.List;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -52,7 +52,7 @@ public final class PlacementBenchCommand implements Runnable {
     @Override
     public void run() {
         if (options.cluster().uplink() == null) {
-            throw new LabException("this benchmark is about uplinks; leave --unshaped out");
+            throw new CommandException("this benchmark is about uplinks; leave --unshaped out");
         }
         var choice = new PlacementScenario.Choice(rules, fixed, rates);
         options.publish(

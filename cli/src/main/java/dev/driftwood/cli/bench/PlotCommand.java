@@ -1,9 +1,9 @@
 package dev.driftwood.cli.bench;
 
-import dev.driftwood.lab.Json;
-import dev.driftwood.lab.LabException;
 import dev.driftwood.lab.bench.report.Chart;
 import dev.driftwood.lab.bench.report.Plot;
+import dev.driftwood.tooling.CommandException;
+import dev.driftwood.tooling.Json;
 import java.nio.file.Path;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -21,7 +21,7 @@ public final class PlotCommand implements Runnable {
     public void run() {
         List<Plot> plots = Json.read(report, Plots.class).plots();
         if (plots == null || plots.isEmpty()) {
-            throw new LabException(report + " has no plots");
+            throw new CommandException(report + " has no plots");
         }
         plots.forEach(plot -> System.out.println(
                 "Drew " + Chart.draw(plot, report.toAbsolutePath().resolveSibling(""))));

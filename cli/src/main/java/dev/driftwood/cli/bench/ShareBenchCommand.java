@@ -3,16 +3,16 @@ package dev.driftwood.cli.bench;
 import static dev.driftwood.lab.bench.share.ShareBenchmark.median;
 
 import dev.driftwood.cli.cluster.ClusterOptions;
-import dev.driftwood.lab.Checkout;
-import dev.driftwood.lab.Json;
-import dev.driftwood.lab.LabException;
 import dev.driftwood.lab.bench.share.Holdings;
 import dev.driftwood.lab.bench.share.ShareBenchmark;
 import dev.driftwood.lab.bench.share.ShareBenchmark.Comparison;
 import dev.driftwood.lab.bench.share.ShareBenchmark.Cost;
 import dev.driftwood.lab.cluster.ClusterSpec;
 import dev.driftwood.lab.host.ByteSize;
-import dev.driftwood.lab.host.Folders;
+import dev.driftwood.tooling.Checkout;
+import dev.driftwood.tooling.CommandException;
+import dev.driftwood.tooling.Folders;
+import dev.driftwood.tooling.Json;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.ThreadLocalRandom;
@@ -63,7 +63,7 @@ public final class ShareBenchCommand implements Runnable {
     public void run() {
         ClusterSpec spec = cluster.over(ShareBenchmark.USUAL_NODE.withMemory(ByteSize.parse("3g")));
         if (spec.storage() + spec.compute() != 1 || objects < FEWEST || records < FEWEST) {
-            throw new LabException("this takes one node, with at least " + FEWEST + " objects and records");
+            throw new CommandException("this takes one node, with at least " + FEWEST + " objects and records");
         }
         Path folder = dir != null
                 ? dir

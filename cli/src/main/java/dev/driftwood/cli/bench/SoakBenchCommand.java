@@ -2,11 +2,11 @@ package dev.driftwood.cli.bench;
 
 import dev.driftwood.cli.Table;
 import dev.driftwood.cli.cluster.ClusterOptions;
-import dev.driftwood.lab.Checkout;
-import dev.driftwood.lab.Json;
-import dev.driftwood.lab.LabException;
 import dev.driftwood.lab.bench.soak.SoakBenchmark;
 import dev.driftwood.lab.bench.soak.Usage;
+import dev.driftwood.tooling.Checkout;
+import dev.driftwood.tooling.CommandException;
+import dev.driftwood.tooling.Json;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Collections;
@@ -46,7 +46,7 @@ public final class SoakBenchCommand implements Runnable {
     @Override
     public void run() {
         if (minutes < 1 || functions < 1 || rate < 1) {
-            throw new LabException("--minutes, --functions and --rate must each be at least 1");
+            throw new CommandException("--minutes, --functions and --rate must each be at least 1");
         }
         var report = new SoakBenchmark(Duration.ofMinutes(minutes), functions, rate, System.err::println)
                 .run(dir.toAbsolutePath(), cluster.over(SoakBenchmark.USUAL_CLUSTER));
@@ -69,7 +69,7 @@ public final class SoakBenchCommand implements Runnable {
         }
         table.print();
         if (!report.shortfalls().isEmpty()) {
-            throw new LabException(String.join("; ", report.shortfalls()));
+            throw new CommandException(String.join("; ", report.shortfalls()));
         }
     }
 }

@@ -1,13 +1,13 @@
 package dev.driftwood.cli.bench;
 
 import dev.driftwood.cli.cluster.ClusterOptions;
-import dev.driftwood.lab.Checkout;
-import dev.driftwood.lab.Json;
 import dev.driftwood.lab.bench.store.ConcurrentUploads;
 import dev.driftwood.lab.bench.store.Failover;
 import dev.driftwood.lab.bench.store.IdleCpu;
 import dev.driftwood.lab.bench.store.LargeReads;
 import dev.driftwood.lab.bench.store.StoreBenchmark;
+import dev.driftwood.tooling.Checkout;
+import dev.driftwood.tooling.Json;
 import java.nio.file.Path;
 import java.util.EnumSet;
 import java.util.LinkedHashMap;

@@ -1,13 +1,13 @@
 package dev.driftwood.cli.chaos;
 
 import dev.driftwood.cli.cluster.ClusterOptions;
-import dev.driftwood.lab.Json;
-import dev.driftwood.lab.LabException;
 import dev.driftwood.lab.chaos.Campaign;
 import dev.driftwood.lab.chaos.Recording;
 import dev.driftwood.lab.chaos.check.Report;
 import dev.driftwood.lab.chaos.fault.ClusterExpansion;
 import dev.driftwood.lab.cluster.ClusterSpec;
+import dev.driftwood.tooling.CommandException;
+import dev.driftwood.tooling.Json;
 import java.nio.file.Path;
 import java.util.Objects;
 import java.util.Set;
@@ -56,7 +56,7 @@ final class GrowCommand implements Callable<Integer> {
     public Integer call() {
         ClusterSpec spec = cluster.over(SMALL_NODES);
         if (step < 1 || objects < 1 || storage <= spec.storage()) {
-            throw new LabException("--to must be above --storage, and --step and --objects above zero");
+            throw new CommandException("--to must be above --storage, and --step and --objects above zero");
         }
         Recording recording = load.recording();
         var expansion = new ClusterExpansion(storage, step, objects, kills, recording.seed());

@@ -1,8 +1,8 @@
 package dev.driftwood.cli.chaos;
 
-import dev.driftwood.lab.Checkout;
 import dev.driftwood.lab.chaos.Recording;
 import dev.driftwood.lab.chaos.workload.Traffic;
+import dev.driftwood.tooling.Checkout;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.LocalTime;

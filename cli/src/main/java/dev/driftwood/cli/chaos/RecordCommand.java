@@ -1,8 +1,8 @@
 package dev.driftwood.cli.chaos;
 
-import dev.driftwood.lab.Json;
 import dev.driftwood.lab.chaos.Recording;
-import dev.driftwood.lab.client.ClusterFile;
+import dev.driftwood.tooling.ClusterFile;
+import dev.driftwood.tooling.Json;
 import java.nio.file.Path;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;

@@ -3,10 +3,11 @@ package dev.driftwood.cli.client;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.driftwood.base.Deadline;
 import dev.driftwood.cli.DirOption;
-import dev.driftwood.lab.LabException;
-import dev.driftwood.lab.client.ClusterFile;
-import dev.driftwood.lab.client.DriftwoodClient;
-import dev.driftwood.lab.client.NoReplyException;
+import dev.driftwood.client.DriftwoodClient;
+import dev.driftwood.client.NoReplyException;
+import dev.driftwood.client.NodeClient;
+import dev.driftwood.tooling.ClusterFile;
+import dev.driftwood.tooling.CommandException;
 import java.net.URI;
 import java.net.http.HttpRequest.BodyPublisher;
 import java.net.http.HttpRequest.BodyPublishers;
@@ -42,20 +43,22 @@ public final class Connection {
     List<URI> urls = new ArrayList<>();
 
     /** Clients of the nodes at these addresses, with the token and the authority from the environment. */
-    public static List<DriftwoodClient> clientsAt(List<URI> urls) {
+    public static List<NodeClient> clientsAt(List<URI> urls) {
         String token = System.getenv("DRIFTWOOD_TOKEN");
         if (token == null || token.isBlank()) {
-            throw new LabException("--url needs the cluster's token: export DRIFTWOOD_TOKEN=...");
+            throw new CommandException("--url needs the cluster's token: export DRIFTWOOD_TOKEN=...");
         }
         for (URI url : urls) {
             if (url.getHost() == null || !List.of("http", "https").contains(String.valueOf(url.getScheme()))) {
-                throw new LabException("'" + url + "' is not a node's URL such as http://10.0.0.1:7400");
+                throw new CommandException("'" + url + "' is not a node's URL such as http://10.0.0.1:7400");
             }
         }
         String authority = System.getenv("DRIFTWOOD_CA");
         return urls.stream()
-                .map(url -> new DriftwoodClient(url, token.strip()))
-                .map(node -> authority == null ? node : node.trusting(Path.of(authority)))
+                .map(url -> new NodeClient(url, token.strip()))
+                .map(node -> authority == null
+                        ? node
+                        : node.withHttpClient(new CertificateAuthority(Path.of(authority)).connections()))
                 .toList();
     }
 
@@ -69,14 +72,13 @@ public final class Connection {
     }
 
     /** The client library, which begins at the first node that is ready, and resends through any. */
-    dev.driftwood.client.DriftwoodClient library() {
-        DriftwoodClient ready = client();
-        return libraryFor(ready, nodes().stream().map(DriftwoodClient::url).toList())
-                .startingAt(ready.url());
+    DriftwoodClient library() {
+        NodeClient ready = client();
+        return libraryFor(ready, nodes().stream().map(NodeClient::url).toList()).startingAt(ready.url());
     }
 
-    static dev.driftwood.client.DriftwoodClient libraryFor(DriftwoodClient any, List<URI> urls) {
-        return dev.driftwood.client.DriftwoodClient.of(urls, any.token()).withHttpClient(any.http());
+    static DriftwoodClient libraryFor(NodeClient any, List<URI> urls) {
+        return DriftwoodClient.of(urls, any.token()).withHttpClient(any.http());
     }
 
     private boolean isLocal() {
@@ -84,22 +86,22 @@ public final class Connection {
     }
 
     /** A local cluster lists its compute nodes last, and answering clients is what they are for. */
-    private List<DriftwoodClient> nodes() {
+    private List<NodeClient> nodes() {
         return isLocal() ? ClusterFile.readFrom(dir.path()).clients().reversed() : clientsAt(urls);
     }
 
     /** A node that is ready, or else one that at least answers and can say what is wrong. */
-    DriftwoodClient client() {
+    NodeClient client() {
         return awaitClient(Deadline.after(Duration.ZERO));
     }
 
     /** The same, for nodes that may still be starting. */
-    DriftwoodClient awaitClient(Deadline deadline) {
+    NodeClient awaitClient(Deadline deadline) {
         boolean local = isLocal();
-        List<DriftwoodClient> nodes = nodes();
-        DriftwoodClient unready = null;
+        List<NodeClient> nodes = nodes();
+        NodeClient unready = null;
         var silences = new StringBuilder("no node answers:");
-        for (DriftwoodClient node : nodes) {
+        for (NodeClient node : nodes) {
             try {
                 if (node.withTimeout(HEALTH_WAIT).send("GET", "/v1/health").ok()) {
                     return node;
@@ -115,7 +117,7 @@ public final class Connection {
         if (deadline.pause(STARTING_PAUSE)) {
             return awaitClient(deadline);
         }
-        throw new LabException(silences + "\n"
+        throw new CommandException(silences + "\n"
                 + (local
                         ? "Start the cluster with: ./driftwood up --dir " + dir.path()
                         : "Check --url. A node with TLS needs https://, one of the hosts in its certificate, and"

@@ -3,10 +3,10 @@ package dev.driftwood.cli.client;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.driftwood.cli.Output;
 import dev.driftwood.cli.author.BuildCommand;
-import dev.driftwood.lab.LabException;
-import dev.driftwood.lab.client.DriftwoodClient;
-import dev.driftwood.lab.client.Response;
-import dev.driftwood.lab.host.Folders;
+import dev.driftwood.client.NodeClient;
+import dev.driftwood.client.Response;
+import dev.driftwood.tooling.CommandException;
+import dev.driftwood.tooling.Folders;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -97,7 +97,7 @@ public final class DeployCommand implements Runnable {
         }
     }
 
-    private void invokeIfAsked(DriftwoodClient client) {
+    private void invokeIfAsked(NodeClient client) {
         if (arguments != null) {
             var invoke = new InvokeCommand();
             invoke.function = function;
@@ -111,15 +111,17 @@ public final class DeployCommand implements Runnable {
         try {
             call.get();
         } catch (ExecutionException | InterruptedException e) {
-            throw e.getCause() instanceof LabException failed ? failed : new LabException("the call failed: " + e, e);
+            throw e.getCause() instanceof RuntimeException failed
+                    ? failed
+                    : new CommandException("the call failed: " + e, e);
         }
     }
 
     private String target() {
         var query = new StringJoiner("&", "?", "");
-        grants.read.forEach(prefix -> query.add("read=" + DriftwoodClient.escape(prefix)));
-        grants.write.forEach(prefix -> query.add("write=" + DriftwoodClient.escape(prefix)));
-        limits.forEach((name, limit) -> query.add(DriftwoodClient.escape(name) + "=" + limit));
-        return "/v1/functions/" + DriftwoodClient.escape(function) + query;
+        grants.read.forEach(prefix -> query.add("read=" + NodeClient.escape(prefix)));
+        grants.write.forEach(prefix -> query.add("write=" + NodeClient.escape(prefix)));
+        limits.forEach((name, limit) -> query.add(NodeClient.escape(name) + "=" + limit));
+        return "/v1/functions/" + NodeClient.escape(function) + query;
     }
 }

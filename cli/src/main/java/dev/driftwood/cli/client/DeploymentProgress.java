@@ -1,8 +1,8 @@
 package dev.driftwood.cli.client;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import dev.driftwood.lab.Json;
-import dev.driftwood.lab.LabException;
+import dev.driftwood.tooling.CommandException;
+import dev.driftwood.tooling.Json;
 import java.net.http.HttpResponse.BodyHandler;
 import java.net.http.HttpResponse.BodySubscribers;
 import java.nio.charset.StandardCharsets;
@@ -38,7 +38,7 @@ final class DeploymentProgress implements Flow.Subscriber<String> {
     /** The deployed function, given the last line. Throws the reason if the deployment failed. */
     static JsonNode resultIn(JsonNode last) {
         if (!last.has("function")) {
-            throw new LabException(last.at("/error/message").asText("the node's reply was cut short")
+            throw new CommandException(last.at("/error/message").asText("the node's reply was cut short")
                     + Replies.advice(last.path("status").asInt(504)));
         }
         return last.path("function");

@@ -2,10 +2,11 @@ package dev.driftwood.cli.client;
 
 import dev.driftwood.base.Deadline;
 import dev.driftwood.cli.Output;
+import dev.driftwood.client.NodeClient;
+import dev.driftwood.client.RequestException;
 import dev.driftwood.cluster.membership.ClusterStatus;
-import dev.driftwood.lab.Json;
-import dev.driftwood.lab.LabException;
-import dev.driftwood.lab.client.DriftwoodClient;
+import dev.driftwood.tooling.CommandException;
+import dev.driftwood.tooling.Json;
 import java.time.Duration;
 import java.util.Optional;
 import picocli.CommandLine.Command;
@@ -43,8 +44,8 @@ public final class DrainCommand implements Runnable {
 
     @Override
     public void run() {
-        DriftwoodClient client = connection.client();
-        Replies.require(client.send(cancel ? "DELETE" : "POST", "/v1/nodes" + DriftwoodClient.path(name) + "/drain"));
+        NodeClient client = connection.client();
+        Replies.require(client.send(cancel ? "DELETE" : "POST", "/v1/nodes" + NodeClient.path(name) + "/drain"));
         if (cancel) {
             output.print(new Result(name, "cancelled"), name + " is not draining, and takes its share of replicas.");
             return;
@@ -77,14 +78,14 @@ public final class DrainCommand implements Runnable {
     private record Result(String name, String state) {}
 
     /** The map may forget a node as soon as it is drained. */
-    private Optional<ClusterStatus.Node> stillHolding(DriftwoodClient client) {
+    private Optional<ClusterStatus.Node> stillHolding(NodeClient client) {
         try {
             String reply = client.send("GET", "/v1/cluster").orThrow().text();
             return Json.parse(reply, ClusterStatus.class).nodes().stream()
                     .filter(node -> node.name().equals(name) && !node.state().equals("drained"))
                     .findFirst();
-        } catch (LabException e) {
-            throw new LabException(e.getMessage() + "\nThe drain goes on. Follow it with ./driftwood status.", e);
+        } catch (CommandException | RequestException e) {
+            throw new CommandException(e.getMessage() + "\nThe drain goes on. Follow it with ./driftwood status.", e);
         }
     }
 }

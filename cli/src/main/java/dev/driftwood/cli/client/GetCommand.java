@@ -1,6 +1,6 @@
 package dev.driftwood.cli.client;
 
-import dev.driftwood.lab.client.DriftwoodClient;
+import dev.driftwood.client.NodeClient;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 
@@ -19,7 +19,7 @@ public final class GetCommand implements Runnable {
     @Override
     public void run() {
         String name = object.name();
-        DriftwoodClient client = connection.client().withTimeout(ObjectParameter.TRANSFER_WAIT);
+        NodeClient client = connection.client().withTimeout(ObjectParameter.TRANSFER_WAIT);
         System.out.writeBytes(Replies.require(client.get(name)).body());
     }
 }

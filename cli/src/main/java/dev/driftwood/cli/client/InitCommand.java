@@ -3,7 +3,7 @@ package dev.driftwood.cli.client;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.driftwood.base.Deadline;
 import dev.driftwood.cli.Output;
-import dev.driftwood.lab.client.Response;
+import dev.driftwood.client.Response;
 import java.time.Duration;
 import java.util.List;
 import picocli.CommandLine.Command;

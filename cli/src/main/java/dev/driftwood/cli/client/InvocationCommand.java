@@ -3,7 +3,7 @@ package dev.driftwood.cli.client;
 import dev.driftwood.cli.Output;
 import dev.driftwood.client.Invocation;
 import dev.driftwood.client.RefusedException;
-import dev.driftwood.lab.LabException;
+import dev.driftwood.tooling.CommandException;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
@@ -28,14 +28,14 @@ public final class InvocationCommand implements Runnable {
             Invocation found = connection
                     .library()
                     .find(id)
-                    .orElseThrow(() ->
-                            new LabException("no invocation " + id + " has been accepted, or its record has expired."
+                    .orElseThrow(() -> new CommandException(
+                            "no invocation " + id + " has been accepted, or its record has expired."
                                     + "\nIf you sent it and got no answer, send it again with --key " + id));
             output.print(found.json(), () -> Replies.printRecord(found));
         } catch (RefusedException e) {
-            throw new LabException(e.getMessage() + Replies.advice(e.status()), e);
+            throw new CommandException(e.getMessage() + Replies.advice(e.status()), e);
         } catch (InterruptedException e) {
-            throw LabException.interrupted(e);
+            throw CommandException.interrupted(e);
         }
     }
 }

@@ -5,7 +5,7 @@ import dev.driftwood.client.DriftwoodClient;
 import dev.driftwood.client.DriftwoodException;
 import dev.driftwood.client.Invocation;
 import dev.driftwood.client.RefusedException;
-import dev.driftwood.lab.LabException;
+import dev.driftwood.tooling.CommandException;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -62,7 +62,7 @@ public final class InvokeCommand implements Runnable {
     @Override
     public void run() {
         if (key != null && !key.matches("(?!\\.\\.?$)\\p{Graph}{1,256}")) {
-            throw new LabException(
+            throw new CommandException(
                     "--key takes up to 256 characters of printable ASCII without spaces, and not . or ..");
         }
         runThrough(connection.library());
@@ -72,7 +72,7 @@ public final class InvokeCommand implements Runnable {
         Invocation invocation = send(client);
         output.print(invocation.json(), () -> tell(invocation));
         invocation.failure().ifPresent(failure -> {
-            throw new LabException(function + " failed: " + failure.message() + " (" + failure.code() + ")"
+            throw new CommandException(function + " failed: " + failure.message() + " (" + failure.code() + ")"
                     + "\nIts record: ./driftwood invocation " + invocation.id());
         });
     }
@@ -83,13 +83,13 @@ public final class InvokeCommand implements Runnable {
             return async ? client.submit(function, arguments, id) : client.invoke(function, arguments, id);
         } catch (RefusedException e) {
             output.print(new WithoutRecord(id, "refused", new Invocation.Failure(e.code(), e.getMessage())), () -> {});
-            throw new LabException("refused: " + e.getMessage() + advice(e.status()), e);
+            throw new CommandException("refused: " + e.getMessage() + advice(e.status()), e);
         } catch (DriftwoodException e) {
             output.print(new WithoutRecord(id, "unknown", new Invocation.Failure("unknown", e.getMessage())), () -> {});
-            throw new LabException(
+            throw new CommandException(
                     e.getMessage() + "\nRun this again with --key " + id + ", and it will not run twice.", e);
         } catch (InterruptedException e) {
-            throw LabException.interrupted(e);
+            throw CommandException.interrupted(e);
         }
     }
 

@@ -5,8 +5,8 @@ import static java.util.stream.Collectors.joining;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.driftwood.cli.Output;
 import dev.driftwood.cli.Table;
-import dev.driftwood.lab.Json;
-import dev.driftwood.lab.client.DriftwoodClient;
+import dev.driftwood.client.NodeClient;
+import dev.driftwood.tooling.Json;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.util.ArrayList;
 import java.util.List;
@@ -113,7 +113,7 @@ public final class KeyCommand {
 
         @Override
         public void run() {
-            connection.ask("DELETE", "/v1/keys/" + DriftwoodClient.escape(accessKey));
+            connection.ask("DELETE", "/v1/keys/" + NodeClient.escape(accessKey));
             System.out.println("Revoked " + accessKey);
         }
     }

@@ -1,6 +1,6 @@
 package dev.driftwood.cli.client;
 
-import dev.driftwood.lab.LabException;
+import dev.driftwood.tooling.CommandException;
 import java.time.Duration;
 import picocli.CommandLine.Parameters;
 
@@ -13,7 +13,7 @@ final class ObjectParameter {
 
     String name() {
         if (!text.matches("[^/]+/.+")) {
-            throw new LabException("'" + text + "' is not an object's name such as photos/cat.jpg");
+            throw new CommandException("'" + text + "' is not an object's name such as photos/cat.jpg");
         }
         return text;
     }

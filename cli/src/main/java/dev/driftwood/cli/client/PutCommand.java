@@ -2,9 +2,9 @@ package dev.driftwood.cli.client;
 
 import dev.driftwood.base.PeriodicTask;
 import dev.driftwood.cli.Output;
-import dev.driftwood.lab.LabException;
-import dev.driftwood.lab.client.DriftwoodClient;
-import dev.driftwood.lab.client.Response;
+import dev.driftwood.client.NodeClient;
+import dev.driftwood.client.Response;
+import dev.driftwood.tooling.CommandException;
 import java.io.IOException;
 import java.net.http.HttpRequest.BodyPublisher;
 import java.net.http.HttpRequest.BodyPublishers;
@@ -42,20 +42,20 @@ public final class PutCommand implements Runnable {
     public void run() {
         String bucket = object.bucket();
         if (!Files.isRegularFile(file)) {
-            throw new LabException("there is no file " + file + ". For a folder or a pipe, use an S3 client");
+            throw new CommandException("there is no file " + file + ". For a folder or a pipe, use an S3 client");
         }
-        DriftwoodClient client = connection.client().withTimeout(ObjectParameter.TRANSFER_WAIT);
+        NodeClient client = connection.client().withTimeout(ObjectParameter.TRANSFER_WAIT);
         try (var in = FileChannel.open(file);
                 var progress = new PeriodicTask("progress", PROGRESS_INTERVAL, () -> report(in))) {
             if (client.head(bucket).status() == 404) {
                 Replies.require(client.createBucket(bucket));
             }
             progress.start();
-            Response saved = Replies.require(client.send("PUT", DriftwoodClient.path(object.name()), bodyOf(in)));
+            Response saved = Replies.require(client.send("PUT", NodeClient.path(object.name()), bodyOf(in)));
             long version = Long.parseLong(saved.header("X-Driftwood-Version").orElseThrow());
             output.print(new Saved(object.name(), version), "Saved " + object.name() + ", version " + version);
         } catch (IOException e) {
-            throw new LabException("cannot read " + file + ": " + e, e);
+            throw new CommandException("cannot read " + file + ": " + e, e);
         }
     }
 

@@ -2,10 +2,10 @@ package dev.driftwood.cli.client;
 
 import dev.driftwood.cli.Table;
 import dev.driftwood.client.Invocation;
-import dev.driftwood.lab.Json;
-import dev.driftwood.lab.LabException;
-import dev.driftwood.lab.client.InvocationReply;
-import dev.driftwood.lab.client.Response;
+import dev.driftwood.client.InvocationReply;
+import dev.driftwood.client.Response;
+import dev.driftwood.tooling.CommandException;
+import dev.driftwood.tooling.Json;
 import java.util.regex.Pattern;
 
 /** Puts a node's replies into words. */
@@ -24,7 +24,7 @@ final class Replies {
         String reason = text.startsWith("{")
                 ? Json.parse(text).at("/error/message").asText(text)
                 : s3.find() ? s3.group(1) : response.toString();
-        throw new LabException(reason + advice(response.status()));
+        throw new CommandException(reason + advice(response.status()));
     }
 
     static String advice(int status) {

@@ -5,7 +5,7 @@ import static java.util.stream.Collectors.joining;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.driftwood.cli.Output;
 import dev.driftwood.cli.Table;
-import dev.driftwood.lab.client.DriftwoodClient;
+import dev.driftwood.client.NodeClient;
 import java.net.URLEncoder;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
@@ -70,9 +70,8 @@ public final class ReviveCommand implements Runnable {
     }
 
     private JsonNode ask(boolean onlyThePlan) {
-        String path = gone.isEmpty()
-                ? "/v1/cluster/revive"
-                : "/v1/nodes" + DriftwoodClient.path(String.join(",", gone)) + "/gone";
+        String path =
+                gone.isEmpty() ? "/v1/cluster/revive" : "/v1/nodes" + NodeClient.path(String.join(",", gone)) + "/gone";
         String groups = URLEncoder.encode(String.join(",", empty), StandardCharsets.UTF_8);
         return connection.ask("POST", path + "?dry_run=" + onlyThePlan + "&empty=" + groups);
     }

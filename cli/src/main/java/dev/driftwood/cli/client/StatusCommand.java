@@ -4,7 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import dev.driftwood.cli.Output;
 import dev.driftwood.cli.Table;
 import dev.driftwood.cluster.membership.ClusterStatus;
-import dev.driftwood.lab.Json;
+import dev.driftwood.tooling.Json;
 import java.util.List;
 import java.util.stream.Collectors;
 import picocli.CommandLine.Command;

@@ -3,9 +3,9 @@ package dev.driftwood.cli.client;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.driftwood.cli.Output;
 import dev.driftwood.cli.Table;
-import dev.driftwood.lab.Json;
-import dev.driftwood.lab.LabException;
-import dev.driftwood.lab.client.DriftwoodClient;
+import dev.driftwood.client.NodeClient;
+import dev.driftwood.tooling.CommandException;
+import dev.driftwood.tooling.Json;
 import java.net.http.HttpRequest.BodyPublishers;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -43,7 +43,7 @@ public final class TriggerCommand {
         Connection connection;
 
         String path() {
-            return "/v1/triggers/" + DriftwoodClient.escape(name);
+            return "/v1/triggers/" + NodeClient.escape(name);
         }
     }
 
@@ -54,11 +54,11 @@ public final class TriggerCommand {
         String object;
 
         void change(String method, String suffix, String verb) {
-            String query = object == null ? "" : "?object=" + DriftwoodClient.escape(object);
+            String query = object == null ? "" : "?object=" + NodeClient.escape(object);
             JsonNode reply = connection.ask(method, path() + suffix + query);
             output.print(reply, () -> System.out.println(reply.path(verb).asLong() + " " + verb));
             if (reply.path("unreachable_shards").asInt() > 0) {
-                throw new LabException(
+                throw new CommandException(
                         reply.path("unreachable_shards") + " shards did not answer. Run this again later.");
             }
         }
@@ -134,8 +134,8 @@ public final class TriggerCommand {
 
         @Override
         public void run() {
-            JsonNode reply = connection.ask(
-                    "GET", path() + "/failures?limit=" + limit + "&from=" + DriftwoodClient.escape(from));
+            JsonNode reply =
+                    connection.ask("GET", path() + "/failures?limit=" + limit + "&from=" + NodeClient.escape(from));
             output.print(reply, () -> printTable(reply));
         }
 

@@ -4,7 +4,7 @@ import static java.util.stream.Collectors.joining;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.driftwood.cli.Output;
-import dev.driftwood.lab.client.DriftwoodClient;
+import dev.driftwood.client.NodeClient;
 import java.util.List;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -33,7 +33,7 @@ public final class TrustCommand implements Runnable {
 
     @Override
     public void run() {
-        JsonNode reply = connection.ask("POST", "/v1/nodes" + DriftwoodClient.path(String.join(",", nodes)) + "/trust");
+        JsonNode reply = connection.ask("POST", "/v1/nodes" + NodeClient.path(String.join(",", nodes)) + "/trust");
         String trusted =
                 reply.path("trusted").valueStream().map(JsonNode::asText).collect(joining(", "));
         output.print(

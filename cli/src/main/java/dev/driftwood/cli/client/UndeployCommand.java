@@ -1,7 +1,7 @@
 package dev.driftwood.cli.client;
 
 import dev.driftwood.cli.Output;
-import dev.driftwood.lab.client.DriftwoodClient;
+import dev.driftwood.client.NodeClient;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
@@ -23,7 +23,6 @@ public final class UndeployCommand implements Runnable {
 
     @Override
     public void run() {
-        output.print(
-                connection.ask("DELETE", "/v1/functions/" + DriftwoodClient.escape(function)), "Deleted " + function);
+        output.print(connection.ask("DELETE", "/v1/functions/" + NodeClient.escape(function)), "Deleted " + function);
     }
 }

@@ -2,8 +2,8 @@ package dev.driftwood.cli.client;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.driftwood.cli.Output;
-import dev.driftwood.lab.client.DriftwoodClient;
-import dev.driftwood.lab.client.Response;
+import dev.driftwood.client.NodeClient;
+import dev.driftwood.client.Response;
 import java.net.http.HttpRequest.BodyPublishers;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -39,8 +39,8 @@ public final class UrlCommand implements Runnable {
 
     @Override
     public void run() {
-        DriftwoodClient client = connection.client();
-        String target = "/v1/functions/" + DriftwoodClient.escape(function) + "/urls"
+        NodeClient client = connection.client();
+        String target = "/v1/functions/" + NodeClient.escape(function) + "/urls"
                 + (seconds == null ? "" : "?expires_in=" + seconds);
         Response signed = Replies.require(client.send("POST", target, BodyPublishers.ofString(arguments)));
         String url = client.url().resolve(signed.json().path("url").asText()).toString();

@@ -19,7 +19,7 @@ public final class DownCommand implements Runnable {
             System.out.println("There is no cluster in " + dir.path() + ".");
             return;
         }
-        dir.open().down();
+        LocalCluster.open(dir.path()).down();
         System.out.println("The cluster is down. Its data is kept in " + dir.path() + ".");
     }
 }

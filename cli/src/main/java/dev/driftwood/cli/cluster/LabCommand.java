@@ -3,12 +3,12 @@ package dev.driftwood.cli.cluster;
 import dev.driftwood.cli.DirOption;
 import dev.driftwood.cli.Output;
 import dev.driftwood.cli.Table;
-import dev.driftwood.lab.LabException;
 import dev.driftwood.lab.cluster.LabNode;
 import dev.driftwood.lab.cluster.LocalCluster;
 import dev.driftwood.lab.cluster.NetworkCut;
 import dev.driftwood.lab.host.ByteSize;
 import dev.driftwood.lab.network.LinkRate;
+import dev.driftwood.tooling.CommandException;
 import java.util.ArrayList;
 import java.util.List;
 import picocli.CommandLine.Command;
@@ -36,7 +36,7 @@ public final class LabCommand {
         DirOption dir;
 
         List<LabNode> nodes() {
-            LocalCluster cluster = dir.open();
+            LocalCluster cluster = LocalCluster.open(dir.path());
             return names.stream().map(cluster::node).toList();
         }
 
@@ -44,7 +44,7 @@ public final class LabCommand {
             List<LabNode> nodes = nodes();
             for (LabNode node : nodes) {
                 if (!node.isRunning()) {
-                    throw new LabException(node + " is not running; start it with: ./driftwood lab start " + node);
+                    throw new CommandException(node + " is not running; start it with: ./driftwood lab start " + node);
                 }
             }
             return nodes;
@@ -93,22 +93,22 @@ public final class LabCommand {
             header = "Cut a node or a rack off from the others. Needs root.",
             description = "Packets are dropped silently. Clients still reach every node. Cuts add up until healed.")
     void cut(@Mixin CutOptions cut, @Mixin DirOption dir) {
-        dir.open().cut(new NetworkCut(cut.side, cut.from, cut.except, cut.direction));
+        LocalCluster.open(dir.path()).cut(new NetworkCut(cut.side, cut.from, cut.except, cut.direction));
     }
 
     @Command(header = "End all cuts.")
     void heal(@Mixin DirOption dir) {
-        dir.open().heal();
+        LocalCluster.open(dir.path()).heal();
     }
 
     @Command(header = "Change the rack uplinks of a cluster that was started with --uplink.")
     void uplink(@Parameters(paramLabel = "RATE", description = "As in 100mbit.") LinkRate rate, @Mixin DirOption dir) {
-        dir.open().setUplink(rate);
+        LocalCluster.open(dir.path()).setUplink(rate);
     }
 
     @Command(header = "Show the bytes that the kernel has counted on each rack's uplink.")
     void links(@Mixin Output output, @Mixin DirOption dir) {
-        var counts = dir.open().uplinkBytes();
+        var counts = LocalCluster.open(dir.path()).uplinkBytes();
 
         var table = new Table("RACK", "SENT", "RECEIVED");
         counts.forEach((rack, bytes) -> table.add(rack, bytes.sent(), bytes.received()));
@@ -122,7 +122,7 @@ public final class LabCommand {
             @Parameters(paramLabel = "NODE") String name,
             @Parameters(paramLabel = "SIZE|full", description = "Bytes a second each way, as in 5m.") String speed,
             @Mixin DirOption dir) {
-        LabNode node = dir.open().node(name);
+        LabNode node = LocalCluster.open(dir.path()).node(name);
         if (speed.equals("full")) {
             node.restoreDiskSpeed();
         } else {

@@ -2,12 +2,13 @@ package dev.driftwood.cli.cluster;
 
 import dev.driftwood.cli.DirOption;
 import dev.driftwood.cli.Table;
-import dev.driftwood.lab.LabException;
-import dev.driftwood.lab.client.ClusterFile;
+import dev.driftwood.client.RequestException;
 import dev.driftwood.lab.cluster.ClusterSpec;
 import dev.driftwood.lab.cluster.LabNode;
 import dev.driftwood.lab.cluster.LocalCluster;
 import dev.driftwood.lab.cluster.Role;
+import dev.driftwood.tooling.ClusterFile;
+import dev.driftwood.tooling.CommandException;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 
@@ -48,7 +49,7 @@ public final class UpCommand implements Runnable {
             cluster.start();
             System.err.println("driftwood: deploying the shipped functions");
             cluster.precompileScriptRuntime().deployShippedFunctions();
-        } catch (LabException e) {
+        } catch (CommandException | RequestException e) {
             if (wasDown) {
                 cluster.close();
             }
@@ -66,7 +67,7 @@ public final class UpCommand implements Runnable {
         if (!LocalCluster.existsIn(dir.path())) {
             return ClusterSpec.of(USUAL_STORAGE_NODES, options.countsNodes() ? 0 : 1);
         }
-        LocalCluster earlier = dir.open();
+        LocalCluster earlier = LocalCluster.open(dir.path());
         return ClusterSpec.of(
                         earlier.nodes(Role.STORAGE).size(),
                         earlier.nodes(Role.COMPUTE).size())

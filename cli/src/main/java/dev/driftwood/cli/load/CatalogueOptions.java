@@ -1,9 +1,9 @@
 package dev.driftwood.cli.load;
 
-import dev.driftwood.lab.LabException;
 import dev.driftwood.lab.scale.Album;
 import dev.driftwood.lab.scale.Catalogue;
 import dev.driftwood.lab.scale.Noise;
+import dev.driftwood.tooling.CommandException;
 import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
@@ -28,7 +28,7 @@ public final class CatalogueOptions {
         int usual = nodes * (album == null ? SAMPLED_FOR_EACH_NODE : PHOTOS_FOR_EACH_NODE);
         int size = objects == null ? usual : objects;
         if (size < 1) {
-            throw new LabException("a load needs at least one object");
+            throw new CommandException("a load needs at least one object");
         }
         return album == null ? new Noise(seed, size) : Album.in(album, size);
     }

@@ -1,11 +1,11 @@
 package dev.driftwood.cli.load;
 
-import dev.driftwood.lab.Json;
-import dev.driftwood.lab.client.ClusterFile;
 import dev.driftwood.lab.scale.Album;
 import dev.driftwood.lab.scale.Load;
 import dev.driftwood.lab.scale.Part;
 import dev.driftwood.lab.scale.Results;
+import dev.driftwood.tooling.ClusterFile;
+import dev.driftwood.tooling.Json;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;

@@ -2,15 +2,13 @@ package dev.driftwood.lab.bench;
 
 import static java.util.stream.Collectors.toMap;
 
-import dev.driftwood.lab.Checkout;
-import dev.driftwood.lab.LabException;
+import dev.driftwood.client.NodeClient;
 import dev.driftwood.lab.client.ClusterPopulator;
-import dev.driftwood.lab.client.DriftwoodClient;
+import dev.driftwood.lab.client.DedicatedConnections;
 import dev.driftwood.lab.cluster.ClusterSpec;
 import dev.driftwood.lab.cluster.LabNode;
 import dev.driftwood.lab.cluster.LocalCluster;
 import dev.driftwood.lab.host.Cores;
-import dev.driftwood.lab.host.Folders;
 import dev.driftwood.lab.load.Call;
 import dev.driftwood.lab.media.Corpus;
 import dev.driftwood.lab.media.Job;
@@ -19,6 +17,9 @@ import dev.driftwood.lab.media.Mix;
 import dev.driftwood.lab.media.MixSpec;
 import dev.driftwood.lab.media.References;
 import dev.driftwood.lab.network.LinkRate;
+import dev.driftwood.tooling.Checkout;
+import dev.driftwood.tooling.CommandException;
+import dev.driftwood.tooling.Folders;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -37,14 +38,14 @@ public final class BenchmarkCluster {
 
     private final BenchmarkPlan plan;
     private final @Nullable LocalCluster lab;
-    private final List<DriftwoodClient> nodes;
+    private final List<NodeClient> nodes;
     private final int cores;
     private final Corpus corpus;
     private final References references;
     private final BenchmarkTrials trials;
 
     private BenchmarkCluster(
-            BenchmarkPlan plan, @Nullable LocalCluster lab, List<DriftwoodClient> nodes, int cores, Corpus corpus) {
+            BenchmarkPlan plan, @Nullable LocalCluster lab, List<NodeClient> nodes, int cores, Corpus corpus) {
         this.plan = plan;
         this.lab = lab;
         this.nodes = nodes;
@@ -84,7 +85,7 @@ public final class BenchmarkCluster {
                     plan,
                     lab,
                     lab.describe().clients().stream()
-                            .map(node -> DriftwoodClient.withOwnConnections(node.url(), node.token()))
+                            .map(node -> DedicatedConnections.to(node.url(), node.token()))
                             .toList(),
                     ofNodes.count(),
                     corpus);
@@ -106,7 +107,7 @@ public final class BenchmarkCluster {
 
     /** On a running cluster with so many cores in all. The native codecs run here, so this host should be alike. */
     public static <R> R onCluster(
-            BenchmarkPlan plan, List<DriftwoodClient> nodes, int cores, Function<BenchmarkCluster, R> benchmark) {
+            BenchmarkPlan plan, List<NodeClient> nodes, int cores, Function<BenchmarkCluster, R> benchmark) {
         Runtime.getRuntime().addShutdownHook(new Thread(() -> tidy(plan)));
         try {
             var rig = new BenchmarkCluster(plan, null, nodes, cores, makeCorpus(plan));
@@ -123,12 +124,12 @@ public final class BenchmarkCluster {
 
     public LocalCluster lab() {
         if (lab == null) {
-            throw new LabException("this benchmark needs a lab on this host");
+            throw new CommandException("this benchmark needs a lab on this host");
         }
         return lab;
     }
 
-    public List<DriftwoodClient> nodes() {
+    public List<NodeClient> nodes() {
         return nodes;
     }
 
@@ -166,7 +167,7 @@ public final class BenchmarkCluster {
                         "", traffic(), trials.saturate("saturate", traffic()).correctPerSecond())
                 .map(LoadRun::correctPerSecond)
                 .orElseThrow(() ->
-                        new LabException("the cluster kept up at no rate, so it has no capacity; give --capacity"));
+                        new CommandException("the cluster kept up at no rate, so it has no capacity; give --capacity"));
     }
 
     /** What one node may keep of objects that it does not hold. */

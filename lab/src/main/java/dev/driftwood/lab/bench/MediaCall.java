@@ -1,12 +1,12 @@
 package dev.driftwood.lab.bench;
 
-import dev.driftwood.lab.Json;
-import dev.driftwood.lab.client.DriftwoodClient;
-import dev.driftwood.lab.client.InvocationReply;
+import dev.driftwood.client.InvocationReply;
+import dev.driftwood.client.NodeClient;
 import dev.driftwood.lab.load.Call;
 import dev.driftwood.lab.media.Job;
 import dev.driftwood.lab.media.References;
 import dev.driftwood.lab.media.Request;
+import dev.driftwood.tooling.Json;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.function.BiFunction;
@@ -39,7 +39,7 @@ public record MediaCall(Request request, References references, BiFunction<Job, 
     }
 
     @Override
-    public Optional<String> findFault(InvocationReply reply, DriftwoodClient client) {
+    public Optional<String> findFault(InvocationReply reply, NodeClient client) {
         return Call.checkOutput(reply, client, request.output(), output -> judge.apply(request.job(), output));
     }
 }

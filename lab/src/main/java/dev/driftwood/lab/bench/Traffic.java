@@ -1,6 +1,6 @@
 package dev.driftwood.lab.bench;
 
-import dev.driftwood.lab.client.DriftwoodClient;
+import dev.driftwood.client.NodeClient;
 import dev.driftwood.lab.load.Balancing;
 import dev.driftwood.lab.load.Call;
 import java.util.List;
@@ -8,8 +8,8 @@ import java.util.function.Function;
 import java.util.random.RandomGenerator;
 
 /** What is sent, and to which nodes. */
-public record Traffic(List<DriftwoodClient> nodes, Balancing balancing, Function<RandomGenerator, Call> mix) {
-    public Traffic(List<DriftwoodClient> nodes, Function<RandomGenerator, Call> mix) {
+public record Traffic(List<NodeClient> nodes, Balancing balancing, Function<RandomGenerator, Call> mix) {
+    public Traffic(List<NodeClient> nodes, Function<RandomGenerator, Call> mix) {
         this(nodes, Balancing.IN_TURN, mix);
     }
 
@@ -17,7 +17,7 @@ public record Traffic(List<DriftwoodClient> nodes, Balancing balancing, Function
         return new Traffic(nodes, other, mix);
     }
 
-    public Traffic to(List<DriftwoodClient> others) {
+    public Traffic to(List<NodeClient> others) {
         return new Traffic(others, balancing, mix);
     }
 }

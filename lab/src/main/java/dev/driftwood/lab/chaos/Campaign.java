@@ -1,7 +1,6 @@
 package dev.driftwood.lab.chaos;
 
 import dev.driftwood.base.Deadline;
-import dev.driftwood.lab.LabException;
 import dev.driftwood.lab.Parallel;
 import dev.driftwood.lab.chaos.check.Report;
 import dev.driftwood.lab.chaos.fault.FaultKind;
@@ -19,6 +18,7 @@ import dev.driftwood.lab.cluster.ClusterSpec;
 import dev.driftwood.lab.cluster.LocalCluster;
 import dev.driftwood.lab.host.ByteSize;
 import dev.driftwood.lab.host.HostPrivileges;
+import dev.driftwood.tooling.CommandException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
@@ -56,7 +56,7 @@ public record Campaign(Recording recording, ClusterSpec spec, Set<FaultKind> kin
     /** With long outages in place of the short faults. */
     public Report run(Outages.Plan plan) {
         if (plan.needsOwnDisks() && !FaultableCluster.mayHaveDisks()) {
-            throw new LabException("slowing, stalling or cutting the power of a disk needs root and loop devices");
+            throw new CommandException("slowing, stalling or cutting the power of a disk needs root and loop devices");
         }
         if (plan.failures().contains(Outages.Failure.CUT)) {
             HostPrivileges.requireOverNetwork("cutting the network");

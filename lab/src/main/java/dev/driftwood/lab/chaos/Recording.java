@@ -2,7 +2,8 @@ package dev.driftwood.lab.chaos;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.driftwood.base.Deadline;
-import dev.driftwood.lab.LabException;
+import dev.driftwood.client.NodeClient;
+import dev.driftwood.client.RequestException;
 import dev.driftwood.lab.chaos.history.Event;
 import dev.driftwood.lab.chaos.history.History;
 import dev.driftwood.lab.chaos.history.LineFile;
@@ -10,11 +11,11 @@ import dev.driftwood.lab.chaos.history.Span;
 import dev.driftwood.lab.chaos.workload.Clients;
 import dev.driftwood.lab.chaos.workload.Traffic;
 import dev.driftwood.lab.chaos.workload.Workload;
-import dev.driftwood.lab.client.ClusterFile;
-import dev.driftwood.lab.client.DriftwoodClient;
-import dev.driftwood.lab.host.Folders;
 import dev.driftwood.lab.media.Corpus;
 import dev.driftwood.lab.media.CorpusSpec;
+import dev.driftwood.tooling.ClusterFile;
+import dev.driftwood.tooling.CommandException;
+import dev.driftwood.tooling.Folders;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -36,7 +37,7 @@ public record Recording(
 
     public Recording {
         if (!length.isPositive() || !(perSecond > 0)) {
-            throw new LabException("a campaign needs a length and a rate above zero");
+            throw new CommandException("a campaign needs a length and a rate above zero");
         }
     }
 
@@ -50,7 +51,7 @@ public record Recording(
 
     /** Records against a running cluster, whose faults someone else makes, and ends before the load does. */
     public void against(ClusterFile cluster) {
-        List<DriftwoodClient> nodes = cluster.clients();
+        List<NodeClient> nodes = cluster.clients();
         try (LineFile<Event> history = newHistory()) {
             var clients = new Clients(history::add);
             for (int i = 0; i < nodes.size(); i++) {
@@ -75,7 +76,7 @@ public record Recording(
     LineFile<Event> newHistory() {
         Path file = Folders.create(dir).resolve(History.EVENTS_FILE);
         if (Files.exists(file)) {
-            throw new LabException(dir + " already holds a history; remove it, or use another --dir");
+            throw new CommandException(dir + " already holds a history; remove it, or use another --dir");
         }
         return new LineFile<>(file);
     }
@@ -94,11 +95,11 @@ public record Recording(
         Folders.delete(dir.resolve("media"));
     }
 
-    private static boolean isSettled(DriftwoodClient node) {
+    private static boolean isSettled(NodeClient node) {
         try {
             JsonNode status = node.send("GET", "/v1/cluster").json();
             return node.isReady() && status.path("settled").asBoolean();
-        } catch (LabException _) {
+        } catch (RequestException _) {
             return false;
         }
     }

@@ -1,7 +1,9 @@
 package dev.driftwood.lab.client;
 
+import dev.driftwood.client.NodeClient;
+import dev.driftwood.client.Response;
 import dev.driftwood.lab.Parallel;
-import dev.driftwood.lab.host.Folders;
+import dev.driftwood.tooling.Folders;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -14,10 +16,10 @@ public final class ClusterPopulator {
     private static final Duration PATIENCE = Duration.ofMinutes(3);
     private static final int AT_ONCE = 8;
 
-    private final List<DriftwoodClient> nodes;
+    private final List<NodeClient> nodes;
     private final AtomicInteger turn = new AtomicInteger();
 
-    public ClusterPopulator(List<DriftwoodClient> nodes) {
+    public ClusterPopulator(List<NodeClient> nodes) {
         this.nodes = List.copyOf(nodes);
     }
 
@@ -41,11 +43,11 @@ public final class ClusterPopulator {
         });
     }
 
-    private int send(Function<DriftwoodClient, Response> request) {
+    private int send(Function<NodeClient, Response> request) {
         return Retrying.untilOk(PATIENCE, () -> request.apply(nextNode())).status();
     }
 
-    private DriftwoodClient nextNode() {
+    private NodeClient nextNode() {
         return nodes.get(Math.floorMod(turn.getAndIncrement(), nodes.size())).withTimeout(PATIENCE);
     }
 }

@@ -1,6 +1,9 @@
 package dev.driftwood.lab.client;
 
 import dev.driftwood.base.Deadline;
+import dev.driftwood.client.InvocationReply;
+import dev.driftwood.client.NoReplyException;
+import dev.driftwood.client.Response;
 import java.time.Duration;
 import java.util.function.Supplier;
 
@@ -33,8 +36,7 @@ public final class Retrying {
         while (true) {
             try {
                 InvocationReply reply = send.get();
-                boolean open = reply.state().equals("pending") || Response.worthRetrying(reply.status());
-                if (!open || !deadline.pause(PAUSE)) {
+                if (!reply.worthRetrying() || !deadline.pause(PAUSE)) {
                     return reply;
                 }
             } catch (NoReplyException e) {

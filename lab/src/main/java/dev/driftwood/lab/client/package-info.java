@@ -1,2 +1,2 @@
-/** A client of the public HTTP API. It knows only what any client knows: addresses and a token. */
+/** How the lab uses the client: resending while it sets a cluster up, and connections for heavy load. */
 package dev.driftwood.lab.client;

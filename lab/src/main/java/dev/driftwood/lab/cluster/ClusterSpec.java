@@ -1,9 +1,9 @@
 package dev.driftwood.lab.cluster;
 
-import dev.driftwood.lab.LabException;
 import dev.driftwood.lab.host.ByteSize;
 import dev.driftwood.lab.network.AddressBlock;
 import dev.driftwood.lab.network.LinkRate;
+import dev.driftwood.tooling.CommandException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -32,14 +32,14 @@ public record ClusterSpec(
 
     public ClusterSpec {
         if (storage < 1 || compute < 0 || (long) storage + compute > AddressBlock.MAX_NODES) {
-            throw new LabException("a lab needs at least one storage node, and takes at most " + AddressBlock.MAX_NODES
-                    + " nodes in all");
+            throw new CommandException("a lab needs at least one storage node, and takes at most "
+                    + AddressBlock.MAX_NODES + " nodes in all");
         }
         if (racks < 1 || racks > AddressBlock.MAX_NODES) {
-            throw new LabException("--racks must be between 1 and " + AddressBlock.MAX_NODES);
+            throw new CommandException("--racks must be between 1 and " + AddressBlock.MAX_NODES);
         }
         if (cores != null && cores < 1) {
-            throw new LabException("--cores must be at least 1");
+            throw new CommandException("--cores must be at least 1");
         }
     }
 

@@ -3,10 +3,10 @@ package dev.driftwood.lab.cluster;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
-import dev.driftwood.lab.Json;
-import dev.driftwood.lab.LabException;
-import dev.driftwood.lab.client.ClusterFile;
 import dev.driftwood.lab.host.HostProcess;
+import dev.driftwood.tooling.ClusterFile;
+import dev.driftwood.tooling.CommandException;
+import dev.driftwood.tooling.Json;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -40,11 +40,12 @@ record LabFolder(Path root) {
 
     LabRecord read() {
         if (!holdsLab()) {
-            throw new LabException("there is no cluster in " + root + "; start one with: ./driftwood up --dir " + root);
+            throw new CommandException(
+                    "there is no cluster in " + root + "; start one with: ./driftwood up --dir " + root);
         }
         LabRecord lab = Json.read(recordFile(), LabRecord.class);
         if (lab.format() != LabRecord.FORMAT) {
-            throw new LabException(recordFile() + " is from another version of Driftwood; use a new --dir");
+            throw new CommandException(recordFile() + " is from another version of Driftwood; use a new --dir");
         }
         return lab;
     }
@@ -78,7 +79,7 @@ record LabFolder(Path root) {
                 }
             }
         } catch (IOException e) {
-            throw new LabException("cannot lock " + root + ": " + e, e);
+            throw new CommandException("cannot lock " + root + ": " + e, e);
         } finally {
             threads.unlock();
         }

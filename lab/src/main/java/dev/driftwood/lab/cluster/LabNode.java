@@ -1,19 +1,19 @@
 package dev.driftwood.lab.cluster;
 
 import dev.driftwood.base.Deadline;
-import dev.driftwood.lab.LabException;
-import dev.driftwood.lab.client.DriftwoodClient;
-import dev.driftwood.lab.client.NoReplyException;
-import dev.driftwood.lab.client.Response;
+import dev.driftwood.client.NoReplyException;
+import dev.driftwood.client.NodeClient;
+import dev.driftwood.client.Response;
 import dev.driftwood.lab.host.ByteSize;
 import dev.driftwood.lab.host.ControlGroup;
 import dev.driftwood.lab.host.Cores;
 import dev.driftwood.lab.host.ExternalCommand;
-import dev.driftwood.lab.host.Folders;
 import dev.driftwood.lab.host.HostProcess;
 import dev.driftwood.lab.host.PageCache;
 import dev.driftwood.lab.network.Racks;
 import dev.driftwood.net.identity.BootFile;
+import dev.driftwood.tooling.CommandException;
+import dev.driftwood.tooling.Folders;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
@@ -41,7 +41,7 @@ public final class LabNode {
 
     private final LabFolder folder;
     private final Member member;
-    private final DriftwoodClient client;
+    private final NodeClient client;
     private final String peerAddress;
     private final Map<String, String> settings = new ConcurrentHashMap<>();
     private volatile List<String> jvmOptions = List.of();
@@ -49,8 +49,8 @@ public final class LabNode {
     LabNode(LabFolder folder, LabRecord lab, Member member) {
         this.folder = folder;
         this.member = member;
-        this.client = new DriftwoodClient(
-                lab.block().url(member.number()), lab.founding().token());
+        this.client =
+                new NodeClient(lab.block().url(member.number()), lab.founding().token());
         this.peerAddress = lab.block().peerAddress(member.number());
     }
 
@@ -70,7 +70,7 @@ public final class LabNode {
         return client.url();
     }
 
-    public DriftwoodClient client() {
+    public NodeClient client() {
         return client;
     }
 
@@ -124,7 +124,7 @@ public final class LabNode {
                             .run())
                     .map(histogram -> histogram.strip().replaceFirst("(?s).*\\s", ""))
                     .map(Long::valueOf);
-        } catch (LabException | NumberFormatException _) {
+        } catch (CommandException | NumberFormatException _) {
             return Optional.empty();
         }
     }
@@ -149,7 +149,7 @@ public final class LabNode {
             }
             LabRecord lab = folder.read();
             if (lab.spec().uplink() != null && !new Racks(lab.block()).exist()) {
-                throw new LabException("the cluster is down; start it with ./driftwood up");
+                throw new CommandException("the cluster is down; start it with ./driftwood up");
             }
             var limits = new ArrayList<>(lab.controlGroups().stream()
                     .filter(group -> group.isNamed(groupName(lab)))
@@ -205,7 +205,7 @@ public final class LabNode {
                     Files.deleteIfExists(BootFile.pathOf(member.getFileName().toString()));
                 }
             } catch (IOException e) {
-                throw new LabException("cannot clear the memory of " + name() + ": " + e, e);
+                throw new CommandException("cannot clear the memory of " + name() + ": " + e, e);
             }
         }
     }
@@ -228,7 +228,7 @@ public final class LabNode {
     /** Gives a node that is down an empty disk. */
     public void wipe() {
         if (isRunning()) {
-            throw new LabException(name() + " is running; kill it before changing its disk");
+            throw new CommandException(name() + " is running; kill it before changing its disk");
         }
         Folders.delete(dataDir());
     }
@@ -326,9 +326,9 @@ public final class LabNode {
         }
     }
 
-    private LabException failure(String what) {
+    private CommandException failure(String what) {
         List<String> lines = log().lines().toList();
         List<String> end = lines.subList(Math.max(0, lines.size() - QUOTED_LOG_LINES), lines.size());
-        return new LabException(name() + " " + what + ". The end of " + logFile() + ":\n" + String.join("\n", end));
+        return new CommandException(name() + " " + what + ". The end of " + logFile() + ":\n" + String.join("\n", end));
     }
 }

@@ -1,11 +1,11 @@
 package dev.driftwood.lab.cluster;
 
-import dev.driftwood.lab.LabException;
 import dev.driftwood.lab.host.ControlGroup;
 import dev.driftwood.lab.host.Cores;
 import dev.driftwood.lab.host.ExternalCommand;
 import dev.driftwood.lab.network.AddressBlock;
 import dev.driftwood.lab.network.Racks;
+import dev.driftwood.tooling.CommandException;
 import java.security.SecureRandom;
 import java.util.HexFormat;
 import java.util.List;
@@ -58,7 +58,7 @@ record LabRecord(
 
     LabRecord withNode(Role role, String rack) {
         if (members.size() == AddressBlock.MAX_NODES || !spec.rackNames().contains(rack)) {
-            throw new LabException("no room for a node in " + rack + "; the racks are " + spec.rackNames());
+            throw new CommandException("no room for a node in " + rack + "; the racks are " + spec.rackNames());
         }
         var member = new Member(role.nodeName(count(role)), role, rack, members.size());
         return new LabRecord(format, founding, spec, cores, plus(members, member), cuts, controlGroups);

@@ -1,20 +1,20 @@
 package dev.driftwood.lab.cluster;
 
-import dev.driftwood.lab.Checkout;
-import dev.driftwood.lab.LabException;
+import dev.driftwood.client.NodeClient;
 import dev.driftwood.lab.Parallel;
-import dev.driftwood.lab.client.ClusterFile;
 import dev.driftwood.lab.client.ClusterPopulator;
-import dev.driftwood.lab.client.DriftwoodClient;
 import dev.driftwood.lab.host.ControlGroup;
 import dev.driftwood.lab.host.Cores;
-import dev.driftwood.lab.host.Folders;
 import dev.driftwood.lab.host.HostPrivileges;
 import dev.driftwood.lab.host.HostProcess;
 import dev.driftwood.lab.network.Firewall;
 import dev.driftwood.lab.network.Firewall.Flow;
 import dev.driftwood.lab.network.LinkRate;
 import dev.driftwood.lab.network.Racks;
+import dev.driftwood.tooling.Checkout;
+import dev.driftwood.tooling.ClusterFile;
+import dev.driftwood.tooling.CommandException;
+import dev.driftwood.tooling.Folders;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -104,11 +104,12 @@ public final class LocalCluster implements AutoCloseable {
         return nodes().stream()
                 .filter(node -> node.name().equals(name))
                 .findFirst()
-                .orElseThrow(() -> new LabException("there is no node named " + name + "; the nodes are " + nodes()));
+                .orElseThrow(
+                        () -> new CommandException("there is no node named " + name + "; the nodes are " + nodes()));
     }
 
     /** A client of the first node that is running and not paused. */
-    public DriftwoodClient client() {
+    public NodeClient client() {
         return awake().getFirst();
     }
 
@@ -143,7 +144,7 @@ public final class LocalCluster implements AutoCloseable {
             modules.keySet().retainAll(List.of(only));
         }
         if (modules.size() < Math.max(1, only.length)) {
-            throw new LabException("some functions are not built; ./driftwood up builds them");
+            throw new CommandException("some functions are not built; ./driftwood up builds them");
         }
         Precompilation.run(spec(), modules.values());
         new ClusterPopulator(awake()).deploy(modules);
@@ -207,7 +208,7 @@ public final class LocalCluster implements AutoCloseable {
         HostPrivileges.requireOverNetwork("cutting the network");
         folder.change(() -> {
             if (cut.flows(folder.read().members()).isEmpty()) {
-                throw new LabException("that cut would separate no two nodes");
+                throw new CommandException("that cut would separate no two nodes");
             }
             enforceCuts(folder.update(lab -> lab.withCut(cut)));
         });
@@ -302,7 +303,7 @@ public final class LocalCluster implements AutoCloseable {
         int compute = earlier.count(Role.COMPUTE);
         int racks = earlier.spec().racks();
         if (spec.storage() < storage || spec.compute() < compute || spec.racks() < racks) {
-            throw new LabException(("%s holds %d storage and %d compute nodes in %d racks, and their data is kept."
+            throw new CommandException(("%s holds %d storage and %d compute nodes in %d racks, and their data is kept."
                             + " Ask for at least as many, or use a new --dir.")
                     .formatted(dir(), storage, compute, racks));
         }
@@ -332,14 +333,14 @@ public final class LocalCluster implements AutoCloseable {
         return node(added.getFirst().name());
     }
 
-    private List<DriftwoodClient> awake() {
-        List<DriftwoodClient> awake = nodes().stream()
+    private List<NodeClient> awake() {
+        List<NodeClient> awake = nodes().stream()
                 .filter(node ->
                         node.process().filter(process -> !process.paused()).isPresent())
                 .map(LabNode::client)
                 .toList();
         if (awake.isEmpty()) {
-            throw new LabException("no node is running");
+            throw new CommandException("no node is running");
         }
         return awake;
     }
@@ -351,7 +352,7 @@ public final class LocalCluster implements AutoCloseable {
     private Racks racks() {
         var racks = new Racks(folder.read().block());
         if (!racks.exist()) {
-            throw new LabException("this cluster has no uplinks; start it with: ./driftwood up --uplink RATE");
+            throw new CommandException("this cluster has no uplinks; start it with: ./driftwood up --uplink RATE");
         }
         return racks;
     }

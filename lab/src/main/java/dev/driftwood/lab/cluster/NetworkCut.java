@@ -1,7 +1,7 @@
 package dev.driftwood.lab.cluster;
 
-import dev.driftwood.lab.LabException;
 import dev.driftwood.lab.network.Firewall.Flow;
+import dev.driftwood.tooling.CommandException;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -62,7 +62,7 @@ public record NetworkCut(List<String> side, List<String> from, List<String> exce
     private static List<Member> named(List<String> names, List<Member> members) {
         for (String name : names) {
             if (members.stream().noneMatch(member -> member.answersTo(name))) {
-                throw new LabException("there is no node or rack named " + name + "; the nodes are " + members);
+                throw new CommandException("there is no node or rack named " + name + "; the nodes are " + members);
             }
         }
         return members.stream()

@@ -2,14 +2,15 @@ package dev.driftwood.lab.cluster;
 
 import static java.util.stream.Collectors.joining;
 
-import dev.driftwood.lab.Checkout;
-import dev.driftwood.lab.LabException;
+import dev.driftwood.lab.ChildJvm;
 import dev.driftwood.lab.host.ControlGroup;
 import dev.driftwood.lab.host.ExternalCommand;
-import dev.driftwood.lab.host.Folders;
 import dev.driftwood.lab.host.HostProcess;
 import dev.driftwood.node.config.BadConfiguration;
 import dev.driftwood.node.config.NodeConfig;
+import dev.driftwood.tooling.Checkout;
+import dev.driftwood.tooling.CommandException;
+import dev.driftwood.tooling.Folders;
 import java.io.IOException;
 import java.io.StringWriter;
 import java.lang.ProcessBuilder.Redirect;
@@ -45,7 +46,7 @@ record NodeLaunch(LabFolder folder, LabRecord lab, Member member) {
                 gate.write('\n');
             }
         } catch (IOException e) {
-            throw new LabException("cannot start " + member.name() + ": " + e.getMessage(), e);
+            throw new CommandException("cannot start " + member.name() + ": " + e.getMessage(), e);
         }
     }
 
@@ -59,7 +60,7 @@ record NodeLaunch(LabFolder folder, LabRecord lab, Member member) {
                     new NodeLaunch(folder, withOneNode, withOneNode.members().getFirst()).configuration(Map.of()));
             NodeConfig.preview(trial);
         } catch (BadConfiguration | IOException e) {
-            throw new LabException(String.valueOf(e.getMessage()).replace(trial + ": ", ""), e);
+            throw new CommandException(String.valueOf(e.getMessage()).replace(trial + ": ", ""), e);
         } finally {
             Folders.delete(trial);
         }
@@ -76,7 +77,7 @@ record NodeLaunch(LabFolder folder, LabRecord lab, Member member) {
         }
         options.addAll(spec.jvmOptions());
         options.addAll(jvmOptions);
-        ExternalCommand node = Checkout.java(
+        ExternalCommand node = ChildJvm.command(
                 options, NODE_MAIN, "--config", folder.configFile(member).toString());
         // A session of its own lets the node outlive the command, its terminal and a Ctrl-C.
         return lab.onMachineOf(member, node)
@@ -89,7 +90,7 @@ record NodeLaunch(LabFolder folder, LabRecord lab, Member member) {
         try {
             return NodeConfig.preview(folder.configFile(member)).memory().totalBytes();
         } catch (BadConfiguration e) {
-            throw new LabException(String.valueOf(e.getMessage()), e);
+            throw new CommandException(String.valueOf(e.getMessage()), e);
         }
     }
 

@@ -1,8 +1,8 @@
 package dev.driftwood.lab.cluster;
 
-import dev.driftwood.lab.Checkout;
-import dev.driftwood.lab.LabException;
+import dev.driftwood.lab.ChildJvm;
 import dev.driftwood.lab.host.ExternalCommand;
+import dev.driftwood.tooling.CommandException;
 import java.io.IOException;
 import java.lang.ProcessBuilder.Redirect;
 import java.nio.file.Path;
@@ -22,7 +22,7 @@ public final class OrphanedLabReaper {
     }
 
     public static OrphanedLabReaper watch(Path dir) {
-        ExternalCommand command = Checkout.java(List.of(), OrphanedLabReaper.class.getName(), dir.toString())
+        ExternalCommand command = ChildJvm.command(List.of(), OrphanedLabReaper.class.getName(), dir.toString())
                 .inside(ExternalCommand.of("sh", "-c", WAIT_FOR_OWNER, "sh"))
                 .inside(ExternalCommand.of("setsid"));
         try {
@@ -31,7 +31,7 @@ public final class OrphanedLabReaper {
                     .redirectOutput(Redirect.DISCARD)
                     .start());
         } catch (IOException e) {
-            throw new LabException("cannot start the lab's janitor: " + e.getMessage(), e);
+            throw new CommandException("cannot start the lab's janitor: " + e.getMessage(), e);
         }
     }
 

@@ -3,10 +3,10 @@ package dev.driftwood.lab.cluster;
 import dev.driftwood.base.Deadline;
 import dev.driftwood.continuation.prepare.PreparedCache;
 import dev.driftwood.continuation.wire.PreparedModule;
-import dev.driftwood.lab.Checkout;
-import dev.driftwood.lab.LabException;
 import dev.driftwood.lab.Parallel;
-import dev.driftwood.lab.host.Folders;
+import dev.driftwood.lab.PreparedCode;
+import dev.driftwood.tooling.CommandException;
+import dev.driftwood.tooling.Folders;
 import dev.driftwood.wasm.InvalidModuleException;
 import dev.driftwood.wasm.engine.aot.NativeEngine;
 import java.io.IOException;
@@ -47,18 +47,18 @@ final class Precompilation {
 
     /** It polls, because the kernel mistakes two processes whose threads wait for each other's locks for a deadlock. */
     private static Path compileUnderLock(Path module, boolean toNativeCode) {
-        PreparedCache cache = Checkout.preparedCache();
+        PreparedCache cache = PreparedCode.cache();
         Path lock = Folders.create(cache.folder()).resolve(module.getFileName() + ".lock");
         Deadline deadline = Deadline.after(LOCK_PATIENCE);
         try (var file = FileChannel.open(lock, StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
             while (file.tryLock() == null) {
                 if (!deadline.pause(LOCK_POLL)) {
-                    throw new LabException("another process still holds " + lock);
+                    throw new CommandException("another process still holds " + lock);
                 }
             }
             return compile(cache, module, toNativeCode);
         } catch (IOException e) {
-            throw new LabException("cannot lock " + lock + ": " + e.getMessage(), e);
+            throw new CommandException("cannot lock " + lock + ": " + e.getMessage(), e);
         }
     }
 
@@ -85,7 +85,7 @@ final class Precompilation {
             }
             return module;
         } catch (InvalidModuleException | IOException e) {
-            throw new LabException("cannot compile " + module + ": " + e.getMessage(), e);
+            throw new CommandException("cannot compile " + module + ": " + e.getMessage(), e);
         }
     }
 }

@@ -2,19 +2,19 @@ package dev.driftwood.lab.demo;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.driftwood.lab.LabException;
+import dev.driftwood.client.InvocationReply;
+import dev.driftwood.client.NodeClient;
 import dev.driftwood.lab.Parallel;
 import dev.driftwood.lab.client.ClusterPopulator;
-import dev.driftwood.lab.client.DriftwoodClient;
-import dev.driftwood.lab.client.InvocationReply;
 import dev.driftwood.lab.client.Retrying;
 import dev.driftwood.lab.cluster.ClusterSpec;
 import dev.driftwood.lab.cluster.LabNode;
 import dev.driftwood.lab.cluster.LocalCluster;
-import dev.driftwood.lab.host.Folders;
 import dev.driftwood.lab.media.Corpus;
 import dev.driftwood.lab.media.MediaObject;
 import dev.driftwood.lab.media.Samples;
+import dev.driftwood.tooling.CommandException;
+import dev.driftwood.tooling.Folders;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -192,7 +192,7 @@ public final class Demo {
     }
 
     private InvocationReply invoke(String function, Object arguments) {
-        String id = DriftwoodClient.newId(arguments);
+        String id = NodeClient.newId(arguments);
         return Retrying.untilEnded(PATIENCE, () -> client().invokeAs(id, function, arguments));
     }
 
@@ -202,13 +202,13 @@ public final class Demo {
         return bytes;
     }
 
-    private DriftwoodClient client() {
+    private NodeClient client() {
         return gateway.client();
     }
 
     private void require(boolean holds, String otherwise) {
         if (!holds) {
-            throw new LabException(otherwise + "\nThat is a bug. The nodes' logs are in " + cluster.dir());
+            throw new CommandException(otherwise + "\nThat is a bug. The nodes' logs are in " + cluster.dir());
         }
     }
 }

@@ -4,10 +4,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.joining;
 
-import dev.driftwood.lab.LabException;
-import dev.driftwood.lab.client.InvocationReply;
+import dev.driftwood.client.InvocationReply;
 import dev.driftwood.lab.cluster.LabNode;
-import dev.driftwood.lab.host.Folders;
+import dev.driftwood.tooling.CommandException;
+import dev.driftwood.tooling.Folders;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -27,7 +27,7 @@ record Gallery(List<LabNode> nodes, List<Journey> journeys, String survival) {
             Folders.write(file, page.getBytes(UTF_8));
             return file;
         } catch (IOException e) {
-            throw new LabException("cannot read the page's template", e);
+            throw new CommandException("cannot read the page's template", e);
         }
     }
 

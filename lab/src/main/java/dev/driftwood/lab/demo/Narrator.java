@@ -2,7 +2,7 @@ package dev.driftwood.lab.demo;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.driftwood.lab.client.InvocationReply;
+import dev.driftwood.client.InvocationReply;
 import java.io.Console;
 import java.io.PrintStream;
 import java.time.Duration;

@@ -1,6 +1,6 @@
 package dev.driftwood.lab.host;
 
-import dev.driftwood.lab.LabException;
+import dev.driftwood.tooling.CommandException;
 import java.util.Locale;
 import java.util.regex.Pattern;
 
@@ -12,7 +12,7 @@ public record ByteSize(long bytes) {
     public static ByteSize parse(String text) {
         var match = FORM.matcher(text.toLowerCase(Locale.ROOT));
         if (!match.matches() || Double.parseDouble(match.group(1)) == 0) {
-            throw new LabException("'" + text + "' is not a size such as 512m or 3g");
+            throw new CommandException("'" + text + "' is not a size such as 512m or 3g");
         }
         long unit = 1L << (10 * (UNITS.indexOf(match.group(2)) + 1));
         return new ByteSize((long) (Double.parseDouble(match.group(1)) * unit));

@@ -1,7 +1,8 @@
 package dev.driftwood.lab.host;
 
 import dev.driftwood.base.Deadline;
-import dev.driftwood.lab.LabException;
+import dev.driftwood.tooling.CommandException;
+import dev.driftwood.tooling.Folders;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -45,7 +46,7 @@ public record ControlGroup(String folder) {
                 .filter(field -> List.of(field[1].split(",")).contains(hierarchy))
                 .map(field -> field[2].substring(1))
                 .findFirst()
-                .orElseThrow(() -> new LabException("this kernel has no " + controller + " cgroups"));
+                .orElseThrow(() -> new CommandException("this kernel has no " + controller + " cgroups"));
         Path folder = VERSION_2
                 ? ROOT.resolve(Path.of(own).resolveSibling(name))
                 : ROOT.resolve(controller).resolve(own).resolve(name);
@@ -126,7 +127,7 @@ public record ControlGroup(String folder) {
                 return;
             } catch (IOException e) {
                 if (!deadline.pause(POLL)) {
-                    throw new LabException("cannot remove the cgroup " + folder + ": " + e.getMessage(), e);
+                    throw new CommandException("cannot remove the cgroup " + folder + ": " + e.getMessage(), e);
                 }
             }
         }
@@ -139,7 +140,7 @@ public record ControlGroup(String folder) {
             }
             Files.writeString(Path.of(folder, file), value.toString(), StandardOpenOption.WRITE);
         } catch (IOException e) {
-            throw new LabException(
+            throw new CommandException(
                     "capping memory, CPU or a disk needs the right to make cgroups. Run it as root, or go without"
                             + " it. (" + e + ")",
                     e);
@@ -154,7 +155,8 @@ public record ControlGroup(String folder) {
                 .strip();
         Path block = Path.of("/sys/dev/block", device);
         if (!Files.exists(block)) {
-            throw new LabException(file + " is not on a block device, so its disk cannot be slowed; use another --dir");
+            throw new CommandException(
+                    file + " is not on a block device, so its disk cannot be slowed; use another --dir");
         }
         return Files.exists(block.resolve("partition"))
                 ? Folders.read(block.resolve("../dev")).strip()

@@ -2,7 +2,8 @@ package dev.driftwood.lab.host;
 
 import static java.util.stream.Collectors.joining;
 
-import dev.driftwood.lab.LabException;
+import dev.driftwood.tooling.CommandException;
+import dev.driftwood.tooling.Folders;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
@@ -18,7 +19,7 @@ public record Cores(List<Integer> ids) {
 
     public static Cores parse(String list) {
         if (!list.matches("\\d{1,4}(-\\d{1,4})?(,\\d{1,4}(-\\d{1,4})?)*")) {
-            throw new LabException("'" + list + "' is not a list of cores such as 0-3,8");
+            throw new CommandException("'" + list + "' is not a list of cores such as 0-3,8");
         }
         return new Cores(Arrays.stream(list.split(","))
                 .map(range -> range.split("-"))

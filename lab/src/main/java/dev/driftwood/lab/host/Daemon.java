@@ -1,7 +1,8 @@
 package dev.driftwood.lab.host;
 
 import dev.driftwood.base.Deadline;
-import dev.driftwood.lab.LabException;
+import dev.driftwood.tooling.CommandException;
+import dev.driftwood.tooling.Folders;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -25,7 +26,7 @@ public final class Daemon implements AutoCloseable {
                     .redirectOutput(log.toFile())
                     .start();
         } catch (IOException e) {
-            throw new LabException("cannot start " + server.command() + ": " + e.getMessage(), e);
+            throw new CommandException("cannot start " + server.command() + ": " + e.getMessage(), e);
         }
     }
 
@@ -34,7 +35,7 @@ public final class Daemon implements AutoCloseable {
         for (var deadline = Deadline.after(PATIENCE); !serves.getAsBoolean(); ) {
             if (!process.isAlive() || !deadline.pause(POLL)) {
                 close();
-                throw new LabException("a server did not start. " + log + " says: " + Folders.read(log));
+                throw new CommandException("a server did not start. " + log + " says: " + Folders.read(log));
             }
         }
         return this;

@@ -2,7 +2,7 @@ package dev.driftwood.lab.host;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.driftwood.lab.LabException;
+import dev.driftwood.tooling.CommandException;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -37,7 +37,7 @@ public record ExternalCommand(List<String> command) {
     public String run(String input) {
         Exit exit = attempt(input);
         if (exit.status() != 0) {
-            throw new LabException("'" + String.join(" ", command) + "' failed: "
+            throw new CommandException("'" + String.join(" ", command) + "' failed: "
                     + exit.output().strip());
         }
         return exit.output();
@@ -61,9 +61,9 @@ public record ExternalCommand(List<String> command) {
             String output = new String(process.getInputStream().readAllBytes(), UTF_8);
             return new Exit(process.waitFor(), output);
         } catch (IOException e) {
-            throw new LabException("cannot run " + command.getFirst() + ": " + e.getMessage(), e);
+            throw new CommandException("cannot run " + command.getFirst() + ": " + e.getMessage(), e);
         } catch (InterruptedException e) {
-            throw LabException.interrupted(e);
+            throw CommandException.interrupted(e);
         }
     }
 
@@ -73,8 +73,8 @@ public record ExternalCommand(List<String> command) {
                 .map(folder -> Path.of(folder).resolve(program))
                 .filter(file -> Files.isExecutable(file) && !Files.isDirectory(file))
                 .findFirst()
-                .orElseThrow(
-                        () -> new LabException(program + " is not installed; scripts/packages.txt names its package"))
+                .orElseThrow(() ->
+                        new CommandException(program + " is not installed; scripts/packages.txt names its package"))
                 .toString();
     }
 }

@@ -1,6 +1,7 @@
 package dev.driftwood.lab.host;
 
-import dev.driftwood.lab.LabException;
+import dev.driftwood.tooling.CommandException;
+import dev.driftwood.tooling.Folders;
 import java.nio.file.Path;
 
 /** What this process is allowed to do to the host. */
@@ -18,7 +19,7 @@ public final class HostPrivileges {
 
     public static void requireOverNetwork(String feature) {
         if (!overNetwork()) {
-            throw new LabException(feature + " needs the right to change the network (CAP_NET_ADMIN and"
+            throw new CommandException(feature + " needs the right to change the network (CAP_NET_ADMIN and"
                     + " CAP_SYS_ADMIN). Run it as root, or go without it.");
         }
     }
@@ -29,6 +30,6 @@ public final class HostPrivileges {
                 .filter(line -> line.startsWith(field + ":"))
                 .map(line -> line.substring(field.length() + 1).strip())
                 .findFirst()
-                .orElseThrow(() -> new LabException("/proc/self/status has no " + field));
+                .orElseThrow(() -> new CommandException("/proc/self/status has no " + field));
     }
 }

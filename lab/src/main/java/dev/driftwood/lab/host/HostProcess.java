@@ -1,7 +1,8 @@
 package dev.driftwood.lab.host;
 
 import dev.driftwood.base.Deadline;
-import dev.driftwood.lab.LabException;
+import dev.driftwood.tooling.CommandException;
+import dev.driftwood.tooling.Folders;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -23,7 +24,7 @@ public record HostProcess(long pid, long startTick, String boot) {
     static final Duration TICK = Duration.ofMillis(10);
 
     public static HostProcess of(long pid) {
-        Stat stat = Stat.of(pid).orElseThrow(() -> new LabException("process " + pid + " has ended"));
+        Stat stat = Stat.of(pid).orElseThrow(() -> new CommandException("process " + pid + " has ended"));
         return new HostProcess(pid, stat.startTick(), THIS_BOOT);
     }
 
@@ -124,7 +125,7 @@ public record HostProcess(long pid, long startTick, String boot) {
         if (alive()
                 && !ExternalCommand.of("sh", "-c", "kill -" + name + " " + pid).succeeds()
                 && alive()) {
-            throw new LabException("cannot signal process " + pid + "; run this as the user who started it");
+            throw new CommandException("cannot signal process " + pid + "; run this as the user who started it");
         }
     }
 
@@ -134,7 +135,7 @@ public record HostProcess(long pid, long startTick, String boot) {
 
     private void require(BooleanSupplier condition, String verb) {
         if (!await(condition, SIGNAL_WAIT)) {
-            throw new LabException("process " + pid + " did not " + verb + "; is it another user's?");
+            throw new CommandException("process " + pid + " did not " + verb + "; is it another user's?");
         }
     }
 

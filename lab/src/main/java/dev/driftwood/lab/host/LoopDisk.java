@@ -1,6 +1,7 @@
 package dev.driftwood.lab.host;
 
-import dev.driftwood.lab.LabException;
+import dev.driftwood.tooling.CommandException;
+import dev.driftwood.tooling.Folders;
 import java.io.IOException;
 import java.lang.ProcessBuilder.Redirect;
 import java.nio.file.Files;
@@ -35,7 +36,7 @@ public final class LoopDisk implements AutoCloseable {
                     .redirectOutput(Redirect.DISCARD)
                     .start();
         } catch (IOException e) {
-            throw new LabException("cannot start a shell: " + e.getMessage(), e);
+            throw new CommandException("cannot start a shell: " + e.getMessage(), e);
         }
         mount();
     }
@@ -72,7 +73,7 @@ public final class LoopDisk implements AutoCloseable {
             ExternalCommand.of("fallocate", "--length", Long.toString(bytes), filler().toString())
                     .succeeds();
         } catch (IOException e) {
-            throw new LabException("cannot measure " + folder + ": " + e, e);
+            throw new CommandException("cannot measure " + folder + ": " + e, e);
         }
     }
 
@@ -86,9 +87,9 @@ public final class LoopDisk implements AutoCloseable {
             unmounter.getOutputStream().close();
             unmounter.waitFor();
         } catch (IOException e) {
-            throw new LabException("cannot unmount " + folder + ": " + e, e);
+            throw new CommandException("cannot unmount " + folder + ": " + e, e);
         } catch (InterruptedException e) {
-            throw LabException.interrupted(e);
+            throw CommandException.interrupted(e);
         }
     }
 

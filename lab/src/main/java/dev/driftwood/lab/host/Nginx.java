@@ -1,5 +1,6 @@
 package dev.driftwood.lab.host;
 
+import dev.driftwood.tooling.Folders;
 import java.nio.file.Path;
 
 /** nginx as a file server with sendfile, which also takes PUTs. It checks and syncs nothing. */

@@ -4,7 +4,8 @@ import static java.lang.foreign.ValueLayout.ADDRESS;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
-import dev.driftwood.lab.LabException;
+import dev.driftwood.tooling.CommandException;
+import dev.driftwood.tooling.Folders;
 import java.lang.foreign.Arena;
 import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
@@ -32,7 +33,7 @@ public final class PageCache {
                     int _ = (int) CLOSE.invokeExact(descriptor);
                 }
             } catch (Throwable e) {
-                throw new LabException("cannot evict " + file, e);
+                throw new CommandException("cannot evict " + file, e);
             }
         });
     }

@@ -1,9 +1,10 @@
 package dev.driftwood.lab.load;
 
-import dev.driftwood.lab.LabException;
-import dev.driftwood.lab.client.DriftwoodClient;
-import dev.driftwood.lab.client.InvocationReply;
+import dev.driftwood.client.InvocationReply;
+import dev.driftwood.client.NodeClient;
+import dev.driftwood.client.RequestException;
 import dev.driftwood.lab.client.Retrying;
+import dev.driftwood.tooling.CommandException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -22,11 +23,11 @@ public interface Call {
     }
 
     /** What is wrong with a reply that says it succeeded, or with the objects that it wrote. */
-    Optional<String> findFault(InvocationReply reply, DriftwoodClient client);
+    Optional<String> findFault(InvocationReply reply, NodeClient client);
 
     /** For a call that must write just one object: reads it back, and asks {@code check} about its bytes. */
     static Optional<String> checkOutput(
-            InvocationReply reply, DriftwoodClient client, String output, Function<byte[], Optional<String>> check) {
+            InvocationReply reply, NodeClient client, String output, Function<byte[], Optional<String>> check) {
         List<String> written =
                 reply.writes().stream().map(InvocationReply.Write::key).toList();
         if (!written.equals(List.of(output))) {
@@ -35,7 +36,7 @@ public interface Call {
         try {
             return check.apply(
                     Retrying.untilOk(client.timeout(), () -> client.get(output)).body());
-        } catch (LabException e) {
+        } catch (CommandException | RequestException e) {
             return Optional.of("its output cannot be read: " + e.getMessage());
         }
     }

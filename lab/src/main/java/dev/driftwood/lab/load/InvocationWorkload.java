@@ -1,11 +1,11 @@
 package dev.driftwood.lab.load;
 
 import dev.driftwood.base.Deadline;
-import dev.driftwood.lab.LabException;
+import dev.driftwood.client.InvocationReply;
+import dev.driftwood.client.NoReplyException;
+import dev.driftwood.client.NodeClient;
+import dev.driftwood.client.RequestException;
 import dev.driftwood.lab.Parallel;
-import dev.driftwood.lab.client.DriftwoodClient;
-import dev.driftwood.lab.client.InvocationReply;
-import dev.driftwood.lab.client.NoReplyException;
 import dev.driftwood.lab.load.LoadGenerator.Scheduled;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -29,7 +29,7 @@ public final class InvocationWorkload {
     private static final int CHECKS_AT_ONCE = 16;
     private static final Duration PAUSE_AFTER_REFUSAL = Duration.ofMillis(100);
 
-    private final List<DriftwoodClient> nodes;
+    private final List<NodeClient> nodes;
     private final Function<RandomGenerator, Call> mix;
     private final RandomGenerator random;
     private final Balancing balancing;
@@ -42,16 +42,12 @@ public final class InvocationWorkload {
     private volatile long start;
     private boolean routesIds = true;
 
-    public InvocationWorkload(
-            List<DriftwoodClient> nodes, Function<RandomGenerator, Call> mix, RandomGenerator random) {
+    public InvocationWorkload(List<NodeClient> nodes, Function<RandomGenerator, Call> mix, RandomGenerator random) {
         this(nodes, Balancing.IN_TURN, mix, random);
     }
 
     public InvocationWorkload(
-            List<DriftwoodClient> nodes,
-            Balancing balancing,
-            Function<RandomGenerator, Call> mix,
-            RandomGenerator random) {
+            List<NodeClient> nodes, Balancing balancing, Function<RandomGenerator, Call> mix, RandomGenerator random) {
         this.nodes = List.copyOf(nodes);
         this.balancing = balancing;
         this.openCalls = new AtomicIntegerArray(nodes.size());
@@ -148,7 +144,7 @@ public final class InvocationWorkload {
         try {
             InvocationReply reply = request.apply(call);
             return new Send(call, due, lag, since(dueNanos), reply);
-        } catch (LabException _) {
+        } catch (RequestException _) {
             return new Send(call, due, lag, since(dueNanos), null);
         } finally {
             inFlight.release();
@@ -157,8 +153,7 @@ public final class InvocationWorkload {
 
     private InvocationReply invoke(Call call) {
         String id = newId(call);
-        Function<DriftwoodClient, InvocationReply> invoke =
-                node -> node.invokeAs(id, call.function(), call.arguments());
+        Function<NodeClient, InvocationReply> invoke = node -> node.invokeAs(id, call.function(), call.arguments());
         return switch (balancing) {
             case IN_TURN -> invoke.apply(nextNode());
             case LEAST_BUSY -> throughLeastBusy(invoke);
@@ -166,7 +161,7 @@ public final class InvocationWorkload {
         };
     }
 
-    private InvocationReply throughLeastBusy(Function<DriftwoodClient, InvocationReply> invoke) {
+    private InvocationReply throughLeastBusy(Function<NodeClient, InvocationReply> invoke) {
         int chosen;
         synchronized (openCalls) {
             int first = turn.getAndIncrement();
@@ -183,7 +178,7 @@ public final class InvocationWorkload {
         }
     }
 
-    private InvocationReply failingOver(Function<DriftwoodClient, InvocationReply> invoke) {
+    private InvocationReply failingOver(Function<NodeClient, InvocationReply> invoke) {
         int first = turn.getAndIncrement();
         for (int tried = 0; ; tried++) {
             boolean isLast = tried == nodes.size() - 1;
@@ -207,7 +202,7 @@ public final class InvocationWorkload {
 
     private String newId(Call call) {
         return routesIds
-                ? DriftwoodClient.newId(call.arguments())
+                ? NodeClient.newId(call.arguments())
                 : UUID.randomUUID().toString();
     }
 
@@ -215,7 +210,7 @@ public final class InvocationWorkload {
         return mix.apply(random);
     }
 
-    private DriftwoodClient nextNode() {
+    private NodeClient nextNode() {
         return nodes.get(Math.floorMod(turn.getAndIncrement(), nodes.size()));
     }
 

@@ -1,7 +1,7 @@
 package dev.driftwood.lab.load;
 
 import dev.driftwood.base.Deadline;
-import dev.driftwood.lab.LabException;
+import dev.driftwood.tooling.CommandException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -61,7 +61,7 @@ public final class LoadGenerator implements AutoCloseable {
                 generator.begin(() -> send.accept(due), free::release);
             }
         } catch (InterruptedException e) {
-            throw LabException.interrupted(e);
+            throw CommandException.interrupted(e);
         }
     }
 
@@ -71,7 +71,7 @@ public final class LoadGenerator implements AutoCloseable {
         try {
             TimeUnit.NANOSECONDS.sleep(due.remainingNanos());
         } catch (InterruptedException e) {
-            throw LabException.interrupted(e);
+            throw CommandException.interrupted(e);
         }
         return due;
     }

@@ -1,6 +1,6 @@
 package dev.driftwood.lab.load;
 
-import dev.driftwood.lab.client.InvocationReply;
+import dev.driftwood.client.InvocationReply;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 

@@ -3,7 +3,7 @@ package dev.driftwood.lab.load;
 import static java.util.stream.Collectors.counting;
 import static java.util.stream.Collectors.groupingBy;
 
-import dev.driftwood.lab.client.InvocationReply;
+import dev.driftwood.client.InvocationReply;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;

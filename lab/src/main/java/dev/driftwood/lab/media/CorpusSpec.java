@@ -1,6 +1,6 @@
 package dev.driftwood.lab.media;
 
-import dev.driftwood.lab.LabException;
+import dev.driftwood.tooling.CommandException;
 import java.util.random.RandomGenerator;
 
 /**
@@ -20,7 +20,7 @@ public record CorpusSpec(long seed, int objects, long medianBytes, double sigma,
 
     public CorpusSpec {
         if (objects < MIN_OBJECTS || medianBytes < MIN_MEDIAN_BYTES || medianBytes > MAX_MEDIAN_BYTES || sigma < 0) {
-            throw new LabException("a corpus needs at least 10 objects, a median of 64k to 8m, and a sigma from 0");
+            throw new CommandException("a corpus needs at least 10 objects, a median of 64k to 8m, and a sigma from 0");
         }
     }
 

@@ -1,8 +1,8 @@
 package dev.driftwood.lab.media;
 
-import dev.driftwood.lab.LabException;
 import dev.driftwood.lab.host.ExternalCommand;
-import dev.driftwood.lab.host.Folders;
+import dev.driftwood.tooling.CommandException;
+import dev.driftwood.tooling.Folders;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
@@ -34,7 +34,7 @@ final class DecodedSound {
         DecodedSound reference = decode(expected);
         try {
             return decode(encoded).differenceFrom(reference);
-        } catch (LabException undecodable) {
+        } catch (CommandException undecodable) {
             return Optional.of("it does not decode: " + undecodable.getMessage());
         }
     }
@@ -60,7 +60,7 @@ final class DecodedSound {
                                 raw.toString())
                         .run();
                 if (!complaints.isBlank()) {
-                    throw new LabException(complaints.strip());
+                    throw new CommandException(complaints.strip());
                 }
                 var bytes = ByteBuffer.wrap(Files.readAllBytes(raw)).order(ByteOrder.LITTLE_ENDIAN);
                 var samples = new short[bytes.remaining() / Short.BYTES];
@@ -70,7 +70,7 @@ final class DecodedSound {
                 Folders.delete(folder);
             }
         } catch (IOException e) {
-            throw new LabException("cannot decode a sound: " + e, e);
+            throw new CommandException("cannot decode a sound: " + e, e);
         }
     }
 

@@ -1,6 +1,6 @@
 package dev.driftwood.lab.media;
 
-import dev.driftwood.lab.LabException;
+import dev.driftwood.tooling.CommandException;
 
 /** The traffic over a corpus. The first four are weights. With phones, a quarter of the thumbnails are of HEIC. */
 public record MixSpec(
@@ -17,10 +17,10 @@ public record MixSpec(
 
     public MixSpec {
         if ((thumbnails | previews | transcodes | contactSheets) <= 0) {
-            throw new LabException("a mix's weights must not be negative, and one must be positive");
+            throw new CommandException("a mix's weights must not be negative, and one must be positive");
         }
         if (zipfExponent < 0 || minLiveStateKib < 0 || minLiveStateKib > maxLiveStateKib) {
-            throw new LabException("a mix needs a Zipf exponent from 0, and a range of live state from 0");
+            throw new CommandException("a mix needs a Zipf exponent from 0, and a range of live state from 0");
         }
     }
 

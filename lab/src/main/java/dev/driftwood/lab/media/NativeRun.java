@@ -1,10 +1,10 @@
 package dev.driftwood.lab.media;
 
-import dev.driftwood.lab.Checkout;
-import dev.driftwood.lab.Json;
-import dev.driftwood.lab.LabException;
 import dev.driftwood.lab.host.ExternalCommand;
-import dev.driftwood.lab.host.Folders;
+import dev.driftwood.tooling.Checkout;
+import dev.driftwood.tooling.CommandException;
+import dev.driftwood.tooling.Folders;
+import dev.driftwood.tooling.Json;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.UUID;
@@ -34,7 +34,7 @@ public final class NativeRun {
         Folders.delete(file.resolveSibling(""));
         var report = CPU_REPORT.matcher(printed);
         if (!report.find()) {
-            throw new LabException(program + " did not report its CPU time: " + printed);
+            throw new CommandException(program + " did not report its CPU time: " + printed);
         }
         return new NativeRun(Duration.ofNanos(Long.parseLong(report.group(1))), output);
     }

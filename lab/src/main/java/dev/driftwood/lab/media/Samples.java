@@ -1,11 +1,11 @@
 package dev.driftwood.lab.media;
 
 import dev.driftwood.lab.Parallel;
-import dev.driftwood.lab.host.Folders;
 import dev.driftwood.lab.media.MediaObject.Kind;
 import dev.driftwood.lab.media.synthesis.Clips;
 import dev.driftwood.lab.media.synthesis.Photos;
 import dev.driftwood.lab.media.synthesis.Recordings;
+import dev.driftwood.tooling.Folders;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;

@@ -1,6 +1,6 @@
 package dev.driftwood.lab.network;
 
-import dev.driftwood.lab.LabException;
+import dev.driftwood.tooling.CommandException;
 import java.util.Locale;
 import java.util.Map;
 import java.util.regex.Pattern;
@@ -13,7 +13,7 @@ public record LinkRate(long bitsPerSecond) {
     public static LinkRate parse(String text) {
         var match = FORM.matcher(text.toLowerCase(Locale.ROOT));
         if (!match.matches() || Double.parseDouble(match.group(1)) == 0) {
-            throw new LabException("'" + text + "' is not a rate such as 250mbit or 10gbit");
+            throw new CommandException("'" + text + "' is not a rate such as 250mbit or 10gbit");
         }
         return new LinkRate(Math.round(Double.parseDouble(match.group(1)) * UNITS.getOrDefault(match.group(2), 1L)));
     }

@@ -1,9 +1,9 @@
 package dev.driftwood.lab.network;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import dev.driftwood.lab.Json;
 import dev.driftwood.lab.host.ExternalCommand;
 import dev.driftwood.lab.host.HostPrivileges;
+import dev.driftwood.tooling.Json;
 import java.io.File;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -1,15 +1,15 @@
 package dev.driftwood.lab.scale;
 
-import dev.driftwood.lab.Json;
 import dev.driftwood.lab.Parallel;
 import dev.driftwood.lab.chaos.history.Digest;
-import dev.driftwood.lab.host.Folders;
 import dev.driftwood.lab.media.CorpusSpec;
 import dev.driftwood.lab.media.Job;
 import dev.driftwood.lab.media.MixSpec;
 import dev.driftwood.lab.media.NativeRun;
 import dev.driftwood.lab.media.Request;
 import dev.driftwood.lab.media.synthesis.Photos;
+import dev.driftwood.tooling.Folders;
+import dev.driftwood.tooling.Json;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;

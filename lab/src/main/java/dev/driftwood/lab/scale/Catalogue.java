@@ -1,7 +1,7 @@
 package dev.driftwood.lab.scale;
 
+import dev.driftwood.client.NodeClient;
 import dev.driftwood.lab.Parallel;
-import dev.driftwood.lab.client.DriftwoodClient;
 import dev.driftwood.lab.client.Retrying;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -23,11 +23,11 @@ public interface Catalogue {
     Errand errand(String id, int rank, RandomGenerator random);
 
     /** Uploads this part's share of the objects. */
-    default void stock(List<DriftwoodClient> cluster, Part part, int atOnce) {
+    default void stock(List<NodeClient> cluster, Part part, int atOnce) {
         // An idle connection holds on to the last body that it sent, so only a few nodes are used.
         var shuffled = new ArrayList<>(cluster);
         Collections.shuffle(shuffled);
-        List<DriftwoodClient> nodes = shuffled.subList(0, Math.min(shuffled.size(), atOnce));
+        List<NodeClient> nodes = shuffled.subList(0, Math.min(shuffled.size(), atOnce));
         Duration patience = Duration.ofMinutes(3);
         Retrying.untilOk(patience, () -> anyOf(nodes).createBucket(BUCKET));
         Parallel.map(part.shareOf(size()), atOnce, rank -> {
@@ -37,7 +37,7 @@ public interface Catalogue {
         });
     }
 
-    private static DriftwoodClient anyOf(List<DriftwoodClient> nodes) {
+    private static NodeClient anyOf(List<NodeClient> nodes) {
         return nodes.get(ThreadLocalRandom.current().nextInt(nodes.size()));
     }
 }

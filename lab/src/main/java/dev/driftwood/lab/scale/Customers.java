@@ -1,12 +1,12 @@
 package dev.driftwood.lab.scale;
 
 import dev.driftwood.base.Deadline;
+import dev.driftwood.client.InvocationReply.Write;
 import dev.driftwood.lab.Parallel;
 import dev.driftwood.lab.chaos.history.Digest;
 import dev.driftwood.lab.chaos.history.Reply;
 import dev.driftwood.lab.chaos.history.Reply.Standing;
 import dev.driftwood.lab.chaos.workload.Clients;
-import dev.driftwood.lab.client.InvocationReply.Write;
 import java.time.Duration;
 import java.util.List;
 import java.util.Queue;

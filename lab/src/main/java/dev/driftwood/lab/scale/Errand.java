@@ -1,9 +1,9 @@
 package dev.driftwood.lab.scale;
 
-import dev.driftwood.lab.Json;
 import dev.driftwood.lab.chaos.history.Digest;
 import dev.driftwood.lab.chaos.history.Script;
 import dev.driftwood.lab.chaos.workload.PlannedInvocation;
+import dev.driftwood.tooling.Json;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;

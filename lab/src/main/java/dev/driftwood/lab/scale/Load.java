@@ -1,7 +1,7 @@
 package dev.driftwood.lab.scale;
 
 import dev.driftwood.base.Deadline;
-import dev.driftwood.lab.Json;
+import dev.driftwood.client.NodeClient;
 import dev.driftwood.lab.chaos.history.Digest;
 import dev.driftwood.lab.chaos.history.Event;
 import dev.driftwood.lab.chaos.history.History;
@@ -10,14 +10,15 @@ import dev.driftwood.lab.chaos.history.Reply;
 import dev.driftwood.lab.chaos.history.Reply.Standing;
 import dev.driftwood.lab.chaos.workload.Clients;
 import dev.driftwood.lab.chaos.workload.FinalAudit;
-import dev.driftwood.lab.client.ClusterFile;
-import dev.driftwood.lab.client.DriftwoodClient;
-import dev.driftwood.lab.host.Folders;
+import dev.driftwood.lab.client.DedicatedConnections;
 import dev.driftwood.lab.load.Arrivals;
 import dev.driftwood.lab.load.LoadGenerator;
 import dev.driftwood.lab.load.Send;
 import dev.driftwood.lab.media.Zipf;
 import dev.driftwood.lab.scale.Customers.Output;
+import dev.driftwood.tooling.ClusterFile;
+import dev.driftwood.tooling.Folders;
+import dev.driftwood.tooling.Json;
 import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -51,7 +52,7 @@ public final class Load {
     /** An errand that is due beyond this is not sent, and counts against the cluster. */
     private final Semaphore inFlight = new Semaphore(LoadGenerator.MAX_IN_FLIGHT);
 
-    private final Map<URI, DriftwoodClient> connections = new HashMap<>();
+    private final Map<URI, NodeClient> connections = new HashMap<>();
     private final Clients unrecorded;
     private final Balancer balancer;
     private final Customers customers;
@@ -159,7 +160,7 @@ public final class Load {
     /** Whoever makes faults ends them with the load, and the audit waits for the last node to return. */
     private void audit(Clients recorded, LineFile<Event> history) {
         Deadline patience = Deadline.after(SETTLING);
-        for (DriftwoodClient node : connections.values()) {
+        for (NodeClient node : connections.values()) {
             patience.await(node::isReady);
         }
         Map<String, Digest> contents = new HashMap<>();
@@ -178,8 +179,7 @@ public final class Load {
         for (ClusterFile.Node node : cluster.nodes()) {
             clients.add(
                     new Event.Node(node.name(), node.role(), node.rack()),
-                    connections.computeIfAbsent(
-                            node.url(), url -> DriftwoodClient.withOwnConnections(url, cluster.token())));
+                    connections.computeIfAbsent(node.url(), url -> DedicatedConnections.to(url, cluster.token())));
         }
         return clients;
     }

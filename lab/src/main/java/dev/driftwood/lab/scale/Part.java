@@ -1,6 +1,6 @@
 package dev.driftwood.lab.scale;
 
-import dev.driftwood.lab.LabException;
+import dev.driftwood.tooling.CommandException;
 import java.util.List;
 import java.util.stream.IntStream;
 
@@ -10,14 +10,14 @@ public record Part(int index, int count) {
 
     public Part {
         if (index < 0 || index >= count) {
-            throw new LabException("a part is one of 0/N to N-1/N, not " + index + "/" + count);
+            throw new CommandException("a part is one of 0/N to N-1/N, not " + index + "/" + count);
         }
     }
 
     /** As in {@code 2/12}. */
     public static Part parse(String text) {
         if (!text.matches("\\d{1,6}/\\d{1,6}")) {
-            throw new LabException("a part is written as in 2/12, not as " + text);
+            throw new CommandException("a part is written as in 2/12, not as " + text);
         }
         int slash = text.indexOf('/');
         return new Part(Integer.parseInt(text.substring(0, slash)), Integer.parseInt(text.substring(slash + 1)));

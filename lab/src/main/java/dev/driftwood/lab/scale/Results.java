@@ -2,13 +2,13 @@ package dev.driftwood.lab.scale;
 
 import static java.util.stream.Collectors.joining;
 
-import dev.driftwood.lab.Json;
-import dev.driftwood.lab.LabException;
 import dev.driftwood.lab.chaos.history.Event;
 import dev.driftwood.lab.chaos.history.History;
 import dev.driftwood.lab.chaos.history.LineFile;
 import dev.driftwood.lab.chaos.history.Span;
-import dev.driftwood.lab.host.Folders;
+import dev.driftwood.tooling.CommandException;
+import dev.driftwood.tooling.Folders;
+import dev.driftwood.tooling.Json;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -52,7 +52,7 @@ public record Results(
             for (Path part : parts) {
                 List<Event> events = History.readFrom(part).events();
                 if (events.isEmpty() || !(events.getLast() instanceof Event.Audited(Span own))) {
-                    throw new LabException(part + " has no audit: its load did not finish");
+                    throw new CommandException(part + " has no audit: its load did not finish");
                 }
                 events.subList(0, events.size() - 1).forEach(whole::add);
                 audit = new Span(Math.min(audit.start(), own.start()), Math.max(audit.end(), own.end()));
@@ -76,7 +76,7 @@ public record Results(
 
     private Results plus(Results other) {
         if (scores.size() != other.scores.size() || startSecond != other.startSecond) {
-            throw new LabException("these parts are not of one load: their steps or their starts differ");
+            throw new CommandException("these parts are not of one load: their steps or their starts differ");
         }
         return new Results(
                 parts + other.parts,

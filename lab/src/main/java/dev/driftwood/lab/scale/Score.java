@@ -1,6 +1,6 @@
 package dev.driftwood.lab.scale;
 
-import dev.driftwood.lab.LabException;
+import dev.driftwood.tooling.CommandException;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentSkipListMap;
@@ -29,7 +29,7 @@ public record Score(Step step, SortedMap<String, Long> endings, Waits waits, Wai
 
     Score plus(Score other) {
         if (!step.equals(other.step)) {
-            throw new LabException("the parts ran different steps: " + step + " and " + other.step);
+            throw new CommandException("the parts ran different steps: " + step + " and " + other.step);
         }
         var sum = new TreeMap<>(endings);
         other.endings.forEach((ending, count) -> sum.merge(ending, count, Long::sum));

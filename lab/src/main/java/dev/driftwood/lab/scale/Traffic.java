@@ -1,6 +1,6 @@
 package dev.driftwood.lab.scale;
 
-import dev.driftwood.lab.LabException;
+import dev.driftwood.tooling.CommandException;
 import java.time.Duration;
 import java.util.List;
 
@@ -13,7 +13,7 @@ import java.util.List;
 public record Traffic(List<Step> steps, double zipfExponent, double readBack, double recorded) {
     public Traffic {
         if (!(zipfExponent >= 0 && readBack >= 0 && readBack <= 1 && recorded >= 0 && recorded <= 1)) {
-            throw new LabException("a load needs a Zipf exponent from 0, and shares from 0 to 1");
+            throw new CommandException("a load needs a Zipf exponent from 0, and shares from 0 to 1");
         }
     }
 

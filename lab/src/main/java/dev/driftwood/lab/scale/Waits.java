@@ -2,7 +2,7 @@ package dev.driftwood.lab.scale;
 
 import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonValue;
-import dev.driftwood.lab.LabException;
+import dev.driftwood.tooling.CommandException;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.Base64;
@@ -20,7 +20,7 @@ public final class Waits {
             waits.micros.add(Histogram.decodeFromCompressedByteBuffer(
                     ByteBuffer.wrap(Base64.getDecoder().decode(text)), 0));
         } catch (DataFormatException e) {
-            throw new LabException("a histogram is damaged", e);
+            throw new CommandException("a histogram is damaged", e);
         }
         return waits;
     }

@@ -5,8 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.net.httpserver.HttpServer;
 import dev.driftwood.base.Deadline;
-import dev.driftwood.lab.client.DriftwoodClient;
-import dev.driftwood.lab.client.InvocationReply;
+import dev.driftwood.client.InvocationReply;
+import dev.driftwood.client.NodeClient;
 import dev.driftwood.lab.load.Call;
 import dev.driftwood.lab.media.CorpusSpec;
 import dev.driftwood.lab.media.MixSpec;
@@ -28,7 +28,7 @@ class BenchmarkTrialsTest {
 
     private record Slow(String function, String arguments) implements Call {
         @Override
-        public Optional<String> findFault(InvocationReply reply, DriftwoodClient client) {
+        public Optional<String> findFault(InvocationReply reply, NodeClient client) {
             return Optional.empty();
         }
     }
@@ -47,7 +47,7 @@ class BenchmarkTrialsTest {
         });
         server.start();
         try {
-            var node = new DriftwoodClient(
+            var node = new NodeClient(
                     URI.create("http://127.0.0.1:" + server.getAddress().getPort()), "token");
             var timing = new BenchmarkPlan.Timing(RUN, 1, RUN, RUN);
             var plan = new BenchmarkPlan(

@@ -10,15 +10,16 @@ import dev.driftwood.client.OutcomeUnknownException;
 import dev.driftwood.client.RefusedException;
 import dev.driftwood.client.RenditionSigner;
 import dev.driftwood.invocation.home.InvocationIds;
-import dev.driftwood.lab.Checkout;
-import dev.driftwood.lab.Json;
-import dev.driftwood.lab.LabException;
 import dev.driftwood.lab.Parallel;
 import dev.driftwood.lab.client.UnreliableProxy.Mishap;
 import dev.driftwood.lab.cluster.ClusterFixture;
 import dev.driftwood.lab.cluster.ClusterSpec;
 import dev.driftwood.lab.cluster.LocalCluster;
 import dev.driftwood.lab.host.ExternalCommand;
+import dev.driftwood.tooling.Checkout;
+import dev.driftwood.tooling.ClusterFile;
+import dev.driftwood.tooling.CommandException;
+import dev.driftwood.tooling.Json;
 import java.awt.image.BufferedImage;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -243,7 +244,7 @@ class ClientLibrariesTest {
                     case OutcomeUnknownException unknown -> "OutcomeUnknown " + unknown.id();
                 };
             } catch (InterruptedException e) {
-                throw LabException.interrupted(e);
+                throw CommandException.interrupted(e);
             }
         });
     }

@@ -4,6 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
+import dev.driftwood.client.NodeClient;
+import dev.driftwood.client.Response;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -31,7 +33,7 @@ final class UnreliableProxy implements AutoCloseable {
     private final AtomicInteger requests = new AtomicInteger();
 
     /** @param mishaps by the number of the request */
-    UnreliableProxy(DriftwoodClient node, IntFunction<Mishap> mishaps) throws IOException {
+    UnreliableProxy(NodeClient node, IntFunction<Mishap> mishaps) throws IOException {
         server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
         server.setExecutor(Executors.newVirtualThreadPerTaskExecutor());
         server.createContext("/", exchange -> {
@@ -46,7 +48,7 @@ final class UnreliableProxy implements AutoCloseable {
         return URI.create("http://127.0.0.1:" + server.getAddress().getPort());
     }
 
-    private static void serve(HttpExchange exchange, DriftwoodClient node, Mishap mishap) throws IOException {
+    private static void serve(HttpExchange exchange, NodeClient node, Mishap mishap) throws IOException {
         if (mishap == Mishap.REQUEST_LOST) {
             return;
         }

@@ -2,8 +2,8 @@ package dev.driftwood.lab.cluster;
 
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
-import dev.driftwood.lab.host.Folders;
 import dev.driftwood.lab.host.HostPrivileges;
+import dev.driftwood.tooling.Folders;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;

@@ -4,8 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
-import dev.driftwood.lab.Checkout;
-import dev.driftwood.lab.client.DriftwoodClient;
+import dev.driftwood.client.NodeClient;
+import dev.driftwood.lab.ChildJvm;
 import dev.driftwood.lab.client.Retrying;
 import dev.driftwood.lab.host.ExternalCommand;
 import dev.driftwood.lab.host.HostProcess;
@@ -28,8 +28,8 @@ class LocalClusterTest {
     void aCutOnAPlainClusterReallySeparatesTheNodeAndLeavesNoRuleBehind() {
         ClusterFixture.assumeNetworkRights();
         LocalCluster cluster = LAB.start(ClusterSpec.of(3, 0));
-        DriftwoodClient alone = cluster.node("s0").client();
-        DriftwoodClient other = cluster.node("s1").client();
+        NodeClient alone = cluster.node("s0").client();
+        NodeClient other = cluster.node("s1").client();
         Retrying.untilOk(PATIENCE, () -> alone.createBucket("lab"));
         String peerHost = cluster.node("s0").peerAddress().split(":")[0];
 
@@ -67,7 +67,7 @@ class LocalClusterTest {
 
     @Test
     void evenAPausedNodeEndsWhenTheJvmThatStartedItIsKilled(@TempDir Path dir) throws IOException {
-        Process owner = new ProcessBuilder(Checkout.java(List.of(), Owner.class.getName(), dir.toString())
+        Process owner = new ProcessBuilder(ChildJvm.command(List.of(), Owner.class.getName(), dir.toString())
                         .command())
                 .start();
         try {

@@ -3,10 +3,10 @@ package dev.driftwood.lab.cluster;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import dev.driftwood.client.InvocationReply;
+import dev.driftwood.client.NodeClient;
+import dev.driftwood.client.Response;
 import dev.driftwood.lab.Parallel;
-import dev.driftwood.lab.client.DriftwoodClient;
-import dev.driftwood.lab.client.InvocationReply;
-import dev.driftwood.lab.client.Response;
 import dev.driftwood.lab.client.Retrying;
 import dev.driftwood.lab.host.ByteSize;
 import dev.driftwood.lab.host.HostProcess;
@@ -36,7 +36,7 @@ class StalledDiskTest {
     void aFloodOfColdReadsWaitsInTheNodeAndNotAtASlowDisk() {
         ClusterFixture.assumeNetworkRights();
         LabNode node = LAB.start(ClusterSpec.of(1, 0)).node("s0");
-        DriftwoodClient client = node.client();
+        NodeClient client = node.client();
         byte[] content = new byte[2 * MIB];
         new Random(1).nextBytes(content);
         List<String> names =
@@ -74,7 +74,7 @@ class StalledDiskTest {
     void downloadsThatASlowDiskCouldNotServeAreRefusedAndTheOthersAreWhole() {
         ClusterFixture.assumeNetworkRights();
         LabNode node = LAB.start(ClusterSpec.of(1, 0)).node("s0");
-        DriftwoodClient client = node.client();
+        NodeClient client = node.client();
         byte[] content = new byte[4 * MIB];
         new Random(1).nextBytes(content);
         List<String> names =
@@ -87,7 +87,7 @@ class StalledDiskTest {
         List<Response> replies;
         try {
             client.get(names.getFirst()).orThrow();
-            DriftwoodClient impatient = client.withTimeout(Duration.ofSeconds(30));
+            NodeClient impatient = client.withTimeout(Duration.ofSeconds(30));
             replies = Parallel.map(names.subList(1, names.size()), names.size(), impatient::get);
         } finally {
             node.restoreDiskSpeed();
@@ -105,7 +105,7 @@ class StalledDiskTest {
         ClusterFixture.assumeNetworkRights();
         LabNode node =
                 LAB.start(ClusterSpec.of(1, 0)).deployShippedFunctions("sample").node("s0");
-        DriftwoodClient client = node.client();
+        NodeClient client = node.client();
         byte[] content = new byte[MIB];
         new Random(1).nextBytes(content);
         var crc = new CRC32();
@@ -145,7 +145,7 @@ class StalledDiskTest {
         ClusterFixture.assumeNetworkRights();
         LocalCluster cluster = LAB.start(ClusterSpec.of(1, 1)).deployShippedFunctions("sample");
         LabNode holder = cluster.node("s0");
-        DriftwoodClient client = cluster.node("c0").client();
+        NodeClient client = cluster.node("c0").client();
         Retrying.untilOk(PATIENCE, () -> client.createBucket("lab"));
         Retrying.untilOk(PATIENCE, () -> client.put("lab/warm", new byte[MIB]));
         Retrying.untilOk(PATIENCE, () -> client.put("lab/cold", new byte[MIB]));
@@ -174,7 +174,7 @@ class StalledDiskTest {
         ClusterFixture.assumeNetworkRights();
         LabNode node = LAB.start(ClusterSpec.of(1, 0).withJvmOptions("-XX:ActiveProcessorCount=1"))
                 .node("s0");
-        DriftwoodClient client = node.client();
+        NodeClient client = node.client();
         byte[] large = new byte[2 << 20];
         new Random(1).nextBytes(large);
         Retrying.untilOk(PATIENCE, () -> client.createBucket("lab"));

@@ -4,7 +4,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
-import dev.driftwood.lab.host.Folders;
+import dev.driftwood.tooling.Folders;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.HexFormat;

@@ -3,8 +3,8 @@ package dev.driftwood.lab.functions;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.driftwood.continuation.Effect;
-import dev.driftwood.lab.Json;
 import dev.driftwood.lab.media.synthesis.Photos;
+import dev.driftwood.tooling.Json;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.Arrays;

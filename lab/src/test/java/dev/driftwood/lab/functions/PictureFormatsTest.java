@@ -4,10 +4,10 @@ import static java.nio.ByteOrder.LITTLE_ENDIAN;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.driftwood.lab.Checkout;
-import dev.driftwood.lab.host.Folders;
 import dev.driftwood.lab.media.synthesis.Photos;
 import dev.driftwood.lab.media.synthesis.TiledHeic;
+import dev.driftwood.tooling.Checkout;
+import dev.driftwood.tooling.Folders;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;

@@ -3,7 +3,7 @@ package dev.driftwood.lab.functions;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.driftwood.lab.Checkout;
+import dev.driftwood.tooling.Checkout;
 import java.nio.file.Path;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;

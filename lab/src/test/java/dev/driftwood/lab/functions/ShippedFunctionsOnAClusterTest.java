@@ -3,17 +3,17 @@ package dev.driftwood.lab.functions;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.driftwood.lab.Checkout;
-import dev.driftwood.lab.client.DriftwoodClient;
-import dev.driftwood.lab.client.InvocationReply;
+import dev.driftwood.client.InvocationReply;
+import dev.driftwood.client.NodeClient;
 import dev.driftwood.lab.cluster.ClusterFixture;
 import dev.driftwood.lab.cluster.ClusterSpec;
-import dev.driftwood.lab.host.Folders;
 import dev.driftwood.lab.media.Corpus;
 import dev.driftwood.lab.media.Job;
 import dev.driftwood.lab.media.References;
 import dev.driftwood.lab.media.Request;
 import dev.driftwood.lab.media.Samples;
+import dev.driftwood.tooling.Checkout;
+import dev.driftwood.tooling.Folders;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.nio.file.Path;
 import java.util.List;
@@ -36,7 +36,7 @@ class ShippedFunctionsOnAClusterTest {
     private static final String PHOTO = Samples.PHOTOS.getFirst();
 
     private static Corpus samples;
-    private static DriftwoodClient client;
+    private static NodeClient client;
 
     @BeforeAll
     static void startCluster(@TempDir Path folder) {

@@ -3,8 +3,8 @@ package dev.driftwood.lab.http;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
-import dev.driftwood.lab.client.DriftwoodClient;
-import dev.driftwood.lab.client.Response;
+import dev.driftwood.client.NodeClient;
+import dev.driftwood.client.Response;
 import dev.driftwood.lab.client.Retrying;
 import dev.driftwood.lab.cluster.ClusterFixture;
 import dev.driftwood.lab.cluster.ClusterSpec;
@@ -26,9 +26,9 @@ class EndedRightsTest {
     @Test
     void changingTheOwnersSecretKeyStopsTheTriggersOfOtherKeys() {
         LocalCluster cluster = LAB.start(ClusterSpec.of(1, 0)).deployShippedFunctions("append");
-        DriftwoodClient owner = cluster.client();
+        NodeClient owner = cluster.client();
         Retrying.untilOk(PATIENCE, () -> owner.createBucket("box"));
-        var tenant = new DriftwoodClient(owner.url(), makeKey(owner));
+        var tenant = new NodeClient(owner.url(), makeKey(owner));
         tenant.send("PUT", "/v1/triggers/log", BodyPublishers.ofString("""
                 {"prefix": "box/in/", "function": "append", "arguments": {"key": "box/log", "line": "x"}}""")).orThrow();
 
@@ -41,13 +41,13 @@ class EndedRightsTest {
                 .containsExactly("key_revoked");
         assertThat(owner.send("GET", "/v1/keys").json().path("keys")).isEmpty();
         assertThat(owner.head("box/log").status()).isEqualTo(404);
-        new DriftwoodClient(owner.url(), makeKey(owner)).get("box/in/private").orThrow();
+        new NodeClient(owner.url(), makeKey(owner)).get("box/in/private").orThrow();
     }
 
     @Test
     void aNodeThatCannotReadTheCatalogDoesNotUseCorsRulesThatWereDeleted() {
         LocalCluster cluster = LAB.start(ClusterSpec.of(1, 1));
-        DriftwoodClient owner = cluster.node("s0").client();
+        NodeClient owner = cluster.node("s0").client();
         LabNode gateway = cluster.node("c0");
         Retrying.untilOk(PATIENCE, () -> owner.createBucket("box"));
         owner.send("PUT", "/box?cors", BodyPublishers.ofString("""
@@ -65,7 +65,7 @@ class EndedRightsTest {
                 .isEmpty();
     }
 
-    private static String makeKey(DriftwoodClient owner) {
+    private static String makeKey(NodeClient owner) {
         return owner.send("POST", "/v1/keys", BodyPublishers.ofString("""
                         {"read": ["box"], "write": ["box/log"], "invoke": ["append"]}"""))
                 .orThrow()

@@ -3,7 +3,7 @@ package dev.driftwood.lab.http;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.driftwood.lab.client.DriftwoodClient;
+import dev.driftwood.client.NodeClient;
 import dev.driftwood.lab.client.Retrying;
 import dev.driftwood.lab.cluster.ClusterFixture;
 import dev.driftwood.lab.cluster.ClusterSpec;
@@ -65,7 +65,7 @@ class HttpFuzzTest {
     @Test
     void noRequestCausesAnInternalErrorOrHarmsWhatItDoesNotName() throws IOException {
         LabNode node = LAB.start(ClusterSpec.of(1, 0)).node("s0");
-        DriftwoodClient client = node.client();
+        NodeClient client = node.client();
         for (String bucket : List.of("box", "untouched")) {
             Retrying.untilOk(PATIENCE, () -> client.createBucket(bucket));
             Retrying.untilOk(PATIENCE, () -> client.put(bucket + "/a b", "hello"));
@@ -101,7 +101,7 @@ class HttpFuzzTest {
         return mutant.toString();
     }
 
-    private static String send(DriftwoodClient node, String request) throws IOException {
+    private static String send(NodeClient node, String request) throws IOException {
         try (var socket = new Socket(node.url().getHost(), node.url().getPort())) {
             socket.setSoTimeout((int) PATIENCE.toMillis());
             socket.getOutputStream().write(request.getBytes(ISO_8859_1));

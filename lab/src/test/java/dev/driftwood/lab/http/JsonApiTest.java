@@ -4,16 +4,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import dev.driftwood.lab.Checkout;
-import dev.driftwood.lab.Json;
-import dev.driftwood.lab.client.DriftwoodClient;
-import dev.driftwood.lab.client.Response;
+import dev.driftwood.client.NodeClient;
+import dev.driftwood.client.Response;
 import dev.driftwood.lab.client.Retrying;
 import dev.driftwood.lab.cluster.ClusterFixture;
 import dev.driftwood.lab.cluster.ClusterSpec;
 import dev.driftwood.lab.cluster.LabNode;
 import dev.driftwood.lab.cluster.LocalCluster;
-import dev.driftwood.lab.host.Folders;
+import dev.driftwood.tooling.Checkout;
+import dev.driftwood.tooling.Folders;
+import dev.driftwood.tooling.Json;
 import java.io.IOException;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.time.Duration;
@@ -33,8 +33,8 @@ class JsonApiTest {
     private static final String KEY = "Idempotency-Key";
 
     private static LocalCluster cluster;
-    private static DriftwoodClient one;
-    private static DriftwoodClient other;
+    private static NodeClient one;
+    private static NodeClient other;
     private static OpenApi api;
 
     @BeforeAll
@@ -118,7 +118,7 @@ class JsonApiTest {
         invoke(413, one, "append", append("box/never", "a".repeat(5_000_000)), KEY, "refused");
         invoke(400, one, "append", "[".repeat(60_000), KEY, "refused");
         invoke(400, one, "append", arguments, KEY, "k".repeat(257));
-        invoke(401, new DriftwoodClient(one.url(), "guess"), "append", arguments, KEY, "refused");
+        invoke(401, new NodeClient(one.url(), "guess"), "append", arguments, KEY, "refused");
 
         api.check("find_invocation", 404, other.send("GET", "/v1/invocations/refused"));
         assertThat(one.get("box/never").status()).isEqualTo(404);
@@ -226,7 +226,7 @@ class JsonApiTest {
                 .contains("driftwood_http_requests_seconds_count{operation=\"drain\",status=\"409\"} 1");
     }
 
-    private static Response invoke(int status, DriftwoodClient node, String function, String body, String... headers) {
+    private static Response invoke(int status, NodeClient node, String function, String body, String... headers) {
         String path = "/v1/functions/" + function + "/invocations";
         return api.check("invoke", status, node.send("POST", path, BodyPublishers.ofString(body), headers));
     }

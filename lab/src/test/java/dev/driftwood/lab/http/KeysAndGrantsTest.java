@@ -3,17 +3,17 @@ package dev.driftwood.lab.http;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import dev.driftwood.lab.Checkout;
-import dev.driftwood.lab.client.DriftwoodClient;
-import dev.driftwood.lab.client.InvocationReply;
-import dev.driftwood.lab.client.RenditionSigner;
-import dev.driftwood.lab.client.Response;
+import dev.driftwood.client.InvocationReply;
+import dev.driftwood.client.NodeClient;
+import dev.driftwood.client.Response;
+import dev.driftwood.lab.client.RawUrlSigner;
 import dev.driftwood.lab.client.Retrying;
 import dev.driftwood.lab.cluster.ClusterFixture;
 import dev.driftwood.lab.cluster.ClusterSpec;
 import dev.driftwood.lab.cluster.LabNode;
 import dev.driftwood.lab.cluster.LocalCluster;
-import dev.driftwood.lab.host.Folders;
+import dev.driftwood.tooling.Checkout;
+import dev.driftwood.tooling.Folders;
 import java.io.IOException;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -44,8 +44,8 @@ class KeysAndGrantsTest {
             """;
 
     private static LocalCluster cluster;
-    private static DriftwoodClient owner;
-    private static DriftwoodClient alice;
+    private static NodeClient owner;
+    private static NodeClient alice;
     private static OpenApi api;
 
     @BeforeAll
@@ -119,7 +119,7 @@ class KeysAndGrantsTest {
 
     @Test
     void aKeyThatMayOnlyWriteCannotTestGuessesAtAnObjectsContent() {
-        DriftwoodClient writer = holderOf(createKey(WRITER), cluster.nodes().getFirst());
+        NodeClient writer = holderOf(createKey(WRITER), cluster.nodes().getFirst());
         String etag = owner.put("work/inbox/pin", "1234").header("ETag").orElseThrow();
         String upload = "/work/inbox/pin?uploadId=" + beginUpload(writer, "/work/inbox/pin");
         var parts = completion(writer.send("PUT", upload + "&partNumber=1"));
@@ -146,8 +146,8 @@ class KeysAndGrantsTest {
 
     @Test
     void aKeyThatMayOnlyWriteLearnsNothingOfAnothersMultipartUpload() {
-        DriftwoodClient writer = holderOf(createKey(WRITER), cluster.nodes().getFirst());
-        DriftwoodClient other = holderOf(createKey(WRITER), cluster.nodes().getLast());
+        NodeClient writer = holderOf(createKey(WRITER), cluster.nodes().getFirst());
+        NodeClient other = holderOf(createKey(WRITER), cluster.nodes().getLast());
         String id = beginUpload(other, "/work/inbox/parts");
         String upload = "/work/inbox/parts?uploadId=" + id;
         var parts = completion(other.send("PUT", upload + "&partNumber=1", BodyPublishers.ofString("1234")));
@@ -167,7 +167,7 @@ class KeysAndGrantsTest {
 
     @Test
     void aMonitorSeesTheClusterButNoObjects() {
-        DriftwoodClient monitor =
+        NodeClient monitor =
                 holderOf(createKey("{\"monitor\": true}"), cluster.nodes().getFirst());
 
         for (String path : List.of("/metrics", "/console", "/v1/cluster", "/v1/activity", "/v1/functions")) {
@@ -205,7 +205,7 @@ class KeysAndGrantsTest {
     @Test
     void oneKeyCanNeitherSeeNorJoinAnothersInvocations() {
         JsonNode twinsKey = createKey(ALICE);
-        DriftwoodClient twin = holderOf(twinsKey, cluster.nodes().getFirst());
+        NodeClient twin = holderOf(twinsKey, cluster.nodes().getFirst());
         var arguments = Map.of("key", "work/alice/ids", "line", "x");
 
         assertThat(alice.invokeAs("mine", "append", arguments).id()).isEqualTo("mine");
@@ -253,7 +253,7 @@ class KeysAndGrantsTest {
             api.check("create_key", 400, owner.send("POST", "/v1/keys", BodyPublishers.ofString(body)));
         }
         String guess = alice.token().split("\\.")[0] + "." + "0".repeat(40);
-        assertThat(new DriftwoodClient(alice.url(), guess).send("GET", "/v1").status())
+        assertThat(new NodeClient(alice.url(), guess).send("GET", "/v1").status())
                 .isEqualTo(401);
     }
 
@@ -276,7 +276,7 @@ class KeysAndGrantsTest {
     void aUrlThatIsChangedOrExpiredOrUnsignedDoesNothing() throws Exception {
         LabNode node = cluster.nodes().getFirst();
         String url = sign(alice, "photos/a", 600);
-        var owners = RenditionSigner.ownerOf(cluster.describe());
+        var owners = RawUrlSigner.ownerOf(cluster.describe());
         String expired = "offset=0&length=9&expires=" + (Instant.now().getEpochSecond() - 2);
 
         for (String forged : List.of(
@@ -304,7 +304,7 @@ class KeysAndGrantsTest {
         }
     }
 
-    private static String beginUpload(DriftwoodClient client, String path) {
+    private static String beginUpload(NodeClient client, String path) {
         return client.send("POST", path + "?uploads").orThrow().text().split("</?UploadId>")[1];
     }
 
@@ -318,15 +318,15 @@ class KeysAndGrantsTest {
                 .json();
     }
 
-    private static DriftwoodClient holderOf(JsonNode key, LabNode node) {
-        return new DriftwoodClient(node.url(), key.path("token").asText());
+    private static NodeClient holderOf(JsonNode key, LabNode node) {
+        return new NodeClient(node.url(), key.path("token").asText());
     }
 
     private static Map<String, Object> sample(String source, String output) {
         return Map.of("source", source, "offset", 0, "length", 9, "output", output);
     }
 
-    private static String sign(DriftwoodClient signer, String source, int seconds) {
+    private static String sign(NodeClient signer, String source, int seconds) {
         String arguments = "{\"source\": \"" + source + "\", \"offset\": 0, \"length\": 9}";
         Response signed = signer.send(
                 "POST", "/v1/functions/sample/urls?expires_in=" + seconds, BodyPublishers.ofString(arguments));

@@ -3,10 +3,10 @@ package dev.driftwood.lab.http;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 
+import dev.driftwood.client.InvocationReply;
+import dev.driftwood.client.NodeClient;
+import dev.driftwood.client.Response;
 import dev.driftwood.lab.Parallel;
-import dev.driftwood.lab.client.DriftwoodClient;
-import dev.driftwood.lab.client.InvocationReply;
-import dev.driftwood.lab.client.Response;
 import dev.driftwood.lab.client.Retrying;
 import dev.driftwood.lab.cluster.ClusterFixture;
 import dev.driftwood.lab.cluster.ClusterSpec;
@@ -38,7 +38,7 @@ class NoMajorityTest {
     @Test
     void everyRequestGetsAnErrorWithinTenSecondsThatTellsTheTruthAboutItsWrite() throws IOException {
         LocalCluster cluster = LAB.start(ClusterSpec.of(3, 0)).deployShippedFunctions("append");
-        DriftwoodClient client = cluster.nodes().getFirst().client();
+        NodeClient client = cluster.nodes().getFirst().client();
         var api = new OpenApi(client);
         Retrying.untilOk(PATIENCE, () -> client.createBucket("box"));
         for (int i = 0; i < KEYS; i++) {
@@ -66,7 +66,7 @@ class NoMajorityTest {
     @Test
     void aDownloadThatLosesEveryHolderIsBrokenOffAndDoesNotHang() throws IOException {
         LocalCluster cluster = LAB.start(ClusterSpec.of(3, 1));
-        DriftwoodClient client = cluster.client();
+        NodeClient client = cluster.client();
         Retrying.untilOk(PATIENCE, () -> client.createBucket("box"));
         client.put("box/long", new byte[48 << 20]).orThrow();
         var download =
@@ -85,7 +85,7 @@ class NoMajorityTest {
     }
 
     /** A write and an invocation for each key, and then one request of every other kind. */
-    private static List<Supplier<Response>> requests(DriftwoodClient client) {
+    private static List<Supplier<Response>> requests(NodeClient client) {
         var requests = new ArrayList<Supplier<Response>>();
         for (int i = 0; i < KEYS; i++) {
             String key = "box/" + i;
@@ -103,7 +103,7 @@ class NoMajorityTest {
         return requests;
     }
 
-    private static void checkWrite(DriftwoodClient client, String key, Response reply) {
+    private static void checkWrite(NodeClient client, String key, Response reply) {
         if (reply.status() == 504) {
             assertThat(reply.text()).contains("OutcomeUnknown", "may still apply");
         } else {
@@ -113,7 +113,7 @@ class NoMajorityTest {
     }
 
     /** Whatever was said, sending again under the reply's id leaves exactly one line. */
-    private static void checkInvocation(DriftwoodClient client, int number, Response reply) {
+    private static void checkInvocation(NodeClient client, int number, Response reply) {
         String id = reply.json().path("id").asText();
         if (reply.status() == 503) {
             Retrying.untilOk(PATIENCE, () -> client.list("box", ""));

@@ -3,10 +3,10 @@ package dev.driftwood.lab.http;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.driftwood.client.NodeClient;
+import dev.driftwood.client.Response;
 import dev.driftwood.gateway.http.RawClient;
 import dev.driftwood.lab.Parallel;
-import dev.driftwood.lab.client.DriftwoodClient;
-import dev.driftwood.lab.client.Response;
 import dev.driftwood.lab.client.Retrying;
 import dev.driftwood.lab.cluster.ClusterFixture;
 import dev.driftwood.lab.cluster.ClusterSpec;
@@ -45,8 +45,8 @@ class ObjectApiTest {
     private static final String VERSION = "X-Driftwood-Version";
 
     private static LocalCluster cluster;
-    private static DriftwoodClient holder;
-    private static DriftwoodClient stranger;
+    private static NodeClient holder;
+    private static NodeClient stranger;
 
     @BeforeAll
     static void start() {
@@ -113,7 +113,7 @@ class ObjectApiTest {
         byte[] content = random(3_000_000);
         holder.put("box/ranged", content).orThrow();
 
-        for (DriftwoodClient client : List.of(holder, stranger)) {
+        for (NodeClient client : List.of(holder, stranger)) {
             Response part = client.get("box/ranged", "Range", range);
             assertThat(part.status()).isEqualTo(206);
             assertThat(part.header("Content-Range")).contains("bytes " + from + "-" + (to - 1) + "/3000000");
@@ -397,7 +397,7 @@ class ObjectApiTest {
 
     @Test
     void aCallerWithoutTheTokenGetsOnlyHealth() {
-        var intruder = new DriftwoodClient(holder.url(), "guess");
+        var intruder = new NodeClient(holder.url(), "guess");
 
         assertError(intruder.get("box/anything"), 403, "AccessDenied");
         assertError(intruder.put("box/anything", "x"), 403, "AccessDenied");

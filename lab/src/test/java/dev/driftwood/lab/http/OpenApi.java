@@ -7,8 +7,8 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.dataformat.yaml.YAMLMapper;
 import com.networknt.schema.SchemaRegistry;
 import com.networknt.schema.SpecificationVersion;
-import dev.driftwood.lab.client.DriftwoodClient;
-import dev.driftwood.lab.client.Response;
+import dev.driftwood.client.NodeClient;
+import dev.driftwood.client.Response;
 import java.io.IOException;
 import java.util.HashMap;
 import java.util.Locale;
@@ -20,7 +20,7 @@ final class OpenApi {
     private final Map<String, String> routes = new HashMap<>();
     private final Map<String, JsonNode> responses = new HashMap<>();
 
-    OpenApi(DriftwoodClient node) throws IOException {
+    OpenApi(NodeClient node) throws IOException {
         document = new YAMLMapper()
                 .readTree(node.send("GET", "/v1/openapi.yaml").orThrow().body());
         document.path("paths")

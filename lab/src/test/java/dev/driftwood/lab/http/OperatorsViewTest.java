@@ -4,16 +4,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import dev.driftwood.lab.Checkout;
-import dev.driftwood.lab.client.DriftwoodClient;
-import dev.driftwood.lab.client.InvocationReply;
+import dev.driftwood.client.InvocationReply;
+import dev.driftwood.client.NodeClient;
 import dev.driftwood.lab.client.Retrying;
 import dev.driftwood.lab.cluster.ClusterFixture;
 import dev.driftwood.lab.cluster.ClusterSpec;
 import dev.driftwood.lab.cluster.LabNode;
 import dev.driftwood.lab.cluster.LocalCluster;
 import dev.driftwood.lab.host.ExternalCommand;
-import dev.driftwood.lab.host.Folders;
+import dev.driftwood.tooling.Checkout;
+import dev.driftwood.tooling.Folders;
 import java.io.IOException;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.nio.file.Path;
@@ -44,7 +44,7 @@ class OperatorsViewTest {
     @BeforeAll
     static void start() {
         cluster = LAB.start(ClusterSpec.of(3, 1)).deployShippedFunctions("sample");
-        DriftwoodClient client = cluster.nodes().getLast().client();
+        NodeClient client = cluster.nodes().getLast().client();
         Retrying.untilOk(Duration.ofMinutes(1), () -> client.createBucket("box"));
         client.put(SOURCE, new byte[4 << 20]).orThrow();
         var arguments = Map.of("source", SOURCE, "offset", 0, "length", 4 << 20, "output", "box/crc");
@@ -98,7 +98,7 @@ class OperatorsViewTest {
 
     @Test
     void everyCallIsCountedOnceAndAMonitorSeesNeitherIdsNorMessages() throws IOException {
-        DriftwoodClient owner = cluster.client();
+        NodeClient owner = cluster.client();
         owner.deploy(
                         "counted",
                         Folders.readBytes(Objects.requireNonNull(
@@ -116,7 +116,7 @@ class OperatorsViewTest {
         }
         JsonNode key = owner.send("POST", "/v1/keys", BodyPublishers.ofString("{\"monitor\": true}"))
                 .json();
-        var monitor = new DriftwoodClient(owner.url(), key.path("token").asText());
+        var monitor = new NodeClient(owner.url(), key.path("token").asText());
         var api = new OpenApi(owner);
 
         await().atMost(Duration.ofMinutes(1)).untilAsserted(() -> {
@@ -130,7 +130,7 @@ class OperatorsViewTest {
         assertThat(consoleText(owner, "not_found")).contains("counted\t8\t4", "box/<i>secret</i>");
     }
 
-    private static String consoleText(DriftwoodClient viewer, String awaited) {
+    private static String consoleText(NodeClient viewer, String awaited) {
         String script = inCheckout("lab/src/test/clients/console_text.py").toString();
         return ExternalCommand.of(
                         "env",

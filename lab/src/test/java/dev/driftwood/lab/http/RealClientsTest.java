@@ -1,12 +1,12 @@
 package dev.driftwood.lab.http;
 
-import dev.driftwood.lab.Checkout;
-import dev.driftwood.lab.client.ClusterFile;
 import dev.driftwood.lab.client.Retrying;
 import dev.driftwood.lab.cluster.ClusterFixture;
 import dev.driftwood.lab.cluster.ClusterSpec;
 import dev.driftwood.lab.cluster.LocalCluster;
 import dev.driftwood.lab.host.ExternalCommand;
+import dev.driftwood.tooling.Checkout;
+import dev.driftwood.tooling.ClusterFile;
 import java.nio.file.Path;
 import java.time.Duration;
 import org.junit.jupiter.api.BeforeAll;

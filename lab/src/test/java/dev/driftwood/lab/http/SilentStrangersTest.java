@@ -5,7 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
-import dev.driftwood.lab.client.DriftwoodClient;
+import dev.driftwood.client.NodeClient;
 import dev.driftwood.lab.client.Retrying;
 import dev.driftwood.lab.cluster.ClusterFixture;
 import dev.driftwood.lab.cluster.ClusterSpec;
@@ -40,7 +40,7 @@ class SilentStrangersTest {
     private static final int MORE_THAN_FIT = 500;
 
     private static LocalCluster cluster;
-    private static DriftwoodClient owner;
+    private static NodeClient owner;
 
     private final List<Socket> strangers = new ArrayList<>();
 

@@ -4,16 +4,16 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import dev.driftwood.lab.Checkout;
-import dev.driftwood.lab.Json;
-import dev.driftwood.lab.client.DriftwoodClient;
-import dev.driftwood.lab.client.RenditionSigner;
+import dev.driftwood.client.NodeClient;
+import dev.driftwood.lab.client.RawUrlSigner;
 import dev.driftwood.lab.client.Retrying;
 import dev.driftwood.lab.cluster.ClusterFixture;
 import dev.driftwood.lab.cluster.ClusterSpec;
 import dev.driftwood.lab.cluster.LocalCluster;
 import dev.driftwood.lab.host.ExternalCommand;
-import dev.driftwood.lab.host.Folders;
+import dev.driftwood.tooling.Checkout;
+import dev.driftwood.tooling.Folders;
+import dev.driftwood.tooling.Json;
 import java.awt.image.BufferedImage;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
@@ -56,7 +56,7 @@ class StoredPagesTest {
     @BeforeAll
     static void openThemAll() throws Exception {
         cluster = LAB.start(ClusterSpec.of(1, 0));
-        DriftwoodClient owner = cluster.client();
+        NodeClient owner = cluster.client();
         Retrying.untilOk(Duration.ofMinutes(1), () -> owner.createBucket("pub"));
         Path copy = cluster.dir().resolve("copy.wasm");
         ExternalCommand.of(
@@ -79,7 +79,7 @@ class StoredPagesTest {
         AudioSystem.write(second, AudioFileFormat.Type.WAVE, sound);
         owner.put("pub/sound", sound.toByteArray(), "Content-Type", "audio/wav").orThrow();
         owner.put("pub/page", HTML).orThrow();
-        String output = RenditionSigner.ownerOf(cluster.describe()).sign("copy", "pub/page", "format=html");
+        String output = RawUrlSigner.ownerOf(cluster.describe()).sign("copy", "pub/page", "format=html");
         assertThat(owner.send("GET", output).header("Content-Type")).contains("text/html");
 
         var urls = new LinkedHashMap<String, String>();
@@ -169,7 +169,7 @@ class StoredPagesTest {
                         cluster.client().url().resolve(path),
                         cluster.describe().accessKey(),
                         expires,
-                        DriftwoodClient.escape(signature),
+                        NodeClient.escape(signature),
                         query);
     }
 }

@@ -6,8 +6,8 @@ import static org.awaitility.Awaitility.await;
 import com.google.protobuf.ByteString;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
-import dev.driftwood.lab.client.DriftwoodClient;
-import dev.driftwood.lab.client.InvocationReply;
+import dev.driftwood.client.InvocationReply;
+import dev.driftwood.client.NodeClient;
 import dev.driftwood.lab.client.Retrying;
 import dev.driftwood.lab.cluster.ClusterFixture;
 import dev.driftwood.lab.cluster.ClusterSpec;
@@ -47,7 +47,7 @@ class TracingTest {
     private static final Semaphore RECEIVING = new Semaphore(1);
 
     private static HttpServer receiver;
-    private static DriftwoodClient client;
+    private static NodeClient client;
 
     @BeforeAll
     static void start() throws IOException {

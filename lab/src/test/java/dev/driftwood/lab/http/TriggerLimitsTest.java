@@ -2,7 +2,7 @@ package dev.driftwood.lab.http;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.driftwood.lab.client.DriftwoodClient;
+import dev.driftwood.client.NodeClient;
 import dev.driftwood.lab.client.Retrying;
 import dev.driftwood.lab.cluster.ClusterFixture;
 import dev.driftwood.lab.cluster.ClusterSpec;
@@ -24,11 +24,11 @@ class TriggerLimitsTest {
 
     @Test
     void aKeyGets32TriggersAndTheCluster256HoweverTheirRequestsRace() {
-        DriftwoodClient owner =
+        NodeClient owner =
                 LAB.start(ClusterSpec.of(3, 0)).deployShippedFunctions("sample").client();
         Retrying.untilOk(Duration.ofMinutes(1), () -> owner.createBucket("inbox"));
         var grants = BodyPublishers.ofString("{\"read\": [\"inbox\"], \"invoke\": [\"sample\"]}");
-        var tenant = new DriftwoodClient(
+        var tenant = new NodeClient(
                 owner.url(),
                 owner.send("POST", "/v1/keys", grants).json().path("token").asText());
         assertThat(put(tenant, "first")).isEqualTo(200);
@@ -41,7 +41,7 @@ class TriggerLimitsTest {
         assertThat(put(tenant, "last")).isEqualTo(200);
     }
 
-    private static Map<Integer, Long> statusesOfPuts(DriftwoodClient caller, String name, int count) {
+    private static Map<Integer, Long> statusesOfPuts(NodeClient caller, String name, int count) {
         return IntStream.range(0, count)
                 .boxed()
                 .gather(Gatherers.mapConcurrent(SENT_AT_ONCE, n -> put(caller, name + n)))
@@ -49,7 +49,7 @@ class TriggerLimitsTest {
     }
 
     /** Repeats a request whose reply asks for that, as a client would. */
-    private static int put(DriftwoodClient caller, String name) {
+    private static int put(NodeClient caller, String name) {
         var body = BodyPublishers.ofString("{\"prefix\": \"inbox/\", \"function\": \"sample\"}");
         int status;
         do {

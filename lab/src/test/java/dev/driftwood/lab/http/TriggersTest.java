@@ -4,20 +4,20 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import dev.driftwood.lab.Checkout;
-import dev.driftwood.lab.Json;
+import dev.driftwood.client.NodeClient;
+import dev.driftwood.client.Response;
 import dev.driftwood.lab.Parallel;
-import dev.driftwood.lab.client.ClusterFile;
-import dev.driftwood.lab.client.DriftwoodClient;
-import dev.driftwood.lab.client.RenditionSigner;
-import dev.driftwood.lab.client.Response;
+import dev.driftwood.lab.client.RawUrlSigner;
 import dev.driftwood.lab.client.Retrying;
 import dev.driftwood.lab.cluster.ClusterFixture;
 import dev.driftwood.lab.cluster.ClusterSpec;
 import dev.driftwood.lab.cluster.LabNode;
 import dev.driftwood.lab.cluster.LocalCluster;
 import dev.driftwood.lab.host.ExternalCommand;
-import dev.driftwood.lab.host.Folders;
+import dev.driftwood.tooling.Checkout;
+import dev.driftwood.tooling.ClusterFile;
+import dev.driftwood.tooling.Folders;
+import dev.driftwood.tooling.Json;
 import java.io.IOException;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.time.Duration;
@@ -41,7 +41,7 @@ class TriggersTest {
     private static final Duration PATIENCE = Duration.ofMinutes(1);
 
     private static LocalCluster cluster;
-    private static DriftwoodClient owner;
+    private static NodeClient owner;
     private static OpenApi api;
 
     @BeforeAll
@@ -77,7 +77,7 @@ class TriggersTest {
         owner.delete("inbox/routes/before").orThrow();
         owner.send(
                         "GET",
-                        RenditionSigner.ownerOf(cluster.describe())
+                        RawUrlSigner.ownerOf(cluster.describe())
                                 .sign("sample", "inbox/routes/large", "offset=0&length=1"))
                 .orThrow();
         assertThat(owner.put("inbox/routes/small", "x", "If-None-Match", "*").status())
@@ -212,7 +212,7 @@ class TriggersTest {
         JsonNode key =
                 owner.send("POST", "/v1/keys", BodyPublishers.ofString("""
                         {"read": ["inbox/tenant/"], "write": ["outputs/tenant/in/"], "invoke": ["append"]}""")).json();
-        var tenant = new DriftwoodClient(owner.url(), key.path("token").asText());
+        var tenant = new NodeClient(owner.url(), key.path("token").asText());
         put(tenant, "wide", logging("inbox/", "append", "wide"), 403);
         put(tenant, "other", logging("inbox/tenant/", "sample", "other"), 403);
         logWrites("owners");
@@ -274,7 +274,7 @@ class TriggersTest {
         return Json.compact(Map.of("prefix", prefix, "function", function, "arguments", arguments));
     }
 
-    private static JsonNode put(DriftwoodClient caller, String name, String body, int status) {
+    private static JsonNode put(NodeClient caller, String name, String body, int status) {
         return api.check(
                         "put_trigger",
                         status,
@@ -287,7 +287,7 @@ class TriggersTest {
                 .json();
     }
 
-    private static JsonNode failures(DriftwoodClient caller, String name) {
+    private static JsonNode failures(NodeClient caller, String name) {
         return api.check("list_trigger_failures", 200, caller.send("GET", "/v1/triggers/" + name + "/failures"))
                 .json()
                 .path("failures");
@@ -344,7 +344,7 @@ class TriggersTest {
 
     private static void putInOnePart(String path) {
         String id = owner.send("POST", path + "?uploads").text().replaceFirst("(?s).*<UploadId>([^<]*)<.*", "$1");
-        String upload = path + "?uploadId=" + DriftwoodClient.escape(id);
+        String upload = path + "?uploadId=" + NodeClient.escape(id);
         String etag = owner.send("PUT", upload + "&partNumber=1", BodyPublishers.ofString("part"))
                 .header("ETag")
                 .orElseThrow();

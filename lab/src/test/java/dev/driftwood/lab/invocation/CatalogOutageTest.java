@@ -4,17 +4,17 @@ import static dev.driftwood.lab.invocation.TestCluster.PATIENCE;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import dev.driftwood.lab.Checkout;
+import dev.driftwood.client.InvocationReply;
+import dev.driftwood.client.NodeClient;
+import dev.driftwood.client.Response;
 import dev.driftwood.lab.Parallel;
-import dev.driftwood.lab.client.DriftwoodClient;
-import dev.driftwood.lab.client.InvocationReply;
-import dev.driftwood.lab.client.Response;
 import dev.driftwood.lab.client.Retrying;
 import dev.driftwood.lab.cluster.ClusterFixture;
 import dev.driftwood.lab.cluster.ClusterSpec;
 import dev.driftwood.lab.cluster.LabNode;
 import dev.driftwood.lab.cluster.LocalCluster;
-import dev.driftwood.lab.host.Folders;
+import dev.driftwood.tooling.Checkout;
+import dev.driftwood.tooling.Folders;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -88,7 +88,7 @@ class CatalogOutageTest {
 
     /** Makes a bucket, a function and a key, and returns the key. */
     private JsonNode addNames(int number) {
-        DriftwoodClient client = gateway.client();
+        NodeClient client = gateway.client();
         Retrying.untilOk(PATIENCE, () -> client.createBucket("box" + number));
         Retrying.untilOk(PATIENCE, () -> client.deploy("function" + number, append));
         return Retrying.untilOk(
@@ -99,7 +99,7 @@ class CatalogOutageTest {
     private long revokeAndRedeployBehindTheBackOf(LabNode node, JsonNode key, Set<String> dead, List<JsonNode> keys) {
         assertEveryNameWorks(node, dead, keys);
         node.pause();
-        DriftwoodClient client = gateway.client();
+        NodeClient client = gateway.client();
         client.send("DELETE", "/v1/keys/" + key.path("access_key").asText()).orThrow();
         long version = client.deploy("function0", append)
                 .orThrow()
@@ -139,7 +139,7 @@ class CatalogOutageTest {
     }
 
     private static Response read(LabNode node, JsonNode key, String object) {
-        return new DriftwoodClient(node.url(), key.path("token").asText()).get(object);
+        return new NodeClient(node.url(), key.path("token").asText()).get(object);
     }
 
     /** Each name is given out once. */

@@ -6,10 +6,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import dev.driftwood.base.Deadline;
+import dev.driftwood.client.InvocationReply;
 import dev.driftwood.continuation.Guests;
 import dev.driftwood.continuation.SelfCheck;
 import dev.driftwood.lab.Parallel;
-import dev.driftwood.lab.client.InvocationReply;
 import dev.driftwood.lab.client.Retrying;
 import dev.driftwood.lab.cluster.ClusterFixture;
 import dev.driftwood.lab.cluster.ClusterSpec;

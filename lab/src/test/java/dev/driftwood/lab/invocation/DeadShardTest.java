@@ -4,8 +4,8 @@ import static dev.driftwood.lab.invocation.TestCluster.PATIENCE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
-import dev.driftwood.lab.client.DriftwoodClient;
-import dev.driftwood.lab.client.InvocationReply;
+import dev.driftwood.client.InvocationReply;
+import dev.driftwood.client.NodeClient;
 import dev.driftwood.lab.client.Retrying;
 import dev.driftwood.lab.cluster.ClusterFixture;
 import dev.driftwood.lab.cluster.ClusterSpec;
@@ -35,7 +35,7 @@ class DeadShardTest {
                 .filter(node -> !victims.contains(node.name()))
                 .findFirst()
                 .orElseThrow();
-        DriftwoodClient client = survivor.client();
+        NodeClient client = survivor.client();
         // An id that looks like an object's name has its home where that object would be.
         List<String> alive =
                 names("test/", 14, name -> !client.replicas(name).nodes().containsAll(victims));
@@ -101,7 +101,7 @@ class DeadShardTest {
     }
 
     /** Has a call accepted that will write to the dead shard. */
-    private static InvocationReply submitGated(DriftwoodClient client, String id, String first, String gate) {
+    private static InvocationReply submitGated(NodeClient client, String id, String first, String gate) {
         var arguments = Map.of("first", first, "gate", gate, "second", "test/dead");
         InvocationReply accepted = await().atMost(PATIENCE)
                 .until(() -> client.submitAs(id, "gated-write", arguments), reply -> reply.status() == 202);

@@ -4,8 +4,8 @@ import static dev.driftwood.lab.invocation.TestCluster.PATIENCE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
-import dev.driftwood.lab.client.DriftwoodClient;
-import dev.driftwood.lab.client.InvocationReply;
+import dev.driftwood.client.InvocationReply;
+import dev.driftwood.client.NodeClient;
 import dev.driftwood.lab.cluster.ClusterFixture;
 import dev.driftwood.lab.cluster.ClusterSpec;
 import dev.driftwood.lab.cluster.LabNode;
@@ -29,7 +29,7 @@ class DeletionTest {
         TestCluster cluster = TestCluster.on(nodes);
         LabNode storage = nodes.node("s0");
         LabNode compute = nodes.node("c0");
-        DriftwoodClient client = storage.client();
+        NodeClient client = storage.client();
         assertThat(filesOn(storage)).as("two functions, each for two engines").isEqualTo(4);
         client.send("DELETE", "/v1/functions/sample").orThrow();
         client.withTimeout(PATIENCE)

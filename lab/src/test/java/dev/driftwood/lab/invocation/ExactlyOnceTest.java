@@ -3,8 +3,8 @@ package dev.driftwood.lab.invocation;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import dev.driftwood.client.InvocationReply;
 import dev.driftwood.lab.Parallel;
-import dev.driftwood.lab.client.InvocationReply;
 import dev.driftwood.lab.cluster.ClusterFixture;
 import dev.driftwood.lab.cluster.ClusterSpec;
 import dev.driftwood.lab.cluster.LabNode;

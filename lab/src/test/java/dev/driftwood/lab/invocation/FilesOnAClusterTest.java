@@ -2,12 +2,12 @@ package dev.driftwood.lab.invocation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.driftwood.lab.Checkout;
+import dev.driftwood.client.InvocationReply;
 import dev.driftwood.lab.Parallel;
-import dev.driftwood.lab.client.InvocationReply;
 import dev.driftwood.lab.client.Retrying;
 import dev.driftwood.lab.cluster.ClusterFixture;
 import dev.driftwood.lab.cluster.ClusterSpec;
+import dev.driftwood.tooling.Checkout;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.time.Instant;
 import java.util.List;

@@ -3,8 +3,8 @@ package dev.driftwood.lab.invocation;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
-import dev.driftwood.lab.client.InvocationReply;
-import dev.driftwood.lab.client.InvocationReply.Hop;
+import dev.driftwood.client.InvocationReply;
+import dev.driftwood.client.InvocationReply.Hop;
 import dev.driftwood.lab.client.Retrying;
 import dev.driftwood.lab.cluster.ClusterFixture;
 import dev.driftwood.lab.cluster.ClusterSpec;

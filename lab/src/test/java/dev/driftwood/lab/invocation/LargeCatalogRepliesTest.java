@@ -3,8 +3,8 @@ package dev.driftwood.lab.invocation;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.driftwood.client.NodeClient;
 import dev.driftwood.lab.Parallel;
-import dev.driftwood.lab.client.DriftwoodClient;
 import dev.driftwood.lab.client.Retrying;
 import dev.driftwood.lab.cluster.ClusterFixture;
 import dev.driftwood.lab.cluster.ClusterSpec;
@@ -32,7 +32,7 @@ class LargeCatalogRepliesTest {
                         .withSetting("memory", "512m")
                         .withJvmOptions("-Djdk.virtualThreadScheduler.parallelism=128"))
                 .node("s0");
-        DriftwoodClient owner = node.client();
+        NodeClient owner = node.client();
         String key = "{\"name\": \"%s\"}".formatted("x".repeat(4000));
         Parallel.map(
                 IntStream.range(0, KEYS).boxed().toList(),
@@ -49,7 +49,7 @@ class LargeCatalogRepliesTest {
                 .hasSizeGreaterThanOrEqualTo(KEYS);
     }
 
-    private static void askWithoutReading(DriftwoodClient owner) throws IOException {
+    private static void askWithoutReading(NodeClient owner) throws IOException {
         String request =
                 "GET /v1/keys HTTP/1.1\r\nHost: localhost\r\nAuthorization: Bearer %s\r\n\r\n".formatted(owner.token());
         var readers = new ArrayList<Socket>();

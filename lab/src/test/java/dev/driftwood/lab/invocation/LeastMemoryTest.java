@@ -2,8 +2,8 @@ package dev.driftwood.lab.invocation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.driftwood.client.NodeClient;
 import dev.driftwood.continuation.prepare.PreparedCache;
-import dev.driftwood.lab.client.DriftwoodClient;
 import dev.driftwood.lab.client.Retrying;
 import dev.driftwood.lab.cluster.ClusterFixture;
 import dev.driftwood.lab.cluster.ClusterSpec;
@@ -26,7 +26,7 @@ class LeastMemoryTest {
         var cluster = new TestCluster(LAB.start(ClusterSpec.of(3, 0)
                 .withSetting("memory", "512m")
                 .withJvmOptions("-D" + PreparedCache.PROPERTY + "=" + cache)));
-        DriftwoodClient owner = cluster.client();
+        NodeClient owner = cluster.client();
         Retrying.untilOk(TestCluster.PATIENCE, () -> owner.createBucket("test"));
         cluster.deployGuest("chatter", "chatter");
 

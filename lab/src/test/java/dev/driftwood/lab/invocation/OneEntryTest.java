@@ -3,10 +3,10 @@ package dev.driftwood.lab.invocation;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import dev.driftwood.client.InvocationReply;
+import dev.driftwood.client.NodeClient;
 import dev.driftwood.invocation.home.InvocationIds;
 import dev.driftwood.lab.Parallel;
-import dev.driftwood.lab.client.DriftwoodClient;
-import dev.driftwood.lab.client.InvocationReply;
 import dev.driftwood.lab.cluster.ClusterFixture;
 import dev.driftwood.lab.cluster.ClusterSpec;
 import java.io.IOException;
@@ -113,7 +113,7 @@ class OneEntryTest {
     /** So it can be refused if it is held back. Only one that has run can have its outcome in the reply. */
     @Test
     void anAsyncSendInABurstRunsBeforeItIsAccepted() {
-        DriftwoodClient gateway = cluster.nodes().node("c0").client();
+        NodeClient gateway = cluster.nodes().node("c0").client();
         List<String> outputs =
                 Stream.generate(OneEntryTest::newOutput).limit(32).toList();
 

@@ -4,10 +4,10 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.driftwood.base.Deadline;
+import dev.driftwood.client.InvocationReply;
+import dev.driftwood.client.NoReplyException;
+import dev.driftwood.client.NodeClient;
 import dev.driftwood.lab.Parallel;
-import dev.driftwood.lab.client.DriftwoodClient;
-import dev.driftwood.lab.client.InvocationReply;
-import dev.driftwood.lab.client.NoReplyException;
 import dev.driftwood.lab.cluster.ClusterFixture;
 import dev.driftwood.lab.cluster.ClusterSpec;
 import dev.driftwood.lab.cluster.LabNode;
@@ -92,7 +92,7 @@ class OverloadTest {
     @Test
     void aNodeOutlivesClientsThatPressOnEveryBudgetAtOnce() throws IOException {
         cluster.putSource("test/source", "source");
-        DriftwoodClient node = node(0);
+        NodeClient node = node(0);
         byte[] file = new byte[6 << 20];
         byte[] value = new byte[60 << 10];
         String padding = " ".repeat(60 << 10);
@@ -157,7 +157,7 @@ class OverloadTest {
         } while (end.pause(POLL));
     }
 
-    private static DriftwoodClient node(int turn) {
+    private static NodeClient node(int turn) {
         List<LabNode> nodes = cluster.nodes().nodes();
         return nodes.get(Math.floorMod(turn, nodes.size())).client();
     }

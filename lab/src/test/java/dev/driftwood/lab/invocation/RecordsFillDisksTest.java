@@ -5,16 +5,16 @@ import static org.awaitility.Awaitility.await;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.driftwood.client.InvocationReply;
+import dev.driftwood.client.NodeClient;
 import dev.driftwood.lab.Parallel;
-import dev.driftwood.lab.client.DriftwoodClient;
-import dev.driftwood.lab.client.InvocationReply;
 import dev.driftwood.lab.client.Retrying;
 import dev.driftwood.lab.cluster.ClusterFixture;
 import dev.driftwood.lab.cluster.ClusterSpec;
 import dev.driftwood.lab.cluster.LabNode;
 import dev.driftwood.lab.cluster.LocalCluster;
 import dev.driftwood.lab.host.ExternalCommand;
-import dev.driftwood.lab.host.Folders;
+import dev.driftwood.tooling.Folders;
 import java.io.IOException;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.util.ArrayList;
@@ -59,17 +59,17 @@ class RecordsFillDisksTest {
     }
 
     private static void fillAndRecover(TestCluster cluster) throws IOException {
-        DriftwoodClient owner = cluster.client();
+        NodeClient owner = cluster.client();
         cluster.deployGuest("noise", "noise");
         cluster.putSource("test/large", "to be deleted");
         JsonNode key = newKey(owner, "no-writes");
-        var caller = new DriftwoodClient(owner.url(), key.path("token").asText());
+        var caller = new NodeClient(owner.url(), key.path("token").asText());
         InvocationReply first =
                 Retrying.untilEnded(TestCluster.PATIENCE, () -> caller.invokeAs("first", "noise", "{}"));
 
         floodUntilRefused(caller, "has no room");
-        var other = new DriftwoodClient(
-                owner.url(), newKey(owner, "other").path("token").asText());
+        var other =
+                new NodeClient(owner.url(), newKey(owner, "other").path("token").asText());
         for (int call = 0; call < CALLS_IN_A_ROUND; call++) {
             String id = "other-" + call;
             // A busy machine may put it off, but one refusal for lack of room is one too many.
@@ -111,14 +111,14 @@ class RecordsFillDisksTest {
         cluster.putSource("test/large", "there is room again");
     }
 
-    private static JsonNode newKey(DriftwoodClient owner, String name) {
+    private static JsonNode newKey(NodeClient owner, String name) {
         String key = "{\"name\": \"%s\", \"invoke\": [\"noise\"]}".formatted(name);
         return owner.send("POST", "/v1/keys", BodyPublishers.ofString(key))
                 .orThrow()
                 .json();
     }
 
-    private static void floodUntilRefused(DriftwoodClient caller, String why) {
+    private static void floodUntilRefused(NodeClient caller, String why) {
         List<InvocationReply> round;
         int rounds = 0;
         do {

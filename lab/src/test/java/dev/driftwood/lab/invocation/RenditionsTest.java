@@ -4,15 +4,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import dev.driftwood.lab.Json;
+import dev.driftwood.client.NodeClient;
+import dev.driftwood.client.Response;
 import dev.driftwood.lab.Parallel;
-import dev.driftwood.lab.client.DriftwoodClient;
-import dev.driftwood.lab.client.RenditionSigner;
-import dev.driftwood.lab.client.Response;
+import dev.driftwood.lab.client.RawUrlSigner;
 import dev.driftwood.lab.cluster.ClusterFixture;
 import dev.driftwood.lab.cluster.ClusterSpec;
 import dev.driftwood.lab.cluster.LabNode;
-import dev.driftwood.lab.host.Folders;
+import dev.driftwood.tooling.Folders;
+import dev.driftwood.tooling.Json;
 import java.awt.image.BufferedImage;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
@@ -41,8 +41,8 @@ class RenditionsTest {
     private static final Duration KEEP = Duration.ofSeconds(10);
 
     private static TestCluster cluster;
-    private static DriftwoodClient owner;
-    private static RenditionSigner signer;
+    private static NodeClient owner;
+    private static RawUrlSigner signer;
 
     @BeforeAll
     static void start() {
@@ -52,7 +52,7 @@ class RenditionsTest {
         cluster.nodes().deployShippedFunctions("thumbnail", "contact_sheet");
         cluster.deployGuest("copy", "copy");
         owner = cluster.client();
-        signer = RenditionSigner.ownerOf(cluster.nodes().describe());
+        signer = RawUrlSigner.ownerOf(cluster.nodes().describe());
     }
 
     @Test
@@ -231,7 +231,7 @@ class RenditionsTest {
         owner.put("test/secret", "hidden").orThrow();
         owner.put("test/open/pointer", "@test/secret").orThrow();
         owner.put("test/open/page", "shown").orThrow();
-        RenditionSigner reader = createKey("{\"read\": [\"test/open/\"], \"invoke\": [\"copy\"]}");
+        RawUrlSigner reader = createKey("{\"read\": [\"test/open/\"], \"invoke\": [\"copy\"]}");
         for (String source : List.of("test/secret", "test/open/pointer")) {
             String etag = etagOf(fetch(signer.sign("copy", source, "")).orThrow());
             assertEveryNodeAnswers(reader.sign("copy", source, ""), 403);
@@ -295,11 +295,11 @@ class RenditionsTest {
         }
     }
 
-    private static RenditionSigner createKey(String permissions) {
+    private static RawUrlSigner createKey(String permissions) {
         JsonNode key = owner.send("POST", "/v1/keys", BodyPublishers.ofString(permissions))
                 .orThrow()
                 .json();
-        return new RenditionSigner(
+        return new RawUrlSigner(
                 key.path("access_key").asText(), key.path("secret_key").asText());
     }
 

@@ -4,10 +4,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
-import dev.driftwood.lab.client.DriftwoodClient;
-import dev.driftwood.lab.client.NoReplyException;
-import dev.driftwood.lab.client.RenditionSigner;
-import dev.driftwood.lab.client.Response;
+import dev.driftwood.client.NoReplyException;
+import dev.driftwood.client.NodeClient;
+import dev.driftwood.client.Response;
+import dev.driftwood.lab.client.RawUrlSigner;
 import dev.driftwood.lab.cluster.ClusterFixture;
 import dev.driftwood.lab.cluster.ClusterSpec;
 import dev.driftwood.lab.cluster.LabNode;
@@ -82,9 +82,9 @@ class RenditionsUnderFaultsTest {
         sources.forEach(source -> cluster.client()
                 .put(source.name + "-pointer", "@" + source.name)
                 .orThrow());
-        var signer = RenditionSigner.ownerOf(cluster.nodes().describe());
+        var signer = RawUrlSigner.ownerOf(cluster.nodes().describe());
         List<LabNode> nodes = cluster.nodes().nodes();
-        List<DriftwoodClient> clients =
+        List<NodeClient> clients =
                 nodes.stream().map(node -> node.client().withTimeout(TIMEOUT)).toList();
 
         var tasks = new ArrayList<Future<?>>();
@@ -141,7 +141,7 @@ class RenditionsUnderFaultsTest {
         await().atMost(TestCluster.PATIENCE).until(() -> checked.get() >= goal);
     }
 
-    private void keepWriting(Source source, List<DriftwoodClient> clients) {
+    private void keepWriting(Source source, List<NodeClient> clients) {
         for (int generation = 1; !isOver; generation++) {
             source.begun = generation;
             while (!write(source, generation, anyOf(clients))) {
@@ -155,7 +155,7 @@ class RenditionsUnderFaultsTest {
         }
     }
 
-    private static boolean write(Source source, int generation, DriftwoodClient client) {
+    private static boolean write(Source source, int generation, NodeClient client) {
         if (!client.isReady()) {
             return false;
         }
@@ -173,7 +173,7 @@ class RenditionsUnderFaultsTest {
         return false;
     }
 
-    private void keepReading(RenditionSigner signer, List<DriftwoodClient> clients) {
+    private void keepReading(RawUrlSigner signer, List<NodeClient> clients) {
         while (!isOver) {
             Source source = anyOf(sources);
             String url = signer.sign(

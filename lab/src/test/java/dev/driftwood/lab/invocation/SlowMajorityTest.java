@@ -3,15 +3,15 @@ package dev.driftwood.lab.invocation;
 import static dev.driftwood.lab.invocation.TestCluster.PATIENCE;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.driftwood.lab.Checkout;
-import dev.driftwood.lab.LabException;
-import dev.driftwood.lab.client.DriftwoodClient;
+import dev.driftwood.client.NodeClient;
+import dev.driftwood.client.RequestException;
 import dev.driftwood.lab.client.Retrying;
 import dev.driftwood.lab.cluster.ClusterFixture;
 import dev.driftwood.lab.cluster.ClusterSpec;
 import dev.driftwood.lab.cluster.LocalCluster;
 import dev.driftwood.lab.host.ByteSize;
-import dev.driftwood.lab.host.Folders;
+import dev.driftwood.tooling.Checkout;
+import dev.driftwood.tooling.Folders;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -39,7 +39,7 @@ class SlowMajorityTest {
     void invocationsThatWriteToAShardWithTwoSlowDisksEndInTime() throws InterruptedException {
         ClusterFixture.assumeNetworkRights();
         LocalCluster cluster = LAB.start(ClusterSpec.of(6, 1).withRacks(3));
-        DriftwoodClient client = cluster.node("c0").client();
+        NodeClient client = cluster.node("c0").client();
         byte[] append = Folders.readBytes(
                 Objects.requireNonNull(Checkout.shippedFunctions().get("append")));
         Retrying.untilOk(PATIENCE, () -> client.createBucket("lab"));
@@ -73,7 +73,7 @@ class SlowMajorityTest {
     }
 
     /** An invocation whose id is an object's name has its home with that object. */
-    private static List<String> names(DriftwoodClient client, int count, Predicate<List<String>> hasHolders) {
+    private static List<String> names(NodeClient client, int count, Predicate<List<String>> hasHolders) {
         return IntStream.range(0, 100_000)
                 .mapToObj(i -> "lab/name" + i)
                 .filter(name -> hasHolders.test(client.replicas(name).nodes()))
@@ -81,12 +81,12 @@ class SlowMajorityTest {
                 .toList();
     }
 
-    private static void upload(DriftwoodClient client, String name) {
+    private static void upload(NodeClient client, String name) {
         byte[] content = new byte[UPLOAD_BYTES];
         new Random().nextBytes(content);
         try {
             var _ = client.put(name, content);
-        } catch (LabException _) {
+        } catch (RequestException _) {
             // It only has to keep the disks busy.
         }
     }

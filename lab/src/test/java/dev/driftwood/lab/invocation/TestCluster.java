@@ -4,15 +4,15 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
-import dev.driftwood.lab.Checkout;
-import dev.driftwood.lab.client.DriftwoodClient;
-import dev.driftwood.lab.client.InvocationReply;
-import dev.driftwood.lab.client.NoReplyException;
+import dev.driftwood.client.InvocationReply;
+import dev.driftwood.client.NoReplyException;
+import dev.driftwood.client.NodeClient;
 import dev.driftwood.lab.client.Retrying;
 import dev.driftwood.lab.cluster.LabNode;
 import dev.driftwood.lab.cluster.LocalCluster;
 import dev.driftwood.lab.host.ExternalCommand;
-import dev.driftwood.lab.host.Folders;
+import dev.driftwood.tooling.Checkout;
+import dev.driftwood.tooling.Folders;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
@@ -29,7 +29,7 @@ record TestCluster(LocalCluster nodes) {
         return new TestCluster(started.deployShippedFunctions("append", "sample"));
     }
 
-    DriftwoodClient client() {
+    NodeClient client() {
         return nodes.client();
     }
 
@@ -90,7 +90,7 @@ record TestCluster(LocalCluster nodes) {
         }
     }
 
-    static double metric(DriftwoodClient client, String name) {
+    static double metric(NodeClient client, String name) {
         return client.send("GET", "/metrics")
                 .text()
                 .lines()

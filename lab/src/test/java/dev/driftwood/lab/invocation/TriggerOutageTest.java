@@ -5,15 +5,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import dev.driftwood.lab.Checkout;
-import dev.driftwood.lab.Json;
+import dev.driftwood.client.NodeClient;
 import dev.driftwood.lab.Parallel;
 import dev.driftwood.lab.chaos.history.Script;
 import dev.driftwood.lab.chaos.history.Script.Action;
-import dev.driftwood.lab.client.DriftwoodClient;
 import dev.driftwood.lab.client.Retrying;
 import dev.driftwood.lab.cluster.ClusterFixture;
 import dev.driftwood.lab.cluster.ClusterSpec;
+import dev.driftwood.tooling.Checkout;
+import dev.driftwood.tooling.Json;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.time.Duration;
 import java.util.List;
@@ -36,7 +36,7 @@ class TriggerOutageTest {
         byte[] probe = cluster.compileGuest(Checkout.root().resolve("functions/chaos/probe.c"));
         Retrying.untilOk(PATIENCE, () -> cluster.client().withTimeout(PATIENCE).deploy("probe", probe));
         List<String> victims = cluster.client().replicas(DEAD).nodes().subList(0, 2);
-        DriftwoodClient client = cluster.nodes().nodes().stream()
+        NodeClient client = cluster.nodes().nodes().stream()
                 .filter(node -> !victims.contains(node.name()))
                 .findFirst()
                 .orElseThrow()
@@ -83,19 +83,19 @@ class TriggerOutageTest {
         assertThat(cluster.text(logs.getLast()).lines()).containsExactlyInAnyOrderElementsOf(sources);
     }
 
-    private static void put(DriftwoodClient client, String name, String prefix, String function, Object arguments) {
+    private static void put(NodeClient client, String name, String prefix, String function, Object arguments) {
         String body = Json.compact(Map.of("prefix", prefix, "function", function, "arguments", arguments));
         Retrying.untilOk(PATIENCE, () -> client.send("PUT", "/v1/triggers/" + name, BodyPublishers.ofString(body)));
     }
 
-    private static JsonNode backlogOf(DriftwoodClient client, String trigger) {
+    private static JsonNode backlogOf(NodeClient client, String trigger) {
         return Retrying.untilOk(PATIENCE, () -> client.send("GET", "/v1/triggers/" + trigger))
                 .json()
                 .path("backlog");
     }
 
     /** None of these names is a prefix of another. */
-    private static List<String> healthy(DriftwoodClient client, List<String> victims, String start, int count) {
+    private static List<String> healthy(NodeClient client, List<String> victims, String start, int count) {
         return IntStream.iterate(100, i -> i + 1)
                 .mapToObj(i -> start + i)
                 .filter(name -> !client.replicas(name).nodes().containsAll(victims))

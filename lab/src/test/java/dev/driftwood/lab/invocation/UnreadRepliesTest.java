@@ -4,8 +4,8 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import dev.driftwood.client.NodeClient;
 import dev.driftwood.lab.Parallel;
-import dev.driftwood.lab.client.DriftwoodClient;
 import dev.driftwood.lab.client.Retrying;
 import dev.driftwood.lab.cluster.ClusterFixture;
 import dev.driftwood.lab.cluster.ClusterSpec;
@@ -42,7 +42,7 @@ class UnreadRepliesTest {
             .toArray(String[]::new);
 
     private static TestCluster cluster;
-    private static DriftwoodClient owner;
+    private static NodeClient owner;
 
     private final List<Socket> readers = new ArrayList<>();
 
@@ -57,7 +57,7 @@ class UnreadRepliesTest {
         Retrying.untilOk(TestCluster.PATIENCE, () -> owner.put("test/small", "x", MUCH_METADATA));
         Parallel.map(IntStream.range(0, 1000).boxed().toList(), 8, i -> {
             Retrying.untilOk(TestCluster.PATIENCE, () -> owner.put("test/long/" + i + LONG_NAME, "", MUCH_METADATA));
-            String upload = DriftwoodClient.path("test/" + i + LONG_NAME) + "?uploads";
+            String upload = NodeClient.path("test/" + i + LONG_NAME) + "?uploads";
             return Retrying.untilOk(TestCluster.PATIENCE, () -> owner.send("POST", upload, MUCH_METADATA));
         });
     }

@@ -5,9 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import com.sun.net.httpserver.HttpServer;
-import dev.driftwood.lab.Json;
-import dev.driftwood.lab.client.DriftwoodClient;
-import dev.driftwood.lab.client.InvocationReply;
+import dev.driftwood.client.InvocationReply;
+import dev.driftwood.client.NodeClient;
+import dev.driftwood.tooling.Json;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -37,7 +37,7 @@ class InvocationWorkloadTest {
         }
 
         @Override
-        public Optional<String> findFault(InvocationReply reply, DriftwoodClient client) {
+        public Optional<String> findFault(InvocationReply reply, NodeClient client) {
             return reply.result().equals("right") ? Optional.empty() : Optional.of("it printed " + reply.result());
         }
     }
@@ -60,7 +60,7 @@ class InvocationWorkloadTest {
         });
         server.start();
         try {
-            var node = new DriftwoodClient(
+            var node = new NodeClient(
                     URI.create("http://127.0.0.1:" + server.getAddress().getPort()), "token");
             var workload = new InvocationWorkload(List.of(node), _ -> new Echo(Duration.ZERO), new SplittableRandom(1));
 
@@ -94,7 +94,7 @@ class InvocationWorkloadTest {
         });
         server.start();
         try {
-            var node = new DriftwoodClient(
+            var node = new NodeClient(
                     URI.create("http://127.0.0.1:" + server.getAddress().getPort()), "token");
             var workload = new InvocationWorkload(
                     Collections.nCopies(5, node),

@@ -6,8 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
-import dev.driftwood.lab.host.Folders;
 import dev.driftwood.lab.media.MediaObject.Kind;
+import dev.driftwood.tooling.Folders;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.Arrays;

@@ -3,7 +3,7 @@ package dev.driftwood.lab.membership;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
-import dev.driftwood.lab.client.DriftwoodClient;
+import dev.driftwood.client.NodeClient;
 import dev.driftwood.lab.client.Retrying;
 import dev.driftwood.lab.cluster.ClusterFixture;
 import dev.driftwood.lab.cluster.ClusterSpec;
@@ -31,7 +31,7 @@ class HealthTest {
     void aComputeNodeThatCanHearButNotSendSaysThatItIsIsolatedUntilTheCutHeals() {
         ClusterFixture.assumeNetworkRights();
         LabNode victim = cluster.node("c0");
-        DriftwoodClient client = victim.awaitReady().client();
+        NodeClient client = victim.awaitReady().client();
         cluster.cut(NetworkCut.isolate("c0").oneWay(NetworkCut.Direction.OUTBOUND));
         try {
             await().atMost(Operator.PATIENCE).untilAsserted(() -> {

@@ -3,11 +3,11 @@ package dev.driftwood.lab.membership;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import dev.driftwood.client.Response;
 import dev.driftwood.cluster.membership.ClusterStatus;
-import dev.driftwood.lab.Json;
-import dev.driftwood.lab.client.Response;
 import dev.driftwood.lab.client.Retrying;
 import dev.driftwood.lab.cluster.LabNode;
+import dev.driftwood.tooling.Json;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.Predicate;

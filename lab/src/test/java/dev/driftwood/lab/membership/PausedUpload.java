@@ -1,6 +1,6 @@
 package dev.driftwood.lab.membership;
 
-import dev.driftwood.lab.client.DriftwoodClient;
+import dev.driftwood.client.NodeClient;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStreamReader;
@@ -12,11 +12,11 @@ final class PausedUpload implements AutoCloseable {
     private final Socket socket;
     private final byte[] body;
 
-    PausedUpload(DriftwoodClient node, String object, byte[] body) throws IOException {
+    PausedUpload(NodeClient node, String object, byte[] body) throws IOException {
         this.socket = new Socket(node.url().getHost(), node.url().getPort());
         this.body = body;
         String head = "PUT %s HTTP/1.1\r\nHost: %s\r\nAuthorization: Bearer %s\r\nContent-Length: %d\r\n\r\n"
-                .formatted(DriftwoodClient.path(object), node.url().getAuthority(), node.token(), body.length);
+                .formatted(NodeClient.path(object), node.url().getAuthority(), node.token(), body.length);
         socket.getOutputStream().write(head.getBytes(StandardCharsets.US_ASCII));
         socket.getOutputStream().write(body, 0, body.length / 2);
     }

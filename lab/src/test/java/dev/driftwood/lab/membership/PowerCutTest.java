@@ -4,8 +4,8 @@ import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import dev.driftwood.client.NodeClient;
 import dev.driftwood.cluster.membership.ClusterStatus;
-import dev.driftwood.lab.client.DriftwoodClient;
 import dev.driftwood.lab.client.Retrying;
 import dev.driftwood.lab.cluster.ClusterFixture;
 import dev.driftwood.lab.cluster.ClusterSpec;
@@ -97,7 +97,7 @@ class PowerCutTest {
         final LocalCluster cluster = LAB.start(ClusterSpec.of(6, 0).withRacks(3));
         final List<LabNode> away;
         final List<LabNode> back;
-        final DriftwoodClient client;
+        final NodeClient client;
         final String object;
 
         MapOutage() {

@@ -3,8 +3,8 @@ package dev.driftwood.lab.membership;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import dev.driftwood.client.Response;
 import dev.driftwood.cluster.membership.ClusterStatus;
-import dev.driftwood.lab.client.Response;
 import dev.driftwood.lab.cluster.ClusterFixture;
 import dev.driftwood.lab.cluster.ClusterSpec;
 import dev.driftwood.lab.cluster.LabNode;

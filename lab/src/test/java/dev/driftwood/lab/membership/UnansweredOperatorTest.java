@@ -2,7 +2,7 @@ package dev.driftwood.lab.membership;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.driftwood.lab.client.DriftwoodClient;
+import dev.driftwood.client.NodeClient;
 import dev.driftwood.lab.cluster.ClusterFixture;
 import dev.driftwood.lab.cluster.ClusterSpec;
 import dev.driftwood.lab.cluster.LocalCluster;
@@ -16,7 +16,7 @@ class UnansweredOperatorTest {
     @Test
     void aWordThatANodeMayStillActOnIsNotReportedAsRefused() {
         LocalCluster cluster = LAB.start(ClusterSpec.of(3, 1));
-        DriftwoodClient client = cluster.node("c0").client().withTimeout(Operator.PATIENCE);
+        NodeClient client = cluster.node("c0").client().withTimeout(Operator.PATIENCE);
         client.send("POST", "/v1/nodes/s0/trust").orThrow();
         cluster.node("s1").kill();
         cluster.node("s2").kill();

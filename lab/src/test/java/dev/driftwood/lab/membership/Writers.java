@@ -4,10 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import dev.driftwood.base.Deadline;
+import dev.driftwood.client.NoReplyException;
+import dev.driftwood.client.NodeClient;
+import dev.driftwood.client.Response;
 import dev.driftwood.lab.Parallel;
-import dev.driftwood.lab.client.DriftwoodClient;
-import dev.driftwood.lab.client.NoReplyException;
-import dev.driftwood.lab.client.Response;
 import dev.driftwood.lab.client.Retrying;
 import dev.driftwood.lab.cluster.LabNode;
 import dev.driftwood.lab.cluster.LocalCluster;
@@ -51,7 +51,7 @@ final class Writers implements AutoCloseable {
     }
 
     /** Stops the load. Every write that was called saved must then be there, byte for byte. */
-    void assertNothingSavedIsLost(DriftwoodClient reader) {
+    void assertNothingSavedIsLost(NodeClient reader) {
         close();
         assertThat(surprises).isEmpty();
         Parallel.map(List.copyOf(saved), CLIENTS, number -> {

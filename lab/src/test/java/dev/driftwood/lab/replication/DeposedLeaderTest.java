@@ -2,7 +2,7 @@ package dev.driftwood.lab.replication;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.driftwood.lab.client.DriftwoodClient;
+import dev.driftwood.client.NodeClient;
 import dev.driftwood.lab.client.Retrying;
 import dev.driftwood.lab.cluster.ClusterFixture;
 import dev.driftwood.lab.cluster.ClusterSpec;
@@ -31,7 +31,7 @@ class DeposedLeaderTest {
         Retrying.untilOk(PATIENCE, () -> cluster.client().createBucket("box"));
         Retrying.untilOk(PATIENCE, () -> cluster.client().put(KEY, "old"));
         LabNode leader = cluster.node(cluster.client().replicas(KEY).leader());
-        DriftwoodClient other = cluster.nodes().stream()
+        NodeClient other = cluster.nodes().stream()
                 .filter(node -> !node.equals(leader))
                 .findAny()
                 .orElseThrow()

@@ -5,10 +5,10 @@ import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.driftwood.base.Deadline;
+import dev.driftwood.client.NoReplyException;
+import dev.driftwood.client.NodeClient;
+import dev.driftwood.client.Response;
 import dev.driftwood.lab.Parallel;
-import dev.driftwood.lab.client.DriftwoodClient;
-import dev.driftwood.lab.client.NoReplyException;
-import dev.driftwood.lab.client.Response;
 import dev.driftwood.lab.client.Retrying;
 import dev.driftwood.lab.cluster.ClusterFixture;
 import dev.driftwood.lab.cluster.ClusterSpec;
@@ -205,7 +205,7 @@ class OldDiskTest {
             var requests = new ArrayList<Supplier<Response>>();
             for (LabNode node :
                     cluster.nodes().stream().filter(node -> !node.equals(a)).toList()) {
-                DriftwoodClient client = node.client().withTimeout(LIMBO);
+                NodeClient client = node.client().withTimeout(LIMBO);
                 KEYS.forEach(key -> requests.add(() -> client.get(key)));
                 requests.add(() -> client.put("box/fork", "a write on the wrong history"));
                 computeNodes.forEach(drained -> requests.add(() -> client.send("POST", drainPath(drained))));
@@ -260,11 +260,11 @@ class OldDiskTest {
         return word.repeat(key.length() % 2 == 0 ? 1 : 100_000);
     }
 
-    private static void put(DriftwoodClient client, String key, String value) {
+    private static void put(NodeClient client, String key, String value) {
         Retrying.untilOk(PATIENCE, () -> client.put(key, value));
     }
 
-    private static String get(DriftwoodClient client, String key) {
+    private static String get(NodeClient client, String key) {
         return Retrying.untilOk(PATIENCE, () -> client.get(key)).text();
     }
 

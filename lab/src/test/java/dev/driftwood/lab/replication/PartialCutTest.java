@@ -2,7 +2,7 @@ package dev.driftwood.lab.replication;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.driftwood.lab.client.DriftwoodClient;
+import dev.driftwood.client.NodeClient;
 import dev.driftwood.lab.client.Retrying;
 import dev.driftwood.lab.cluster.ClusterFixture;
 import dev.driftwood.lab.cluster.ClusterSpec;
@@ -23,7 +23,7 @@ class PartialCutTest {
     @Test
     void aNodeThatCannotReachAHealthyLeaderWritesThroughAFollower() {
         LocalCluster cluster = LAB.start(ClusterSpec.of(3, 1));
-        DriftwoodClient gateway = cluster.node("c0").client();
+        NodeClient gateway = cluster.node("c0").client();
         Retrying.untilOk(PATIENCE, () -> gateway.createBucket("notes"));
         Retrying.untilOk(PATIENCE, () -> gateway.put("notes/one", "before"));
         String leader = gateway.replicas("notes/one").leader();

@@ -4,9 +4,9 @@ import static dev.driftwood.lab.store.Box.MIB;
 import static dev.driftwood.lab.store.Box.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.driftwood.client.NodeClient;
+import dev.driftwood.client.Response;
 import dev.driftwood.lab.Parallel;
-import dev.driftwood.lab.client.DriftwoodClient;
-import dev.driftwood.lab.client.Response;
 import dev.driftwood.lab.cluster.ClusterFixture;
 import dev.driftwood.lab.cluster.ClusterSpec;
 import dev.driftwood.lab.cluster.LabNode;
@@ -57,7 +57,7 @@ class AbsentHoldersTest {
 
     @Test
     void withAnyOneHolderPausedEveryWriteAndReadSucceedsAtTheFirstTry() {
-        DriftwoodClient client = cluster.node("c0").client();
+        NodeClient client = cluster.node("c0").client();
         LabNode paused = cluster.node("s0");
         paused.pause();
         try {
@@ -86,7 +86,7 @@ class AbsentHoldersTest {
         cluster.node("s2").pause();
         List<Response> replies;
         try {
-            DriftwoodClient reader = survivor.client().withTimeout(PROMISED_ERROR_TIME);
+            NodeClient reader = survivor.client().withTimeout(PROMISED_ERROR_TIME);
             List<Runnable> reads = List.of(
                     () -> assertThat(reader.get("box/saved").status()).isEqualTo(503),
                     () -> assertThat(reader.list("box", "").status()).isEqualTo(503));

@@ -5,7 +5,7 @@ import static dev.driftwood.lab.store.Box.eventually;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.driftwood.lab.client.DriftwoodClient;
+import dev.driftwood.client.NodeClient;
 import dev.driftwood.lab.cluster.ClusterFixture;
 import dev.driftwood.lab.cluster.ClusterSpec;
 import dev.driftwood.lab.cluster.LabNode;
@@ -94,7 +94,7 @@ class CollectionTest {
     }
 
     private Socket sendHalfAndAwaitIt() throws IOException {
-        DriftwoodClient client = gateway.client();
+        NodeClient client = gateway.client();
         Socket socket = new Socket(client.url().getHost(), client.url().getPort());
         socket.setSoTimeout((int) client.timeout().toMillis());
         String head = "PUT /box/key HTTP/1.1\r\nHost: lab\r\nAuthorization: Bearer %s\r\nContent-Length: %d\r\n\r\n"

@@ -4,8 +4,8 @@ import static dev.driftwood.lab.store.Box.MIB;
 import static dev.driftwood.lab.store.Box.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.driftwood.lab.client.InvocationReply;
-import dev.driftwood.lab.client.Response;
+import dev.driftwood.client.InvocationReply;
+import dev.driftwood.client.Response;
 import dev.driftwood.lab.client.Retrying;
 import dev.driftwood.lab.cluster.ClusterFixture;
 import dev.driftwood.lab.cluster.ClusterSpec;

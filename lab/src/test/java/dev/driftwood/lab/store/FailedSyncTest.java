@@ -5,7 +5,7 @@ import static dev.driftwood.lab.store.Box.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
-import dev.driftwood.lab.client.NoReplyException;
+import dev.driftwood.client.NoReplyException;
 import dev.driftwood.lab.cluster.ClusterFixture;
 import dev.driftwood.lab.cluster.ClusterSpec;
 import dev.driftwood.lab.cluster.LabNode;

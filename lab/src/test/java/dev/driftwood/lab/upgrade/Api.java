@@ -3,10 +3,10 @@ package dev.driftwood.lab.upgrade;
 import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import dev.driftwood.lab.client.DriftwoodClient;
-import dev.driftwood.lab.client.InvocationReply;
-import dev.driftwood.lab.client.NoReplyException;
-import dev.driftwood.lab.client.Response;
+import dev.driftwood.client.InvocationReply;
+import dev.driftwood.client.NoReplyException;
+import dev.driftwood.client.NodeClient;
+import dev.driftwood.client.Response;
 import dev.driftwood.lab.client.Retrying;
 import dev.driftwood.lab.cluster.LabNode;
 import java.net.http.HttpRequest.BodyPublishers;
@@ -16,7 +16,7 @@ import java.util.function.Predicate;
 import java.util.function.Supplier;
 
 /** One node's HTTP API, as a patient client uses it: it sends again while the node is busy or lacks a majority. */
-record Api(DriftwoodClient client) {
+record Api(NodeClient client) {
     /** Room for compiling the JavaScript runtime on a busy machine. */
     static final Duration PATIENCE = Duration.ofMinutes(3);
 
@@ -41,7 +41,7 @@ record Api(DriftwoodClient client) {
     }
 
     Response get(String object) {
-        return ask("GET", DriftwoodClient.path(object));
+        return ask("GET", NodeClient.path(object));
     }
 
     /** Empty if the object is absent. */
@@ -51,7 +51,7 @@ record Api(DriftwoodClient client) {
     }
 
     Response put(String object, String text) {
-        return send("PUT", DriftwoodClient.path(object), text);
+        return send("PUT", NodeClient.path(object), text);
     }
 
     JsonNode json(String target) {

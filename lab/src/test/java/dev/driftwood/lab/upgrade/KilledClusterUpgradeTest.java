@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.driftwood.lab.cluster.ClusterFixture;
 import dev.driftwood.lab.cluster.LabNode;
 import dev.driftwood.lab.cluster.LocalCluster;
-import dev.driftwood.lab.host.Folders;
+import dev.driftwood.tooling.Folders;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;

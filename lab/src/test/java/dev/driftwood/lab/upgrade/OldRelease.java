@@ -2,9 +2,9 @@ package dev.driftwood.lab.upgrade;
 
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
-import dev.driftwood.lab.Checkout;
 import dev.driftwood.lab.host.ExternalCommand;
-import dev.driftwood.lab.host.Folders;
+import dev.driftwood.tooling.Checkout;
+import dev.driftwood.tooling.Folders;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;

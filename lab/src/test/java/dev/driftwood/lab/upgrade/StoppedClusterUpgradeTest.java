@@ -3,7 +3,7 @@ package dev.driftwood.lab.upgrade;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import dev.driftwood.lab.client.InvocationReply;
+import dev.driftwood.client.InvocationReply;
 import dev.driftwood.lab.cluster.ClusterFixture;
 import dev.driftwood.lab.cluster.LabNode;
 import dev.driftwood.lab.cluster.LocalCluster;

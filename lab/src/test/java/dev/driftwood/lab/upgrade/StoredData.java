@@ -1,7 +1,7 @@
 package dev.driftwood.lab.upgrade;
 
 import dev.driftwood.lab.Parallel;
-import dev.driftwood.lab.client.RenditionSigner;
+import dev.driftwood.lab.client.RawUrlSigner;
 import dev.driftwood.lab.cluster.LabNode;
 import java.util.List;
 
@@ -9,7 +9,7 @@ import java.util.List;
 record StoredData(StoredObjects objects, StoredFunctions functions) {
     static StoredData madeBy(OldCluster old, Api api) {
         var objects = new StoredObjects(api);
-        var signer = RenditionSigner.ownerOf(old.lab().describe());
+        var signer = RawUrlSigner.ownerOf(old.lab().describe());
         return new StoredData(objects, new StoredFunctions(api, old.release(), objects, signer));
     }
 

@@ -4,10 +4,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import dev.driftwood.lab.Json;
+import dev.driftwood.client.InvocationReply;
 import dev.driftwood.lab.Parallel;
-import dev.driftwood.lab.client.InvocationReply;
-import dev.driftwood.lab.client.RenditionSigner;
+import dev.driftwood.lab.client.RawUrlSigner;
+import dev.driftwood.tooling.Json;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -26,7 +26,7 @@ final class StoredFunctions {
     private final String rendition;
     private final List<String> failures;
 
-    StoredFunctions(Api old, OldRelease release, StoredObjects objects, RenditionSigner signer) {
+    StoredFunctions(Api old, OldRelease release, StoredObjects objects, RawUrlSigner signer) {
         this.release = release;
         old.send("PUT", "/work", "");
         Parallel.forEach(

@@ -4,9 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.protobuf.ByteString;
+import dev.driftwood.client.NodeClient;
+import dev.driftwood.client.Response;
 import dev.driftwood.lab.Parallel;
-import dev.driftwood.lab.client.DriftwoodClient;
-import dev.driftwood.lab.client.Response;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse.BodyHandlers;
 import java.nio.ByteBuffer;
@@ -145,7 +145,7 @@ final class StoredObjects {
     private Response put(Api api, String object, byte[] bytes) {
         String[] metadata = {"Content-Type", "image/x-test", "Cache-Control", "no-cache", "x-amz-meta-owner", "Ada"};
         Response written =
-                api.ask("PUT", DriftwoodClient.path(object), bytes, metadata).orThrow();
+                api.ask("PUT", NodeClient.path(object), bytes, metadata).orThrow();
         note(api, object, bytes);
         return written;
     }
@@ -157,7 +157,7 @@ final class StoredObjects {
 
     /** Returns the part as a completion names it. */
     private static String putPart(Api api, String object, String upload, int number, byte[] bytes) {
-        String target = "/%s?partNumber=%d&uploadId=%s".formatted(object, number, DriftwoodClient.escape(upload));
+        String target = "/%s?partNumber=%d&uploadId=%s".formatted(object, number, NodeClient.escape(upload));
         String etag = api.ask("PUT", target, bytes).orThrow().header("ETag").orElseThrow();
         return "<Part><PartNumber>%d</PartNumber><ETag>%s</ETag></Part>".formatted(number, etag);
     }
@@ -165,7 +165,7 @@ final class StoredObjects {
     private static void complete(Api api, String object, String upload, String... parts) {
         api.send(
                 "POST",
-                "/" + object + "?uploadId=" + DriftwoodClient.escape(upload),
+                "/" + object + "?uploadId=" + NodeClient.escape(upload),
                 "<CompleteMultipartUpload>" + String.join("", parts) + "</CompleteMultipartUpload>");
     }
 
@@ -175,11 +175,11 @@ final class StoredObjects {
     }
 
     private static Api withToken(Api api, String token) {
-        return new Api(new DriftwoodClient(api.client().url(), token));
+        return new Api(new NodeClient(api.client().url(), token));
     }
 
     private static Response getAsStranger(Api api, String object) {
-        HttpRequest request = HttpRequest.newBuilder(api.client().url().resolve(DriftwoodClient.path(object)))
+        HttpRequest request = HttpRequest.newBuilder(api.client().url().resolve(NodeClient.path(object)))
                 .header("Origin", ORIGIN)
                 .build();
         return Api.until(

@@ -2,7 +2,7 @@ package dev.driftwood.lab.upgrade;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.driftwood.lab.client.InvocationReply;
+import dev.driftwood.client.InvocationReply;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;

@@ -2,11 +2,11 @@ package dev.driftwood.lab.upgrade;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.driftwood.client.InvocationReply;
+import dev.driftwood.client.NoReplyException;
+import dev.driftwood.client.NodeClient;
+import dev.driftwood.client.Response;
 import dev.driftwood.lab.Parallel;
-import dev.driftwood.lab.client.DriftwoodClient;
-import dev.driftwood.lab.client.InvocationReply;
-import dev.driftwood.lab.client.NoReplyException;
-import dev.driftwood.lab.client.Response;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -28,7 +28,7 @@ final class Writers {
     private volatile boolean isOver;
 
     /** Returns after the fault, which comes while requests are in flight. */
-    void runInto(DriftwoodClient client, Runnable fault) {
+    void runInto(NodeClient client, Runnable fault) {
         List<Thread> clients = IntStream.range(0, CLIENTS)
                 .mapToObj(_ -> Thread.ofVirtual().start(() -> write(client)))
                 .toList();
@@ -93,7 +93,7 @@ final class Writers {
         return true;
     }
 
-    private void write(DriftwoodClient client) {
+    private void write(NodeClient client) {
         while (!isOver) {
             int number = sent.getAndIncrement();
             try {

@@ -1,9 +1,9 @@
 package dev.driftwood.lab.bench.capture;
 
-import dev.driftwood.lab.Checkout;
-import dev.driftwood.lab.LabException;
 import dev.driftwood.lab.host.ExternalCommand;
-import dev.driftwood.lab.host.Folders;
+import dev.driftwood.tooling.Checkout;
+import dev.driftwood.tooling.CommandException;
+import dev.driftwood.tooling.Folders;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
@@ -16,7 +16,7 @@ record BenchmarkSources(Path folder) {
         try (var text = Objects.requireNonNull(BenchmarkSources.class.getResourceAsStream(name))) {
             return new String(text.readAllBytes(), StandardCharsets.UTF_8);
         } catch (IOException e) {
-            throw new LabException("cannot read " + name, e);
+            throw new CommandException("cannot read " + name, e);
         }
     }
 

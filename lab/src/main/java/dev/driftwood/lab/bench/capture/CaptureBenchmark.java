@@ -9,14 +9,15 @@ import dev.driftwood.continuation.local.LocalObjects;
 import dev.driftwood.continuation.local.LocalRunner;
 import dev.driftwood.continuation.memory.WrittenPages;
 import dev.driftwood.continuation.run.FunctionRuntime;
-import dev.driftwood.lab.Checkout;
-import dev.driftwood.lab.Json;
-import dev.driftwood.lab.LabException;
-import dev.driftwood.lab.host.Folders;
+import dev.driftwood.lab.PreparedCode;
 import dev.driftwood.lab.media.Job;
 import dev.driftwood.lab.media.NativeRun;
 import dev.driftwood.lab.media.Request;
 import dev.driftwood.lab.media.synthesis.Photos;
+import dev.driftwood.tooling.Checkout;
+import dev.driftwood.tooling.CommandException;
+import dev.driftwood.tooling.Folders;
+import dev.driftwood.tooling.Json;
 import dev.driftwood.wasm.InvalidModuleException;
 import dev.driftwood.wasm.engine.Engine;
 import java.io.IOException;
@@ -125,7 +126,7 @@ public final class CaptureBenchmark {
                     LocalRunner.Result run = thumbnail.run(Json.compact(request.arguments()));
                     if (!(run.outcome() instanceof Outcome.Succeeded)
                             || !Arrays.equals(objects.get(request.output()).orElse(null), expected)) {
-                        throw new LabException(
+                        throw new CommandException(
                                 "wrong answer: the thumbnail is not the native build's: " + run.outcome());
                     }
                     return run.usage().cpu().toNanos() / 1e6;
@@ -177,9 +178,9 @@ public final class CaptureBenchmark {
 
     private LoadedFunction load(Path module) {
         try {
-            return runtime.load(Checkout.preparedCache().prepare(Folders.readBytes(module)));
+            return runtime.load(PreparedCode.cache().prepare(Folders.readBytes(module)));
         } catch (InvalidModuleException | IOException e) {
-            throw new LabException("cannot prepare " + module + ": " + e.getMessage(), e);
+            throw new CommandException("cannot prepare " + module + ": " + e.getMessage(), e);
         }
     }
 }

@@ -4,15 +4,15 @@ import dev.driftwood.continuation.LoadedFunction;
 import dev.driftwood.continuation.Outcome;
 import dev.driftwood.continuation.local.LocalObjects;
 import dev.driftwood.continuation.local.LocalRunner;
-import dev.driftwood.lab.Checkout;
-import dev.driftwood.lab.Json;
-import dev.driftwood.lab.LabException;
+import dev.driftwood.lab.PreparedCode;
 import dev.driftwood.lab.bench.peer.Psnr;
 import dev.driftwood.lab.host.ExternalCommand;
-import dev.driftwood.lab.host.Folders;
 import dev.driftwood.lab.media.Job;
 import dev.driftwood.lab.media.NativeRun;
 import dev.driftwood.lab.media.Request;
+import dev.driftwood.tooling.CommandException;
+import dev.driftwood.tooling.Folders;
+import dev.driftwood.tooling.Json;
 import dev.driftwood.wasm.engine.Engine;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -38,7 +38,7 @@ public final class FrameBenchmark {
 
     public FrameBenchmark(Engine engine, Path folder) {
         this.folder = folder;
-        this.preview = Checkout.loadShipped("preview", engine);
+        this.preview = PreparedCode.loadShipped("preview", engine);
     }
 
     /** Each of our outputs must be the native build's, and must look like ffmpeg's. */
@@ -63,7 +63,8 @@ public final class FrameBenchmark {
                     LocalRunner.Result run = runner.run(Json.compact(request.arguments()));
                     printed(run);
                     if (!Arrays.equals(objects.get(request.output()).orElse(null), expected)) {
-                        throw new LabException("wrong answer: the preview of " + clip + " is not the native build's");
+                        throw new CommandException(
+                                "wrong answer: the preview of " + clip + " is not the native build's");
                     }
                     return run.usage().cpu().toNanos() / 1e6;
                 },
@@ -74,7 +75,7 @@ public final class FrameBenchmark {
         if (run.outcome() instanceof Outcome.Succeeded succeeded) {
             return succeeded.stdout();
         }
-        throw new LabException("the preview failed: " + run.outcome());
+        throw new CommandException("the preview failed: " + run.outcome());
     }
 
     /** ffmpeg gives the first frame from a time on, so it is asked for a moment before ours appears. */
@@ -86,11 +87,11 @@ public final class FrameBenchmark {
         command.addAll(List.of("-an", "-frames:v", "1", "-vf", scale, "-threads", "1", "-q:v", "3", output.toString()));
         String report = new ExternalCommand(command).run();
         if (Psnr.between(ours, Folders.readBytes(output)) < Psnr.SAME_PICTURE_DB) {
-            throw new LabException("wrong answer: the preview of " + clip + " does not look like ffmpeg's");
+            throw new CommandException("wrong answer: the preview of " + clip + " does not look like ffmpeg's");
         }
         Matcher times = FFMPEG_TIMES.matcher(report);
         if (!times.find()) {
-            throw new LabException("ffmpeg did not report its CPU time: " + report);
+            throw new CommandException("ffmpeg did not report its CPU time: " + report);
         }
         return 1000 * (Double.parseDouble(times.group(1)) + Double.parseDouble(times.group(2)));
     }

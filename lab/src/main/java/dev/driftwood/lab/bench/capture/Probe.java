@@ -9,7 +9,7 @@ import dev.driftwood.continuation.LoadedFunction;
 import dev.driftwood.continuation.Outcome;
 import dev.driftwood.continuation.RunSupervisor;
 import dev.driftwood.continuation.Step;
-import dev.driftwood.lab.LabException;
+import dev.driftwood.tooling.CommandException;
 import java.lang.foreign.MemorySegment;
 import java.time.Instant;
 
@@ -42,7 +42,7 @@ final class Probe {
             here.encodeTo(buffer);
             rest = paused(function.restore(buffer.asSlice(0, here.encodedBytes()), RunSupervisor.UNBOUNDED));
         } catch (InvalidContinuationException e) {
-            throw new LabException("a continuation was rejected: " + e.getMessage(), e);
+            throw new CommandException("a continuation was rejected: " + e.getMessage(), e);
         }
     }
 
@@ -50,7 +50,7 @@ final class Probe {
         Step last = rest.resume(new Answer.Found(1, 0));
         if (!(last instanceof Step.Finished end
                 && end.outcome().equals(new Outcome.Succeeded(Long.toString(pauses), "")))) {
-            throw new LabException("wrong answer after " + pauses + " pauses: " + last);
+            throw new CommandException("wrong answer after " + pauses + " pauses: " + last);
         }
     }
 
@@ -58,6 +58,6 @@ final class Probe {
         if (step instanceof Step.Yielded yielded) {
             return yielded.rest();
         }
-        throw new LabException("the probe ended instead of pausing: " + step);
+        throw new CommandException("the probe ended instead of pausing: " + step);
     }
 }

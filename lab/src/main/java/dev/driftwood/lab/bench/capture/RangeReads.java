@@ -1,6 +1,6 @@
 package dev.driftwood.lab.bench.capture;
 
-import dev.driftwood.lab.LabException;
+import dev.driftwood.tooling.CommandException;
 import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.ThreadLocalRandom;
@@ -24,7 +24,7 @@ final class RangeReads {
         int offset = ThreadLocalRandom.current().nextInt(OBJECT_BYTES - RANGE_BYTES);
         String printed = function.apply(Map.of("source", SOURCE, "offset", offset, "length", RANGE_BYTES));
         if (!printed.equals((object[offset] & 0xFF) + " " + (object[offset + RANGE_BYTES - 1] & 0xFF) + "\n")) {
-            throw new LabException("wrong answer for the range at " + offset + ": " + printed);
+            throw new CommandException("wrong answer for the range at " + offset + ": " + printed);
         }
     }
 }

@@ -9,11 +9,12 @@ import dev.driftwood.continuation.RunSupervisor;
 import dev.driftwood.continuation.local.LocalObjects;
 import dev.driftwood.continuation.local.LocalRunner;
 import dev.driftwood.continuation.run.LoadedCode;
-import dev.driftwood.lab.Checkout;
-import dev.driftwood.lab.Json;
-import dev.driftwood.lab.LabException;
-import dev.driftwood.lab.host.Folders;
+import dev.driftwood.lab.PreparedCode;
 import dev.driftwood.lab.media.synthesis.Photos;
+import dev.driftwood.tooling.Checkout;
+import dev.driftwood.tooling.CommandException;
+import dev.driftwood.tooling.Folders;
+import dev.driftwood.tooling.Json;
 import dev.driftwood.wasm.InvalidModuleException;
 import dev.driftwood.wasm.engine.Engine;
 import java.awt.image.BufferedImage;
@@ -100,7 +101,7 @@ public final class ScriptBenchmark {
         objects.put("bench/out.jpg", new byte[0]);
         double micros = CaptureBenchmark.microsEach(1, () -> stdoutOf(function.run(arguments)));
         if (meanDifference(thumbnail(), expected) > MAX_MEAN_DIFFERENCE) {
-            throw new LabException("wrong answer: the two thumbnails differ");
+            throw new CommandException("wrong answer: the two thumbnails differ");
         }
         return micros / 1e3;
     }
@@ -110,7 +111,7 @@ public final class ScriptBenchmark {
             return ImageIO.read(
                     new ByteArrayInputStream(objects.get("bench/out.jpg").orElseThrow()));
         } catch (IOException e) {
-            throw new LabException("wrong answer: the thumbnail is no JPEG", e);
+            throw new CommandException("wrong answer: the thumbnail is no JPEG", e);
         }
     }
 
@@ -137,13 +138,13 @@ public final class ScriptBenchmark {
     }
 
     private LoadedFunction deploy(Path module) {
-        LoadedCode code = Checkout.loadCode(module, engine);
+        LoadedCode code = PreparedCode.loadCode(module, engine);
         return onGuestThread(() -> {
             try {
                 return code.withImage(code.captureStartUp(code.ownImage(), Limits.DEFAULT, RunSupervisor.UNBOUNDED)
                         .image());
             } catch (InvalidModuleException e) {
-                throw new LabException("cannot start " + module + ": " + e.getMessage(), e);
+                throw new CommandException("cannot start " + module + ": " + e.getMessage(), e);
             }
         });
     }
@@ -152,6 +153,6 @@ public final class ScriptBenchmark {
         if (run.outcome() instanceof Outcome.Succeeded succeeded) {
             return succeeded.stdout();
         }
-        throw new LabException("wrong answer: " + run.outcome());
+        throw new CommandException("wrong answer: " + run.outcome());
     }
 }

@@ -1,14 +1,14 @@
 package dev.driftwood.lab.bench.capture;
 
+import dev.driftwood.client.NodeClient;
 import dev.driftwood.invocation.function.EngineChoice;
-import dev.driftwood.lab.Checkout;
-import dev.driftwood.lab.LabException;
 import dev.driftwood.lab.Parallel;
-import dev.driftwood.lab.client.DriftwoodClient;
 import dev.driftwood.lab.cluster.ClusterSpec;
 import dev.driftwood.lab.cluster.LabNode;
 import dev.driftwood.lab.cluster.LocalCluster;
-import dev.driftwood.lab.host.Folders;
+import dev.driftwood.tooling.Checkout;
+import dev.driftwood.tooling.CommandException;
+import dev.driftwood.tooling.Folders;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
@@ -44,8 +44,7 @@ public final class ScriptClusterBenchmark implements AutoCloseable {
 
     /** The CPU time of all nodes for a whole call that reads one range: HTTP, the commit, the read and the function. */
     public Ratio callOverC() {
-        DriftwoodClient client =
-                cluster.precompileScriptRuntime().start().client().withTimeout(COMPILING);
+        NodeClient client = cluster.precompileScriptRuntime().start().client().withTimeout(COMPILING);
         client.createBucket("bench").orThrow();
         client.put(RangeReads.SOURCE, ranges.object).orThrow();
         client.deploy("script", Folders.readBytes(sources.build("range.js"))).orThrow();
@@ -93,17 +92,17 @@ public final class ScriptClusterBenchmark implements AutoCloseable {
         try (var output = shell.start().inputReader(StandardCharsets.UTF_8)) {
             output.lines().forEach(line -> printed.put(line, Duration.ofNanos(System.nanoTime() - start)));
         } catch (IOException e) {
-            throw new LabException("cannot run the launcher: " + e.getMessage(), e);
+            throw new CommandException("cannot run the launcher: " + e.getMessage(), e);
         }
         return Optional.ofNullable(printed.get(result))
-                .orElseThrow(() -> new LabException("wrong answer after a change: " + printed.keySet()));
+                .orElseThrow(() -> new CommandException("wrong answer after a change: " + printed.keySet()));
     }
 
     private double microsEach(String function) {
         List<LabNode> nodes = cluster.nodes();
         long before = cpuNanosOf(nodes);
         Parallel.forEach(IntStream.range(0, CLIENTS).boxed().toList(), number -> {
-            DriftwoodClient client = nodes.get(number % nodes.size()).client();
+            NodeClient client = nodes.get(number % nodes.size()).client();
             for (int call = 0; call < CALLS_OF_A_CLIENT; call++) {
                 ranges.callAndCheck(arguments -> {
                     var reply = client.invoke(function, arguments);

@@ -1,8 +1,8 @@
 package dev.driftwood.lab.bench.peer;
 
-import dev.driftwood.lab.LabException;
 import dev.driftwood.lab.host.ExternalCommand;
-import dev.driftwood.lab.host.Folders;
+import dev.driftwood.tooling.CommandException;
+import dev.driftwood.tooling.Folders;
 import java.awt.image.BufferedImage;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
@@ -37,7 +37,7 @@ public final class Psnr {
                     .run();
             return between(made, decode(Folders.readBytes(ideal)));
         } catch (IOException e) {
-            throw new LabException("cannot compare a thumbnail with " + original + ": " + e.getMessage(), e);
+            throw new CommandException("cannot compare a thumbnail with " + original + ": " + e.getMessage(), e);
         } finally {
             Folders.delete(ideal);
         }

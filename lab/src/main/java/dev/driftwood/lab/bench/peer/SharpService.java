@@ -1,17 +1,17 @@
 package dev.driftwood.lab.bench.peer;
 
-import dev.driftwood.lab.Checkout;
-import dev.driftwood.lab.Json;
-import dev.driftwood.lab.LabException;
-import dev.driftwood.lab.client.DriftwoodClient;
+import dev.driftwood.client.NodeClient;
 import dev.driftwood.lab.cluster.LabNode;
 import dev.driftwood.lab.cluster.LocalCluster;
 import dev.driftwood.lab.cluster.Role;
 import dev.driftwood.lab.host.Daemon;
 import dev.driftwood.lab.host.ExternalCommand;
-import dev.driftwood.lab.host.Folders;
 import dev.driftwood.lab.host.Nginx;
 import dev.driftwood.lab.media.MediaObject;
+import dev.driftwood.tooling.Checkout;
+import dev.driftwood.tooling.CommandException;
+import dev.driftwood.tooling.Folders;
+import dev.driftwood.tooling.Json;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.URI;
@@ -42,7 +42,7 @@ public final class SharpService implements AutoCloseable {
     private final LocalCluster lab;
     private final Path folder;
     private final List<Daemon> daemons = new ArrayList<>();
-    private final List<DriftwoodClient> clients = new ArrayList<>();
+    private final List<NodeClient> clients = new ArrayList<>();
 
     private SharpService(LocalCluster lab, Path folder) {
         this.lab = lab;
@@ -55,7 +55,7 @@ public final class SharpService implements AutoCloseable {
             try (InputStream source = Objects.requireNonNull(SharpService.class.getResourceAsStream(name))) {
                 Folders.write(Folders.create(home()).resolve(name), source.readAllBytes());
             } catch (IOException e) {
-                throw new LabException("cannot unpack " + name + ": " + e.getMessage(), e);
+                throw new CommandException("cannot unpack " + name + ": " + e.getMessage(), e);
             }
         }
         ExternalCommand.of(
@@ -79,7 +79,7 @@ public final class SharpService implements AutoCloseable {
     }
 
     /** They speak enough of Driftwood's API to make thumbnails and to read them back. */
-    public List<DriftwoodClient> clients() {
+    public List<NodeClient> clients() {
         return List.copyOf(clients);
     }
 
@@ -99,7 +99,7 @@ public final class SharpService implements AutoCloseable {
             try {
                 Files.createLink(copy, photo.file());
             } catch (IOException e) {
-                throw new LabException("cannot link " + copy + ": " + e.getMessage(), e);
+                throw new CommandException("cannot link " + copy + ": " + e.getMessage(), e);
             }
         }
         return holders;
@@ -130,7 +130,7 @@ public final class SharpService implements AutoCloseable {
                         // glibc would otherwise map each original's buffer afresh, and fault it in page by page.
                         "MALLOC_MMAP_THRESHOLD_=" + (32 << 20),
                         "MALLOC_TRIM_THRESHOLD_=" + (512 << 20)));
-        var client = new DriftwoodClient(URI.create("http://" + host + ":" + SHARP_PORT), "none");
+        var client = new NodeClient(URI.create("http://" + host + ":" + SHARP_PORT), "none");
         daemons.add(new Daemon(node.beside(sharp), settings.resolveSibling("sharp.log")).await(client::isReady));
         clients.add(client);
     }

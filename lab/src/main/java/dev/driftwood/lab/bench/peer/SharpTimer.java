@@ -2,9 +2,9 @@ package dev.driftwood.lab.bench.peer;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.driftwood.lab.Json;
-import dev.driftwood.lab.LabException;
 import dev.driftwood.lab.host.ExternalCommand;
+import dev.driftwood.tooling.CommandException;
+import dev.driftwood.tooling.Json;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -22,7 +22,7 @@ public final class SharpTimer implements AutoCloseable {
                     .redirectError(ProcessBuilder.Redirect.INHERIT)
                     .start();
         } catch (IOException e) {
-            throw new LabException("cannot start sharp: " + e.getMessage(), e);
+            throw new CommandException("cannot start sharp: " + e.getMessage(), e);
         }
     }
 
@@ -33,11 +33,11 @@ public final class SharpTimer implements AutoCloseable {
             node.outputWriter(UTF_8).flush();
             String millis = node.inputReader(UTF_8).readLine();
             if (millis == null) {
-                throw new LabException("sharp failed on " + source);
+                throw new CommandException("sharp failed on " + source);
             }
             return Double.parseDouble(millis);
         } catch (IOException e) {
-            throw new LabException("sharp has ended: " + e.getMessage(), e);
+            throw new CommandException("sharp has ended: " + e.getMessage(), e);
         }
     }
 

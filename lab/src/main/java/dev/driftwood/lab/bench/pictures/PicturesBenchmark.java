@@ -3,14 +3,14 @@ package dev.driftwood.lab.bench.pictures;
 import dev.driftwood.continuation.Outcome;
 import dev.driftwood.continuation.local.LocalObjects;
 import dev.driftwood.continuation.local.LocalRunner;
-import dev.driftwood.lab.Checkout;
-import dev.driftwood.lab.Json;
-import dev.driftwood.lab.LabException;
+import dev.driftwood.lab.PreparedCode;
 import dev.driftwood.lab.bench.capture.Ratio;
 import dev.driftwood.lab.bench.peer.Psnr;
 import dev.driftwood.lab.bench.peer.SharpTimer;
 import dev.driftwood.lab.host.ExternalCommand;
-import dev.driftwood.lab.host.Folders;
+import dev.driftwood.tooling.CommandException;
+import dev.driftwood.tooling.Folders;
+import dev.driftwood.tooling.Json;
 import dev.driftwood.wasm.engine.Engine;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -51,7 +51,7 @@ public final class PicturesBenchmark implements AutoCloseable {
     private final int rounds;
 
     public PicturesBenchmark(Engine engine, Path folder, int rounds) {
-        this.thumbnail = LocalRunner.inPlace(Checkout.loadShipped("thumbnail", engine), objects);
+        this.thumbnail = LocalRunner.inPlace(PreparedCode.loadShipped("thumbnail", engine), objects);
         this.sharp = new SharpTimer();
         this.folder = Folders.create(folder);
         this.rounds = rounds;
@@ -103,7 +103,7 @@ public final class PicturesBenchmark implements AutoCloseable {
         Ratio cpu = inTurn(rival, () -> ours(side));
         double alike = Psnr.between(made(), Folders.readBytes(theirs));
         if (alike < Psnr.SAME_PICTURE_DB) {
-            throw new LabException("wrong answer: the two thumbnails of %s at %d pixels agree by only %.1f dB"
+            throw new CommandException("wrong answer: the two thumbnails of %s at %d pixels agree by only %.1f dB"
                     .formatted(photo, side, alike));
         }
         return cpu;
@@ -117,7 +117,7 @@ public final class PicturesBenchmark implements AutoCloseable {
     private double ours(int side) {
         var run = thumbnail.run(Json.compact(Map.of("source", SOURCE, "output", OUTPUT, "max_side", side)));
         if (!(run.outcome() instanceof Outcome.Succeeded)) {
-            throw new LabException("wrong answer: the thumbnail failed: " + run.outcome());
+            throw new CommandException("wrong answer: the thumbnail failed: " + run.outcome());
         }
         return run.usage().cpu().toNanos() / 1e6;
     }

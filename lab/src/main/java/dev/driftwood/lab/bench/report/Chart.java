@@ -3,7 +3,7 @@ package dev.driftwood.lab.bench.report;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.errorprone.annotations.FormatMethod;
-import dev.driftwood.lab.host.Folders;
+import dev.driftwood.tooling.Folders;
 import java.nio.file.Path;
 import java.util.DoubleSummaryStatistics;
 import java.util.List;

@@ -1,9 +1,9 @@
 package dev.driftwood.lab.bench.scenario;
 
+import dev.driftwood.client.NoReplyException;
+import dev.driftwood.client.NodeClient;
+import dev.driftwood.client.Response;
 import dev.driftwood.lab.bench.report.Finding;
-import dev.driftwood.lab.client.DriftwoodClient;
-import dev.driftwood.lab.client.NoReplyException;
-import dev.driftwood.lab.client.Response;
 import dev.driftwood.lab.load.Arrivals;
 import dev.driftwood.lab.load.LoadGenerator;
 import dev.driftwood.lab.load.LoadGenerator.Scheduled;
@@ -40,12 +40,12 @@ final class DownloadFlood {
 
     private record Download(MediaObject object, Outcome outcome) {}
 
-    private final List<DriftwoodClient> nodes;
+    private final List<NodeClient> nodes;
     private final List<MediaObject> objects;
     private final Map<MediaObject, Long> checksums;
     private final List<Download> downloads = new ArrayList<>();
 
-    DownloadFlood(List<DriftwoodClient> nodes, List<MediaObject> objects) {
+    DownloadFlood(List<NodeClient> nodes, List<MediaObject> objects) {
         this.nodes = nodes;
         this.objects = objects;
         checksums = objects.stream().collect(Collectors.toMap(Function.identity(), DownloadFlood::checksumOf));
@@ -58,7 +58,7 @@ final class DownloadFlood {
                 .toList();
         var turn = new AtomicInteger();
         downloads.addAll(LoadGenerator.openLoop(System.nanoTime(), schedule, (object, _) -> {
-            DriftwoodClient node = nodes.get(turn.getAndIncrement() % nodes.size());
+            NodeClient node = nodes.get(turn.getAndIncrement() % nodes.size());
             return new Download(object, fetch(node.withTimeout(LONGEST_REQUEST), object));
         }));
     }
@@ -88,12 +88,12 @@ final class DownloadFlood {
     }
 
     /** Thousands may be under way, so a body is summed as it arrives and is not kept. */
-    private Outcome fetch(DriftwoodClient node, MediaObject object) {
+    private Outcome fetch(NodeClient node, MediaObject object) {
         var sum = new CRC32C();
         BodyHandler<byte[]> summing = _ -> BodySubscribers.mapping(
                 BodySubscribers.ofByteArrayConsumer(part -> part.ifPresent(sum::update)), _ -> new byte[0]);
         try {
-            Response reply = node.send("GET", DriftwoodClient.path(object.name()), BodyPublishers.noBody(), summing);
+            Response reply = node.send("GET", NodeClient.path(object.name()), BodyPublishers.noBody(), summing);
             if (reply.status() == SLOW_DOWN) {
                 return Outcome.REFUSED;
             }

@@ -1,20 +1,20 @@
 package dev.driftwood.lab.bench.scenario;
 
 import dev.driftwood.base.Deadline;
-import dev.driftwood.lab.Checkout;
+import dev.driftwood.client.InvocationReply;
+import dev.driftwood.client.NodeClient;
 import dev.driftwood.lab.bench.BenchmarkCluster;
 import dev.driftwood.lab.bench.ModuleVariants;
 import dev.driftwood.lab.bench.Traffic;
 import dev.driftwood.lab.bench.report.Finding;
-import dev.driftwood.lab.client.DriftwoodClient;
-import dev.driftwood.lab.client.InvocationReply;
 import dev.driftwood.lab.client.Retrying;
 import dev.driftwood.lab.cluster.LabNode;
-import dev.driftwood.lab.host.Folders;
 import dev.driftwood.lab.load.Call;
 import dev.driftwood.lab.load.Send;
 import dev.driftwood.lab.media.Job;
 import dev.driftwood.lab.media.MediaObject;
+import dev.driftwood.tooling.Checkout;
+import dev.driftwood.tooling.Folders;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -44,7 +44,7 @@ final class FirstCalls {
         }
 
         @Override
-        public Optional<String> findFault(InvocationReply reply, DriftwoodClient client) {
+        public Optional<String> findFault(InvocationReply reply, NodeClient client) {
             return call.findFault(reply, client);
         }
     }

@@ -1,6 +1,5 @@
 package dev.driftwood.lab.bench.scenario;
 
-import dev.driftwood.lab.LabException;
 import dev.driftwood.lab.Parallel;
 import dev.driftwood.lab.bench.BenchmarkCluster;
 import dev.driftwood.lab.bench.BenchmarkTrials;
@@ -13,6 +12,7 @@ import dev.driftwood.lab.load.LoadGenerator;
 import dev.driftwood.lab.load.Send;
 import dev.driftwood.lab.load.Tally;
 import dev.driftwood.lab.media.MediaObject;
+import dev.driftwood.tooling.CommandException;
 import java.time.Duration;
 import java.util.List;
 
@@ -30,7 +30,7 @@ record KilledHolder(BenchmarkCluster rig, double capacity) {
 
     List<Finding> run() {
         if (capacity == 0) {
-            throw new LabException("the cluster kept up at no rate, so it has no capacity; give --capacity");
+            throw new CommandException("the cluster kept up at no rate, so it has no capacity; give --capacity");
         }
         String photo = rig.corpus().of(MediaObject.Kind.PHOTO).getFirst().name();
         LabNode victim = rig.lab().node(rig.nodes().getFirst().replicas(photo).leader());

@@ -1,6 +1,5 @@
 package dev.driftwood.lab.bench.scenario;
 
-import dev.driftwood.lab.LabException;
 import dev.driftwood.lab.bench.BenchmarkCluster;
 import dev.driftwood.lab.bench.BenchmarkConditions;
 import dev.driftwood.lab.bench.BenchmarkTrials;
@@ -11,6 +10,7 @@ import dev.driftwood.lab.bench.report.MediaReport;
 import dev.driftwood.lab.bench.report.Totals;
 import dev.driftwood.lab.load.Send;
 import dev.driftwood.lab.load.Tally;
+import dev.driftwood.tooling.CommandException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalDouble;
@@ -75,7 +75,7 @@ public final class MediaScenario {
         }
         List<LoadRun> runs = trials.runs();
         if (runs.stream().anyMatch(run -> run.all().reused() > 0)) {
-            throw new LabException("this cluster shared work between calls; goodput is measured with reuse = off");
+            throw new CommandException("this cluster shared work between calls; goodput is measured with reuse = off");
         }
         List<BenchmarkConditions> conditions = List.of(rig.conditions());
         return new MediaReport(

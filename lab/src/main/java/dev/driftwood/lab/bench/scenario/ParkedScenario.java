@@ -1,5 +1,7 @@
 package dev.driftwood.lab.bench.scenario;
 
+import dev.driftwood.client.NoReplyException;
+import dev.driftwood.client.NodeClient;
 import dev.driftwood.lab.Parallel;
 import dev.driftwood.lab.bench.BenchmarkCluster;
 import dev.driftwood.lab.bench.BenchmarkPlan;
@@ -9,8 +11,6 @@ import dev.driftwood.lab.bench.Traffic;
 import dev.driftwood.lab.bench.report.Finding;
 import dev.driftwood.lab.bench.report.Plot;
 import dev.driftwood.lab.bench.report.ScenarioReport;
-import dev.driftwood.lab.client.DriftwoodClient;
-import dev.driftwood.lab.client.NoReplyException;
 import dev.driftwood.lab.cluster.ClusterSpec;
 import dev.driftwood.lab.cluster.LabNode;
 import dev.driftwood.lab.cluster.LocalCluster;
@@ -139,7 +139,7 @@ public record ParkedScenario(BenchmarkCluster rig, int calls) {
         return SampleCall.anywhereIn(photo.name(), photo.file(), RANGE_BYTES, liveStateKib, random);
     }
 
-    private static double parkedOn(DriftwoodClient node) {
+    private static double parkedOn(NodeClient node) {
         return metricsOf(node)
                 .lines()
                 .filter(line -> line.startsWith(PARKED_GAUGE + " ") || line.startsWith(PARKED_GAUGE + "{"))
@@ -148,7 +148,7 @@ public record ParkedScenario(BenchmarkCluster rig, int calls) {
     }
 
     /** A node that does not answer in time counts as having none. */
-    private static String metricsOf(DriftwoodClient node) {
+    private static String metricsOf(NodeClient node) {
         try {
             return node.withTimeout(SCRAPE_WAIT).send("GET", "/metrics").text();
         } catch (NoReplyException _) {

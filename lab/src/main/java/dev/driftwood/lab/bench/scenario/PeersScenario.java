@@ -3,7 +3,6 @@ package dev.driftwood.lab.bench.scenario;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.averagingDouble;
 
-import dev.driftwood.lab.LabException;
 import dev.driftwood.lab.Parallel;
 import dev.driftwood.lab.bench.BenchmarkCluster;
 import dev.driftwood.lab.bench.BenchmarkTrials;
@@ -23,6 +22,7 @@ import dev.driftwood.lab.media.MediaObject;
 import dev.driftwood.lab.media.Mix;
 import dev.driftwood.lab.media.Request;
 import dev.driftwood.lab.network.LinkRate;
+import dev.driftwood.tooling.CommandException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -137,7 +137,7 @@ public final class PeersScenario {
     private void report(Race race, int rounds) {
         if (race.theirs().stream()
                 .anyMatch(run -> run.all().failed() > run.all().sent() * MOST_FAILED)) {
-            throw new LabException("sharp failed too often for a comparison. Its logs are in "
+            throw new CommandException("sharp failed too often for a comparison. Its logs are in "
                     + rig.plan().folder());
         }
         DoubleSummaryStatistics ratios = IntStream.range(0, rounds)

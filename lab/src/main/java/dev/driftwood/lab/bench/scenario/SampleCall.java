@@ -1,10 +1,10 @@
 package dev.driftwood.lab.bench.scenario;
 
-import dev.driftwood.lab.Json;
-import dev.driftwood.lab.LabException;
-import dev.driftwood.lab.client.DriftwoodClient;
-import dev.driftwood.lab.client.InvocationReply;
+import dev.driftwood.client.InvocationReply;
+import dev.driftwood.client.NodeClient;
 import dev.driftwood.lab.load.Call;
+import dev.driftwood.tooling.CommandException;
+import dev.driftwood.tooling.Json;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.file.Path;
@@ -33,7 +33,7 @@ record SampleCall(String source, Path file, long offset, int length, int liveSta
     }
 
     @Override
-    public Optional<String> findFault(InvocationReply reply, DriftwoodClient client) {
+    public Optional<String> findFault(InvocationReply reply, NodeClient client) {
         try (var bytes = new RandomAccessFile(file.toFile(), "r")) {
             byte[] range = new byte[length];
             bytes.seek(offset);
@@ -45,7 +45,7 @@ record SampleCall(String source, Path file, long offset, int length, int liveSta
                     ? Optional.empty()
                     : Optional.of("it printed " + reply.result() + ", not " + expected);
         } catch (IOException e) {
-            throw new LabException("cannot read " + file, e);
+            throw new CommandException("cannot read " + file, e);
         }
     }
 }

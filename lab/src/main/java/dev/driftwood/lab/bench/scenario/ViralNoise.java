@@ -2,8 +2,8 @@ package dev.driftwood.lab.bench.scenario;
 
 import dev.driftwood.lab.bench.BenchmarkCluster;
 import dev.driftwood.lab.bench.Traffic;
-import dev.driftwood.lab.host.Folders;
 import dev.driftwood.lab.media.Corpus;
+import dev.driftwood.tooling.Folders;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.SplittableRandom;

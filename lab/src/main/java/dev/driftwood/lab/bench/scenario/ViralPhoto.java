@@ -1,19 +1,19 @@
 package dev.driftwood.lab.bench.scenario;
 
-import dev.driftwood.lab.Json;
-import dev.driftwood.lab.LabException;
+import dev.driftwood.client.InvocationReply;
+import dev.driftwood.client.NodeClient;
 import dev.driftwood.lab.bench.BenchmarkCluster;
 import dev.driftwood.lab.bench.LoadRun;
 import dev.driftwood.lab.bench.Traffic;
 import dev.driftwood.lab.client.ClusterPopulator;
-import dev.driftwood.lab.client.DriftwoodClient;
-import dev.driftwood.lab.client.InvocationReply;
 import dev.driftwood.lab.load.Call;
 import dev.driftwood.lab.media.Corpus;
 import dev.driftwood.lab.media.Job;
 import dev.driftwood.lab.media.References;
 import dev.driftwood.lab.media.Request;
 import dev.driftwood.lab.media.synthesis.Photos;
+import dev.driftwood.tooling.CommandException;
+import dev.driftwood.tooling.Json;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -45,7 +45,7 @@ final class ViralPhoto {
         this.first = edition(1);
         this.second = edition(2);
         if (first.printed().equals(second.printed())) {
-            throw new LabException("this seed's two photos cannot be told apart; use another --seed");
+            throw new CommandException("this seed's two photos cannot be told apart; use another --seed");
         }
     }
 
@@ -98,7 +98,7 @@ final class ViralPhoto {
         var once = new Traffic(rig.nodes(), _ -> rig.call(thumbnailOf(name), LIVE_STATE_KIB));
         LoadRun run = rig.trials().check(name, rig.trials().custom(once, load -> load.oneByOne(1)));
         if (run.all().succeeded() == 0) {
-            throw new LabException("an idle cluster made no thumbnail of " + name + ": "
+            throw new CommandException("an idle cluster made no thumbnail of " + name + ": "
                     + run.all().errors());
         }
         return new Edition(
@@ -122,7 +122,7 @@ final class ViralPhoto {
         }
 
         @Override
-        public Optional<String> findFault(InvocationReply reply, DriftwoodClient client) {
+        public Optional<String> findFault(InvocationReply reply, NodeClient client) {
             return Call.checkOutput(reply, client, request.output(), bytes -> references.check(checked, bytes));
         }
     }
@@ -135,7 +135,7 @@ final class ViralPhoto {
         }
 
         @Override
-        public Optional<String> findFault(InvocationReply reply, DriftwoodClient client) {
+        public Optional<String> findFault(InvocationReply reply, NodeClient client) {
             if (allowed.stream().noneMatch(edition -> edition.printed().equals(reply.result()))) {
                 return Optional.of("it printed " + reply.result());
             }

@@ -4,7 +4,6 @@ import static java.util.stream.Collectors.counting;
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.joining;
 
-import dev.driftwood.lab.LabException;
 import dev.driftwood.lab.Parallel;
 import dev.driftwood.lab.bench.BenchmarkCluster;
 import dev.driftwood.lab.bench.BenchmarkPlan;
@@ -17,13 +16,14 @@ import dev.driftwood.lab.bench.report.Plot;
 import dev.driftwood.lab.bench.report.ScenarioReport;
 import dev.driftwood.lab.cluster.ClusterSpec;
 import dev.driftwood.lab.cluster.LabNode;
-import dev.driftwood.lab.host.Folders;
 import dev.driftwood.lab.load.LoadGenerator;
 import dev.driftwood.lab.load.Send;
 import dev.driftwood.lab.media.Corpus;
 import dev.driftwood.lab.media.CorpusSpec;
 import dev.driftwood.lab.media.Job;
 import dev.driftwood.lab.media.MediaObject;
+import dev.driftwood.tooling.CommandException;
+import dev.driftwood.tooling.Folders;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -313,7 +313,7 @@ public final class ViralScenario {
 
     private static LoadRun unshared(LoadRun run) {
         if (run.all().reused() > 0) {
-            throw new LabException(run.phase() + " shared work between calls, so it measured nothing");
+            throw new CommandException(run.phase() + " shared work between calls, so it measured nothing");
         }
         return run;
     }

@@ -8,9 +8,7 @@ import dev.driftwood.invocation.wire.CommitRound;
 import dev.driftwood.invocation.wire.Ending;
 import dev.driftwood.invocation.wire.Request;
 import dev.driftwood.invocation.wire.TracedHop;
-import dev.driftwood.lab.LabException;
 import dev.driftwood.lab.cluster.LabNode;
-import dev.driftwood.lab.host.Folders;
 import dev.driftwood.net.identity.Identity;
 import dev.driftwood.replication.NotApplied;
 import dev.driftwood.replication.ReplicatedMachine;
@@ -34,6 +32,8 @@ import dev.driftwood.store.wire.StoredFile;
 import dev.driftwood.store.wire.Tick;
 import dev.driftwood.store.wire.Ticket;
 import dev.driftwood.store.wire.Write;
+import dev.driftwood.tooling.CommandException;
+import dev.driftwood.tooling.Folders;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
@@ -128,7 +128,7 @@ final class Filling implements AutoCloseable {
                 feed.state.flush();
             }
         } catch (IOException | NotApplied e) {
-            throw new LabException("cannot fill " + node + ": " + e, e);
+            throw new CommandException("cannot fill " + node + ": " + e, e);
         }
     }
 

@@ -1,11 +1,11 @@
 package dev.driftwood.lab.bench.share;
 
 import dev.driftwood.base.Deadline;
-import dev.driftwood.lab.LabException;
-import dev.driftwood.lab.client.InvocationReply;
-import dev.driftwood.lab.client.Response;
+import dev.driftwood.client.InvocationReply;
+import dev.driftwood.client.Response;
 import dev.driftwood.lab.cluster.LabNode;
 import dev.driftwood.lab.host.HostProcess;
+import dev.driftwood.tooling.CommandException;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.HexFormat;
@@ -85,13 +85,13 @@ record Holder(LabNode node, Holdings holdings) {
         }
         while (!invoke()) {
             if (!deadline.pause(POLL)) {
-                throw new LabException(node + " runs no function");
+                throw new CommandException(node + " runs no function");
             }
         }
     }
 
     HostProcess process() {
-        return node.process().orElseThrow(() -> new LabException(node + " died; see " + node.logFile()));
+        return node.process().orElseThrow(() -> new CommandException(node + " died; see " + node.logFile()));
     }
 
     private int anyObject() {
@@ -100,7 +100,7 @@ record Holder(LabNode node, Holdings holdings) {
 
     private static void require(boolean right, String subject, Object answer) {
         if (!right) {
-            throw new LabException("wrong answer about " + subject + ": " + answer);
+            throw new CommandException("wrong answer about " + subject + ": " + answer);
         }
     }
 }

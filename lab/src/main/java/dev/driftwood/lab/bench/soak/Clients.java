@@ -1,13 +1,15 @@
 package dev.driftwood.lab.bench.soak;
 
-import dev.driftwood.lab.Json;
-import dev.driftwood.lab.LabException;
+import dev.driftwood.client.InvocationReply;
+import dev.driftwood.client.NodeClient;
+import dev.driftwood.client.RequestException;
+import dev.driftwood.client.Response;
 import dev.driftwood.lab.Parallel;
-import dev.driftwood.lab.client.DriftwoodClient;
-import dev.driftwood.lab.client.InvocationReply;
-import dev.driftwood.lab.client.Response;
+import dev.driftwood.lab.client.DedicatedConnections;
 import dev.driftwood.lab.client.Retrying;
 import dev.driftwood.lab.load.Call;
+import dev.driftwood.tooling.CommandException;
+import dev.driftwood.tooling.Json;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -38,13 +40,13 @@ final class Clients {
     private static final int SMALL_BYTES = 4 << 10;
     private static final int LARGE_BYTES = 128 << 10;
 
-    private final List<DriftwoodClient> nodes;
+    private final List<NodeClient> nodes;
     private final Deployments deployments;
     private final byte[][] sources = new byte[SOURCES][SOURCE_BYTES];
     private final LongAdder succeeded = new LongAdder();
     private final LongAdder refused = new LongAdder();
 
-    Clients(List<DriftwoodClient> nodes, Deployments deployments) {
+    Clients(List<NodeClient> nodes, Deployments deployments) {
         this.nodes = nodes;
         this.deployments = deployments;
     }
@@ -67,7 +69,7 @@ final class Clients {
         return refused.sum();
     }
 
-    DriftwoodClient anyNode() {
+    NodeClient anyNode() {
         return nodes.get(ThreadLocalRandom.current().nextInt(nodes.size()));
     }
 
@@ -77,7 +79,7 @@ final class Clients {
 
     /** Many calls of one function at once make a node open many sandboxes for it. */
     void callInABurst() {
-        DriftwoodClient node = anyNode();
+        NodeClient node = anyNode();
         deployments
                 .pick(ThreadLocalRandom.current())
                 .ifPresent(function ->
@@ -87,7 +89,7 @@ final class Clients {
     /** A tenant arrives with a new bucket, a new key and a new connection, makes a call, and leaves nothing behind. */
     void visitAsANewTenant() {
         String bucket = "tenant-" + UUID.randomUUID();
-        DriftwoodClient owner = anyNode();
+        NodeClient owner = anyNode();
         patiently(() -> owner.createBucket(bucket));
         String grants = Json.compact(Map.of(
                 "name", bucket,
@@ -96,8 +98,7 @@ final class Clients {
                 "invoke", List.of(Deployments.nameOf(0))));
         var key = patiently(() -> owner.send("POST", "/v1/keys", BodyPublishers.ofString(grants)))
                 .json();
-        var tenant = DriftwoodClient.withOwnConnections(
-                anyNode().url(), key.path("token").asText());
+        var tenant = DedicatedConnections.to(anyNode().url(), key.path("token").asText());
         try (var _ = tenant.http()) {
             call(tenant, 0, bucket);
         }
@@ -106,7 +107,7 @@ final class Clients {
     }
 
     /** Returns the invocation's id. Its output, if it has one, is read back and deleted. */
-    String call(DriftwoodClient node, int function, String outputBucket) {
+    String call(NodeClient node, int function, String outputBucket) {
         RandomGenerator random = ThreadLocalRandom.current();
         String id = UUID.randomUUID().toString();
         int source = random.nextInt(SOURCES);
@@ -132,7 +133,7 @@ final class Clients {
                         name,
                         bytes -> Optional.of("its output differs").filter(_ -> !Arrays.equals(bytes, range)))));
         if (fault.isPresent()) {
-            throw new LabException("a wrong answer from %s, since %s: %s"
+            throw new CommandException("a wrong answer from %s, since %s: %s"
                     .formatted(Deployments.nameOf(function), fault.get(), reply.json()));
         }
         output.ifPresent(name -> patiently(() -> node.delete(name)));
@@ -175,7 +176,7 @@ final class Clients {
                 isGone.set(wasInDoubt && response.status() == 404);
                 return response;
             });
-        } catch (LabException e) {
+        } catch (RequestException e) {
             if (!isGone.get()) {
                 throw e;
             }

@@ -2,12 +2,12 @@ package dev.driftwood.lab.bench.soak;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
-import dev.driftwood.lab.Checkout;
-import dev.driftwood.lab.LabException;
+import dev.driftwood.client.NodeClient;
 import dev.driftwood.lab.bench.ModuleVariants;
-import dev.driftwood.lab.client.DriftwoodClient;
 import dev.driftwood.lab.client.Retrying;
-import dev.driftwood.lab.host.Folders;
+import dev.driftwood.tooling.Checkout;
+import dev.driftwood.tooling.CommandException;
+import dev.driftwood.tooling.Folders;
 import java.time.Duration;
 import java.util.Locale;
 import java.util.OptionalInt;
@@ -38,7 +38,7 @@ final class Deployments {
             confirmed.set(function, NONE);
         }
         if (!template.contains(labelOf(0))) {
-            throw new LabException("soak.wasm has no version to replace");
+            throw new CommandException("soak.wasm has no version to replace");
         }
     }
 
@@ -46,7 +46,7 @@ final class Deployments {
         return "soak-" + function;
     }
 
-    void deployNext(DriftwoodClient node) {
+    void deployNext(NodeClient node) {
         int version = begun.getAndIncrement();
         byte[] module = ModuleVariants.withOtherCode(
                 template.replace(labelOf(0), labelOf(version)).getBytes(ISO_8859_1), version);

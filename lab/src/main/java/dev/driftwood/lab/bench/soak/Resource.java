@@ -1,8 +1,8 @@
 package dev.driftwood.lab.bench.soak;
 
 import dev.driftwood.lab.cluster.LabNode;
-import dev.driftwood.lab.host.Folders;
 import dev.driftwood.lab.host.HostProcess;
+import dev.driftwood.tooling.Folders;
 import java.util.Locale;
 import java.util.concurrent.atomic.LongAdder;
 

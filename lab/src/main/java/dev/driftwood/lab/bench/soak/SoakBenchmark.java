@@ -2,16 +2,16 @@ package dev.driftwood.lab.bench.soak;
 
 import dev.driftwood.base.Deadline;
 import dev.driftwood.continuation.prepare.PreparedCache;
-import dev.driftwood.lab.LabException;
 import dev.driftwood.lab.Parallel;
-import dev.driftwood.lab.client.DriftwoodClient;
+import dev.driftwood.lab.client.DedicatedConnections;
 import dev.driftwood.lab.cluster.ClusterSpec;
 import dev.driftwood.lab.cluster.LabNode;
 import dev.driftwood.lab.cluster.LocalCluster;
 import dev.driftwood.lab.host.ByteSize;
-import dev.driftwood.lab.host.Folders;
 import dev.driftwood.lab.host.HostProcess;
 import dev.driftwood.lab.load.LoadGenerator;
+import dev.driftwood.tooling.CommandException;
+import dev.driftwood.tooling.Folders;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -72,7 +72,7 @@ public record SoakBenchmark(Duration length, int functions, int rate, Consumer<S
         var deployments = new Deployments(functions);
         var clients = new Clients(
                 cluster.nodes().stream()
-                        .map(node -> DriftwoodClient.withOwnConnections(
+                        .map(node -> DedicatedConnections.to(
                                 node.url(), node.client().token()))
                         .toList(),
                 deployments);
@@ -121,7 +121,7 @@ public record SoakBenchmark(Duration length, int functions, int rate, Consumer<S
         for (Usage each : usage) {
             LabNode node = cluster.node(each.node());
             HostProcess process =
-                    node.process().orElseThrow(() -> new LabException(node + " died. See " + node.logFile()));
+                    node.process().orElseThrow(() -> new CommandException(node + " died. See " + node.logFile()));
             each.samples().add(each.resource().usedBy(node, process));
         }
     }

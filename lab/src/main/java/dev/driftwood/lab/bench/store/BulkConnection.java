@@ -2,7 +2,7 @@ package dev.driftwood.lab.bench.store;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
-import dev.driftwood.lab.LabException;
+import dev.driftwood.tooling.CommandException;
 import java.io.EOFException;
 import java.io.IOException;
 import java.lang.foreign.Arena;
@@ -56,7 +56,7 @@ final class BulkConnection implements AutoCloseable {
             buffer.flip();
         }
         if (received != content.size() || crc.getValue() != content.crc()) {
-            throw new LabException("wrong answer: " + server + " sent other bytes than those of " + content.name());
+            throw new CommandException("wrong answer: " + server + " sent other bytes than those of " + content.name());
         }
     }
 
@@ -88,7 +88,7 @@ final class BulkConnection implements AutoCloseable {
 
     private String requireOk(String head, String target) {
         if (!head.startsWith("HTTP/1.1 200")) {
-            throw new LabException(server + target + " answered " + head + ISO_8859_1.decode(buffer));
+            throw new CommandException(server + target + " answered " + head + ISO_8859_1.decode(buffer));
         }
         return head;
     }
@@ -96,7 +96,7 @@ final class BulkConnection implements AutoCloseable {
     private long lengthIn(String head) {
         var length = LENGTH.matcher(head);
         if (!length.find()) {
-            throw new LabException(server + " gave no length in " + head);
+            throw new CommandException(server + " gave no length in " + head);
         }
         return Long.parseLong(length.group(1));
     }

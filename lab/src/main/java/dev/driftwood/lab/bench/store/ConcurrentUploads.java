@@ -1,8 +1,8 @@
 package dev.driftwood.lab.bench.store;
 
-import dev.driftwood.lab.LabException;
 import dev.driftwood.lab.cluster.LabNode;
 import dev.driftwood.lab.cluster.LocalCluster;
+import dev.driftwood.tooling.CommandException;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
@@ -39,7 +39,7 @@ public record ConcurrentUploads(int saved, int mibEach, double seconds, long pea
 
     private static long peakResidentBytes(LabNode node) {
         return node.process()
-                .orElseThrow(() -> new LabException(node + " died under the uploads"))
+                .orElseThrow(() -> new CommandException(node + " died under the uploads"))
                 .peakResidentBytes();
     }
 }

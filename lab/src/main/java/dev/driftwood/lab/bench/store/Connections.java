@@ -1,6 +1,6 @@
 package dev.driftwood.lab.bench.store;
 
-import dev.driftwood.lab.LabException;
+import dev.driftwood.tooling.CommandException;
 import java.io.IOException;
 import java.net.URI;
 import java.time.Duration;
@@ -37,9 +37,9 @@ record Connections(URI server, String token) {
             }
             return results;
         } catch (ExecutionException | CancellationException e) {
-            throw new LabException("a transfer with " + server + " failed: " + e.getMessage(), e);
+            throw new CommandException("a transfer with " + server + " failed: " + e.getMessage(), e);
         } catch (InterruptedException e) {
-            throw LabException.interrupted(e);
+            throw CommandException.interrupted(e);
         }
     }
 

@@ -1,10 +1,10 @@
 package dev.driftwood.lab.bench.store;
 
-import dev.driftwood.lab.LabException;
-import dev.driftwood.lab.client.DriftwoodClient;
+import dev.driftwood.client.NodeClient;
 import dev.driftwood.lab.client.Retrying;
 import dev.driftwood.lab.cluster.LabNode;
 import dev.driftwood.lab.cluster.LocalCluster;
+import dev.driftwood.tooling.CommandException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -38,7 +38,7 @@ public record Failover(double worstSeconds, List<Double> seconds) {
     private static double trial(LocalCluster cluster, String key, byte[] body) {
         Retrying.untilOk(PATIENCE, () -> cluster.client().put(key, "before"));
         LabNode leader = cluster.node(cluster.client().replicas(key).leader());
-        DriftwoodClient survivor = cluster.nodes().stream()
+        NodeClient survivor = cluster.nodes().stream()
                 .filter(node -> !node.name().equals(leader.name()))
                 .findFirst()
                 .orElseThrow()
@@ -49,9 +49,9 @@ public record Failover(double worstSeconds, List<Double> seconds) {
         Retrying.untilOk(PATIENCE, () -> survivor.put(key, body));
         double seconds = (double) (System.nanoTime() - start) / 1e9;
 
-        DriftwoodClient returned = leader.start().awaitReady().client();
+        NodeClient returned = leader.start().awaitReady().client();
         if (!Arrays.equals(Retrying.untilOk(PATIENCE, () -> returned.get(key)).body(), body)) {
-            throw new LabException("wrong answer: " + leader + " came back and served an old version of " + key);
+            throw new CommandException("wrong answer: " + leader + " came back and served an old version of " + key);
         }
         return seconds;
     }

@@ -1,10 +1,10 @@
 package dev.driftwood.lab.bench.store;
 
 import dev.driftwood.base.Deadline;
-import dev.driftwood.lab.LabException;
 import dev.driftwood.lab.cluster.LabNode;
 import dev.driftwood.lab.host.Cores;
 import dev.driftwood.lab.host.HostProcess;
+import dev.driftwood.tooling.CommandException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
@@ -41,7 +41,7 @@ public record LargeReads(double overNginx, List<Turn> driftwood, List<Turn> ngin
         for (SeededContent object : objects) {
             toNode.put(List.of(object));
             if (!node.client().replicas(object.name()).nodes().contains(node.name())) {
-                throw new LabException("local reads need a cluster in which " + node + " holds every object");
+                throw new CommandException("local reads need a cluster in which " + node + " holds every object");
             }
         }
         HostProcess process = node.process().orElseThrow();

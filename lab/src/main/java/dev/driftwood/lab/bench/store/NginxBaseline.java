@@ -1,10 +1,10 @@
 package dev.driftwood.lab.bench.store;
 
-import dev.driftwood.lab.client.DriftwoodClient;
+import dev.driftwood.client.NodeClient;
 import dev.driftwood.lab.host.Cores;
 import dev.driftwood.lab.host.Daemon;
-import dev.driftwood.lab.host.Folders;
 import dev.driftwood.lab.host.Nginx;
+import dev.driftwood.tooling.Folders;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
@@ -26,7 +26,7 @@ final class NginxBaseline implements AutoCloseable {
         }
         String address = "127.0.0.1:" + freePort();
         url = URI.create("http://" + address);
-        var client = new DriftwoodClient(url, "none");
+        var client = new NodeClient(url, "none");
         nginx = new Daemon(Nginx.serving(dir, address, cores.count()).inside(cores.pinning()), dir.resolve("nginx.log"))
                 .await(() -> client.health().isPresent());
     }

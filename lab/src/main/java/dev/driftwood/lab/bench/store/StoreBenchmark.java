@@ -1,12 +1,13 @@
 package dev.driftwood.lab.bench.store;
 
-import dev.driftwood.lab.LabException;
+import dev.driftwood.client.RequestException;
 import dev.driftwood.lab.client.Retrying;
 import dev.driftwood.lab.cluster.ClusterSpec;
 import dev.driftwood.lab.cluster.LocalCluster;
 import dev.driftwood.lab.host.ByteSize;
 import dev.driftwood.lab.host.Cores;
-import dev.driftwood.lab.host.Folders;
+import dev.driftwood.tooling.CommandException;
+import dev.driftwood.tooling.Folders;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Objects;
@@ -54,7 +55,7 @@ public record StoreBenchmark(ClusterSpec spec, Path dir, long seed) {
         try {
             Thread.sleep(length);
         } catch (InterruptedException e) {
-            throw LabException.interrupted(e);
+            throw CommandException.interrupted(e);
         }
     }
 
@@ -69,8 +70,8 @@ public record StoreBenchmark(ClusterSpec spec, Path dir, long seed) {
             cluster.start();
             Retrying.untilOk(Duration.ofMinutes(1), () -> cluster.client().createBucket(BUCKET));
             figure = measurement.apply(cluster);
-        } catch (LabException e) {
-            throw new LabException(e.getMessage() + "\nThe nodes' logs and data are in " + dir, e);
+        } catch (CommandException | RequestException e) {
+            throw new CommandException(e.getMessage() + "\nThe nodes' logs and data are in " + dir, e);
         }
         Folders.delete(dir);
         return figure;

@@ -12,7 +12,7 @@ import dev.driftwood.lab.chaos.history.Fault;
 import dev.driftwood.lab.chaos.history.History;
 import dev.driftwood.lab.chaos.history.Reply;
 import dev.driftwood.lab.chaos.history.Request;
-import dev.driftwood.lab.host.Folders;
+import dev.driftwood.tooling.Folders;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;

@@ -3,8 +3,7 @@ package dev.driftwood.lab.chaos.check;
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.toList;
 
-import dev.driftwood.lab.Json;
-import dev.driftwood.lab.LabException;
+import dev.driftwood.client.InvocationReply.Write;
 import dev.driftwood.lab.chaos.check.KeyAccess.Actor;
 import dev.driftwood.lab.chaos.check.KeyAccess.Change;
 import dev.driftwood.lab.chaos.check.KeyAccess.Glimpse;
@@ -18,7 +17,8 @@ import dev.driftwood.lab.chaos.history.Script.Report;
 import dev.driftwood.lab.chaos.history.Script.Sight;
 import dev.driftwood.lab.chaos.history.Script.Step;
 import dev.driftwood.lab.chaos.history.Value;
-import dev.driftwood.lab.client.InvocationReply.Write;
+import dev.driftwood.tooling.CommandException;
+import dev.driftwood.tooling.Json;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -98,7 +98,7 @@ final class ScriptReplay {
                 return Optional.of(report);
             }
             broke(Promise.RIGHT_RESULT, "its result is another request's: " + outcome.result());
-        } catch (LabException _) {
+        } catch (CommandException _) {
             broke(Promise.RIGHT_RESULT, "its result is garbled: " + outcome.result());
         }
         return Optional.empty();

@@ -2,9 +2,9 @@ package dev.driftwood.lab.chaos.check;
 
 import static java.util.stream.Collectors.toMap;
 
-import dev.driftwood.lab.LabException;
 import dev.driftwood.lab.chaos.history.Event.Node;
 import dev.driftwood.lab.chaos.history.History;
+import dev.driftwood.tooling.CommandException;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -48,7 +48,7 @@ final class Topology {
     private Node node(String name) {
         Node node = nodes.get(name);
         if (node == null) {
-            throw new LabException("the history knows no node named " + name + "; it knows " + nodes.keySet());
+            throw new CommandException("the history knows no node named " + name + "; it knows " + nodes.keySet());
         }
         return node;
     }

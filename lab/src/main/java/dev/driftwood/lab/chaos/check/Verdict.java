@@ -4,13 +4,13 @@ import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.toCollection;
 import static java.util.stream.Collectors.toList;
 
-import dev.driftwood.lab.LabException;
 import dev.driftwood.lab.chaos.check.IsolationCheck.Bystanders;
 import dev.driftwood.lab.chaos.history.Event;
 import dev.driftwood.lab.chaos.history.Event.Call;
 import dev.driftwood.lab.chaos.history.History;
 import dev.driftwood.lab.chaos.history.Request;
 import dev.driftwood.lab.chaos.history.Span;
+import dev.driftwood.tooling.CommandException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -39,7 +39,7 @@ public record Verdict(
         Span audited = history.all(Event.Audited.class).stream()
                 .map(Event.Audited::span)
                 .findFirst()
-                .orElseThrow(() -> new LabException("the history has no audit: its recording did not finish"));
+                .orElseThrow(() -> new CommandException("the history has no audit: its recording did not finish"));
         List<Call> calls = history.calls();
         List<Invocation> invocations = Invocation.among(calls);
         var conditions = FaultConditions.of(history);

@@ -2,12 +2,12 @@ package dev.driftwood.lab.chaos.fault;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.driftwood.base.Deadline;
-import dev.driftwood.lab.LabException;
+import dev.driftwood.client.NodeClient;
 import dev.driftwood.lab.Parallel;
-import dev.driftwood.lab.client.DriftwoodClient;
 import dev.driftwood.lab.client.Retrying;
 import dev.driftwood.lab.cluster.LabNode;
 import dev.driftwood.lab.cluster.Role;
+import dev.driftwood.tooling.CommandException;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Arrays;
@@ -60,7 +60,7 @@ public record ClusterExpansion(int storage, int step, int objects, int kills, lo
     /** Throws if the cluster never comes to rest, or an object is not what was put. */
     public Evenness play(FaultableCluster stage) {
         var random = new SplittableRandom(seed);
-        DriftwoodClient founder = stage.nodes().getFirst().client();
+        NodeClient founder = stage.nodes().getFirst().client();
         Retrying.untilOk(CALL_PATIENCE, () -> founder.createBucket(BUCKET));
         eachObject(number -> Retrying.untilOk(CALL_PATIENCE, () -> founder.put(name(number), content(number))));
         int shardsBefore = stage.status().orElseThrow().path("shards").asInt();
@@ -117,13 +117,13 @@ public record ClusterExpansion(int storage, int step, int objects, int kills, lo
                 }
             }
         }
-        throw new LabException("the cluster did not come to rest within " + PATIENCE.toMinutes() + " minutes");
+        throw new CommandException("the cluster did not come to rest within " + PATIENCE.toMinutes() + " minutes");
     }
 
-    private List<String> checkedHolders(DriftwoodClient node, int number) {
+    private List<String> checkedHolders(NodeClient node, int number) {
         if (!Arrays.equals(
                 Retrying.untilOk(CALL_PATIENCE, () -> node.get(name(number))).body(), content(number))) {
-            throw new LabException("wrong answer: " + name(number) + " is not what was put");
+            throw new CommandException("wrong answer: " + name(number) + " is not what was put");
         }
         return node.replicas(name(number)).nodes();
     }

@@ -2,11 +2,11 @@ package dev.driftwood.lab.chaos.fault;
 
 import static java.nio.file.StandardOpenOption.WRITE;
 
-import dev.driftwood.lab.LabException;
 import dev.driftwood.lab.chaos.workload.Workload;
 import dev.driftwood.lab.cluster.LabNode;
 import dev.driftwood.lab.cluster.Role;
-import dev.driftwood.lab.host.Folders;
+import dev.driftwood.tooling.CommandException;
+import dev.driftwood.tooling.Folders;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
@@ -168,7 +168,7 @@ final class DataFaults {
         try (var children = Files.list(node.dataDir())) {
             children.filter(child -> !child.endsWith("lost+found")).forEach(Folders::delete);
         } catch (IOException e) {
-            throw new LabException("cannot erase " + node.dataDir() + ": " + e, e);
+            throw new CommandException("cannot erase " + node.dataDir() + ": " + e, e);
         }
     }
 
@@ -189,7 +189,7 @@ final class DataFaults {
                 // The node removed a file during the walk.
                 scene.hold(0, 0.1);
             } catch (IOException e) {
-                throw new LabException("cannot list " + folder + ": " + e, e);
+                throw new CommandException("cannot list " + folder + ": " + e, e);
             }
         }
     }
@@ -209,7 +209,7 @@ final class DataFaults {
             } catch (NoSuchFileException _) {
                 // It has been collected since it was listed.
             } catch (IOException e) {
-                throw new LabException("cannot damage " + file + ": " + e, e);
+                throw new CommandException("cannot damage " + file + ": " + e, e);
             }
         });
     }

@@ -4,18 +4,19 @@ import static java.util.stream.Collectors.toMap;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.driftwood.base.Deadline;
-import dev.driftwood.lab.LabException;
+import dev.driftwood.client.NodeClient;
+import dev.driftwood.client.RequestException;
 import dev.driftwood.lab.chaos.history.Event;
 import dev.driftwood.lab.chaos.history.Fault;
 import dev.driftwood.lab.chaos.history.LineFile;
 import dev.driftwood.lab.chaos.history.Span;
 import dev.driftwood.lab.chaos.workload.Clients;
-import dev.driftwood.lab.client.DriftwoodClient;
 import dev.driftwood.lab.cluster.LabNode;
 import dev.driftwood.lab.cluster.LocalCluster;
 import dev.driftwood.lab.cluster.Role;
-import dev.driftwood.lab.host.Folders;
 import dev.driftwood.lab.host.LoopDisk;
+import dev.driftwood.tooling.CommandException;
+import dev.driftwood.tooling.Folders;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.Socket;
@@ -73,7 +74,7 @@ public final class FaultableCluster implements AutoCloseable {
     private final Set<LabNode> mustRun = ConcurrentHashMap.newKeySet();
 
     /** The cluster did not recover, so further faults would destroy more than the promises allow. */
-    static final class Stuck extends LabException {
+    static final class Stuck extends CommandException {
         Stuck(String message) {
             super(message);
         }
@@ -350,7 +351,7 @@ public final class FaultableCluster implements AutoCloseable {
     }
 
     /** The answer of any node that gives one promptly. */
-    <T> Optional<T> ask(Function<DriftwoodClient, T> question) {
+    <T> Optional<T> ask(Function<NodeClient, T> question) {
         var nodes = new ArrayList<>(inService);
         Collections.shuffle(nodes);
         return nodes.stream()
@@ -359,10 +360,10 @@ public final class FaultableCluster implements AutoCloseable {
                 .findFirst();
     }
 
-    private static <T> @Nullable T ask(LabNode node, Function<DriftwoodClient, T> question) {
+    private static <T> @Nullable T ask(LabNode node, Function<NodeClient, T> question) {
         try {
             return question.apply(node.client().withTimeout(QUESTION_WAIT));
-        } catch (LabException _) {
+        } catch (CommandException | RequestException _) {
             return null;
         }
     }
@@ -378,7 +379,7 @@ public final class FaultableCluster implements AutoCloseable {
                 || (metrics != null && NO_WANTED_FILES.matcher(metrics).find());
     }
 
-    private static JsonNode statusAt(DriftwoodClient client) {
+    private static JsonNode statusAt(NodeClient client) {
         return client.send("GET", "/v1/cluster").orThrow().json();
     }
 }

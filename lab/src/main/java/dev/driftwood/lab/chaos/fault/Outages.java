@@ -3,7 +3,6 @@ package dev.driftwood.lab.chaos.fault;
 import static java.util.stream.Collectors.groupingBy;
 
 import dev.driftwood.base.Deadline;
-import dev.driftwood.lab.LabException;
 import dev.driftwood.lab.Parallel;
 import dev.driftwood.lab.chaos.history.Event;
 import dev.driftwood.lab.chaos.history.Span;
@@ -11,6 +10,7 @@ import dev.driftwood.lab.chaos.workload.Workload;
 import dev.driftwood.lab.cluster.LabNode;
 import dev.driftwood.lab.cluster.NetworkCut;
 import dev.driftwood.lab.cluster.Role;
+import dev.driftwood.tooling.CommandException;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
@@ -77,7 +77,7 @@ public final class Outages {
             long seed) {
         public Plan {
             if (targets.isEmpty() || failures.isEmpty() || restarts < 0) {
-                throw new LabException("an outage needs a target and a way to fail, and no fewer than 0 restarts");
+                throw new CommandException("an outage needs a target and a way to fail, and no fewer than 0 restarts");
             }
         }
 

@@ -3,7 +3,6 @@ package dev.driftwood.lab.chaos.fault;
 import com.google.protobuf.ByteString;
 import dev.driftwood.cluster.membership.MapMachine;
 import dev.driftwood.invocation.home.v37.V37HomeMachine;
-import dev.driftwood.lab.LabException;
 import dev.driftwood.lab.chaos.history.Digest;
 import dev.driftwood.lab.chaos.history.Event;
 import dev.driftwood.lab.chaos.history.Span;
@@ -24,6 +23,7 @@ import dev.driftwood.store.catalog.CatalogMachine;
 import dev.driftwood.store.heat.ObjectHeat;
 import dev.driftwood.store.outbox.OutboxMachine;
 import dev.driftwood.store.shard.ObjectMachine;
+import dev.driftwood.tooling.CommandException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -88,7 +88,7 @@ final class ReplicaFiles {
             }
             return files.found;
         } catch (IOException | NotApplied e) {
-            throw new LabException("cannot read the nodes' replicas: " + e, e);
+            throw new CommandException("cannot read the nodes' replicas: " + e, e);
         }
     }
 

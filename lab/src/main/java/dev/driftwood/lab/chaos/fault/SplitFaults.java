@@ -1,9 +1,10 @@
 package dev.driftwood.lab.chaos.fault;
 
-import dev.driftwood.lab.LabException;
+import dev.driftwood.client.RequestException;
 import dev.driftwood.lab.Parallel;
 import dev.driftwood.lab.cluster.LabNode;
 import dev.driftwood.lab.cluster.Role;
+import dev.driftwood.tooling.CommandException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.function.BiConsumer;
@@ -34,7 +35,7 @@ final class SplitFaults {
                     .isPresent()) {
                 split(scene, target(scene));
             }
-        } catch (LabException _) {
+        } catch (CommandException | RequestException _) {
             // The campaign has ended.
         }
     }

@@ -1,8 +1,8 @@
 package dev.driftwood.lab.chaos.history;
 
-import dev.driftwood.lab.Json;
-import dev.driftwood.lab.LabException;
 import dev.driftwood.lab.chaos.history.Event.Call;
+import dev.driftwood.tooling.CommandException;
+import dev.driftwood.tooling.Json;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -39,7 +39,7 @@ public record History(List<Event> events, List<Fault> faults) {
                     .map(line -> Json.parse(line, type))
                     .toList();
         } catch (IOException e) {
-            throw new LabException("cannot read " + file + ": " + e, e);
+            throw new CommandException("cannot read " + file + ": " + e, e);
         }
     }
 }

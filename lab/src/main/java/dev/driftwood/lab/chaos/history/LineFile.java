@@ -1,7 +1,7 @@
 package dev.driftwood.lab.chaos.history;
 
-import dev.driftwood.lab.Json;
-import dev.driftwood.lab.LabException;
+import dev.driftwood.tooling.CommandException;
+import dev.driftwood.tooling.Json;
 import java.io.IOException;
 import java.io.Writer;
 import java.nio.file.Files;
@@ -40,7 +40,7 @@ public final class LineFile<T> implements AutoCloseable {
         }
     }
 
-    private LabException cannotWrite(IOException cause) {
-        return new LabException("cannot write " + file + ": " + cause, cause);
+    private CommandException cannotWrite(IOException cause) {
+        return new CommandException("cannot write " + file + ": " + cause, cause);
     }
 }

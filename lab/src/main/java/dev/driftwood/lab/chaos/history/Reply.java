@@ -3,7 +3,7 @@ package dev.driftwood.lab.chaos.history;
 import com.fasterxml.jackson.annotation.JsonIgnore;
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
-import dev.driftwood.lab.client.InvocationReply.Write;
+import dev.driftwood.client.InvocationReply.Write;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;

@@ -1,12 +1,12 @@
 package dev.driftwood.lab.chaos.workload;
 
-import dev.driftwood.lab.LabException;
+import dev.driftwood.client.NodeClient;
 import dev.driftwood.lab.Parallel;
 import dev.driftwood.lab.chaos.history.Request;
 import dev.driftwood.lab.chaos.workload.Clients.Target;
 import dev.driftwood.lab.chaos.workload.S3Calls.AccessKey;
-import dev.driftwood.lab.client.DriftwoodClient;
-import dev.driftwood.lab.host.Folders;
+import dev.driftwood.tooling.CommandException;
+import dev.driftwood.tooling.Folders;
 import java.util.List;
 import java.util.Queue;
 import java.util.SplittableRandom;
@@ -40,13 +40,13 @@ final class AdminWorkload {
         this.tenants = Parallel.map(
                 Stream.generate(clients.all()::getFirst).limit(TENANTS).toList(),
                 TENANTS,
-                node -> s3.createKey(node, bucket).orElseThrow(() -> new LabException("cannot make a key")));
+                node -> s3.createKey(node, bucket).orElseThrow(() -> new CommandException("cannot make a key")));
     }
 
     void readAsATenant(Keys keys, RandomGenerator random) {
         Target node = clients.any(random);
         String token = tenants.get(random.nextInt(TENANTS)).token();
-        var asTenant = new Target(node.name(), new DriftwoodClient(node.http().url(), token));
+        var asTenant = new Target(node.name(), new NodeClient(node.http().url(), token));
         clients.get(asTenant, keys.recent(random).any(random));
     }
 

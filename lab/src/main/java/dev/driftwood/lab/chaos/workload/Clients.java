@@ -3,17 +3,18 @@ package dev.driftwood.lab.chaos.workload;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.util.stream.Collectors.joining;
 
-import dev.driftwood.lab.LabException;
+import dev.driftwood.client.InvocationReply;
+import dev.driftwood.client.NoReplyException;
+import dev.driftwood.client.NodeClient;
+import dev.driftwood.client.RequestException;
+import dev.driftwood.client.Response;
 import dev.driftwood.lab.chaos.history.Digest;
 import dev.driftwood.lab.chaos.history.Event;
 import dev.driftwood.lab.chaos.history.Reply;
 import dev.driftwood.lab.chaos.history.Request;
 import dev.driftwood.lab.chaos.history.Span;
 import dev.driftwood.lab.chaos.history.Value;
-import dev.driftwood.lab.client.DriftwoodClient;
-import dev.driftwood.lab.client.InvocationReply;
-import dev.driftwood.lab.client.NoReplyException;
-import dev.driftwood.lab.client.Response;
+import dev.driftwood.tooling.CommandException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -39,7 +40,7 @@ public final class Clients {
     private final List<Target> targets = new CopyOnWriteArrayList<>();
     private final Set<String> unfinished = ConcurrentHashMap.newKeySet();
 
-    public record Target(String name, DriftwoodClient http) {
+    public record Target(String name, NodeClient http) {
         public Target withTimeout(Duration timeout) {
             return new Target(name, http.withTimeout(timeout));
         }
@@ -52,7 +53,7 @@ public final class Clients {
         this.history = history;
     }
 
-    public void add(Event.Node node, DriftwoodClient http) {
+    public void add(Event.Node node, NodeClient http) {
         if (targets.stream().noneMatch(target -> target.name().equals(node.name()))) {
             history.accept(node);
             targets.add(new Target(node.name(), http));
@@ -124,7 +125,7 @@ public final class Clients {
                 node,
                 prefix,
                 "",
-                (_, last) -> "&start-after=" + DriftwoodClient.escape(last.substring(last.indexOf('/') + 1)));
+                (_, last) -> "&start-after=" + NodeClient.escape(last.substring(last.indexOf('/') + 1)));
     }
 
     Reply listInPages(Target node, String prefix, int pageKeys) {
@@ -133,7 +134,7 @@ public final class Clients {
                 prefix,
                 "&max-keys=" + pageKeys,
                 (page, _) -> "&continuation-token="
-                        + DriftwoodClient.escape(NEXT_PAGE.matcher(page).replaceFirst("$1")));
+                        + NodeClient.escape(NEXT_PAGE.matcher(page).replaceFirst("$1")));
     }
 
     /** @param next the parameter that asks for the page after this one, given its text and its last key */
@@ -151,7 +152,7 @@ public final class Clients {
                 LISTED.matcher(page.text()).results().forEach(entry -> {
                     String key = bucket + "/" + entry.group(1);
                     if (sizes.ceilingKey(key) != null) {
-                        throw new LabException("it listed " + key + " after " + sizes.lastKey());
+                        throw new CommandException("it listed " + key + " after " + sizes.lastKey());
                     }
                     sizes.put(key, Long.valueOf(entry.group(2)));
                 });
@@ -207,7 +208,7 @@ public final class Clients {
             reply = send.get();
         } catch (NoReplyException e) {
             reply = lost(e);
-        } catch (LabException e) {
+        } catch (CommandException | RequestException e) {
             // No document allows a status of zero, so the checks will report this reply.
             reply = new Reply.Problem(0, String.valueOf(e.getMessage()));
         }

@@ -8,7 +8,7 @@ import dev.driftwood.lab.chaos.history.Script;
 import dev.driftwood.lab.chaos.history.Value;
 import dev.driftwood.lab.chaos.workload.Clients.Fetched;
 import dev.driftwood.lab.chaos.workload.Clients.Target;
-import dev.driftwood.lab.host.Folders;
+import dev.driftwood.tooling.Folders;
 import java.time.Duration;
 import java.util.List;
 import java.util.SplittableRandom;

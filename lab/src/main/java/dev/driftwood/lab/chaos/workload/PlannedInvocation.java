@@ -1,9 +1,9 @@
 package dev.driftwood.lab.chaos.workload;
 
-import dev.driftwood.lab.Json;
 import dev.driftwood.lab.chaos.history.Request;
 import dev.driftwood.lab.chaos.history.Script;
 import dev.driftwood.replication.map.KeyHash;
+import dev.driftwood.tooling.Json;
 import java.util.HexFormat;
 import java.util.function.UnaryOperator;
 import java.util.random.RandomGenerator;

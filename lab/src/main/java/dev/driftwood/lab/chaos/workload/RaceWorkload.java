@@ -1,8 +1,6 @@
 package dev.driftwood.lab.chaos.workload;
 
 import dev.driftwood.base.Deadline;
-import dev.driftwood.lab.Checkout;
-import dev.driftwood.lab.Json;
 import dev.driftwood.lab.Parallel;
 import dev.driftwood.lab.chaos.history.Reply;
 import dev.driftwood.lab.chaos.history.Request;
@@ -12,6 +10,8 @@ import dev.driftwood.lab.chaos.history.Script.Step;
 import dev.driftwood.lab.chaos.history.Value;
 import dev.driftwood.lab.chaos.workload.Clients.Target;
 import dev.driftwood.lab.host.ExternalCommand;
+import dev.driftwood.tooling.Checkout;
+import dev.driftwood.tooling.Json;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;

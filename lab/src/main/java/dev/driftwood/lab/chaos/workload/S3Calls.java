@@ -1,14 +1,14 @@
 package dev.driftwood.lab.chaos.workload;
 
 import dev.driftwood.base.Deadline;
-import dev.driftwood.lab.Json;
+import dev.driftwood.client.NoReplyException;
+import dev.driftwood.client.NodeClient;
+import dev.driftwood.client.Response;
 import dev.driftwood.lab.chaos.history.Digest;
 import dev.driftwood.lab.chaos.history.Reply;
 import dev.driftwood.lab.chaos.history.Request;
 import dev.driftwood.lab.chaos.workload.Clients.Target;
-import dev.driftwood.lab.client.DriftwoodClient;
-import dev.driftwood.lab.client.NoReplyException;
-import dev.driftwood.lab.client.Response;
+import dev.driftwood.tooling.Json;
 import java.io.ByteArrayOutputStream;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.net.http.HttpResponse.BodyHandler;
@@ -49,10 +49,10 @@ record S3Calls(Clients clients) {
     }
 
     Optional<Upload> uploadParts(Supplier<Target> nodes, String key, byte[] content) {
-        String path = DriftwoodClient.path(key);
+        String path = NodeClient.path(key);
         Optional<String> upload = ifOk(() -> nodes.get().http().send("POST", path + "?uploads"))
                 .map(begun -> begun.text().replaceFirst("(?s).*<UploadId>([^<]*)<.*", "$1"))
-                .map(id -> path + "?uploadId=" + DriftwoodClient.escape(id));
+                .map(id -> path + "?uploadId=" + NodeClient.escape(id));
         var parts = new StringBuilder();
         for (int from = 0; from < content.length; from += PART_BYTES) {
             int number = 1 + from / PART_BYTES;
@@ -92,8 +92,8 @@ record S3Calls(Clients clients) {
     }
 
     void copy(Target node, String source, String key, byte[] content) {
-        String from = DriftwoodClient.path(source);
-        write(node, key, content, () -> node.http().send("PUT", DriftwoodClient.path(key), "x-amz-copy-source", from));
+        String from = NodeClient.path(source);
+        write(node, key, content, () -> node.http().send("PUT", NodeClient.path(key), "x-amz-copy-source", from));
     }
 
     /**
@@ -108,7 +108,7 @@ record S3Calls(Clients clients) {
             var arrival = new Arrival(stall);
             try {
                 Response response = node.http()
-                        .send("GET", DriftwoodClient.path(range.subject()), BodyPublishers.noBody(), arrival, headers);
+                        .send("GET", NodeClient.path(range.subject()), BodyPublishers.noBody(), arrival, headers);
                 return response.ok() ? arrival.within(content, range.from(), range.to()) : Clients.problem(response);
             } catch (NoReplyException e) {
                 return arrival.untilItBrokeOff(content, range).orElseThrow(() -> e);
@@ -165,8 +165,8 @@ record S3Calls(Clients clients) {
         return new Reply.Problem(status, response.text());
     }
 
-    private static DriftwoodClient holderOf(AccessKey key, Target node) {
-        return new DriftwoodClient(node.http().url(), key.token()).withTimeout(KEY_WAIT);
+    private static NodeClient holderOf(AccessKey key, Target node) {
+        return new NodeClient(node.http().url(), key.token()).withTimeout(KEY_WAIT);
     }
 
     private static Optional<Response> ifOk(Supplier<Response> send) {

@@ -1,10 +1,10 @@
 package dev.driftwood.lab.chaos.workload;
 
-import dev.driftwood.lab.Checkout;
 import dev.driftwood.lab.chaos.history.Script;
 import dev.driftwood.lab.chaos.history.Script.Action;
 import dev.driftwood.lab.chaos.history.Script.Step;
 import dev.driftwood.lab.chaos.history.Value;
+import dev.driftwood.tooling.Checkout;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;

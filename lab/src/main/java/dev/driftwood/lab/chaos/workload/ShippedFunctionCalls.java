@@ -2,19 +2,19 @@ package dev.driftwood.lab.chaos.workload;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
-import dev.driftwood.lab.Json;
 import dev.driftwood.lab.chaos.history.Digest;
 import dev.driftwood.lab.chaos.history.Script;
 import dev.driftwood.lab.chaos.history.Script.Action;
 import dev.driftwood.lab.chaos.history.Script.Step;
 import dev.driftwood.lab.chaos.history.Value;
-import dev.driftwood.lab.host.Folders;
 import dev.driftwood.lab.media.Corpus;
 import dev.driftwood.lab.media.MediaObject;
 import dev.driftwood.lab.media.Mix;
 import dev.driftwood.lab.media.MixSpec;
 import dev.driftwood.lab.media.References;
 import dev.driftwood.lab.media.Request;
+import dev.driftwood.tooling.Folders;
+import dev.driftwood.tooling.Json;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;

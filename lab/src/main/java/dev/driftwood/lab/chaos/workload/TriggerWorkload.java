@@ -2,8 +2,8 @@ package dev.driftwood.lab.chaos.workload;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.driftwood.base.Deadline;
-import dev.driftwood.lab.Json;
-import dev.driftwood.lab.LabException;
+import dev.driftwood.client.NoReplyException;
+import dev.driftwood.client.Response;
 import dev.driftwood.lab.Parallel;
 import dev.driftwood.lab.chaos.history.Reply;
 import dev.driftwood.lab.chaos.history.Request;
@@ -11,9 +11,9 @@ import dev.driftwood.lab.chaos.history.Script;
 import dev.driftwood.lab.chaos.history.Script.Action;
 import dev.driftwood.lab.chaos.history.Value;
 import dev.driftwood.lab.chaos.workload.Clients.Target;
-import dev.driftwood.lab.client.NoReplyException;
-import dev.driftwood.lab.client.Response;
 import dev.driftwood.lab.client.Retrying;
+import dev.driftwood.tooling.CommandException;
+import dev.driftwood.tooling.Json;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.time.Duration;
 import java.util.Collection;
@@ -48,7 +48,7 @@ final class TriggerWorkload {
         Target node = clients.all().getFirst();
         Retrying.untilOk(SETTING_UP, () -> node.http().createBucket(bucket));
         if (!watch(node, watchedBucket, watchedBucket + "/")) {
-            throw new LabException("cannot make a trigger");
+            throw new CommandException("cannot make a trigger");
         }
     }
 

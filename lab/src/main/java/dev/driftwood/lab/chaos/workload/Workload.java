@@ -1,8 +1,7 @@
 package dev.driftwood.lab.chaos.workload;
 
 import dev.driftwood.base.Deadline;
-import dev.driftwood.lab.Checkout;
-import dev.driftwood.lab.LabException;
+import dev.driftwood.client.NodeClient;
 import dev.driftwood.lab.Parallel;
 import dev.driftwood.lab.chaos.history.Reply;
 import dev.driftwood.lab.chaos.history.Request;
@@ -11,13 +10,14 @@ import dev.driftwood.lab.chaos.history.Span;
 import dev.driftwood.lab.chaos.history.Value;
 import dev.driftwood.lab.chaos.workload.Clients.Fetched;
 import dev.driftwood.lab.chaos.workload.Clients.Target;
-import dev.driftwood.lab.client.DriftwoodClient;
 import dev.driftwood.lab.client.Retrying;
-import dev.driftwood.lab.host.Folders;
 import dev.driftwood.lab.load.Arrivals;
 import dev.driftwood.lab.load.LoadGenerator;
 import dev.driftwood.lab.media.Corpus;
 import dev.driftwood.lab.media.MediaObject;
+import dev.driftwood.tooling.Checkout;
+import dev.driftwood.tooling.CommandException;
+import dev.driftwood.tooling.Folders;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -99,7 +99,7 @@ public final class Workload {
         List<Target> nodes = clients.all();
         var turn = new AtomicInteger();
         Parallel.forEach(modules.entrySet(), (Map.Entry<String, Path> module) -> {
-            DriftwoodClient node =
+            NodeClient node =
                     nodes.get(turn.getAndIncrement() % nodes.size()).http().withTimeout(SETTING_UP);
             Retrying.untilOk(SETTING_UP, () -> node.deploy(module.getKey(), Folders.readBytes(module.getValue())));
         });
@@ -110,7 +110,7 @@ public final class Workload {
         for (MediaObject object : corpus.objects()) {
             Reply reply = clients.put(first, object.name(), Folders.readBytes(object.file()), Request.ALWAYS);
             if (!(reply instanceof Reply.Saved)) {
-                throw new LabException("cannot upload " + object.name() + ": " + reply);
+                throw new CommandException("cannot upload " + object.name() + ": " + reply);
             }
             keys.used().add(object.name());
         }

@@ -1,7 +1,7 @@
 package dev.driftwood.lab.media.synthesis;
 
-import dev.driftwood.lab.LabException;
 import dev.driftwood.lab.host.ExternalCommand;
+import dev.driftwood.tooling.CommandException;
 import java.io.BufferedOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -32,13 +32,13 @@ record Encoder(String program, String options) {
             }
             String printed = new String(process.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
             if (process.waitFor() != 0) {
-                throw new LabException(program + " could not write " + file + ": " + printed.strip());
+                throw new CommandException(program + " could not write " + file + ": " + printed.strip());
             }
             return file.toFile().length();
         } catch (IOException e) {
-            throw new LabException("cannot run " + program + ": " + e.getMessage(), e);
+            throw new CommandException("cannot run " + program + ": " + e.getMessage(), e);
         } catch (InterruptedException e) {
-            throw LabException.interrupted(e);
+            throw CommandException.interrupted(e);
         }
     }
 }

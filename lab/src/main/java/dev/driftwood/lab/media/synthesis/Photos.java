@@ -1,6 +1,6 @@
 package dev.driftwood.lab.media.synthesis;
 
-import dev.driftwood.lab.host.Folders;
+import dev.driftwood.tooling.Folders;
 import java.nio.file.Path;
 
 /** Sequential JPEG photos of 3 to 2, as cameras write them, and HEIC photos as phones do. */

@@ -9,6 +9,7 @@ import static dev.driftwood.lab.chaos.check.HandMade.step;
 import static dev.driftwood.lab.chaos.check.HandMade.succeeded;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.driftwood.client.InvocationReply.Write;
 import dev.driftwood.lab.chaos.history.Reply;
 import dev.driftwood.lab.chaos.history.Reply.Standing;
 import dev.driftwood.lab.chaos.history.Request;
@@ -17,7 +18,6 @@ import dev.driftwood.lab.chaos.history.Script;
 import dev.driftwood.lab.chaos.history.Script.Action;
 import dev.driftwood.lab.chaos.history.Script.Sight;
 import dev.driftwood.lab.chaos.history.Script.Step;
-import dev.driftwood.lab.client.InvocationReply.Write;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;

@@ -2,7 +2,7 @@ package dev.driftwood.lab.chaos.check;
 
 import static java.util.stream.Collectors.toSet;
 
-import dev.driftwood.lab.Json;
+import dev.driftwood.client.InvocationReply.Write;
 import dev.driftwood.lab.chaos.history.Digest;
 import dev.driftwood.lab.chaos.history.Event;
 import dev.driftwood.lab.chaos.history.Event.Placement;
@@ -18,8 +18,8 @@ import dev.driftwood.lab.chaos.history.Script.Sight;
 import dev.driftwood.lab.chaos.history.Script.Step;
 import dev.driftwood.lab.chaos.history.Span;
 import dev.driftwood.lab.chaos.history.Value;
-import dev.driftwood.lab.client.InvocationReply.Write;
 import dev.driftwood.replication.map.KeyHash;
+import dev.driftwood.tooling.Json;
 import java.io.ByteArrayOutputStream;
 import java.util.ArrayList;
 import java.util.List;

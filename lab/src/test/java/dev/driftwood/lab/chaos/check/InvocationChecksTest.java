@@ -15,13 +15,13 @@ import static dev.driftwood.lab.chaos.history.Script.Action.READ;
 import static dev.driftwood.lab.chaos.history.Script.Action.WRITE;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.driftwood.client.InvocationReply.Write;
 import dev.driftwood.lab.chaos.history.Reply.Problem;
 import dev.driftwood.lab.chaos.history.Reply.Saved;
 import dev.driftwood.lab.chaos.history.Reply.Standing;
 import dev.driftwood.lab.chaos.history.Request.Deploy;
 import dev.driftwood.lab.chaos.history.Request.Invoke;
 import dev.driftwood.lab.chaos.history.Script.Action;
-import dev.driftwood.lab.client.InvocationReply.Write;
 import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;

@@ -13,12 +13,12 @@ import static dev.driftwood.lab.chaos.history.Script.Action.APPEND;
 import static dev.driftwood.lab.chaos.history.Script.Action.READ;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.driftwood.client.InvocationReply.Write;
 import dev.driftwood.invocation.home.InvocationIds;
 import dev.driftwood.lab.chaos.history.Reply;
 import dev.driftwood.lab.chaos.history.Reply.Standing;
 import dev.driftwood.lab.chaos.history.Request;
 import dev.driftwood.lab.chaos.history.Request.Invoke;
-import dev.driftwood.lab.client.InvocationReply.Write;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;

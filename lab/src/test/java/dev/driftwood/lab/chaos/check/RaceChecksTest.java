@@ -7,13 +7,13 @@ import static dev.driftwood.lab.chaos.check.HandMade.step;
 import static dev.driftwood.lab.chaos.history.Script.Action.WRITE;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.driftwood.client.InvocationReply.Write;
 import dev.driftwood.lab.chaos.history.Event;
 import dev.driftwood.lab.chaos.history.Reply;
 import dev.driftwood.lab.chaos.history.Reply.Standing;
 import dev.driftwood.lab.chaos.history.Request;
 import dev.driftwood.lab.chaos.history.Request.Invoke;
 import dev.driftwood.lab.chaos.history.Script;
-import dev.driftwood.lab.client.InvocationReply.Write;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;

@@ -1,4 +1,4 @@
-package dev.driftwood.cli.cluster;
+package dev.driftwood.cli.node;
 
 import dev.driftwood.node.Main;
 import java.nio.file.Path;

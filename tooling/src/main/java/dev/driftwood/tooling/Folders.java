@@ -1,6 +1,5 @@
-package dev.driftwood.lab.host;
+package dev.driftwood.tooling;
 
-import dev.driftwood.lab.LabException;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.FileVisitResult;
@@ -22,7 +21,7 @@ public final class Folders {
         try {
             return Files.createDirectories(folder);
         } catch (IOException e) {
-            throw new LabException("cannot create " + folder + ": " + e, e);
+            throw new CommandException("cannot create " + folder + ": " + e, e);
         }
     }
 
@@ -34,7 +33,7 @@ public final class Folders {
         try {
             return Files.readAllBytes(file);
         } catch (IOException e) {
-            throw new LabException(
+            throw new CommandException(
                     "cannot read " + file + (e instanceof NoSuchFileException ? ": no such file" : ": " + e), e);
         }
     }
@@ -44,7 +43,7 @@ public final class Folders {
             Files.createDirectories(Objects.requireNonNull(file.toAbsolutePath().getParent()));
             Files.write(file, bytes);
         } catch (IOException e) {
-            throw new LabException("cannot write " + file + ": " + e, e);
+            throw new CommandException("cannot write " + file + ": " + e, e);
         }
     }
 
@@ -57,7 +56,7 @@ public final class Folders {
             Files.writeString(partial, text);
             Files.move(partial, file, StandardCopyOption.ATOMIC_MOVE);
         } catch (IOException e) {
-            throw new LabException("cannot write " + file + ": " + e, e);
+            throw new CommandException("cannot write " + file + ": " + e, e);
         }
     }
 
@@ -113,7 +112,7 @@ public final class Folders {
         try {
             Files.walkFileTree(root, visitor);
         } catch (IOException e) {
-            throw new LabException("cannot work through " + root + ": " + e, e);
+            throw new CommandException("cannot work through " + root + ": " + e, e);
         }
     }
 

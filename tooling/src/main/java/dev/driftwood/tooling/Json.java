@@ -1,15 +1,14 @@
-package dev.driftwood.lab;
+package dev.driftwood.tooling;
 
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies;
-import dev.driftwood.lab.host.Folders;
 import java.io.IOException;
 import java.nio.file.Path;
 
-/** The lab's JSON: records whose fields are written in snake_case, in files that are replaced whole. */
+/** The commands' JSON: records whose fields are written in snake_case, in files that are replaced whole. */
 public final class Json {
     private static final ObjectMapper MAPPER = new ObjectMapper()
             .setPropertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
@@ -26,7 +25,7 @@ public final class Json {
         try {
             return MAPPER.readValue(text, type);
         } catch (JsonProcessingException e) {
-            throw new LabException("not the JSON that was expected: " + e.getOriginalMessage(), e);
+            throw new CommandException("not the JSON that was expected: " + e.getOriginalMessage(), e);
         }
     }
 
@@ -34,7 +33,7 @@ public final class Json {
         try {
             return MAPPER.readValue(file.toFile(), type);
         } catch (IOException e) {
-            throw new LabException("cannot read " + file + ": " + e.getMessage(), e);
+            throw new CommandException("cannot read " + file + ": " + e.getMessage(), e);
         }
     }
 

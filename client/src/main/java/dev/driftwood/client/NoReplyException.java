@@ -1,13 +1,12 @@
-package dev.driftwood.lab.client;
+package dev.driftwood.client;
 
-import dev.driftwood.lab.LabException;
 import java.io.IOException;
 import java.net.ConnectException;
 import java.net.URI;
 import java.net.http.HttpConnectTimeoutException;
 
 /** No whole reply came. Unless the request was {@linkplain #neverSent never sent}, it may have taken effect. */
-public final class NoReplyException extends LabException {
+public final class NoReplyException extends RequestException {
     NoReplyException(URI url, IOException cause) {
         super(
                 "no reply from " + url + " (" + (cause instanceof ConnectException ? "cannot connect" : cause) + ")",

@@ -1,8 +1,8 @@
-package dev.driftwood.cli.cluster;
+package dev.driftwood.cli.node;
 
-import dev.driftwood.lab.LabException;
 import dev.driftwood.net.tls.CertificateAuthority;
 import dev.driftwood.net.tls.NodeCertificate;
+import dev.driftwood.tooling.CommandException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -54,10 +54,10 @@ public final class CertsCommand implements Runnable {
         if (days < 1
                 || (nodes.isEmpty() && revoked.isEmpty())
                 || !nodes.stream().allMatch(node -> node.matches("[^=]+=[^=,]+(,[^=,]+)*"))) {
-            throw new LabException("give each node as NAME=HOST, such as s0=10.0.0.1, and at least one day");
+            throw new CommandException("give each node as NAME=HOST, such as s0=10.0.0.1, and at least one day");
         }
         if (!revoked.isEmpty() && !Files.exists(dir.resolve("ca.key"))) {
-            throw new LabException("there is no authority in " + dir + ". Name its folder with --dir");
+            throw new CommandException("there is no authority in " + dir + ". Name its folder with --dir");
         }
         try {
             var authority = new CertificateAuthority(dir);
@@ -78,7 +78,7 @@ public final class CertsCommand implements Runnable {
                         nameAndHosts[0], files.authority(), files.certificate(), files.key(), authority.revocations());
             }
         } catch (IOException | IllegalArgumentException e) {
-            throw new LabException("cannot change the certificates in " + dir + ": " + e, e);
+            throw new CommandException("cannot change the certificates in " + dir + ": " + e, e);
         }
         if (!nodes.isEmpty()) {
             System.out.println(

@@ -1,14 +1,10 @@
-package dev.driftwood.lab.client;
+package dev.driftwood.client;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import dev.driftwood.invocation.home.InvocationIds;
-import dev.driftwood.lab.Json;
-import dev.driftwood.lab.LabException;
 import java.io.IOException;
 import java.net.URI;
-import java.net.URLEncoder;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpRequest.BodyPublisher;
@@ -16,76 +12,47 @@ import java.net.http.HttpRequest.BodyPublishers;
 import java.net.http.HttpResponse.BodyHandler;
 import java.net.http.HttpResponse.BodyHandlers;
 import java.net.http.HttpTimeoutException;
-import java.nio.file.Files;
-import java.nio.file.Path;
-import java.security.GeneralSecurityException;
-import java.security.KeyStore;
-import java.security.cert.Certificate;
-import java.security.cert.CertificateFactory;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.ExecutionException;
-import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
-import javax.net.ssl.SSLContext;
-import javax.net.ssl.TrustManagerFactory;
 
 /**
- * Talks to one node. Each call blocks, sends once, and returns the reply whatever its status, or throws
+ * Talks to one node, for tools that must see its own replies. Applications want {@link DriftwoodClient}, which resends
+ * safely on top of this.
+ *
+ * <p>Each call blocks, sends once, and returns the reply whatever its status, or throws
  * {@link NoReplyException}. Objects are named {@code BUCKET/KEY}, and headers are given as name, value, name, value.
  *
  * @param timeout for a whole exchange, the reply's body included
  */
-public record DriftwoodClient(URI url, String token, Duration timeout, HttpClient http) {
+public record NodeClient(URI url, String token, Duration timeout, HttpClient http) {
     /** Longer than the 30 s within which an accepted invocation ends. */
     private static final Duration DEFAULT_TIMEOUT = Duration.ofSeconds(60);
 
     private static final Duration HEALTH_TIMEOUT = Duration.ofSeconds(2);
-    private static final HttpClient SHARED = connections().build();
+
+    /** Made on first use, since it costs a thread. */
+    private static final class Shared {
+        static final HttpClient HTTP = connections().build();
+    }
 
     /** The nodes that hold an object's shard. */
     public record Replicas(List<String> nodes, String leader) {}
 
-    public DriftwoodClient(URI url, String token) {
-        this(url, token, DEFAULT_TIMEOUT, SHARED);
+    public NodeClient(URI url, String token) {
+        this(url, token, DEFAULT_TIMEOUT, Shared.HTTP);
     }
 
-    /**
-     * For heavy load on many nodes. An {@link HttpClient} walks through all its idle connections at every request, so a
-     * shared one never recovers from a stall that made it open thousands.
-     */
-    public static DriftwoodClient withOwnConnections(URI url, String token) {
-        HttpClient own = connections()
-                .executor(Executors.newVirtualThreadPerTaskExecutor())
-                .build();
-        return new DriftwoodClient(url, token, DEFAULT_TIMEOUT, own);
+    public NodeClient withTimeout(Duration limit) {
+        return new NodeClient(url, token, limit, http);
     }
 
-    public DriftwoodClient withTimeout(Duration limit) {
-        return new DriftwoodClient(url, token, limit, http);
-    }
-
-    /** Accepts only a node whose certificate comes from an authority in this PEM file. */
-    public DriftwoodClient trusting(Path authority) {
-        try (var in = Files.newInputStream(authority)) {
-            var anchors = KeyStore.getInstance(KeyStore.getDefaultType());
-            anchors.load(null, null);
-            for (Certificate certificate :
-                    CertificateFactory.getInstance("X.509").generateCertificates(in)) {
-                anchors.setCertificateEntry("authority " + anchors.size(), certificate);
-            }
-            var trust = TrustManagerFactory.getInstance(TrustManagerFactory.getDefaultAlgorithm());
-            trust.init(anchors);
-            var tls = SSLContext.getInstance("TLS");
-            tls.init(null, trust.getTrustManagers(), null);
-            return new DriftwoodClient(
-                    url, token, timeout, connections().sslContext(tls).build());
-        } catch (IOException | GeneralSecurityException e) {
-            throw new LabException(authority + " is not an authority's certificate such as certs/ca.pem: " + e, e);
-        }
+    public NodeClient withHttpClient(HttpClient other) {
+        return new NodeClient(url, token, timeout, other);
     }
 
     /** The status of the readiness check, or nothing if the node does not answer promptly. */
@@ -93,7 +60,7 @@ public record DriftwoodClient(URI url, String token, Duration timeout, HttpClien
         try {
             return Optional.of(
                     withTimeout(HEALTH_TIMEOUT).send("GET", "/v1/health").status());
-        } catch (NoReplyException _) {
+        } catch (NoReplyException e) {
             return Optional.empty();
         }
     }
@@ -144,11 +111,11 @@ public record DriftwoodClient(URI url, String token, Duration timeout, HttpClien
         return send("PUT", "/v1/functions/" + escape(function), BodyPublishers.ofByteArray(wasm));
     }
 
-    /** Invokes and waits. The arguments are JSON text, or a map or record to be written as JSON. */
+    /** Invokes and waits. The arguments are JSON text, or a map, which is written in its own order. */
     public InvocationReply invoke(String function, Object arguments, String... headers) {
-        String body = arguments instanceof String text ? text : Json.compact(arguments);
+
         String target = "/v1/functions/" + escape(function) + "/invocations";
-        return InvocationReply.of(send("POST", target, BodyPublishers.ofString(body), headers));
+        return InvocationReply.of(send("POST", target, BodyPublishers.ofString(JsonText.asGiven(arguments)), headers));
     }
 
     /** Invokes under an idempotency key, which is the invocation's id, and waits. */
@@ -177,6 +144,18 @@ public record DriftwoodClient(URI url, String token, Duration timeout, HttpClien
 
     public Response send(
             String method, String target, BodyPublisher body, BodyHandler<byte[]> reader, String... headers) {
+        try {
+            return exchange(method, target, body, reader, headers);
+        } catch (IOException e) {
+            throw new NoReplyException(url, e);
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+            throw new RequestException("interrupted", e);
+        }
+    }
+
+    Response exchange(String method, String target, BodyPublisher body, BodyHandler<byte[]> reader, String... headers)
+            throws IOException, InterruptedException {
         var request = HttpRequest.newBuilder(url.resolve(target))
                 .method(method, body)
                 .header("Authorization", "Bearer " + token);
@@ -188,32 +167,25 @@ public record DriftwoodClient(URI url, String token, Duration timeout, HttpClien
         try {
             return new Response(exchange.get(timeout.toNanos(), TimeUnit.NANOSECONDS));
         } catch (ExecutionException e) {
-            throw new NoReplyException(url, e.getCause() instanceof IOException cause ? cause : new IOException(e));
-        } catch (TimeoutException _) {
-            throw new NoReplyException(url, new HttpTimeoutException("waited " + timeout.toMillis() + " ms"));
-        } catch (InterruptedException e) {
-            throw LabException.interrupted(e);
+            throw e.getCause() instanceof IOException cause ? cause : new IOException(e.getCause());
+        } catch (TimeoutException e) {
+            throw new HttpTimeoutException("waited " + timeout.toMillis() + " ms for " + url);
         } finally {
             exchange.cancel(true);
         }
     }
 
-    private static HttpClient.Builder connections() {
+    /** To begin an {@link HttpClient} of its own with. */
+    public static HttpClient.Builder connections() {
         return HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).connectTimeout(Duration.ofSeconds(10));
     }
 
     /** A new idempotency key. If the arguments have an {@code output}, it is routed there, which makes the call cheaper. */
     public static String newId(Object arguments) {
-        String unique = UUID.randomUUID().toString();
-        try {
-            JsonNode parsed = Json.parse(arguments instanceof String json ? json : Json.compact(arguments));
-            String output = parsed.at(parsed.has("output") ? "/output" : "/renditions/0/output")
-                    .textValue();
-            return output == null ? unique : InvocationIds.routed(unique, output);
-        } catch (LabException _) {
-            // The cluster will say what is wrong with them.
-            return unique;
-        }
+        return UUID.randomUUID()
+                + JsonText.outputOf(JsonText.asGiven(arguments))
+                        .map(RoutedIds::suffixFor)
+                        .orElse("");
     }
 
     /** The escaped path of a bucket or an object. */
@@ -222,6 +194,6 @@ public record DriftwoodClient(URI url, String token, Duration timeout, HttpClien
     }
 
     public static String escape(String text) {
-        return URLEncoder.encode(text, UTF_8).replace("+", "%20");
+        return UrlEscaping.escape(text);
     }
 }

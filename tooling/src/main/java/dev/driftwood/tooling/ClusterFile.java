@@ -1,7 +1,6 @@
-package dev.driftwood.lab.client;
+package dev.driftwood.tooling;
 
-import dev.driftwood.lab.Json;
-import dev.driftwood.lab.LabException;
+import dev.driftwood.client.NodeClient;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -28,15 +27,14 @@ public record ClusterFile(String token, String accessKey, String secretKey, List
     public static ClusterFile readFrom(Path dir) {
         Path file = dir.resolve(NAME);
         if (!Files.exists(file)) {
-            throw new LabException("there is no cluster in " + dir + "; start one with: ./driftwood up --dir " + dir);
+            throw new CommandException(
+                    "there is no cluster in " + dir + "; start one with: ./driftwood up --dir " + dir);
         }
         return Json.read(file, ClusterFile.class);
     }
 
     /** One client for each node. */
-    public List<DriftwoodClient> clients() {
-        return nodes.stream()
-                .map(node -> new DriftwoodClient(node.url(), token))
-                .toList();
+    public List<NodeClient> clients() {
+        return nodes.stream().map(node -> new NodeClient(node.url(), token)).toList();
     }
 }

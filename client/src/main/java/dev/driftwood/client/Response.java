@@ -1,10 +1,8 @@
-package dev.driftwood.lab.client;
+package dev.driftwood.client;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import dev.driftwood.lab.Json;
-import dev.driftwood.lab.LabException;
 import java.net.http.HttpResponse;
 import java.util.Optional;
 
@@ -32,7 +30,7 @@ public record Response(HttpResponse<byte[]> http) {
     /** This response if it is a success. */
     public Response orThrow() {
         if (!ok()) {
-            throw new LabException(toString());
+            throw new RequestException(toString(), null);
         }
         return this;
     }
@@ -50,7 +48,8 @@ public record Response(HttpResponse<byte[]> http) {
     }
 
     public JsonNode json() {
-        return Json.parse(text());
+        return JsonText.parse(text())
+                .orElseThrow(() -> new RequestException("not the JSON that was expected: " + this, null));
     }
 
     @Override

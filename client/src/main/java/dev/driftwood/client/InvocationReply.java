@@ -1,4 +1,4 @@
-package dev.driftwood.lab.client;
+package dev.driftwood.client;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.time.Duration;
@@ -36,6 +36,11 @@ public record InvocationReply(int status, JsonNode json) {
     /** Whether it has its outcome, which will never change. */
     public boolean ended() {
         return succeeded() || state().equals("failed");
+    }
+
+    /** Whether it is pending, or the cluster is busy or lacks a majority, so that a resend may learn more. */
+    public boolean worthRetrying() {
+        return state().equals("pending") || Response.worthRetrying(status);
     }
 
     public String result() {

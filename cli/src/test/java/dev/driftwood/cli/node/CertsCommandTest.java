@@ -1,4 +1,4 @@
-package dev.driftwood.cli.cluster;
+package dev.driftwood.cli.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;

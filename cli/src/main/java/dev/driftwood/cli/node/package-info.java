@@ -1,0 +1,2 @@
+/** Commands that prepare and run one node on a real machine. */
+package dev.driftwood.cli.node;
