@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import dev.driftwood.base.Deadline;
 import dev.driftwood.base.load.DiskLoad;
 import dev.driftwood.replication.map.KeyHash;
+import dev.driftwood.store.commit.AppendPlace;
 import dev.driftwood.store.commit.Commits;
 import dev.driftwood.store.commit.KeyState;
 import dev.driftwood.store.commit.Piece;
@@ -30,6 +31,15 @@ public interface ObjectCalls {
 
     /** Waits for the key's turn, and for the commits to it that are under way, and then looks it up. Its holder may ask again. */
     KeyState lookUpInTurn(ObjectName name, Turn turn, Deadline deadline);
+
+    /**
+     * Takes a turn that appends share: says at once what this one will find, if those before it commit. Name it in the {@link ChangeSet}.
+     *
+     * @param beside the other keys of its commit. It waits for those in line that have one of them too
+     * @return nothing if the key's leader did not answer
+     */
+    Optional<AppendPlace> joinAppends(
+            ObjectName name, Turn turn, long length, List<ObjectName> beside, Deadline deadline);
 
     /** For a holder that will not write the key after all. Never blocks. */
     void endTurn(ObjectName name, long holder);

@@ -15,6 +15,7 @@ import dev.driftwood.replication.map.MapCache;
 import dev.driftwood.store.ObjectStore.BucketRemoval;
 import dev.driftwood.store.catalog.Catalog;
 import dev.driftwood.store.catalog.CatalogMachine;
+import dev.driftwood.store.commit.AppendPlace;
 import dev.driftwood.store.commit.Commits;
 import dev.driftwood.store.commit.Committer;
 import dev.driftwood.store.commit.KeyState;
@@ -138,9 +139,10 @@ public final class ReplicatedStore implements ObjectStore, AutoCloseable {
         var permits = new BucketWritePermits(catalog);
         writer = new ObjectWriter(uploads, settings.uploadLife(), permits, rows, catalog::leased);
         encoder = new UploadingEncoder(writer, uploads, permits, readers::ofUpload);
-        commits = new Committer(port, encoder, homes);
+
         turns = new TurnService(transport, groups, shards, port, rows, MonotonicClock.SYSTEM);
         turns.serve();
+        commits = new Committer(port, encoder, homes, turns::appendInLine);
         var resolver = new StaleRowResolver(shards, port, rows, MonotonicClock.SYSTEM);
         staleRows = new PeriodicTask("store-rows", StaleRowResolver.INTERVAL, resolver);
         Gauge.builder("driftwood.store.blocked.keys", resolver::blockedKeys)
@@ -182,6 +184,12 @@ public final class ReplicatedStore implements ObjectStore, AutoCloseable {
     @Override
     public KeyState lookUpInTurn(ObjectName name, Turn turn, Deadline deadline) {
         return turns.take(name, turn, deadline).orElseGet(() -> lookUp(name, deadline));
+    }
+
+    @Override
+    public Optional<AppendPlace> joinAppends(
+            ObjectName name, Turn turn, long length, List<ObjectName> beside, Deadline deadline) {
+        return turns.joinAppends(name, turn, length, beside, deadline);
     }
 
     @Override

@@ -5,6 +5,7 @@ import dev.driftwood.continuation.overlay.KeyCommit;
 import dev.driftwood.invocation.commit.Coordinator;
 import dev.driftwood.invocation.commit.Decision;
 import dev.driftwood.invocation.home.HomeUnreachable;
+import dev.driftwood.invocation.wire.Request;
 import dev.driftwood.store.commit.ChangeSet;
 import dev.driftwood.store.object.ObjectName;
 import java.util.List;
@@ -26,8 +27,16 @@ public record AttemptCommitter(Coordinator coordinator, StoreEffects store) {
         return decision;
     }
 
+    /** An attempt that has moved has to ask home for its arguments. Any other can run again, and still be refused. */
+    Request wholeRequestOf(Attempt attempt) throws HomeUnreachable, SupersededException {
+        return attempt.request().getArguments().isEmpty()
+                ? coordinator.requestOf(attempt).orElseThrow(() -> new SupersededException("its invocation is over"))
+                : attempt.request();
+    }
+
     private Decision endWithoutWriting(Attempt attempt, Outcome outcome, List<KeyCommit> checks)
             throws HomeUnreachable {
+        attempt.turns().requireNoPredictionAtTheEnd();
         for (KeyCommit check : checks) {
             if (check.isOutdatedBy(store.lookUp(check.key()))) {
                 return new Decision.Conflict(ObjectName.parse(check.key()));

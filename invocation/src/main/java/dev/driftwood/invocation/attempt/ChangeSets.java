@@ -33,7 +33,8 @@ final class ChangeSets {
                         .toList(),
                 inputs,
                 attempt.request().getOrigin().getCausesList(),
-                attempt.turns().holder());
+                attempt.turns().holder(),
+                attempt.turns().inLine());
     }
 
     private static Change changeOf(ObjectName name, KeyCommit commit) {

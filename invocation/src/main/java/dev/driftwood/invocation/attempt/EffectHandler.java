@@ -15,6 +15,7 @@ import dev.driftwood.invocation.placement.Placement;
 import dev.driftwood.invocation.placement.PlacementDecision;
 import dev.driftwood.invocation.wire.Entry;
 import dev.driftwood.invocation.wire.Request;
+import dev.driftwood.store.object.ObjectName;
 import dev.driftwood.store.object.StoreException;
 import java.util.Optional;
 import java.util.function.Supplier;
@@ -62,8 +63,8 @@ public record EffectHandler(
 
     private Effects effectsOf(Attempt attempt) {
         Grants grants = Grants.of(attempt.request().getCode());
-        Effects effects = new ForkingEffects(
-                attempt, forks, new AuthorizedEffects(grants, new OverlaidEffects(attempt, grants, store)));
+        Effects objects = new AuthorizedEffects(grants, new OverlaidEffects(attempt, grants, store));
+        Effects effects = new AppendLineEffects(attempt, new ForkingEffects(attempt, forks, objects));
         return attempt.request().hasCapture() ? new RenditionEffects(attempt, outputs, effects) : effects;
     }
 
@@ -91,10 +92,7 @@ public record EffectHandler(
         try {
             Decision decision = runOnce(attempt, first);
             while (decision instanceof Decision.Conflict) {
-                attempt.restart(committer
-                        .coordinator()
-                        .requestOf(attempt)
-                        .orElseThrow(() -> new SupersededException("its invocation is over")));
+                attempt.restart(committer.wholeRequestOf(attempt));
                 decision = runOnce(attempt, afresh.get());
             }
             return decision instanceof Decision.Ended(var toAnnounce) ? toAnnounce : Optional.empty();
@@ -117,6 +115,8 @@ public record EffectHandler(
             return hasMoved
                     ? new Decision.Stopped("it has moved")
                     : committer.commit(attempt, end.get().outcome());
+        } catch (MispredictedException early) {
+            return new Decision.Conflict(ObjectName.parse(early.key()));
         } catch (PermanentFailureException failure) {
             return committer.coordinator().fail(attempt, failure.fault());
         } catch (ShardUnavailable unavailable) {

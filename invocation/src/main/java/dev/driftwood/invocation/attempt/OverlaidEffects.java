@@ -3,7 +3,9 @@ package dev.driftwood.invocation.attempt;
 import dev.driftwood.continuation.Answer;
 import dev.driftwood.continuation.Continuation;
 import dev.driftwood.continuation.Effect;
+import dev.driftwood.continuation.Outcome;
 import dev.driftwood.continuation.overlay.Committed;
+import dev.driftwood.continuation.overlay.KeyCommit;
 import dev.driftwood.continuation.overlay.Overlay;
 import dev.driftwood.continuation.overlay.Part;
 import dev.driftwood.continuation.wire.StoredKey;
@@ -79,11 +81,22 @@ record OverlaidEffects(Attempt attempt, Grants grants, StoreEffects store) imple
         return answer;
     }
 
+    private Optional<StoredKey> joinLine(Effect.Append append) {
+        if (attempt.journey().profiles().goesOnAfterAppending(attempt.journey().code())) {
+            return Optional.empty();
+        }
+        List<KeyCommit> others = attempt.overlay().commits(new Outcome.Succeeded("", ""));
+        return attempt.turns().joinLine(append, others, attempt.request().getSeed(), store);
+    }
+
     /** The store, for the look-ups that one effect needs. */
     private record Beneath(OverlaidEffects of, Effect effect) implements Committed {
         @Override
         public StoredKey lookUp(String key) {
-            return of.attempt.turns().lookUp(key, effect, of.store);
+            Turns turns = of.attempt.turns();
+            Optional<StoredKey> inLine =
+                    effect instanceof Effect.Append append && turns.isFree() ? of.joinLine(append) : Optional.empty();
+            return inLine.orElseGet(() -> turns.lookUp(key, effect, of.store));
         }
 
         @Override

@@ -16,6 +16,7 @@ import dev.driftwood.invocation.wire.Prefix;
 import dev.driftwood.replication.liveness.ShardCircuitBreaker;
 import dev.driftwood.replication.map.KeyHash;
 import dev.driftwood.store.ObjectCalls;
+import dev.driftwood.store.commit.AppendPlace;
 import dev.driftwood.store.commit.KeyState;
 import dev.driftwood.store.commit.Piece;
 import dev.driftwood.store.commit.Turn;
@@ -27,6 +28,7 @@ import dev.driftwood.store.shard.ObjectMachine;
 import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
@@ -88,6 +90,15 @@ public final class StoreEffects {
                 key,
                 name -> store.lookUpInTurn(
                         name, turn, Deadline.after(turn.maxWait().plus(PATIENCE))));
+    }
+
+    Optional<AppendPlace> joinAppends(String key, Turn turn, long length, List<ObjectName> beside) {
+        return store.joinAppends(
+                ObjectName.parse(key),
+                turn,
+                length,
+                beside,
+                Deadline.after(turn.maxWait().plus(PATIENCE)));
     }
 
     void endTurn(String key, long holder) {

@@ -4,12 +4,17 @@ import dev.driftwood.continuation.Effect;
 import dev.driftwood.continuation.overlay.KeyCommit;
 import dev.driftwood.continuation.wire.StoredKey;
 import dev.driftwood.invocation.wire.PackedTurns;
+import dev.driftwood.store.commit.AppendPlace;
+import dev.driftwood.store.commit.ChangeSet;
 import dev.driftwood.store.commit.Turn;
+import dev.driftwood.store.object.ObjectName;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.TreeSet;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /**
@@ -17,11 +22,16 @@ import java.util.stream.Stream;
  * work: whatever becomes of a turn, the commit checks the key.
  *
  * <p>A first run takes one turn at most, where it is told the numbers of a write. It has done its computing by then, so
- * rivals compute side by side. A later run takes the turns of all the keys that it has lost, just before it looks the first of
- * them up. It takes them in the order of their names, so no two attempts wait for each other.
+ * rivals compute side by side. For an append that turn is a place in a line, which usually needs no wait at all.
+ * A later run takes the turns of all the keys that it has lost, just before it looks the first of them up. It takes them in the
+ * order of their names, so no two attempts wait for each other.
  */
 final class Turns {
     private static final int MAX_CONTESTED = 8;
+    private static final int MAX_KEYS_BESIDE_A_PLACE = 64;
+
+    /** A place is lost by the fault of another, but writers who take none could make it lose every time. */
+    private static final int MAX_PLACES_LOST = 3;
 
     /** A rival whose node has died holds up the queue for this long. A later run has shown that it may need longer. */
     private static final Duration FIRST_LEASE = Duration.ofSeconds(1);
@@ -54,6 +64,11 @@ final class Turns {
         return isHolding;
     }
 
+    /** Whether it has no turn, and has lost no key. */
+    boolean isFree() {
+        return !isHolding && state.getContestedCount() == 0;
+    }
+
     /** The key whose turn it is waiting for. Any thread may ask. */
     Optional<String> awaited() {
         return awaited.map(Wait::key);
@@ -69,6 +84,7 @@ final class Turns {
             return store.lookUp(key);
         }
         if (state.getContestedCount() == 0) {
+
             return effect instanceof Effect.Mutation write && !write.isBlind()
                     ? take(key, FIRST_LEASE, false, store)
                     : store.lookUp(key);
@@ -81,16 +97,78 @@ final class Turns {
         return store.lookUp(key);
     }
 
+    /**
+     * Returns the key as the append will find it, unless it gets no place.
+     *
+     * @param others what else its commit will have
+     * @param send is random, and the same for all attempts of one send
+     */
+    Optional<StoredKey> joinLine(Effect.Append append, List<KeyCommit> others, long send, StoreEffects store) {
+        var turn = new Turn(send | 1, FIRST_LEASE, MAX_WAIT, false);
+        List<ObjectName> beside = others.stream()
+                .flatMap(other -> StoreEffects.nameOf(other.key()).stream())
+                .toList();
+        return beside.size() > MAX_KEYS_BESIDE_A_PLACE
+                ? Optional.empty()
+                : awaiting(
+                                append.key(),
+                                turn,
+                                store,
+                                () -> store.joinAppends(
+                                        append.key(), turn, append.bytes().size(), beside))
+                        .map(place -> hold(append.key(), turn.holder(), place));
+    }
+
+    private StoredKey hold(String key, long holder, AppendPlace place) {
+        isHolding = true;
+        state.setHolder(holder).addHeld(key).setIsInLine(true);
+        if (place.isPredicted()) {
+            state.setPredictedSize(place.size());
+        }
+        return StoredKey.newBuilder()
+                .setVersion(place.stamp().version())
+                .setExists(place.stamp().exists())
+                .setSize(place.size())
+                .setNextVersion(place.nextVersion())
+                .build();
+    }
+
+    Optional<ChangeSet.InLine> inLine() {
+        OptionalLong size = state.hasPredictedSize() ? OptionalLong.of(state.getPredictedSize()) : OptionalLong.empty();
+        return state.getIsInLine()
+                ? Optional.of(new ChangeSet.InLine(ObjectName.parse(state.getHeld(0)), size))
+                : Optional.empty();
+    }
+
+    /** For a run that cannot go on with numbers that may never be true. */
+    void requireNoPrediction() {
+        if (state.hasPredictedSize()) {
+            throw new MispredictedException(state.getHeld(0));
+        }
+    }
+
+    /** For a run that has failed. No commit will check its numbers, so its next run needs a turn of its own. */
+    void requireNoPredictionAtTheEnd() {
+        if (state.hasPredictedSize()) {
+            contest(state.getHeld(0), false);
+        }
+        requireNoPrediction();
+    }
+
     private StoredKey take(String key, Duration lease, boolean barsOthers, StoreEffects store) {
         if (!isHolding) {
             state.setHolder(ThreadLocalRandom.current().nextLong(1, Long.MAX_VALUE));
             isHolding = true;
         }
         state.addHeld(key);
-        long holder = state.getHolder();
-        awaited = Optional.of(new Wait(key, () -> store.endTurn(key, holder)));
+        var turn = new Turn(state.getHolder(), lease, MAX_WAIT, barsOthers);
+        return awaiting(key, turn, store, () -> store.lookUpInTurn(key, turn));
+    }
+
+    private <T> T awaiting(String key, Turn turn, StoreEffects store, Supplier<T> call) {
+        awaited = Optional.of(new Wait(key, () -> store.endTurn(key, turn.holder())));
         try {
-            return store.lookUpInTurn(key, new Turn(state.getHolder(), lease, MAX_WAIT, barsOthers));
+            return call.get();
         } finally {
             awaited = Optional.empty();
         }
@@ -103,19 +181,24 @@ final class Turns {
                         commit -> commit.key().equals(key) && commit.expected().isPresent())) {
             return;
         }
+        if (state.getIsInLine() && state.getHeld(0).equals(key) && state.getPlacesLost() < MAX_PLACES_LOST) {
+            state.setPlacesLost(state.getPlacesLost() + 1);
+        } else {
+            contest(key, commits.stream().anyMatch(commit -> commit.content().isEmpty()));
+        }
+    }
+
+    private void contest(String key, boolean checksEveryKey) {
         var contested = new TreeSet<>(List.of(key));
         Stream.concat(state.getHeldList().stream(), state.getContestedList().stream())
                 .takeWhile(_ -> contested.size() < MAX_CONTESTED)
                 .forEach(contested::add);
-        state.clearContested()
-                .addAllContested(contested)
-                .setChecksEveryKey(
-                        commits.stream().anyMatch(commit -> commit.content().isEmpty()));
+        state.clearContested().addAllContested(contested).setChecksEveryKey(checksEveryKey);
     }
 
     void endAll(StoreEffects store) {
         state.getHeldList().forEach(key -> store.endTurn(key, state.getHolder()));
-        state.clearHeld().clearHolder();
+        state.clearHeld().clearHolder().clearIsInLine().clearPredictedSize();
         isHolding = false;
     }
 }

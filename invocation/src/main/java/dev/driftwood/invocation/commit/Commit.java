@@ -26,11 +26,11 @@ import dev.driftwood.store.object.ObjectName;
 import dev.driftwood.store.object.StoreException;
 import dev.driftwood.store.object.WriteResult;
 import java.time.Duration;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.LongSupplier;
+import java.util.stream.Collectors;
 
 /**
  * Takes the changes of one run by the shortest path that they allow. {@code CommitLedger} has the paths, and why they are safe.
@@ -59,10 +59,12 @@ record Commit(
     /** It needs no limit of its own, since home grants no step once it has given up. */
     Decision run() throws HomeUnreachable {
         while (true) {
-            Optional<Command.End> inOneEntry = inOneEntry();
+            Optional<Command.End> inOneEntry = changes.inLine().isPresent() ? Optional.empty() : inOneEntry();
             Optional<Decision> decision = inOneEntry.isPresent()
                     ? tryOneEntry(inOneEntry.get())
-                    : changes.changes().size() == 1 ? tryDirectRound() : tryStagedRound();
+                    : changes.changes().size() == 1 || changes.inLine().isPresent()
+                            ? tryDirectRound()
+                            : tryStagedRound();
             if (decision.isPresent()) {
                 return decision.get();
             }
@@ -93,34 +95,68 @@ record Commit(
     }
 
     private Optional<Decision> tryDirectRound() throws HomeUnreachable {
-        Change only = changes.changes().getFirst();
+        ObjectName deciding = changes.inLine()
+                .map(ChangeSet.InLine::name)
+                .orElse(prepared.names().getFirst());
+        List<Change> listed = changes.changes().stream()
+                .filter(change -> change.name().equals(deciding) || !(change.edit() instanceof Edit.None))
+                .toList();
         CommitRound direct = CommitRound.newBuilder()
                 .setPhase(CommitRound.Phase.DIRECT)
-                .addKeys(planned(only))
+                .addAllKeys(listed.stream().map(Commit::planned).toList())
+                .setDecidingKey(listed.stream().map(Change::name).toList().indexOf(deciding))
                 .setEnding(ending)
                 .build();
-        Verdict plan = steps.plan(attempt, planOf(direct).build());
+        Verdict plan = plan(direct);
         if (!plan.getGranted()) {
             return Optional.of(HomeSteps.conclusionOf(plan));
         }
-        Round round = roundOf(plan);
+        Round round = roundOf(plan).decidedBy(deciding);
         CommitResult result;
         try {
-            result = prepared.commitOne(round, plan.getMark(), deadline());
+            result = decideAtKey(round, deciding, plan);
         } catch (StoreException.DiskFull full) {
-            Optional<WriteResult.Written> written =
-                    store.commits().settle(round, only.name(), plan.getMark(), deadline());
-            if (written.isPresent()) {
-                return finish(round, direct, Map.of(only.name(), written.get()));
+            Optional<WriteResult.Written> written = store.commits().settle(round, deciding, plan.getMark(), deadline());
+            if (written.isEmpty()) {
+                abort(round, Optional.empty());
+                throw full;
             }
-            var _ = steps.homes().abort(round, true, Optional.empty());
-            throw full;
+            result = new CommitResult.Applied(Map.of(deciding, written.get()));
         }
         if (result instanceof CommitResult.Applied(var writes)) {
             return finish(round, direct, writes);
         }
-        var _ = steps.homes().abort(round, true, contestedKeyOf(result));
+        abort(round, contestedKeyOf(result));
         return afterRefusal(result);
+    }
+
+    /** Unless it has applied the deciding write, that write is barred when this returns. */
+    private CommitResult decideAtKey(Round round, ObjectName deciding, Verdict plan) {
+        if (changes.inLine().isEmpty()) {
+            return prepared.commitOne(round, plan.getMark(), deadline());
+        }
+        CommitResult staging = prepared.stage(round, plan.getMark(), answerOfHome(plan), deadline());
+        if (staging instanceof CommitResult.Staged) {
+            return prepared.commitInLine(round, plan.getMark(), deadline());
+        }
+        var _ = store.commits().settle(round, deciding, plan.getMark(), deadline());
+        return staging;
+    }
+
+    /** Home's own keys are staged with the plan, if there are keys to stage. */
+    private Verdict plan(CommitRound round) throws HomeUnreachable {
+        Command.Plan.Builder command =
+                Command.Plan.newBuilder().setNonce(nonces.getAsLong()).setRound(round);
+        if (changes.changes().size() > 1) {
+            prepared.forPlanAt(home())
+                    .filter(change -> round.getSerializedSize() + change.size() <= MAX_STEP_BYTES)
+                    .ifPresent(command::setChange);
+        }
+        return steps.plan(attempt, command.build());
+    }
+
+    private static Optional<ByteString> answerOfHome(Verdict plan) {
+        return plan.hasStoreAnswer() ? Optional.of(plan.getStoreAnswer()) : Optional.empty();
     }
 
     private Optional<Decision> tryStagedRound() throws HomeUnreachable {
@@ -130,11 +166,7 @@ record Commit(
                         .map(Commit::planned)
                         .toList())
                 .build();
-        Command.Plan.Builder command = planOf(open);
-        prepared.forPlanAt(home())
-                .filter(change -> open.getSerializedSize() + change.size() <= MAX_STEP_BYTES)
-                .ifPresent(command::setChange);
-        Verdict plan = steps.plan(attempt, command.build());
+        Verdict plan = plan(open);
         if (!plan.getGranted()) {
             return Optional.of(HomeSteps.conclusionOf(plan));
         }
@@ -146,7 +178,7 @@ record Commit(
         }
         Verdict decided = steps.homes().decide(round, ending);
         if (decided.getGranted()) {
-            return finish(round, open, apply(round, decided.getAppliedList()));
+            return finish(round, open, versionsOf(decided.getAppliedList()));
         }
         drop(round);
         return decided.hasEntry() ? Optional.of(HomeSteps.conclusionOf(decided)) : Optional.empty();
@@ -154,34 +186,34 @@ record Commit(
 
     private CommitResult stage(Round round, Verdict plan) throws HomeUnreachable {
         try {
-            Optional<ByteString> atHome = plan.hasStoreAnswer() ? Optional.of(plan.getStoreAnswer()) : Optional.empty();
-            return prepared.stage(round, plan.getMark(), atHome, deadline());
+
+            return prepared.stage(round, plan.getMark(), answerOfHome(plan), deadline());
         } catch (StoreException failure) {
             abort(round, Optional.empty());
             throw failure;
         }
     }
 
-    private Map<ObjectName, WriteResult.Written> apply(Round round, List<AppliedWrite> atHome) {
-        Map<ObjectName, WriteResult.Written> writes = new HashMap<>();
-        atHome.forEach(write -> writes.put(
-                ObjectName.parse(write.getKey()), new WriteResult.Written(write.getVersion(), write.getSize(), "")));
-        List<ObjectName> rest = prepared.names().stream()
-                .filter(name -> !writes.containsKey(name))
-                .toList();
-        writes.putAll(store.commits().apply(round, rest, deadline()));
-        return writes;
+    private static Map<ObjectName, WriteResult.Written> versionsOf(List<AppliedWrite> writes) {
+        return writes.stream()
+                .collect(Collectors.toMap(
+                        write -> ObjectName.parse(write.getKey()),
+                        write -> new WriteResult.Written(write.getVersion(), write.getSize(), "")));
     }
 
-    private Optional<Decision> finish(Round round, CommitRound planned, Map<ObjectName, WriteResult.Written> writes)
+    /** Applies the round to the keys that its decision has not written, and ends the invocation. */
+    private Optional<Decision> finish(Round round, CommitRound planned, Map<ObjectName, WriteResult.Written> decided)
             throws HomeUnreachable {
+        var writes = store.commits().applyBeside(round, decided, prepared.names(), deadline());
         return Optional.of(HomeSteps.conclusionOf(steps.homes().finish(round, planned, writes)));
     }
 
-    /** Only this coordinator could have committed the round, so it is over whatever home answers. */
+    /** Only this coordinator could have committed the round, so it is over whatever home answers. A direct one must be barred. */
     private void abort(Round round, Optional<ObjectName> contested) throws HomeUnreachable {
-        var _ = steps.homes().abort(round, false, contested);
-        drop(round);
+        var _ = steps.homes().abort(round, round.decidedAt().isPresent(), contested);
+        if (changes.changes().size() > 1) {
+            drop(round);
+        }
     }
 
     private void drop(Round round) {
@@ -243,10 +275,6 @@ record Commit(
                 .setName(change.name().toString())
                 .setReport(report)
                 .build();
-    }
-
-    private Command.Plan.Builder planOf(CommitRound round) {
-        return Command.Plan.newBuilder().setNonce(nonces.getAsLong()).setRound(round);
     }
 
     private Round roundOf(Verdict plan) {

@@ -45,7 +45,8 @@ import java.util.stream.Stream;
  *   <li><b>Finish follows the last apply.</b> A row of a round that home no longer knows is therefore one that was aborted, or a
  *       late copy of one that was applied, and may be dropped. Until Finish, each shard remembers what it has applied.
  *   <li><b>A direct round takes effect in its key's shard,</b> which applies its number once, or bars it for ever. Home aborts it
- *       only on the word that it is barred, and holds its ending meanwhile, so anybody can finish it.
+ *       only on the word that it is barred, and holds its ending meanwhile, so anybody can finish it. An append that has a place
+ *       in its key's line always decides its round in this way. Its other keys are staged first, and applied before Finish.
  *   <li><b>End</b> applies its changes in the command that ends the entry, or does neither. It is denied while a round may have
  *       taken effect, and a repeat finds the entry ended. Every failure is an End without changes, so it has written nothing.
  *   <li><b>The mark</b> is the lowest unfinished sequence number. Every round below it is over, so shards forget those rounds and
@@ -124,7 +125,7 @@ final class CommitLedger {
                 .setGranted(true)
                 .setRound(planned.getRounds() - 1)
                 .setMark(mark);
-        if (!plan.getChange().isEmpty() && !isBound(planned)) {
+        if (!plan.getChange().isEmpty() && planned.getRound().getPhase() != Phase.COMMITTED) {
             verdict.setStoreAnswer(LocalChanges.stage(lastRoundOf(planned), mark, plan.getChange(), table, context)
                     .encoded());
         }
@@ -173,7 +174,12 @@ final class CommitLedger {
     }
 
     static Round lastRoundOf(Entry entry) {
-        return InvocationNumber.of(entry).round(entry.getRounds() - 1, entry.getRequest());
+        Round round = InvocationNumber.of(entry).round(entry.getRounds() - 1, entry.getRequest());
+        return entry.getRound().getPhase() == Phase.DIRECT ? round.decidedBy(decidingKeyOf(entry.getRound())) : round;
+    }
+
+    static ObjectName decidingKeyOf(CommitRound direct) {
+        return ObjectName.parse(direct.getKeys(direct.getDecidingKey()).getName());
     }
 
     static List<ObjectName> namesOf(CommitRound round) {

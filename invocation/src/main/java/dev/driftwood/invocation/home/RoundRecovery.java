@@ -58,9 +58,11 @@ public record RoundRecovery(HomeClient homes, Commits commits, MonotonicClock cl
         if (planned.getPhase() == CommitRound.Phase.COMMITTED) {
             return endedIn(homes.finish(round, planned, commits.apply(round, names, deadline)));
         }
-        Optional<WriteResult.Written> written = commits.settle(round, names.getFirst(), 0, deadline);
+        ObjectName deciding = CommitLedger.decidingKeyOf(planned);
+        Optional<WriteResult.Written> written = commits.settle(round, deciding, 0, deadline);
         if (written.isPresent()) {
-            return endedIn(homes.finish(round, planned, Map.of(names.getFirst(), written.get())));
+            return endedIn(homes.finish(
+                    round, planned, commits.applyBeside(round, Map.of(deciding, written.get()), names, deadline)));
         }
         return endedIn(
                 ifBarred.isPresent()

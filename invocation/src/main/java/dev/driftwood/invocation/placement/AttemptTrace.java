@@ -168,6 +168,11 @@ public final class AttemptTrace {
         return here.habits().forecast(code, leg).less(leg.readBytes(), cpuNanos - leg.cpuBeforeNanos());
     }
 
+    /** What this node knows of functions. */
+    public FunctionProfiles profiles() {
+        return here.habits();
+    }
+
     public void reportQueuesTo(QueueObserver observer) {
         queues = observer;
     }

@@ -7,6 +7,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 
@@ -40,6 +41,8 @@ public final class FunctionProfiles {
             .executor(Runnable::run)
             .build();
 
+    private final Set<String> goingOnAfterAppends = ConcurrentHashMap.newKeySet();
+
     /** For the whole of the leg. */
     public LegForecast forecast(String code, ExecutionLeg leg) {
         long bytes = leg.restOfObjectBytes();
@@ -55,6 +58,16 @@ public final class FunctionProfiles {
     /** Forgets every module but those with these hashes. */
     public void retainOnly(Set<String> codes) {
         habits.asMap().keySet().removeIf(situation -> !codes.contains(situation.code()));
+        goingOnAfterAppends.retainAll(codes);
+    }
+
+    /** Whether a run of it has had another effect after an append whose numbers it was told. */
+    public boolean goesOnAfterAppending(String code) {
+        return goingOnAfterAppends.contains(code);
+    }
+
+    public void learnThatItGoesOnAfterAppending(String code) {
+        goingOnAfterAppends.add(code);
     }
 
     public void learn(String code, ExecutionLeg leg, LegForecast whole) {

@@ -2,6 +2,7 @@ package dev.driftwood.invocation.attempt;
 
 import static dev.driftwood.continuation.RunSupervisor.HEAP_WEIGHT;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
 import dev.driftwood.base.Budget;
@@ -20,6 +21,7 @@ import dev.driftwood.invocation.placement.AttemptTrace;
 import dev.driftwood.invocation.placement.FunctionProfiles;
 import dev.driftwood.invocation.wire.Request;
 import dev.driftwood.store.ObjectCalls;
+import dev.driftwood.store.commit.AppendPlace;
 import dev.driftwood.store.commit.KeyState;
 import dev.driftwood.store.commit.Piece;
 import dev.driftwood.store.commit.Stamp;
@@ -33,9 +35,10 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** The store here has no objects, and notes what it is asked. */
 class OverlaidEffectsTest {
-    private static final AttemptTrace.Stop HERE = new AttemptTrace.Stop("s0", new FunctionProfiles());
+
     private static final Outcome SUCCESS = new Outcome.Succeeded("", "");
 
+    private final AttemptTrace.Stop here = new AttemptTrace.Stop("s0", new FunctionProfiles());
     private final List<String> asked = new ArrayList<>();
     private final Budget budget = new Budget("functions", 100 << 20);
     private final StoreEffects store = new StoreEffects(
@@ -45,6 +48,9 @@ class OverlaidEffectsTest {
                             return true;
                         }
                         asked.add(method.getName() + " " + arguments[0]);
+                        if (method.getName().equals("joinAppends")) {
+                            return Optional.of(new AppendPlace(new Stamp(6, true), 60, 7, true));
+                        }
                         return method.getName().equals("upload")
                                 ? new Piece.Uploaded(
                                         ByteString.copyFromUtf8("ticket"), ((ByteString) arguments[1]).size())
@@ -52,12 +58,12 @@ class OverlaidEffectsTest {
                     }),
             LookUps.breakerOfOneHealthyShard(),
             budget);
-    private Attempt attempt = Attempt.beginEarly(Request.getDefaultInstance(), HERE);
+    private Attempt attempt = Attempt.beginEarly(Request.getDefaultInstance(), here);
 
     @Test
     void aBlindWriteAsksTheStoreNothingAndTravels() throws Exception {
         perform(put("box/out", 1000));
-        attempt = Attempt.unpack(attempt.pack(), 1, HERE);
+        attempt = Attempt.unpack(attempt.pack(), 1, here);
 
         assertThat(asked).isEmpty();
         assertThat(perform(new Effect.Stat("box/out"))).isEqualTo(new Answer.Found(1, 1000));
@@ -93,9 +99,10 @@ class OverlaidEffectsTest {
 
     @Test
     void aFirstRunQueuesOnlyAtTheFirstWriteWhoseNumbersItIsTold() throws Exception {
+        here.habits().learnThatItGoesOnAfterAppending("");
         perform(new Effect.Open("box/source"));
         perform(new Effect.Append("box/log", ByteString.EMPTY, false));
-        attempt = Attempt.unpack(attempt.pack(), 1, HERE);
+        attempt = Attempt.unpack(attempt.pack(), 1, here);
         perform(new Effect.Append("box/other", ByteString.EMPTY, false));
         attempt.turns().endAll(store);
 
@@ -122,9 +129,23 @@ class OverlaidEffectsTest {
                 .containsExactly("lookUp box/source", "lookUpInTurn box/a", "lookUpInTurn box/z", "lookUp box/z");
     }
 
+    @Test
+    void aRunThatWouldReadAPredictedVersionIsRunAgainWithATurnOfItsOwn() throws Exception {
+        var append = new Effect.Append("box/log", ByteString.copyFromUtf8("x"), false);
+        assertThat(perform(append)).isEqualTo(new Answer.Written(7, 61));
+
+        assertThatThrownBy(() -> perform(new Effect.Read("box/log", 7, 0, 61, 61)))
+                .isInstanceOf(MispredictedException.class);
+        attempt.turns().endAll(store);
+        attempt.restart(attempt.request());
+
+        assertThat(perform(append)).isEqualTo(new Answer.Written(1, 1));
+        assertThat(asked).contains("lookUpInTurn box/log");
+    }
+
     private Answer perform(Effect effect) throws Exception {
         try (ReadBuffer buffer = store.bufferFor(attempt)) {
-            return new OverlaidEffects(attempt, Grants.ALL, store)
+            return new AppendLineEffects(attempt, new OverlaidEffects(attempt, Grants.ALL, store))
                     .perform(effect, new Reserving(RunSupervisor.UNBOUNDED, 0), buffer);
         }
     }

@@ -38,6 +38,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
@@ -61,10 +62,21 @@ class CoordinatorTest {
     private Ending ending = Ending.newBuilder().setResult("done").build();
     private int largestClaimBytes;
     private int retries;
+    private Optional<ChangeSet.InLine> inLine = Optional.empty();
 
     @ParameterizedTest
-    @CsvSource({"true, 0, 1", "true, 1, 1", "false, 1, 3", "true, 2, 5", "true, 4, 9", "false, 4, 11"})
-    void aCommitTakesNoMoreEntriesThanItsPathNeeds(boolean isRouted, int keys, int entries) throws Exception {
+    @CsvSource({
+        "true, 0, 1, false",
+        "true, 1, 1, false",
+        "false, 1, 3, false",
+        "true, 2, 5, false",
+        "true, 4, 9, false",
+        "false, 4, 11, false",
+        "false, 4, 9, true"
+    })
+    void aCommitTakesNoMoreEntriesThanItsPathNeeds(boolean isRouted, int keys, int entries, boolean isInLine)
+            throws Exception {
+        letTheLastKeyDecide(isInLine);
         String id = isRouted ? ROUTED : "id";
 
         assertThat(new Run(id).commit(appends(keys))).isInstanceOf(Decision.Ended.class);
@@ -87,9 +99,16 @@ class CoordinatorTest {
 
     /** No other attempt is ever run, so only the round itself can write. */
     @ParameterizedTest
-    @CsvSource({"false, 1, 3, 2", "true, 4, 9, 5", "false, 4, 11, 6"})
-    void whereverItsAttemptDiesAnInvocationWritesAllOrNothing(boolean isRouted, int keys, int entries, int decisive)
-            throws Exception {
+    @CsvSource({
+        "false, 1, 3, 2, false",
+        "true, 4, 9, 5, false",
+        "false, 4, 11, 6, false",
+        "false, 4, 9, 5, true",
+        "true, 4, 8, 4, true"
+    })
+    void whereverItsAttemptDiesAnInvocationWritesAllOrNothing(
+            boolean isRouted, int keys, int entries, int decisive, boolean isInLine) throws Exception {
+        letTheLastKeyDecide(isInLine);
         String id = isRouted ? ROUTED : "id";
         for (boolean isRead : List.of(false, true)) {
             for (int done = 1; done < entries; done++) {
@@ -117,8 +136,10 @@ class CoordinatorTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"1, 3", "4, 11"})
-    void anAttemptThatWakesAfterItsDeadlineChangesNothingThatWasDecided(int keys, int entries) throws Exception {
+    @CsvSource({"1, 3, false", "4, 11, false", "4, 9, true"})
+    void anAttemptThatWakesAfterItsDeadlineChangesNothingThatWasDecided(int keys, int entries, boolean isInLine)
+            throws Exception {
+        letTheLastKeyDecide(isInLine);
         for (int done = 1; done < entries; done++) {
             startAfresh();
             once(done, () -> recoverFor(InvocationDeadline.PROMISED_ANSWER));
@@ -136,8 +157,9 @@ class CoordinatorTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"1, 3", "4, 11"})
-    void ofTwoAttemptsOneCommits(int keys, int entries) throws Exception {
+    @CsvSource({"1, 3, false", "4, 11, false", "4, 9, true"})
+    void ofTwoAttemptsOneCommits(int keys, int entries, boolean isInLine) throws Exception {
+        letTheLastKeyDecide(isInLine);
         for (int done = 1; done < entries; done++) {
             startAfresh();
             var first = new Run("id");
@@ -149,8 +171,35 @@ class CoordinatorTest {
         }
     }
 
+    /** Otherwise its sibling could be overwritten, and the round be committed all the same. */
     @Test
-    void aSplitAtAnyStepChangesNothing() throws Exception {
+    void aWriterThatMeetsARowOfSuchARoundBarsItsAppend() throws Exception {
+        letTheLastKeyDecide(true);
+        once(4, () -> {
+            inLine = Optional.empty();
+            new Run("other").commit(withFirstChecked(1, 0));
+        });
+
+        assertThat(new Run("id").commit(withFirstChecked(4, 0)))
+                .isEqualTo(new Decision.Conflict(ObjectName.parse("box/a")));
+        assertThat(sizes(4)).containsExactly(1L, 0L, 0L, 0L);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1, 2", "7, 1"})
+    void anAppendInLineCommitsOnlyOnTheSizeThatWasPredicted(long predicted, long size) throws Exception {
+        new Run("other").commit(appends(1));
+        inLine = Optional.of(new ChangeSet.InLine(ObjectName.parse("box/a"), OptionalLong.of(predicted)));
+
+        new Run("id").commit(withFirstChecked(2, 1));
+
+        assertThat(sizes(2)).containsExactly(size, size - 1);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"false", "true"})
+    void aSplitAtAnyStepChangesNothing(boolean isInLine) throws Exception {
+        letTheLastKeyDecide(isInLine);
         for (int done = 0; done < 9; done++) {
             startAfresh();
             once(done, () -> shards.all().forEach(shards::split));
@@ -165,8 +214,10 @@ class CoordinatorTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"true, 1", "false, 1", "true, 4", "false, 4"})
-    void aChangedKeyIsAConflictThatWritesNothingAndCountsAsNoAttempt(boolean isRouted, int keys) throws Exception {
+    @CsvSource({"true, 1, false", "false, 1, false", "true, 4, false", "false, 4, false", "false, 4, true"})
+    void aChangedKeyIsAConflictThatWritesNothingAndCountsAsNoAttempt(boolean isRouted, int keys, boolean isInLine)
+            throws Exception {
+        letTheLastKeyDecide(isInLine);
         String id = isRouted ? ROUTED : "id";
         new Run("other").commit(appends(1));
         var run = new Run(id);
@@ -231,8 +282,9 @@ class CoordinatorTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"true, 1", "false, 1", "true, 4", "false, 4"})
-    void oneFullShardFailsItWithNothingWritten(boolean isRouted, int keys) throws Exception {
+    @CsvSource({"true, 1, false", "false, 1, false", "true, 4, false", "false, 4, false", "false, 4, true"})
+    void oneFullShardFailsItWithNothingWritten(boolean isRouted, int keys, boolean isInLine) throws Exception {
+        letTheLastKeyDecide(isInLine);
         String id = isRouted ? ROUTED : "id";
         var full = dev.driftwood.store.wire.Command.newBuilder()
                 .setCramped(Cramped.newBuilder().setHolder("s0").setCramped(true));
@@ -330,7 +382,16 @@ class CoordinatorTest {
                             LookUps.breakerOfOneHealthyShard(),
                             cluster.clock,
                             nonces::nextLong)
-                    .commit(this, ending, new ChangeSet(changes, Map.of(), List.of(), 0));
+                    .commit(
+                            this,
+                            ending,
+                            new ChangeSet(
+                                    changes,
+                                    Map.of(),
+                                    List.of(),
+                                    0,
+                                    inLine.filter(append -> changes.stream()
+                                            .anyMatch(change -> change.name().equals(append.name())))));
         }
 
         @Override
@@ -368,6 +429,11 @@ class CoordinatorTest {
                 throw new AssertionError(e);
             }
         });
+    }
+
+    private void letTheLastKeyDecide(boolean isInLine) {
+        inLine = Optional.of(new ChangeSet.InLine(ObjectName.parse(KEYS.getLast()), OptionalLong.empty()))
+                .filter(_ -> isInLine);
     }
 
     private void killAfter(int entries) {

@@ -68,7 +68,6 @@ final class SimulatedNode implements InvocationRecovery.Runner {
 
     final Timeline.Life life = new Timeline.Life();
 
-    private final AttemptTrace.Stop here = new AttemptTrace.Stop("node", new FunctionProfiles());
     private final Simulation world;
     private final SimulatedCores cores;
     private final InvocationAdmission admission;
@@ -188,12 +187,12 @@ final class SimulatedNode implements InvocationRecovery.Runner {
             } else if (world.workload == Workload.ACCEPTED_FIRST || world.random.nextBoolean()) {
                 send.acceptFirst().ifPresent(this::start);
             } else {
-                begin(Attempt.beginEarly(request, here));
+                begin(Attempt.beginEarly(request, here()));
                 world.time.sleep(world.network.upTo(Duration.ofSeconds(2)));
                 var _ = send.acceptFirst();
                 awaitHome(send);
                 if (!send.isAwaitingHome() && PendingSubmission.isRunnable(send.verdict())) {
-                    begin(Attempt.beginEarly(request, here));
+                    begin(Attempt.beginEarly(request, here()));
                 }
             }
             send.obstacle().ifPresent(obstacle -> blockedSends.remember(request, obstacle));
@@ -297,7 +296,7 @@ final class SimulatedNode implements InvocationRecovery.Runner {
 
     @Override
     public void start(Verdict granted) {
-        begin(Attempt.begin(granted, here));
+        begin(Attempt.begin(granted, here()));
     }
 
     private void begin(Attempt attempt) {
@@ -337,7 +336,7 @@ final class SimulatedNode implements InvocationRecovery.Runner {
             return false;
         }
         var step = new Step.Yielded(((ScriptedFunction) rest).effect(), rest);
-        receiver.run(Attempt.unpack(attempt.pack(), rest.encodedBytes(), here), step);
+        receiver.run(Attempt.unpack(attempt.pack(), rest.encodedBytes(), here()), step);
         return receiver.isAwake() && !world.network.loses();
     }
 
@@ -372,5 +371,10 @@ final class SimulatedNode implements InvocationRecovery.Runner {
         public boolean answers(KeyHash key, Duration patience) {
             return world.sabotage == Sabotage.IGNORE_DEAD_SHARDS || world.network.answers(key, patience);
         }
+    }
+
+    /** It remembers nothing of functions, or the first that went on after an append would keep all others out of lines. */
+    private static AttemptTrace.Stop here() {
+        return new AttemptTrace.Stop("node", new FunctionProfiles());
     }
 }

@@ -6,6 +6,7 @@ import dev.driftwood.base.load.DiskLoad;
 import dev.driftwood.invocation.InlineEncoder;
 import dev.driftwood.replication.map.KeyHash;
 import dev.driftwood.store.ObjectCalls;
+import dev.driftwood.store.commit.AppendPlace;
 import dev.driftwood.store.commit.Change;
 import dev.driftwood.store.commit.Commits;
 import dev.driftwood.store.commit.Committer;
@@ -130,6 +131,12 @@ final class SimulatedStore implements ObjectCalls {
             return found;
         };
         return KeyState.of(name, world.turns.take(name, turn, lookAsWriter).orElseGet(() -> look(name)));
+    }
+
+    @Override
+    public Optional<AppendPlace> joinAppends(
+            ObjectName name, Turn turn, long length, List<ObjectName> beside, Deadline onTheRealClock) {
+        return world.turns.join(name, turn, length, () -> look(name));
     }
 
     @Override

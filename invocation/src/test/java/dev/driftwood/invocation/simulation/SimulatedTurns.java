@@ -1,6 +1,8 @@
 package dev.driftwood.invocation.simulation;
 
 import dev.driftwood.base.Deadline;
+import dev.driftwood.store.commit.AppendPlace;
+import dev.driftwood.store.commit.Stamp;
 import dev.driftwood.store.commit.Turn;
 import dev.driftwood.store.object.ObjectName;
 import dev.driftwood.store.wire.Located;
@@ -21,6 +23,8 @@ final class SimulatedTurns {
     private final ToLongFunction<ObjectName> lastVersionOf;
     private final Map<ObjectName, Grant> grants = new HashMap<>();
 
+    private final Map<ObjectName, AppendPlace> predictions = new HashMap<>();
+
     SimulatedTurns(Timeline time, ToLongFunction<ObjectName> lastVersionOf) {
         this.time = time;
         this.lastVersionOf = lastVersionOf;
@@ -37,6 +41,24 @@ final class SimulatedTurns {
         Located key = look.get();
         grants.put(name, new Grant(turn.holder(), key.getLastNumber(), Deadline.after(time, turn.lease())));
         return Optional.of(key);
+    }
+
+    /** It keeps no order and notices no loss, so many of its predictions are wrong. Every third holder gets no place. */
+    Optional<AppendPlace> join(ObjectName name, Turn turn, long length, Supplier<Located> look) {
+        if (turn.holder() % 3 == 0) {
+            return Optional.empty();
+        }
+        Located key = look.get();
+        AppendPlace predicted = predictions.remove(name);
+        if (predicted != null && predicted.nextVersion() > key.getNextNumber()) {
+            return Optional.of(predicted);
+        }
+        long size = key.getVersion().getSize();
+        predictions.put(
+                name,
+                new AppendPlace(new Stamp(key.getNextNumber(), true), size + length, key.getNextNumber() + 1, true));
+        return Optional.of(
+                new AppendPlace(new Stamp(key.getLastNumber(), key.hasVersion()), size, key.getNextNumber(), false));
     }
 
     void end(ObjectName name, long holder) {

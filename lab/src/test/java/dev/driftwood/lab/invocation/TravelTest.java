@@ -150,28 +150,33 @@ class TravelTest {
         assertThat(cluster.text("test/grown")).startsWith("head").endsWith("tail");
     }
 
-    /** Every eighth reads the log back, and every eighth fails, so that those behind them were told what does not come true. */
+    /** Every eighth fails, so that those behind it were told what does not come true. In the second log, some read it back too. */
     @Test
     void manyThatAppendToOneLogAreAllToldTheTruth() {
+        appendTogether("end");
+        appendTogether("read");
+    }
+
+    private static void appendTogether(String then) {
         List<Integer> callers = IntStream.range(0, 48).boxed().toList();
         List<InvocationReply> replies = Parallel.map(
                 callers,
                 callers.size(),
                 i -> cluster.invoke(
                         cluster.nodes().nodes().get(i % 5),
-                        "numbered-" + i,
+                        then + "-" + i,
                         "numbered_append",
                         Map.of(
                                 "log",
-                                "test/numbered",
+                                "test/log-" + then,
                                 "line",
                                 "<" + i + ">",
                                 "output",
-                                "test/beside-" + i,
+                                "test/" + then + "-" + i,
                                 "then",
-                                i % 8 == 3 ? "read" : i % 8 == 7 ? "fail" : "end")));
+                                i % 8 == 3 ? then : i % 8 == 7 ? "fail" : "end")));
 
-        String log = cluster.text("test/numbered");
+        String log = cluster.text("test/log-" + then);
         var sizesByVersion = new TreeMap<Long, Integer>();
         for (int i : callers) {
             InvocationReply reply = replies.get(i);
@@ -184,7 +189,7 @@ class TravelTest {
             String[] told = reply.result().split(" ", -1);
             assertThat(reply.writes().getLast().version()).isEqualTo(Long.parseLong(told[0]));
             assertThat(log.substring(0, Integer.parseInt(told[1]))).endsWith("<" + i + ">");
-            assertThat(cluster.text("test/beside-" + i)).isEqualTo("<" + i + ">");
+            assertThat(cluster.text("test/" + then + "-" + i)).isEqualTo("<" + i + ">");
             sizesByVersion.put(Long.parseLong(told[0]), Integer.parseInt(told[1]));
         }
         assertThat(List.copyOf(sizesByVersion.values())).hasSize(42).isSorted().endsWith(log.length());

@@ -3,6 +3,8 @@ package dev.driftwood.store.commit;
 import dev.driftwood.store.object.ObjectName;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalLong;
 
 /**
  * What takes effect together, or not at all.
@@ -11,14 +13,27 @@ import java.util.Map;
  * @param inputs what the writer has read. No put or delete replaces a version that was made from a later state of one of these
  * @param causes the subscriptions whose deliveries led to these writes, by which the outbox stops a loop
  * @param turnHolder as in the writer's {@link Turn}s, or 0
+ * @param inLine the append for which that holder has a place in a line, if any
  */
-public record ChangeSet(List<Change> changes, Map<ObjectName, Stamp> inputs, List<Long> causes, long turnHolder) {
+public record ChangeSet(
+        List<Change> changes,
+        Map<ObjectName, Stamp> inputs,
+        List<Long> causes,
+        long turnHolder,
+        Optional<InLine> inLine) {
+    /** @param predictedSize what the key's size must be before the append, if that was predicted */
+    public record InLine(ObjectName name, OptionalLong predictedSize) {}
+
     public static final ChangeSet EMPTY = of(List.of());
 
     public ChangeSet {
         if (changes.stream().map(Change::name).distinct().count() != changes.size()) {
             throw new IllegalArgumentException("a key has several changes");
         }
+    }
+
+    public ChangeSet(List<Change> changes, Map<ObjectName, Stamp> inputs, List<Long> causes, long turnHolder) {
+        this(changes, inputs, causes, turnHolder, Optional.empty());
     }
 
     public static ChangeSet of(List<Change> changes) {

@@ -5,6 +5,7 @@ import dev.driftwood.store.object.ObjectName;
 import dev.driftwood.store.object.StoreException;
 import dev.driftwood.store.object.WriteResult;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
 
@@ -19,6 +20,15 @@ public interface Commits {
      * @return the versions, whoever applied them, until the mark has passed the round. A key that was only checked has none
      */
     Map<ObjectName, WriteResult.Written> apply(Round round, Collection<ObjectName> names, Deadline deadline);
+
+    /** Like {@link #apply}, for those of the names that are not among the versions that have been made already. Returns all. */
+    default Map<ObjectName, WriteResult.Written> applyBeside(
+            Round round, Map<ObjectName, WriteResult.Written> made, Collection<ObjectName> names, Deadline deadline) {
+        var writes = new HashMap<>(made);
+        writes.putAll(apply(
+                round, names.stream().filter(name -> !made.containsKey(name)).toList(), deadline));
+        return writes;
+    }
 
     /** Removes the rows of a round that is over. That only saves others from asking its home. */
     void drop(Round round, Collection<ObjectName> names, Deadline deadline);

@@ -1,10 +1,14 @@
 package dev.driftwood.store.commit;
 
 import dev.driftwood.base.Deadline;
+import dev.driftwood.replication.map.KeyHash;
 import dev.driftwood.store.object.ObjectName;
 import dev.driftwood.store.object.WriteResult;
 import dev.driftwood.store.shard.WriteCommands;
 import dev.driftwood.store.shard.WriteResultCodec;
+import dev.driftwood.store.wire.Applied;
+import dev.driftwood.store.wire.Command;
+import dev.driftwood.store.wire.Write;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
@@ -15,8 +19,27 @@ public final class Committer implements Commits {
     private final ShardPort shards;
     private final WriteEncoder encoder;
     private final RowResolver rows;
+    private final Lines lines;
 
+    /** Sends a write to its key's leader, which proposes it after those before it in the key's line. */
+    public interface Lines {
+        Applied propose(Write write, Deadline deadline);
+    }
+
+    /** Without lines, appends are applied in the order in which they arrive, and one that is early is a conflict. */
     public Committer(ShardPort shards, WriteEncoder encoder, RoundHomes homes) {
+        this(
+                shards,
+                encoder,
+                homes,
+                (write, deadline) -> shards.propose(
+                        KeyHash.of(write.getName()),
+                        Command.newBuilder().setWrite(write).build(),
+                        deadline));
+    }
+
+    public Committer(ShardPort shards, WriteEncoder encoder, RoundHomes homes, Lines lines) {
+        this.lines = lines;
         this.shards = shards;
         this.encoder = encoder;
         this.rows = new RowResolver(shards, homes);
@@ -28,9 +51,13 @@ public final class Committer implements Commits {
         List<PendingChanges.Pending> changes = shards.inParallel(set.changes(), change -> {
             WriteEncoder.Encoded encoded = encoder.encode(change, set.causes(), deadline);
             inputs.noteIn(encoded.write().setTurnHolder(set.turnHolder()));
+            set.inLine()
+                    .filter(append -> append.name().equals(change.name()))
+                    .ifPresent(append ->
+                            append.predictedSize().ifPresent(encoded.write().getExpectedBuilder()::setSize));
             return new PendingChanges.Pending(change.name(), change.name().hash(), encoded);
         });
-        return new PendingChanges(changes, inputs, shards, rows, this);
+        return new PendingChanges(changes, set.inLine().map(ChangeSet.InLine::name), inputs, shards, rows, this, lines);
     }
 
     @Override

@@ -21,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.SequencedSet;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
@@ -39,13 +40,28 @@ final class PendingChanges implements PreparedChanges {
     private final ShardPort shards;
     private final RowWait wait;
     private final Commits commits;
+    private final Committer.Lines lines;
+
+    /** All but an append that has a place in a line. */
+    private final List<Pending> staged;
 
     /** What the home has last been given, in the order of its answer. */
     private List<Pending> sentHome = List.of();
 
     private boolean hasMetASplit;
 
-    PendingChanges(List<Pending> changes, Inputs inputs, ShardPort shards, RowResolver rows, Commits commits) {
+    PendingChanges(
+            List<Pending> changes,
+            Optional<ObjectName> inLine,
+            Inputs inputs,
+            ShardPort shards,
+            RowResolver rows,
+            Commits commits,
+            Committer.Lines lines) {
+        this.lines = lines;
+        this.staged = changes.stream()
+                .filter(change -> !inLine.equals(Optional.of(change.name())))
+                .toList();
         this.changes = changes;
         this.inputs = inputs;
         this.shards = shards;
@@ -84,10 +100,29 @@ final class PendingChanges implements PreparedChanges {
             throw new IllegalStateException("only one key can be committed without a row, not " + changes.size());
         }
         Pending only = changes.getFirst();
+        return commit(
+                only,
+                round,
+                mark,
+                write -> shards.propose(
+                        only.hash(), Command.newBuilder().setWrite(write).build(), deadline),
+                deadline);
+    }
+
+    @Override
+    public CommitResult commitInLine(Round round, long mark, Deadline deadline) {
+        Pending append = changes.stream()
+                .filter(change -> round.decidedAt().equals(Optional.of(change.hash())))
+                .findFirst()
+                .orElseThrow();
+        return commit(append, round, mark, write -> lines.propose(write, deadline), deadline);
+    }
+
+    private CommitResult commit(
+            Pending only, Round round, long mark, Function<Write, Applied> send, Deadline deadline) {
         while (true) {
             Write.Builder write = only.write().clone().setNumbered(WriteCommands.numbered(round.writeId(), mark));
-            Applied answer = shards.propose(
-                    only.hash(), Command.newBuilder().setWrite(write).build(), deadline);
+            Applied answer = send.apply(write.build());
             Optional<CommitResult> outcome = outcomeOf(List.of(new Reply(only, answer)), deadline);
             if (outcome.isPresent()) {
                 // Unless the shard remembers a result, a send that is still on its way could apply.
@@ -110,7 +145,7 @@ final class PendingChanges implements PreparedChanges {
 
     @Override
     public CommitResult stage(Round round, long mark, Optional<ByteString> plansAnswer, Deadline deadline) {
-        SequencedSet<Pending> left = new LinkedHashSet<>(changes);
+        SequencedSet<Pending> left = new LinkedHashSet<>(staged);
         List<Reply> replies =
                 plansAnswer.map(answer -> pair(sentHome, parse(answer))).orElse(List.of());
         while (true) {
@@ -197,7 +232,7 @@ final class PendingChanges implements PreparedChanges {
     private List<Pending> firstBatchAt(KeyHash home) {
         ShardId shard = shards.shardOf(home);
         List<Pending> own =
-                changes.stream().filter(change -> shardOf(change).equals(shard)).toList();
+                staged.stream().filter(change -> shardOf(change).equals(shard)).toList();
         return own.size() <= 1 ? own : batchesOf(own).getFirst();
     }
 

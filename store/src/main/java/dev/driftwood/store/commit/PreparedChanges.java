@@ -31,6 +31,9 @@ public interface PreparedChanges {
      */
     CommitResult commitOne(Round round, long mark, Deadline deadline);
 
+    /** Like {@link #commitOne}, for the append that {@linkplain Round#decidedAt decides} a round whose other keys are staged. */
+    CommitResult commitInLine(Round round, long mark, Deadline deadline);
+
     /** For {@code LocalChanges.stage} at that home: as many of its own keys as fit, if it has any. */
     Optional<ByteString> forPlanAt(KeyHash home);
 

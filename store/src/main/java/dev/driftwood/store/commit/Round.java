@@ -1,9 +1,11 @@
 package dev.driftwood.store.commit;
 
 import dev.driftwood.replication.map.KeyHash;
+import dev.driftwood.store.object.ObjectName;
 import dev.driftwood.store.object.WriteId;
 import dev.driftwood.store.wire.RoundName;
 import java.util.Comparator;
+import java.util.Optional;
 
 /**
  * One try at committing a {@link ChangeSet}. Of the rounds that share a series and a sequence, at most one commits.
@@ -11,12 +13,22 @@ import java.util.Comparator;
  * @param home leads to the shard that decides it
  * @param series whoever gives out the sequence numbers, and the mark below which all of them are finished
  * @param beganMillis says which of two rounds gives way. It must be the same wherever the round is named
+ * @param decidedAt present if it is not its home that decides it, but its numbered write to the key with this hash
  */
-public record Round(KeyHash home, long series, long sequence, int number, long beganMillis) {
+public record Round(
+        KeyHash home, long series, long sequence, int number, long beganMillis, Optional<KeyHash> decidedAt) {
     private static final Comparator<Round> OLDEST_FIRST = Comparator.comparingLong(Round::beganMillis)
             .thenComparingLong(Round::series)
             .thenComparingLong(Round::sequence)
             .thenComparingInt(Round::number);
+
+    public Round(KeyHash home, long series, long sequence, int number, long beganMillis) {
+        this(home, series, sequence, number, beganMillis, Optional.empty());
+    }
+
+    public Round decidedBy(ObjectName key) {
+        return new Round(home, series, sequence, number, beganMillis, Optional.of(key.hash()));
+    }
 
     public static Round of(RoundName wire) {
         return new Round(
@@ -24,17 +36,19 @@ public record Round(KeyHash home, long series, long sequence, int number, long b
                 wire.getSeries(),
                 wire.getSequence(),
                 wire.getNumber(),
-                wire.getBeganMillis());
+                wire.getBeganMillis(),
+                wire.hasDecidedAt() ? Optional.of(new KeyHash(wire.getDecidedAt())) : Optional.empty());
     }
 
     public RoundName toWire() {
-        return RoundName.newBuilder()
+        RoundName.Builder wire = RoundName.newBuilder()
                 .setHome(home.value())
                 .setSeries(series)
                 .setSequence(sequence)
                 .setNumber(number)
-                .setBeganMillis(beganMillis)
-                .build();
+                .setBeganMillis(beganMillis);
+        decidedAt.ifPresent(key -> wire.setDecidedAt(key.value()));
+        return wire.build();
     }
 
     WriteId writeId() {

@@ -40,7 +40,7 @@ public final class RowResolver {
 
     public RowResolver(ShardPort shards, RoundHomes homes) {
         this.shards = shards;
-        this.homes = homes;
+        this.homes = new RoundDeciders(shards, homes);
     }
 
     /** For one writer. */

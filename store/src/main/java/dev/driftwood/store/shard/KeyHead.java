@@ -45,6 +45,10 @@ record KeyHead(Optional<Version> head, Optional<Version> tombstone, Version prev
 
     /** A key that was absent may have been forgotten since. Any write in between would still be remembered. */
     boolean matches(KeyStamp stamp) {
+        if (stamp.hasSize()
+                && head.filter(version -> version.getSize() == stamp.getSize()).isEmpty()) {
+            return false;
+        }
         return lastNumber() == stamp.getVersion() || (lastNumber() == 0 && !stamp.getExists());
     }
 

@@ -175,6 +175,9 @@ public final class ObjectMachine implements ReplicatedMachine {
 
     private Located locate(Locate locate, ShardView view) {
         Located located = view.locate(locate);
+        if (locate.hasNumbered()) {
+            return located;
+        }
         return located.toBuilder()
                 .setMayBeOrphan(locate.getVersion() == 0 && view.mayBeOrphan(located.getVersion()))
                 .setLookUpsASecond(heat.noteServed(locate.getName(), locate.getCallers()))
@@ -266,7 +269,7 @@ public final class ObjectMachine implements ReplicatedMachine {
         return RowKeys.ticket(write.getTicket().getIssuedAt(), write.getTicket().getNonce());
     }
 
-    private static WriteId idOf(Numbered numbered) {
+    static WriteId idOf(Numbered numbered) {
         return new WriteId(numbered.getWriter(), numbered.getSequence(), numbered.getStep());
     }
 }

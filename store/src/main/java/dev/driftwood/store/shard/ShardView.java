@@ -57,6 +57,13 @@ public final class ShardView {
     }
 
     public Located locate(Locate request) {
+        if (request.hasNumbered()) {
+            Located.Builder known = Located.newBuilder();
+            WriteDeduplicator.find(table, ObjectMachine.idOf(request.getNumbered()))
+                    .map(WriteResultCodec::encode)
+                    .ifPresent(known::setResult);
+            return known.build();
+        }
         ByteString name = request.getNameBytes();
         if (!range.contains(KeyHash.of(name.toByteArray()))) {
             // Only a node with an old map asks, and the bytes may have been dropped.

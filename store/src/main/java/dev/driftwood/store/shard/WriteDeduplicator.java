@@ -3,6 +3,7 @@ package dev.driftwood.store.shard;
 import com.google.protobuf.ByteString;
 import dev.driftwood.base.HashAlgorithm;
 import dev.driftwood.replication.Table;
+import dev.driftwood.replication.TableView;
 import dev.driftwood.store.object.WriteId;
 import dev.driftwood.store.object.WriteResult;
 import dev.driftwood.store.wire.Result;
@@ -35,6 +36,13 @@ public final class WriteDeduplicator {
             return Optional.of(new WriteResult.Forgotten());
         }
         return RowDecoder.get(table, keyOf(id), Result.parser()).map(WriteResultCodec::decode);
+    }
+
+    /** The result that {@code id} has now, if any. */
+    static Optional<WriteResult> find(TableView table, WriteId id) {
+        return id.sequence() < RowDecoder.number(table, RowKeys.mark(id.writer()), 0)
+                ? Optional.of(new WriteResult.Forgotten())
+                : RowDecoder.get(table, keyOf(id), Result.parser()).map(WriteResultCodec::decode);
     }
 
     static WriteResult remember(Table table, WriteId id, WriteResult result) {

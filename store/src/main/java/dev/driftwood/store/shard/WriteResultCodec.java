@@ -45,7 +45,7 @@ public final class WriteResultCodec {
         };
     }
 
-    static Applied.Builder answer(WriteResult result) {
+    public static Applied.Builder answer(WriteResult result) {
         return Applied.newBuilder().setResult(encode(result));
     }
 

@@ -3,12 +3,15 @@ package dev.driftwood.store.turn;
 import dev.driftwood.base.Deadline;
 import dev.driftwood.store.commit.Turn;
 import dev.driftwood.store.wire.Located;
+import dev.driftwood.store.wire.Place;
+import dev.driftwood.store.wire.PlaceRequest;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongPredicate;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
@@ -20,6 +23,7 @@ final class TurnQueue {
 
     private final ReentrantLock firstInQueue = new ReentrantLock(true);
     private final LongSupplier lastVersionHere;
+    private final AppendLine appends = new AppendLine();
     private final Set<Long> waiting = ConcurrentHashMap.newKeySet();
     private volatile Optional<Grant> current = Optional.empty();
 
@@ -37,25 +41,46 @@ final class TurnQueue {
         if (isHeldBy(holder -> holder == turn.holder())) {
             return Optional.of(grant(turn, look.get(), wait));
         }
+        return whenFirst(
+                turn, () -> isHeldBy(_ -> true) || appends.isBusy(wait), () -> grant(turn, look.get(), wait), wait);
+    }
+
+    /** Appends share their turn, so this waits only for turns of the other kind, and for commits that have another key in common. */
+    Optional<Place> joinAppends(Turn turn, PlaceRequest request, Supplier<Located> look, Deadline wait)
+            throws InterruptedException {
+        return whenFirst(
+                turn,
+                () -> isHeldBy(_ -> true) || appends.isInTheWayOf(turn, request, wait),
+                () -> appends.join(turn, request, look, wait),
+                wait);
+    }
+
+    AppendLine appends() {
+        return appends;
+    }
+
+    private <T> Optional<T> whenFirst(Turn turn, BooleanSupplier mustWait, Supplier<T> grant, Deadline wait)
+            throws InterruptedException {
         waiting.add(turn.holder());
         try {
-            return await(turn, look, wait);
+            return await(turn, mustWait, grant, wait);
         } finally {
             waiting.remove(turn.holder());
         }
     }
 
-    private Optional<Located> await(Turn turn, Supplier<Located> look, Deadline wait) throws InterruptedException {
+    private <T> Optional<T> await(Turn turn, BooleanSupplier mustWait, Supplier<T> grant, Deadline wait)
+            throws InterruptedException {
         if (!firstInQueue.tryLock(wait.remainingNanos(), TimeUnit.NANOSECONDS)) {
             return Optional.empty();
         }
         try {
-            while (waiting.contains(turn.holder()) && isHeldBy(_ -> true)) {
+            while (waiting.contains(turn.holder()) && mustWait.getAsBoolean()) {
                 if (!wait.pause(LOOK_INTERVAL)) {
                     return Optional.empty();
                 }
             }
-            return waiting.contains(turn.holder()) ? Optional.of(grant(turn, look.get(), wait)) : Optional.empty();
+            return waiting.contains(turn.holder()) ? Optional.of(grant.get()) : Optional.empty();
         } finally {
             firstInQueue.unlock();
         }
@@ -64,6 +89,7 @@ final class TurnQueue {
     synchronized void end(long holder) {
         waiting.remove(holder);
         current = current.filter(grant -> grant.holder() != holder);
+        appends.leave(holder);
     }
 
     private synchronized Located grant(Turn turn, Located key, Deadline wait) {

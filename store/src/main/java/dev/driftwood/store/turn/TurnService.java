@@ -12,20 +12,29 @@ import dev.driftwood.net.transport.TrafficClass;
 import dev.driftwood.net.transport.Transport;
 import dev.driftwood.replication.Groups;
 import dev.driftwood.replication.map.ShardId;
+import dev.driftwood.store.commit.AppendPlace;
 import dev.driftwood.store.commit.KeyState;
 import dev.driftwood.store.commit.RowResolver;
 import dev.driftwood.store.commit.ShardPort;
+import dev.driftwood.store.commit.Stamp;
 import dev.driftwood.store.commit.Turn;
 import dev.driftwood.store.object.ObjectName;
 import dev.driftwood.store.object.StoreException;
 import dev.driftwood.store.peer.ShardClient;
 import dev.driftwood.store.shard.WriteCommands;
+import dev.driftwood.store.wire.Applied;
 import dev.driftwood.store.wire.Command;
 import dev.driftwood.store.wire.Located;
+import dev.driftwood.store.wire.Place;
+import dev.driftwood.store.wire.PlaceRequest;
 import dev.driftwood.store.wire.Reservation;
 import dev.driftwood.store.wire.TurnRequest;
+import dev.driftwood.store.wire.Write;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
+import java.util.function.Function;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -34,6 +43,10 @@ public final class TurnService {
     private static final Logger log = LoggerFactory.getLogger(TurnService.class);
     private static final Rpc<TurnRequest, Located> TAKE =
             Rpc.of("turn.take", TrafficClass.CONTROL, TurnRequest.parser(), Located.parser());
+    private static final Rpc<PlaceRequest, Place> JOIN =
+            Rpc.of("turn.join", TrafficClass.CONTROL, PlaceRequest.parser(), Place.parser());
+    private static final Rpc<Write, Applied> APPEND =
+            Rpc.of("turn.append", TrafficClass.CONTROL, Write.parser(), Applied.parser());
     private static final Rpc<Reservation, Reservation> END =
             Rpc.of("turn.end", TrafficClass.CONTROL, Reservation.parser(), Reservation.parser());
 
@@ -76,14 +89,41 @@ public final class TurnService {
 
     public void serve() {
         transport.serve(TAKE, (request, caller) -> grant(request, caller.deadline()));
+        transport.serve(JOIN, (request, caller) -> place(request, caller.deadline()));
+        transport.serve(APPEND, (write, caller) -> appendHere(write, caller.deadline()));
         transport.serve(END, (turn, caller) -> endHere(turn, caller.deadline()));
     }
 
-    /**
-     * Returns nothing if no leader answered. It outlasts a change of leader, or all who were waiting would go ahead at once, and all
-     * but one of them in vain.
-     */
+    /** Returns nothing if no leader answered. */
     public Optional<KeyState> take(ObjectName name, Turn turn, Deadline deadline) {
+        return queueAtLeader(name, turn, TAKE, request -> request, deadline).map(key -> KeyState.of(name, key));
+    }
+
+    /** Returns nothing if no leader answered. */
+    public Optional<AppendPlace> joinAppends(
+            ObjectName name, Turn turn, long length, List<ObjectName> beside, Deadline deadline) {
+        PlaceRequest.Builder request = PlaceRequest.newBuilder()
+                .setLength(length)
+                .addAllBeside(beside.stream().map(other -> other.hash().value()).toList());
+        return queueAtLeader(name, turn, JOIN, each -> request.setTurn(each).build(), deadline)
+                .map(place -> new AppendPlace(
+                        new Stamp(
+                                place.getStamp().getVersion(), place.getStamp().getExists()),
+                        place.getSize(),
+                        place.getNextVersion(),
+                        place.getIsPredicted()));
+    }
+
+    /** The write is numbered, so it may be proposed again by itself if the leader does not answer. */
+    public Applied appendInLine(Write write, Deadline deadline) {
+        ObjectName name = ObjectName.ofStored(write.getName());
+        return callLeader(name, APPEND, write, deadline.atMost(Turn.LONGEST_LEASE))
+                .orElseGet(() -> port.propose(name.hash(), commandOf(write), deadline));
+    }
+
+    /** It outlasts a change of leader, or all who were waiting would go ahead at once, and all but one of them in vain. */
+    private <Q extends MessageLite, R extends MessageLite> Optional<R> queueAtLeader(
+            ObjectName name, Turn turn, Rpc<Q, R> rpc, Function<TurnRequest, Q> wrap, Deadline deadline) {
         Deadline wait = deadline.atMost(turn.maxWait());
         TurnRequest.Builder request = TurnRequest.newBuilder()
                 .setName(name.toString())
@@ -92,13 +132,13 @@ public final class TurnService {
                 .setBarsOthers(turn.barsOthers());
         for (int calls = 1; ; calls++) {
             request.setMaxWaitMillis(wait.remaining().toMillis());
-            Optional<Located> key = callLeader(
+            Optional<R> answer = callLeader(
                     name,
-                    TAKE,
-                    request.build(),
+                    rpc,
+                    wrap.apply(request.build()),
                     deadline.atMost(wait.remaining().plus(LOOK_PATIENCE)));
-            if (key.isPresent() || calls == MAX_CALLS || !wait.pause(FIRST_PAUSE.multipliedBy(calls))) {
-                return key.map(located -> KeyState.of(name, located));
+            if (answer.isPresent() || calls == MAX_CALLS || !wait.pause(FIRST_PAUSE.multipliedBy(calls))) {
+                return answer;
             }
         }
     }
@@ -129,7 +169,24 @@ public final class TurnService {
         }
     }
 
+    private interface Wait<T> {
+        Optional<T> at(TurnQueue queue, Turn turn, Supplier<Located> look, Deadline wait) throws InterruptedException;
+    }
+
     private Located grant(TurnRequest request, Deadline deadline) throws CallFailed.Refused, InterruptedException {
+        return await(request, TurnQueue::take, key -> key, deadline);
+    }
+
+    private Place place(PlaceRequest request, Deadline deadline) throws CallFailed.Refused, InterruptedException {
+        return await(
+                request.getTurn(),
+                (queue, turn, look, wait) -> queue.joinAppends(turn, request, look, wait),
+                AppendLine::placeAt,
+                deadline);
+    }
+
+    private <T> T await(TurnRequest request, Wait<T> wait, Function<Located, T> outOfTurn, Deadline deadline)
+            throws CallFailed.Refused, InterruptedException {
         ObjectName name = ObjectName.ofStored(request.getName());
         if (!shards.isLedHere(shards.of(name.hash()))) {
             throw new CallFailed.Refused("this node does not lead the key's shard");
@@ -140,12 +197,37 @@ public final class TurnService {
                 Duration.ofMillis(request.getMaxWaitMillis()),
                 request.getBarsOthers());
         try {
-            return queues.get(name)
-                    .take(turn, () -> lookAsWriter(name, turn, deadline), deadline.atMost(turn.maxWait()))
-                    .orElseGet(() -> rows.look(name, deadline));
+            return wait.at(
+                            queues.get(name),
+                            turn,
+                            () -> lookAsWriter(name, turn, deadline),
+                            deadline.atMost(turn.maxWait()))
+                    .orElseGet(() -> outOfTurn.apply(rows.look(name, deadline)));
         } catch (StoreException failure) {
             throw new CallFailed.Refused("the key could not be looked up: " + failure.getMessage());
         }
+    }
+
+    private Applied appendHere(Write write, Deadline deadline) throws CallFailed.Refused, InterruptedException {
+        ObjectName name = ObjectName.ofStored(write.getName());
+        try {
+            return queues.get(name)
+                    .appends()
+                    .propose(write, writes -> proposeTogether(name, writes, deadline), deadline)
+                    .orElseGet(() -> port.propose(name.hash(), commandOf(write), deadline));
+        } catch (StoreException failure) {
+            throw new CallFailed.Refused("the append could not be proposed: " + failure.getMessage());
+        }
+    }
+
+    private List<Applied> proposeTogether(ObjectName name, List<Write> writes, Deadline deadline) {
+        Command.Builder all = Command.newBuilder();
+        writes.forEach(write -> all.getSeveralBuilder().addCommands(commandOf(write)));
+        return port.propose(name.hash(), all.build(), deadline).getEachList();
+    }
+
+    private static Command commandOf(Write write) {
+        return Command.newBuilder().setWrite(write).build();
     }
 
     private Located lookAsWriter(ObjectName name, Turn turn, Deadline deadline) {
