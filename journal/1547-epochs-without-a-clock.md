@@ -19,3 +19,5 @@ That leaves a revival from a banned disk, after every node that knew of the ban 
 Lanes tell the two apart for certain only if both go by the same list of storage nodes, and one of the first eight answers in each. The second's versions may be lower than the lost ones. With a right clock they used to be higher, and that is what this costs.
 
 Epochs that V37 took from the clock are just high numbers, and the next follows them.
+That was run once by hand on real nodes. The released code revived a cluster of three, and a key got version 476751880000001. All three nodes were then retired and started with today's code,
+which revived every group from the old `retired/` folders. The key was read back, and its next version was 481000000000001.
