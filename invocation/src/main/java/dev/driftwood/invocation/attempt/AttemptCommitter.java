@@ -9,6 +9,7 @@ import dev.driftwood.invocation.wire.Request;
 import dev.driftwood.store.commit.ChangeSet;
 import dev.driftwood.store.object.ObjectName;
 import java.util.List;
+import java.util.Optional;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -18,6 +19,10 @@ public record AttemptCommitter(Coordinator coordinator, StoreEffects store) {
 
     Decision commit(Attempt attempt, Outcome outcome) throws HomeUnreachable {
         List<KeyCommit> commits = attempt.overlay().commits(outcome);
+        Optional<String> taken = attempt.turns().takeForCommit(commits, store);
+        if (taken.isPresent()) {
+            return new Decision.Conflict(ObjectName.parse(taken.get()));
+        }
         Decision decision = commits.stream().anyMatch(commit -> commit.content().isPresent())
                 ? coordinator.commit(attempt, attempt.ending(outcome), ChangeSets.of(attempt, commits))
                 : endWithoutWriting(attempt, outcome, commits);

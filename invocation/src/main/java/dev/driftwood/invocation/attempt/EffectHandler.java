@@ -115,7 +115,7 @@ public record EffectHandler(
             return hasMoved
                     ? new Decision.Stopped("it has moved")
                     : committer.commit(attempt, end.get().outcome());
-        } catch (MispredictedException early) {
+        } catch (RerunException early) {
             return new Decision.Conflict(ObjectName.parse(early.key()));
         } catch (PermanentFailureException failure) {
             return committer.coordinator().fail(attempt, failure.fault());

@@ -82,14 +82,16 @@ public final class StoreEffects {
     }
 
     StoredKey lookUp(String key) {
-        return lookUp(key, name -> store.lookUp(name, patience(0)));
+        return found(stateOf(key, name -> store.lookUp(name, patience(0))));
     }
 
-    StoredKey lookUpInTurn(String key, Turn turn) {
-        return lookUp(
+    /** Returns nothing if the turn did not come in time. */
+    Optional<StoredKey> lookUpInTurn(String key, Turn turn) {
+        Optional<KeyState> state = stateOf(
                 key,
                 name -> store.lookUpInTurn(
                         name, turn, Deadline.after(turn.maxWait().plus(PATIENCE))));
+        return state.filter(KeyState::isOutOfTurn).isPresent() ? Optional.empty() : Optional.of(found(state));
     }
 
     Optional<AppendPlace> joinAppends(String key, Turn turn, long length, List<ObjectName> beside) {
@@ -106,13 +108,18 @@ public final class StoreEffects {
     }
 
     /** No object has a bad name, so one is simply missing. That is what a program that probes for a file expects. */
-    private StoredKey lookUp(String key, Function<ObjectName, KeyState> call) {
-        ObjectName name = nameOf(key).orElse(null);
-        if (name == null) {
+    private Optional<KeyState> stateOf(String key, Function<ObjectName, KeyState> call) {
+        return nameOf(key).map(name -> {
+            requireAvailable(name);
+            return watched(name, () -> call.apply(name));
+        });
+    }
+
+    private static StoredKey found(Optional<KeyState> ofAGoodName) {
+        if (ofAGoodName.isEmpty()) {
             return StoredKey.getDefaultInstance();
         }
-        requireAvailable(name);
-        KeyState state = watched(name, () -> call.apply(name));
+        KeyState state = ofAGoodName.get();
         var found = StoredKey.newBuilder().setVersion(state.stamp().version()).setNextVersion(state.nextVersion());
         state.current()
                 .ifPresent(object -> found.setExists(true)

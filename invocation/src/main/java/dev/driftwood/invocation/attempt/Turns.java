@@ -12,7 +12,6 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
-import java.util.TreeSet;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -21,22 +20,25 @@ import java.util.stream.Stream;
  * The keys at which an attempt queues with its rivals, so that N of them cost about N runs and not N squared. This only saves
  * work: whatever becomes of a turn, the commit checks the key.
  *
- * <p>A first run takes one turn at most, where it is told the numbers of a write. It has done its computing by then, so
- * rivals compute side by side. For an append that turn is a place in a line, which usually needs no wait at all.
- * A later run takes the turns of all the keys that it has lost, just before it looks the first of them up. It takes them in the
- * order of their names, so no two attempts wait for each other.
+ * <p>A run has the turn of each key that it checks and writes before it commits, so no rival spoils what a holder has read. It takes
+ * a turn as late as it can: where it is told the numbers of a write, or else at its end. So rivals compute side by side. For a last
+ * append, that turn is a place in a line, which usually needs no wait at all.
+ *
+ * <p><b>Why no two wait for each other.</b> A run waits only for a key that sorts after all those that it holds. Any other it only
+ * tries. If that is taken, or has changed, the run gives all back, and the next takes them in order before it looks one of them up.
  */
 final class Turns {
-    private static final int MAX_CONTESTED = 8;
+    private static final int MAX_TURNS = 8;
     private static final int MAX_KEYS_BESIDE_A_PLACE = 64;
 
     /** A place is lost by the fault of another, but writers who take none could make it lose every time. */
     private static final int MAX_PLACES_LOST = 3;
 
-    /** A rival whose node has died holds up the queue for this long. A later run has shown that it may need longer. */
-    private static final Duration FIRST_LEASE = Duration.ofSeconds(1);
+    /** A rival whose node has died holds up the queue for this long. One that has lost in its turn may need longer. */
+    private static final Duration LEASE = Duration.ofSeconds(1);
 
-    private static final Duration LATER_LEASE = Duration.ofSeconds(3);
+    private static final Duration LONG_LEASE = Duration.ofSeconds(3);
+    private static final Duration NO_WAIT = Duration.ofMillis(5);
     private static final Duration MAX_WAIT = Duration.ofSeconds(15);
 
     private final PackedTurns.Builder state;
@@ -80,21 +82,53 @@ final class Turns {
     }
 
     StoredKey lookUp(String key, Effect effect, StoreEffects store) {
-        if (isHolding) {
-            return store.lookUp(key);
-        }
-        if (state.getContestedCount() == 0) {
-
-            return effect instanceof Effect.Mutation write && !write.isBlind()
-                    ? take(key, FIRST_LEASE, false, store)
-                    : store.lookUp(key);
-        }
-        if (state.getChecksEveryKey() || state.getContestedList().contains(key)) {
+        boolean isTold = effect instanceof Effect.Mutation write && !write.isBlind();
+        if (!isHolding
+                && (isTold
+                        || state.getChecksEveryKey()
+                        || state.getContestedList().contains(key))) {
             for (String contested : state.getContestedList()) {
-                var _ = take(contested, LATER_LEASE, true, store);
+                Optional<StoredKey> found = take(contested, MAX_WAIT, store);
+                if (found.isPresent()
+                        && contested.equals(key)
+                        && key.equals(state.getContestedList().getLast())) {
+                    return found.get();
+                }
             }
         }
-        return store.lookUp(key);
+        if (!isTold || !needsTurnOf(key)) {
+            return store.lookUp(key);
+        }
+        boolean isInOrder = state.getHeldList().stream().allMatch(held -> held.compareTo(key) < 0);
+        Optional<StoredKey> found = take(key, isInOrder ? MAX_WAIT : NO_WAIT, store);
+        if (found.isEmpty()) {
+            contest(List.of(key));
+            throw new RerunException(key);
+        }
+        return found.get();
+    }
+
+    /** Takes the turns that its commit still lacks. Returns a key that is taken or has changed, if there is one. */
+    Optional<String> takeForCommit(List<KeyCommit> commits, StoreEffects store) {
+        for (KeyCommit commit : commits) {
+            if (isCheckedWrite(commit)
+                    && needsTurnOf(commit.key())
+                    && take(commit.key(), NO_WAIT, store)
+                            .filter(now -> !commit.isOutdatedBy(now))
+                            .isEmpty()) {
+                contestAll(commit.key(), commits);
+                return Optional.of(commit.key());
+            }
+        }
+        return Optional.empty();
+    }
+
+    private boolean needsTurnOf(String key) {
+        return state.getHeldCount() < MAX_TURNS && !state.getHeldList().contains(key);
+    }
+
+    private static boolean isCheckedWrite(KeyCommit commit) {
+        return commit.expected().isPresent() && commit.content().isPresent();
     }
 
     /**
@@ -104,7 +138,7 @@ final class Turns {
      * @param send is random, and the same for all attempts of one send
      */
     Optional<StoredKey> joinLine(Effect.Append append, List<KeyCommit> others, long send, StoreEffects store) {
-        var turn = new Turn(send | 1, FIRST_LEASE, MAX_WAIT, false);
+        var turn = new Turn(send | 1, LEASE, MAX_WAIT, false);
         List<ObjectName> beside = others.stream()
                 .flatMap(other -> StoreEffects.nameOf(other.key()).stream())
                 .toList();
@@ -143,25 +177,26 @@ final class Turns {
     /** For a run that cannot go on with numbers that may never be true. */
     void requireNoPrediction() {
         if (state.hasPredictedSize()) {
-            throw new MispredictedException(state.getHeld(0));
+            throw new RerunException(state.getHeld(0));
         }
     }
 
     /** For a run that has failed. No commit will check its numbers, so its next run needs a turn of its own. */
     void requireNoPredictionAtTheEnd() {
         if (state.hasPredictedSize()) {
-            contest(state.getHeld(0), false);
+            contest(List.of());
         }
         requireNoPrediction();
     }
 
-    private StoredKey take(String key, Duration lease, boolean barsOthers, StoreEffects store) {
+    private Optional<StoredKey> take(String key, Duration maxWait, StoreEffects store) {
         if (!isHolding) {
             state.setHolder(ThreadLocalRandom.current().nextLong(1, Long.MAX_VALUE));
             isHolding = true;
         }
         state.addHeld(key);
-        var turn = new Turn(state.getHolder(), lease, MAX_WAIT, barsOthers);
+        var turn =
+                new Turn(state.getHolder(), state.getBarsOthers() ? LONG_LEASE : LEASE, maxWait, state.getBarsOthers());
         return awaiting(key, turn, store, () -> store.lookUpInTurn(key, turn));
     }
 
@@ -184,16 +219,29 @@ final class Turns {
         if (state.getIsInLine() && state.getHeld(0).equals(key) && state.getPlacesLost() < MAX_PLACES_LOST) {
             state.setPlacesLost(state.getPlacesLost() + 1);
         } else {
-            contest(key, commits.stream().anyMatch(commit -> commit.content().isEmpty()));
+            state.setBarsOthers(state.getBarsOthers() || state.getHeldList().contains(key));
+            contestAll(key, commits);
         }
     }
 
-    private void contest(String key, boolean checksEveryKey) {
-        var contested = new TreeSet<>(List.of(key));
-        Stream.concat(state.getHeldList().stream(), state.getContestedList().stream())
-                .takeWhile(_ -> contested.size() < MAX_CONTESTED)
-                .forEach(contested::add);
-        state.clearContested().addAllContested(contested).setChecksEveryKey(checksEveryKey);
+    private void contestAll(String lost, List<KeyCommit> commits) {
+        contest(Stream.concat(
+                        Stream.of(lost),
+                        commits.stream().filter(Turns::isCheckedWrite).map(KeyCommit::key))
+                .toList());
+        state.setChecksEveryKey(
+                commits.stream().anyMatch(commit -> commit.content().isEmpty()));
+    }
+
+    /** Its next run queues for these keys, and as far as there is room, for those that it holds or has queued for. */
+    private void contest(List<String> keys) {
+        List<String> contested = Stream.of(keys, state.getHeldList(), state.getContestedList())
+                .flatMap(List::stream)
+                .distinct()
+                .limit(MAX_TURNS)
+                .sorted()
+                .toList();
+        state.clearContested().addAllContested(contested);
     }
 
     void endAll(StoreEffects store) {

@@ -25,6 +25,7 @@ import dev.driftwood.store.commit.AppendPlace;
 import dev.driftwood.store.commit.KeyState;
 import dev.driftwood.store.commit.Piece;
 import dev.driftwood.store.commit.Stamp;
+import dev.driftwood.store.commit.Turn;
 import java.lang.reflect.Proxy;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -54,7 +55,13 @@ class OverlaidEffectsTest {
                         return method.getName().equals("upload")
                                 ? new Piece.Uploaded(
                                         ByteString.copyFromUtf8("ticket"), ((ByteString) arguments[1]).size())
-                                : new KeyState(Optional.empty(), new Stamp(0, false), 1);
+                                : new KeyState(
+                                        Optional.empty(),
+                                        new Stamp(0, false),
+                                        1,
+                                        arguments[1] instanceof Turn turn
+                                                && turn.maxWait().toSeconds() == 0
+                                                && arguments[0].toString().endsWith("busy"));
                     }),
             LookUps.breakerOfOneHealthyShard(),
             budget);
@@ -98,7 +105,7 @@ class OverlaidEffectsTest {
     }
 
     @Test
-    void aFirstRunQueuesOnlyAtTheFirstWriteWhoseNumbersItIsTold() throws Exception {
+    void aFirstRunQueuesOnlyAtTheWritesWhoseNumbersItIsTold() throws Exception {
         here.habits().learnThatItGoesOnAfterAppending("");
         perform(new Effect.Open("box/source"));
         perform(new Effect.Append("box/log", ByteString.EMPTY, false));
@@ -107,7 +114,12 @@ class OverlaidEffectsTest {
         attempt.turns().endAll(store);
 
         assertThat(asked)
-                .containsExactly("lookUp box/source", "lookUpInTurn box/log", "lookUp box/other", "endTurn box/log");
+                .containsExactly(
+                        "lookUp box/source",
+                        "lookUpInTurn box/log",
+                        "lookUpInTurn box/other",
+                        "endTurn box/log",
+                        "endTurn box/other");
     }
 
     @Test
@@ -125,8 +137,7 @@ class OverlaidEffectsTest {
         perform(new Effect.Open("box/source"));
         perform(new Effect.Open("box/z"));
 
-        assertThat(asked)
-                .containsExactly("lookUp box/source", "lookUpInTurn box/a", "lookUpInTurn box/z", "lookUp box/z");
+        assertThat(asked).containsExactly("lookUp box/source", "lookUpInTurn box/a", "lookUpInTurn box/z");
     }
 
     @Test
@@ -135,12 +146,36 @@ class OverlaidEffectsTest {
         assertThat(perform(append)).isEqualTo(new Answer.Written(7, 61));
 
         assertThatThrownBy(() -> perform(new Effect.Read("box/log", 7, 0, 61, 61)))
-                .isInstanceOf(MispredictedException.class);
+                .isInstanceOf(RerunException.class);
         attempt.turns().endAll(store);
         attempt.restart(attempt.request());
 
         assertThat(perform(append)).isEqualTo(new Answer.Written(1, 1));
         assertThat(asked).contains("lookUpInTurn box/log");
+    }
+
+    @Test
+    void aRunDoesNotWaitForAKeyOutOfOrderButRunsAgainAndTakesThemInOrder() throws Exception {
+        var last = new Effect.Write("box/z", ByteString.EMPTY, new Condition.Always());
+        perform(last);
+        assertThatThrownBy(() -> perform(new Effect.Write("box/busy", ByteString.EMPTY, new Condition.Always())))
+                .isInstanceOf(RerunException.class);
+        attempt.turns().endAll(store);
+        attempt.restart(attempt.request());
+        asked.clear();
+
+        perform(last);
+
+        assertThat(asked).containsExactly("lookUpInTurn box/busy", "lookUpInTurn box/z");
+    }
+
+    @Test
+    void aRunDoesNotCommitAKeyWhoseTurnARivalHas() throws Exception {
+        perform(new Effect.Open("box/busy"));
+        perform(put("box/busy", 1));
+
+        assertThat(attempt.turns().takeForCommit(attempt.overlay().commits(SUCCESS), store))
+                .contains("box/busy");
     }
 
     private Answer perform(Effect effect) throws Exception {

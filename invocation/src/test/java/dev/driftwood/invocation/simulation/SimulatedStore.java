@@ -130,7 +130,12 @@ final class SimulatedStore implements ObjectCalls {
             noteRead(name.toString(), found.getVersion().getNumber(), beganAt);
             return found;
         };
-        return KeyState.of(name, world.turns.take(name, turn, lookAsWriter).orElseGet(() -> look(name)));
+        return KeyState.of(
+                name,
+                world.turns
+                        .take(name, turn, lookAsWriter)
+                        .orElseGet(() ->
+                                look(name).toBuilder().setIsOutOfTurn(true).build()));
     }
 
     @Override

@@ -6,12 +6,20 @@ import dev.driftwood.store.shard.VersionCodec;
 import dev.driftwood.store.wire.Located;
 import java.util.Optional;
 
-/** @param nextVersion what a write would make now. A {@link Change} may ask for it, or for a later one */
-public record KeyState(Optional<ObjectVersion> current, Stamp stamp, long nextVersion) {
+/**
+ * @param nextVersion what a write would make now. A {@link Change} may ask for it, or for a later one
+ * @param isOutOfTurn whether a {@link Turn} was asked for, and another still had it when the wait was over
+ */
+public record KeyState(Optional<ObjectVersion> current, Stamp stamp, long nextVersion, boolean isOutOfTurn) {
+    public KeyState(Optional<ObjectVersion> current, Stamp stamp, long nextVersion) {
+        this(current, stamp, nextVersion, false);
+    }
+
     public static KeyState of(ObjectName name, Located key) {
         return new KeyState(
                 key.hasVersion() ? Optional.of(VersionCodec.decode(name, key.getVersion())) : Optional.empty(),
                 Stamp.of(key),
-                key.getNextNumber());
+                key.getNextNumber(),
+                key.getIsOutOfTurn());
     }
 }

@@ -174,7 +174,11 @@ public final class TurnService {
     }
 
     private Located grant(TurnRequest request, Deadline deadline) throws CallFailed.Refused, InterruptedException {
-        return await(request, TurnQueue::take, key -> key, deadline);
+        return await(
+                request,
+                TurnQueue::take,
+                key -> key.toBuilder().setIsOutOfTurn(true).build(),
+                deadline);
     }
 
     private Place place(PlaceRequest request, Deadline deadline) throws CallFailed.Refused, InterruptedException {
