@@ -30,6 +30,18 @@ Each figure is one run, on four cores of a machine whose load average was betwee
 
 What is left is a timeout of 1 to 3 s, two votes, a round, the header and the entry of a new segment, a round, and then the write with its round.
 
+## The final code
+
+| A sync takes | First key | Last key |
+|---|---|---|
+| 1 s | 12.7, 12.2 and 12.2 s | 14.0, 13.2 and **18.7 s** |
+| 1 s, with the pause at once | 2.8 s | 12.9 s |
+| 1.5 s | 20.0 s | 26.2 s |
+| 2 s | 35.6 s | 49.6 s |
+
+The aim was 15 s with syncs of 1 s, and one run of four missed it. That run was not traced. Nor was the one of 2 s. A commit then takes 6 to 8 s and a put has 7, which would explain it.
+These are plain writes on an idle cluster. An invocation needs more commits, so its limit is lower, and was not measured.
+
 ## Why each is safe
 
 - **Pulses** move two timers. No vote, commit or read relies on a timer. They could hide a leader whose own log has hung, so they stop once that has lasted 16 s.

@@ -29,6 +29,19 @@ The campaign caps disks at 256 KiB a second. A disk cannot be told to drop what 
 
 A refusal comes before the command is queued. A shortened append is one that the leader could have sent. The last step of a file syncs all of it, as before. A table that is flushed later keeps its log for longer.
 
+## Measured
+
+**What the credits gain has not been measured.** Tests show only that each limit holds. There was time for one campaign, `./driftwood chaos --seed 10012`, on four cores of a machine whose load average was over 200. Its default load needs eight.
+The seven nodes filled those cores, and only 19% of calls were on time while there was no fault, so it says nothing about slow disks. 9bf91d57 was not run beside it.
+
+| | |
+|---|---|
+| Kept | SAVED, ONCE, LINEARIZABLE, FRESH, ONE_OUTCOME, RIGHT_RESULT, TRIGGERED, ALIKE and REPLICATED |
+| Broken | ANSWER 129 times, up to 88 s; FINISHED 227; EXPLICIT 72; ISOLATED 3; BOUNDED 2, since it did not settle in 150 s; PROGRESS with 96% |
+
+One lead: two nodes were `behind` just after each had logged a sync of over 0.3 s. A disk counts as slow for 8 s after that, and an append that is late for want of CPU then shrinks its credit too.
+Run [entry 1402](1402-the-last-campaigns.md)'s seeds on eight quiet cores next, and `--faults two_slow_disks` with and without the credits.
+
 ## Cost, and what is left
 
 - A lone file of 6 MiB is synced in about seven steps, and not one. That was not timed.
