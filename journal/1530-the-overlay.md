@@ -32,6 +32,8 @@ was looked up and written must still be as it was **first** found. A run that ha
 - I meant to keep every version that a run had written, since an unlinked file or a view may still read one. SQLite writes its whole database for each transaction, so that
   would have carried up to 64 MiB. The guest now says with each write whether what it replaces can still be read. That flag first depended on which views were present,
   which differs after a move, so a restored call would have asked for another effect. It now depends only on whether the run has mapped anything since it wrote.
+- I did not count a listing as a look-up. It shows sizes and versions, so 24 calls that each listed a key and wrote it one byte longer left 4 bytes. A run now keeps 16 bytes for each
+  entry that it has listed, and a key in a listed range is looked up and compared when it is first written.
 - A key's version does fall, to 0, when its shard forgets a tombstone. Look-ups are ordered by the next version, which does not.
 
 ## What it costs

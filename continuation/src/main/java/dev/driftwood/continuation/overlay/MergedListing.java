@@ -19,8 +19,7 @@ import java.util.function.Function;
  */
 record MergedListing(Map<String, Draft> drafts, Committed committed, Function<String, StoredKey> bases) {
     Answer answer(Effect.List list) {
-        // A prefix without a slash names a bucket. The empty one is the root, which has only buckets in it.
-        String prefix = list.prefix().contains("/") ? list.prefix() : list.prefix() + "/";
+        String prefix = prefixOf(list);
         List<Draft> within = drafts.values().stream()
                 .filter(draft -> draft.key().startsWith(prefix)
                         && BY_UTF8.compare(draft.key(), list.after()) > 0
@@ -47,6 +46,11 @@ record MergedListing(Map<String, Draft> drafts, Committed committed, Function<St
                 .limit(list.limit())
                 .map(entry -> numbered(entry, list))
                 .toList());
+    }
+
+    /** A prefix without a slash names a bucket. The empty one is the root, which has only buckets in it. */
+    static String prefixOf(Effect.List list) {
+        return list.prefix().contains("/") ? list.prefix() : list.prefix() + "/";
     }
 
     /** Numbers cost a look-up, and make the key checked. A folder shows none, and needs only those of its own marker. */

@@ -5,6 +5,7 @@ import dev.driftwood.continuation.Answer;
 import dev.driftwood.continuation.Condition;
 import dev.driftwood.continuation.Effect;
 import dev.driftwood.continuation.Outcome;
+import dev.driftwood.continuation.wire.ListedPage;
 import dev.driftwood.continuation.wire.OverlayState;
 import dev.driftwood.continuation.wire.Sighting;
 import dev.driftwood.continuation.wire.StoredKey;
@@ -20,7 +21,7 @@ import java.util.stream.Stream;
  * The objects as one run sees them: what is {@link Committed}, beneath its own writes. Nobody else sees those until its
  * {@link #commits} are applied, all at once or not at all. For one thread.
  *
- * <p><b>Why no update is lost.</b> Whatever the function learns of a key comes from a look-up, and that includes the outcome of a
+ * <p><b>Why no update is lost.</b> Whatever the function learns of a key comes from a look-up or a listing, and that includes the outcome of a
  * condition and the numbers that a write returns. A key that has been both looked up and written is committed only if it is
  * still as it was first found. So the function's view of it was current at the moment of the commit.
  *
@@ -30,6 +31,7 @@ import java.util.stream.Stream;
  */
 public final class Overlay {
     private final Sightings sightings = new Sightings();
+    private final ListedPages listed = new ListedPages();
     private final Map<String, Draft> drafts = new LinkedHashMap<>();
     private final long modifiedMillis;
     private long draftBytes;
@@ -38,11 +40,15 @@ public final class Overlay {
     public Overlay(OverlayState state, long modifiedMillis) {
         this.modifiedMillis = modifiedMillis;
         state.getSightingsList().forEach(sightings::add);
+        state.getListedList().forEach(listed::add);
         state.getDraftsList().forEach(draft -> put(new Draft(draft)));
     }
 
     public OverlayState pack() {
-        return packDrafts().addAllSightings(sightings.all()).build();
+        return packDrafts()
+                .addAllSightings(sightings.all())
+                .addAllListed(listed.all())
+                .build();
     }
 
     /** For a task of a fork, which reads its parent's writes. Afterwards {@link #join} what the task has found. */
@@ -61,6 +67,14 @@ public final class Overlay {
 
     public List<Sighting> sightings() {
         return List.copyOf(sightings.all());
+    }
+
+    public List<ListedPage> listedPages() {
+        return listed.all();
+    }
+
+    public void joinListed(List<ListedPage> pages) {
+        pages.forEach(listed::add);
     }
 
     /** Takes what another run has found as found by this one. */
@@ -88,9 +102,14 @@ public final class Overlay {
     }
 
     public Answer list(Effect.List list, Committed committed) {
-        return drafts.isEmpty()
+        Answer answer = drafts.isEmpty()
                 ? committed.list(list)
                 : new MergedListing(drafts, committed, key -> base(key, committed)).answer(list);
+        // A folder shows only names, and as on any file system, reading one guards nothing.
+        if (!list.asFolder() && answer instanceof Answer.Listing listing) {
+            listed.note(list, listing);
+        }
+        return answer;
     }
 
     /** Whether {@link #locate} is needed for this read. Otherwise it is of a committed version. */
@@ -114,6 +133,9 @@ public final class Overlay {
         if (!holds(mutation.condition(), key, committed)) {
             return new Answer.ConditionFailed();
         }
+        if (!drafts.containsKey(key)) {
+            listed.versionOf(key).ifPresent(version -> dependOnListed(key, version, committed));
+        }
         Draft draft = draftOf(key).after(mutation);
         Answer answer = new Answer.Written(0, 0);
         if (!mutation.isBlind()) {
@@ -122,6 +144,19 @@ public final class Overlay {
         }
         put(draft);
         return answer;
+    }
+
+    /** A listing shows no deletions, so the key is looked up. If it differs, what was listed counts as found first, and the commit conflicts. */
+    private void dependOnListed(String key, long version, Committed committed) {
+        StoredKey found = base(key, committed);
+        if (version != (found.getExists() ? found.getVersion() : 0)) {
+            var _ = sightings.note(
+                    key,
+                    StoredKey.newBuilder()
+                            .setVersion(version)
+                            .setExists(version != 0)
+                            .build());
+        }
     }
 
     /** A condition that holds for what the run has seen needs no look-up, since the commit checks it. */
@@ -148,7 +183,7 @@ public final class Overlay {
 
     /** About what it takes in memory, and no less than it takes on the wire. */
     public long heapBytes() {
-        return sightings.heapBytes() + draftBytes;
+        return sightings.heapBytes() + listed.heapBytes() + draftBytes;
     }
 
     /**

@@ -15,6 +15,8 @@ import dev.driftwood.continuation.wire.StoredKey;
 import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class OverlayTest {
     private static final Outcome SUCCESS = new Outcome.Succeeded("", "");
@@ -78,6 +80,18 @@ class OverlayTest {
         assertThat(run.commit(SUCCESS)).isFalse();
         assertThat(blind.commit(SUCCESS)).isTrue();
         assertThat(objects.get("b/log").orElseThrow()).hasSize(4);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"b/a, b/a, false", "b/0, b/0, false", "b/a, b/0, true", "b/z, b/z, true"})
+    void aKeyThatAListingCoveredIsCheckedIfItIsThenWritten(String own, String anothers, boolean commits) {
+        objects.put("b/a", new byte[1]);
+        var _ = run.answer(new Effect.List("b/", "", 1));
+
+        objects.put(anothers, new byte[2]);
+        var _ = run.answer(put(own, ALWAYS));
+
+        assertThat(run.commit(SUCCESS)).isEqualTo(commits);
     }
 
     @Test

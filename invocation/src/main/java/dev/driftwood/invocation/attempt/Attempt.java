@@ -214,6 +214,7 @@ public final class Attempt implements Participant {
     /** Call it for each task in turn. */
     void join(int index, TaskEnding ended) {
         overlay.join(ended.getFoundList());
+        overlay.joinListed(ended.getListedList());
         capture = RenditionDependencies.merge(capture, ended.getCapture());
         hasListed |= ended.getHasListed();
         journey.join(index, ended.getTraceList(), ended.getCpuNanos());

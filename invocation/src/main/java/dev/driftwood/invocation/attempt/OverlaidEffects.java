@@ -94,13 +94,17 @@ record OverlaidEffects(Attempt attempt, Grants grants, StoreEffects store) imple
         @Override
         public StoredKey lookUp(String key) {
             Turns turns = of.attempt.turns();
-            Optional<StoredKey> inLine =
-                    effect instanceof Effect.Append append && turns.isFree() ? of.joinLine(append) : Optional.empty();
+            Optional<StoredKey> inLine = effect instanceof Effect.Append append && !append.isBlind() && turns.isFree()
+                    ? of.joinLine(append)
+                    : Optional.empty();
             return inLine.orElseGet(() -> turns.lookUp(key, effect, of.store));
         }
 
         @Override
         public Answer list(Effect.List list) {
+            if (!list.asFolder()) {
+                of.attempt.turns().beforeListing(list.prefix(), of.store);
+            }
             return of.store.list(list, of.grants);
         }
 

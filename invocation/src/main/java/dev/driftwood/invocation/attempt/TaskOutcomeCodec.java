@@ -20,6 +20,7 @@ final class TaskOutcomeCodec {
                 .addAllLooks(
                         end.usage().looks().stream().map(InputQuery::toString).toList())
                 .addAllFound(task.overlay().sightings())
+                .addAllListed(task.overlay().listedPages())
                 .setHasListed(task.hasListed())
                 .setCapture(task.capture())
                 .addAllTrace(task.journey().trace());

@@ -108,6 +108,13 @@ final class Turns {
         return found.get();
     }
 
+    /** A listing of a key that it has lost is as much a read as a look-up is. */
+    void beforeListing(String prefix, StoreEffects store) {
+        if (!isHolding && state.getContestedList().stream().anyMatch(key -> key.startsWith(prefix))) {
+            state.getContestedList().forEach(key -> take(key, MAX_WAIT, store));
+        }
+    }
+
     /** Takes the turns that its commit still lacks. Returns a key that is taken or has changed, if there is one. */
     Optional<String> takeForCommit(List<KeyCommit> commits, StoreEffects store) {
         for (KeyCommit commit : commits) {

@@ -178,6 +178,19 @@ class OverlaidEffectsTest {
                 .contains("box/busy");
     }
 
+    @Test
+    void aLaterRunHasTheTurnOfAKeyThatItHasLostBeforeItListsThat() throws Exception {
+        perform(new Effect.Open("box/a"));
+        perform(put("box/a", 1));
+        attempt.turns().noteLost("box/a", attempt.overlay().commits(SUCCESS));
+        asked.clear();
+
+        attempt.turns().beforeListing("other/", store);
+        assertThat(asked).isEmpty();
+        attempt.turns().beforeListing("box/", store);
+        assertThat(asked).containsExactly("lookUpInTurn box/a");
+    }
+
     private Answer perform(Effect effect) throws Exception {
         try (ReadBuffer buffer = store.bufferFor(attempt)) {
             return new AppendLineEffects(attempt, new OverlaidEffects(attempt, Grants.ALL, store))
