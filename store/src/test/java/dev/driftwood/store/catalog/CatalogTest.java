@@ -339,8 +339,11 @@ class CatalogTest {
         Node survivor = new Node();
         survivor.put("revoked", 0);
         Runnable restore = backUp();
-        IntStream.rangeClosed(1, undoneChanges).forEach(value -> survivor.put("revoked", value));
-        awaitMirrors(1 + undoneChanges);
+        for (int value = 1; value <= undoneChanges; value++) {
+            survivor.put("revoked", value);
+            // Otherwise a thread that is still on its way to a mirror could outlast the restore, which no request does.
+            awaitMirrors(1 + value);
+        }
         restore.run();
         // A restore takes time.
         patiently().pause(Duration.ofMillis(20));
