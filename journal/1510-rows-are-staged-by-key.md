@@ -54,6 +54,22 @@ Each rule was taken out in turn, and the store's tests were run.
 | Deletion waiting for open rows | 1 |
 | Naming a file once | **0 at first.** The test counted files by serial, and the collector goes by name. Now 1 |
 
+## On real nodes
+
+Twelve clients sent transfers between 400 keys, each with four writes, a quarter of them with files. Meanwhile three nodes grew to six, and 12 shards split into 24 and moved.
+Then two nodes were killed together, four times, at 13 to 18 commits a second. After 20 s, `driftwood_store_blocked_keys` was 0, 7, 4 and 0 for the whole cluster, and 0 once they were back.
+Only a pair that shares a shard takes a home down for that long, and I did not count how many did. A single kill blocks its share of such keys for an election, which the gauge is too slow to show.
+5,878 calls succeeded, 17 timed out and 1 failed as `conflict`. Every balance was that of the calls that succeeded, and no failure had left a write.
+
+The nodes' CPU time in milliseconds, in alternating runs of 10 s with 64 clients, on a busy host. The first two pairs of each row were meant to warm up.
+
+| | 9bf91d57, and with rows |
+|---|---|
+| A plain put and its get | 8.7 and 9.1; 8.4 and 7.9; 8.3 and 8.5; 7.4 and 7.9; 6.9 and 7.9 |
+| The shipped `append`, all to one key | 21.5 and 16.7; 13.0 and 15.2; 13.9 and 15.6; 12.3 and 13.4; 14.8 and 16.1 |
+
+An append costs about a tenth more. A plain key takes the same messages and entries as before, and one more get from the table, but these runs cannot rule out a loss of some percent.
+
 ## What it costs
 
 - Blind appends of overlapping invocations land in any order. Ordering them would have each of N appenders ask N homes.

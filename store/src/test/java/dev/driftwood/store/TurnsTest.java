@@ -15,6 +15,7 @@ import dev.driftwood.store.commit.KeyState;
 import dev.driftwood.store.commit.Piece;
 import dev.driftwood.store.commit.Round;
 import dev.driftwood.store.commit.Turn;
+import dev.driftwood.store.object.ObjectName;
 import dev.driftwood.store.object.StoreException;
 import dev.driftwood.store.shard.ShardView;
 import java.time.Duration;
@@ -22,6 +23,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
@@ -96,6 +98,29 @@ class TurnsTest extends StoreScenario {
         });
 
         assertThat(rig.log.view(ShardView::stagedKeys)).as("its reservation").isEmpty();
+    }
+
+    @Test
+    void aTurnOutlastsItsLeaseWhileItsHolderQueuesForAnother() throws InterruptedException {
+        ObjectName other = ObjectName.system("other");
+        var slow = new Turn(9, Turn.LONGEST_LEASE, StoreRig.PATIENCE, false);
+        var holder = new Turn(1, Turn.LONGEST_LEASE, StoreRig.PATIENCE, false);
+        var _ = c.store().lookUpInTurn(other, slow, deadline());
+        KeyState key = b.store().lookUpInTurn(NAME, holder, deadline());
+        Thread queuing = Thread.startVirtualThread(() -> b.store().lookUpInTurn(other, holder, deadline()));
+        var seenByTheNext = new AtomicReference<KeyState>();
+        Thread next = Thread.startVirtualThread(() -> seenByTheNext.set(take(c, 2, false)));
+
+        Deadline pastTheLease = Deadline.after(Turn.LONGEST_LEASE.plusSeconds(1));
+        while (pastTheLease.pause(Duration.ofMillis(200))) {
+            var _ = c.store().lookUpInTurn(other, slow, deadline());
+        }
+        c.store().endTurn(other, slow.holder());
+        queuing.join();
+        assertThat(append(b, key, 1)).isInstanceOf(CommitResult.Applied.class);
+
+        next.join();
+        assertThat(seenByTheNext).hasValue(a.store().lookUp(NAME, deadline()));
     }
 
     private static KeyState take(Node node, long holder, boolean barsOthers) {

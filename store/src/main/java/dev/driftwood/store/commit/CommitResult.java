@@ -12,7 +12,7 @@ public sealed interface CommitResult {
     /** Every key has its row, so the round may be committed. */
     record Staged() implements CommitResult {}
 
-    /** The key is not as its writer read it. The changes must be worked out again. */
+    /** The key is not as its writer read it, or is reserved for a rival. The changes must be worked out again. */
     record Conflict(ObjectName name) implements CommitResult {}
 
     /** An older round has the key. This one must be aborted, and a later one may stage the same changes. */

@@ -192,10 +192,15 @@ final class PendingChanges implements PreparedChanges {
     }
 
     private static Optional<CommitResult> failureOf(Reply reply) {
+        ObjectName name = reply.change().name();
+        // The key's holder is about to change it, and may be waiting for this round's other rows.
+        if (reply.answer().getBlockedBy().getReservedFor() != 0
+                && reply.change().write().hasExpected()) {
+            return Optional.of(new CommitResult.Conflict(name));
+        }
         if (!reply.answer().hasResult()) {
             return Optional.empty();
         }
-        ObjectName name = reply.change().name();
         return switch (WriteResultCodec.decode(reply.answer().getResult())) {
             case WriteResult.Written _ -> Optional.empty();
             case WriteResult.ConditionFailed _ -> Optional.of(new CommitResult.Conflict(name));

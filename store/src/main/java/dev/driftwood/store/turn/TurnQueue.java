@@ -86,6 +86,10 @@ final class TurnQueue {
         }
     }
 
+    synchronized void renew(long holder, Deadline leaseEnd) {
+        current = current.map(grant -> grant.holder() == holder ? new Grant(holder, grant.version(), leaseEnd) : grant);
+    }
+
     synchronized void end(long holder) {
         waiting.remove(holder);
         current = current.filter(grant -> grant.holder() != holder);

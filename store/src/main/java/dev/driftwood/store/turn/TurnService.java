@@ -1,5 +1,6 @@
 package dev.driftwood.store.turn;
 
+import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.LoadingCache;
 import com.google.protobuf.MessageLite;
@@ -33,6 +34,8 @@ import dev.driftwood.store.wire.Write;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
@@ -49,6 +52,12 @@ public final class TurnService {
             Rpc.of("turn.append", TrafficClass.CONTROL, Write.parser(), Applied.parser());
     private static final Rpc<Reservation, Reservation> END =
             Rpc.of("turn.end", TrafficClass.CONTROL, Reservation.parser(), Reservation.parser());
+
+    private static final Rpc<Reservation, Reservation> RENEW =
+            Rpc.of("turn.renew", TrafficClass.CONTROL, Reservation.parser(), Reservation.parser());
+
+    /** Well within the shortest lease that a writer asks for. */
+    private static final Duration RENEWAL_INTERVAL = Duration.ofMillis(300);
 
     /** Beyond its wait in the queue, a leader gets this long to clear the key's rows. */
     private static final Duration LOOK_PATIENCE = Duration.ofSeconds(2);
@@ -72,6 +81,13 @@ public final class TurnService {
             .executor(Runnable::run)
             .build(name -> new TurnQueue(() -> lookHere(name).getLastNumber()));
 
+    /** The keys whose turns each holder has taken from this node. */
+    private final Cache<Long, Set<ObjectName>> taken = Caffeine.newBuilder()
+            .maximumSize(MAX_QUEUES)
+            .expireAfterAccess(IDLE_QUEUE_MEMORY)
+            .executor(Runnable::run)
+            .build();
+
     public TurnService(
             Transport transport,
             Groups groups,
@@ -91,12 +107,34 @@ public final class TurnService {
         transport.serve(TAKE, (request, caller) -> grant(request, caller.deadline()));
         transport.serve(JOIN, (request, caller) -> place(request, caller.deadline()));
         transport.serve(APPEND, (write, caller) -> appendHere(write, caller.deadline()));
+        transport.serve(RENEW, (turn, _) -> renewHere(turn));
         transport.serve(END, (turn, caller) -> endHere(turn, caller.deadline()));
     }
 
-    /** Returns nothing if no leader answered. */
+    /** Returns nothing if no leader answered. The holder's other turns last for as long as it waits for this one. */
     public Optional<KeyState> take(ObjectName name, Turn turn, Deadline deadline) {
-        return queueAtLeader(name, turn, TAKE, request -> request, deadline).map(key -> KeyState.of(name, key));
+        Set<ObjectName> held = taken.get(turn.holder(), _ -> ConcurrentHashMap.newKeySet());
+        List<Thread> renewals = held.stream()
+                .map(other -> Thread.startVirtualThread(() -> keepRenewing(other, turn.holder(), deadline)))
+                .toList();
+        try {
+            return queueAtLeader(name, turn, TAKE, request -> request, deadline).map(key -> KeyState.of(name, key));
+        } finally {
+            renewals.forEach(Thread::interrupt);
+            held.add(name);
+        }
+    }
+
+    private void keepRenewing(ObjectName name, long holder, Deadline deadline) {
+        while (deadline.pause(RENEWAL_INTERVAL)) {
+            var _ = callLeader(name, RENEW, reservation(name, holder), deadline.atMost(Turn.LONGEST_LEASE));
+        }
+    }
+
+    private Reservation renewHere(Reservation turn) {
+        Optional.ofNullable(queues.getIfPresent(ObjectName.ofStored(turn.getName())))
+                .ifPresent(queue -> queue.renew(turn.getHolder(), Deadline.after(clock, Turn.LONGEST_LEASE)));
+        return Reservation.getDefaultInstance();
     }
 
     /** Returns nothing if no leader answered. */
@@ -144,6 +182,7 @@ public final class TurnService {
     }
 
     public void end(ObjectName name, long holder) {
+        taken.invalidate(holder);
         Thread.startVirtualThread(() -> {
             var _ = callLeader(name, END, reservation(name, holder), Deadline.after(clock, Turn.LONGEST_LEASE));
         });

@@ -252,6 +252,16 @@ class StagedRowsTest extends CommitScenario {
     }
 
     @Test
+    void anUpdateOfAReservedKeyConflictsAtOnceAndSoHoldsNoRowsWhileItWaits() {
+        var reservation = Reservation.newBuilder().setName(LOW.toString()).setHolder(5);
+        shards.apply(LOW.hash(), Command.newBuilder().setReserve(reservation).build());
+
+        assertThat(stage(homes.open(), checked(HIGH, putting("new")), checked(LOW, putting("new"))))
+                .isEqualTo(new CommitResult.Conflict(LOW));
+        assertThat(elapsed()).isZero();
+    }
+
+    @Test
     void rowsFollowASplitThatNoMapHasHeardOf() {
         Round round = committed(blind(LOW, putting("low")), blind(HIGH, putting("high")));
         shards.split();
