@@ -48,7 +48,7 @@ Each is made in test code, by tampering with a table or with an answer. The seed
 
 ## What it found
 
-No wrong answer. It found two faults of recovery, and both are mended.
+No wrong answer, also in a wider search of 18,000 storms from seed 10,000. It found two faults of recovery, and both are mended.
 
 - **A committed invocation could stay pending for ever** (one storm of the first 3,500). Recovery went on only at a review at which all of a round's
   shards had answered a probe. An answer lasts for a second, and the next probe is unanswered at the review that starts it. Three shards at 400 ms

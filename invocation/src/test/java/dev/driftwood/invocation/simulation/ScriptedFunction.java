@@ -32,6 +32,9 @@ record ScriptedFunction(String id, List<String> keys, long state, int effectsLef
     static final List<String> LOCK_NAMES = List.of("sim/lock-1", "sim/lock-2");
     static final String FORKS = "-forks";
 
+    /** Such a function opens and then puts each of its keys, in their order, and does nothing else. */
+    static final String UPDATES = "-updates";
+
     /** What it says that it has computed for each line of its diary. Admission believes this, so it is about one turn. */
     private static final Duration CPU_FOR_EACH_LINE = Duration.ofMillis(100);
 
@@ -86,7 +89,7 @@ record ScriptedFunction(String id, List<String> keys, long state, int effectsLef
             var result = new Outcome.Returned(ByteString.copyFromUtf8(noted.text()), ByteString.EMPTY, "");
             return new Step.Finished(result, usageAfter(noted));
         }
-        Effect use = random.nextBoolean()
+        Effect use = !id.contains(UPDATES) && random.nextBoolean()
                 ? new Effect.Read(effect.key(), found.version(), 0, (int) found.size(), found.size())
                 : put(effect.key(), new Condition.IfVersion(found.version()), random.nextBoolean(), random);
         return perform(use, random, noted);
@@ -112,7 +115,13 @@ record ScriptedFunction(String id, List<String> keys, long state, int effectsLef
     }
 
     private Step next(SplittableRandom random, Diary noted) {
-        if (effectsLeft <= 0 && id.contains(LOCKS)) {
+        if (id.contains(UPDATES)) {
+            int updated =
+                    (int) noted.lines().stream().filter(Diary.Line::isWrite).count();
+            return updated < keys.size()
+                    ? perform(new Effect.Open(keys.get(updated)), random, noted)
+                    : finish(random, noted);
+        } else if (effectsLeft <= 0 && id.contains(LOCKS)) {
             String lock = noted.lines().getFirst().key();
             return perform(new Effect.Delete(lock, new Condition.Always(), false), random, noted);
         } else if (effectsLeft <= 0) {
