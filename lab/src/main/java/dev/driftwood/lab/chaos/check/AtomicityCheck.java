@@ -18,7 +18,7 @@ import java.util.Objects;
  */
 final class AtomicityCheck {
     private final Map<String, List<KeyAccess>> byKey;
-    private final Map<KeyAccess, Write> endedSooner = new IdentityHashMap<>();
+    private final IdentityHashMap<KeyAccess, Write> endedSooner = new IdentityHashMap<>();
 
     AtomicityCheck(List<ScriptReplay> commits, Map<String, List<KeyAccess>> byKey) {
         this.byKey = byKey;
