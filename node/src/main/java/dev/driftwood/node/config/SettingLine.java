@@ -33,7 +33,8 @@ record SettingLine(int number, String key, String value) {
             new Doubt("(^|\\s)(#|;|//)", "a comment would be part of the value, unless it has a line of its own"),
             new Doubt("[;,]$", "the last character would be part of the value"),
             new Doubt("^[=>]", "the sign after the first '=' would be part of the value"),
-            new Doubt("\\$[{(]|(^|/)\\$[A-Z_]+(/|$)|^~(/|$)", "variables and '~' are not expanded"),
+            new Doubt(
+                    "\\$[{(]|(^|/)\\$([A-Z_][A-Z_0-9]*$|[A-Za-z_]\\w*/)|^~(/|$)", "variables and '~' are not expanded"),
             new Doubt("\\\\", "a single backslash would be dropped"));
 
     /** Thrown for a line that cannot be taken as it is. */
