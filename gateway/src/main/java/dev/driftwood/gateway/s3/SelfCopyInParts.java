@@ -92,7 +92,8 @@ final class SelfCopyInParts {
         if (headers.isEmpty() && mayHaveGuessedTheType(completion, source.name())) {
             throw ErrorCode.INVALID_REQUEST.because(
                     "This copy onto itself changes only the content type, which version 1"
-                            + " of the AWS CLI also does in a move. Add --metadata, or use `aws s3api copy-object`.");
+                            + " of the AWS CLI also does in a move. A move onto itself would delete the object."
+                            + " To change the type, use `aws s3api copy-object`.");
         }
     }
 
