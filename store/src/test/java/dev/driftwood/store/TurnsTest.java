@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
 import dev.driftwood.base.Deadline;
+import dev.driftwood.net.transport.CallFailed;
 import dev.driftwood.store.StoreRig.Node;
 import dev.driftwood.store.commit.Change;
 import dev.driftwood.store.commit.ChangeSet;
@@ -17,12 +18,15 @@ import dev.driftwood.store.commit.Round;
 import dev.driftwood.store.commit.Turn;
 import dev.driftwood.store.object.ObjectName;
 import dev.driftwood.store.object.StoreException;
+import dev.driftwood.store.peer.FileService;
 import dev.driftwood.store.shard.ShardView;
+import dev.driftwood.store.wire.Ticket;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
@@ -121,6 +125,34 @@ class TurnsTest extends StoreScenario {
 
         next.join();
         assertThat(seenByTheNext).hasValue(a.store().lookUp(NAME, deadline()));
+    }
+
+    @Test
+    void aWaiterWhoseNodeHasDiedIsNotGivenItsTurn() {
+        var _ = take(b, 1, false);
+        var isAtTheLeader = new AtomicBoolean();
+        var hasDied = new CompletableFuture<Boolean>();
+        a.groups().beforeEachLocalRead(() -> {
+            isAtTheLeader.set(true);
+            var _ = hasDied.join();
+        });
+        Thread.startVirtualThread(() -> take(c, 2, true));
+        eventually().untilTrue(isAtTheLeader);
+        c.kill();
+        eventually().until(() -> {
+            try {
+                a.transport().call(c.id(), FileService.PROGRESS, Ticket.getDefaultInstance(), deadline());
+                return false;
+            } catch (CallFailed _) {
+                return a.transport().isUnresponsive(c.id());
+            }
+        });
+
+        hasDied.complete(true);
+        b.store().endTurn(NAME, 1);
+        var _ = take(outsider, 3, false);
+
+        assertThat(rig.log.view(ShardView::stagedKeys)).as("its reservation").isEmpty();
     }
 
     private static KeyState take(Node node, long holder, boolean barsOthers) {

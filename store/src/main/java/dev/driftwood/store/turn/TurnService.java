@@ -9,6 +9,7 @@ import dev.driftwood.base.MonotonicClock;
 import dev.driftwood.net.identity.NodeId;
 import dev.driftwood.net.transport.CallFailed;
 import dev.driftwood.net.transport.Rpc;
+import dev.driftwood.net.transport.RpcCaller;
 import dev.driftwood.net.transport.TrafficClass;
 import dev.driftwood.net.transport.Transport;
 import dev.driftwood.replication.Groups;
@@ -104,8 +105,8 @@ public final class TurnService {
     }
 
     public void serve() {
-        transport.serve(TAKE, (request, caller) -> grant(request, caller.deadline()));
-        transport.serve(JOIN, (request, caller) -> place(request, caller.deadline()));
+        transport.serve(TAKE, (request, caller) -> grant(request, caller));
+        transport.serve(JOIN, (request, caller) -> place(request, caller));
         transport.serve(APPEND, (write, caller) -> appendHere(write, caller.deadline()));
         transport.serve(RENEW, (turn, _) -> renewHere(turn));
         transport.serve(END, (turn, caller) -> endHere(turn, caller.deadline()));
@@ -212,24 +213,25 @@ public final class TurnService {
         Optional<T> at(TurnQueue queue, Turn turn, Supplier<Located> look, Deadline wait) throws InterruptedException;
     }
 
-    private Located grant(TurnRequest request, Deadline deadline) throws CallFailed.Refused, InterruptedException {
+    private Located grant(TurnRequest request, RpcCaller caller) throws CallFailed.Refused, InterruptedException {
         return await(
                 request,
                 TurnQueue::take,
                 key -> key.toBuilder().setIsOutOfTurn(true).build(),
-                deadline);
+                caller);
     }
 
-    private Place place(PlaceRequest request, Deadline deadline) throws CallFailed.Refused, InterruptedException {
+    private Place place(PlaceRequest request, RpcCaller caller) throws CallFailed.Refused, InterruptedException {
         return await(
                 request.getTurn(),
                 (queue, turn, look, wait) -> queue.joinAppends(turn, request, look, wait),
                 AppendLine::placeAt,
-                deadline);
+                caller);
     }
 
-    private <T> T await(TurnRequest request, Wait<T> wait, Function<Located, T> outOfTurn, Deadline deadline)
+    private <T> T await(TurnRequest request, Wait<T> wait, Function<Located, T> outOfTurn, RpcCaller caller)
             throws CallFailed.Refused, InterruptedException {
+        Deadline deadline = caller.deadline();
         ObjectName name = ObjectName.ofStored(request.getName());
         if (!shards.isLedHere(shards.of(name.hash()))) {
             throw new CallFailed.Refused("this node does not lead the key's shard");
@@ -243,7 +245,7 @@ public final class TurnService {
             return wait.at(
                             queues.get(name),
                             turn,
-                            () -> lookAsWriter(name, turn, deadline),
+                            () -> lookAsWriter(name, turn, caller),
                             deadline.atMost(turn.maxWait()))
                     .orElseGet(() -> outOfTurn.apply(rows.look(name, deadline)));
         } catch (StoreException failure) {
@@ -273,7 +275,12 @@ public final class TurnService {
         return Command.newBuilder().setWrite(write).build();
     }
 
-    private Located lookAsWriter(ObjectName name, Turn turn, Deadline deadline) {
+    private Located lookAsWriter(ObjectName name, Turn turn, RpcCaller caller) {
+        // Each waiter of a node that has been paused or killed would hold up the queue for a whole lease.
+        if (transport.isUnresponsive(caller.node())) {
+            throw new StoreException.Unavailable("the caller's node has fallen silent", null);
+        }
+        Deadline deadline = caller.deadline();
         if (!shards.isLedHere(shards.of(name.hash()))) {
             throw new StoreException.Unavailable("its queue has moved to another leader", null);
         }
