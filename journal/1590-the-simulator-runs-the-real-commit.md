@@ -66,4 +66,5 @@ No wrong answer, also in a wider search of 18,000 storms from seed 10,000. It fo
 - **"What has written is finished"** is now implied: a version whose invocation did not succeed has no owner. My first replacement demanded that nothing time
   out after silences of a home whose holders are heard. That was never promised, and 33 of 299 did. They wrote nothing.
 - **Cost.** A storm takes about 30 ms of CPU, and a long outage or a run of machines 300 to 600 ms. So the usual run has fewer seeds than before. The
-  machines' faults have their own random stream now, so that the rare seeds which expose two sabotages of the witnesses stay valid.
+  machines' faults have their own random stream now, so that the rare seeds which expose two sabotages of the witnesses do not depend on invocations. One went stale within the hour
+  all the same, which cost 190 s of CPU until it was replaced.

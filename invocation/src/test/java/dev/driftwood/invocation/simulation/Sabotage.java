@@ -47,7 +47,7 @@ enum Sabotage {
     /** Where the search begins. Runs of machines are slow, and only one in hundreds exposes these. */
     long firstSeed() {
         return switch (this) {
-            case COUNT_A_PROMISE_BEFORE_IT_IS_WITNESSED -> 575;
+            case COUNT_A_PROMISE_BEFORE_IT_IS_WITNESSED -> 1311;
             case REPLACE_WITNESSES_WITH_ANY_NODE -> 88;
             default -> 0;
         };
