@@ -3,6 +3,7 @@ package dev.driftwood.replication;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.google.protobuf.MessageLite;
 import dev.driftwood.base.Deadline;
@@ -124,9 +125,8 @@ class SlowDisksTest {
             isHeld.set(false);
 
             boolean keptItsLead = hasLed && leader.replica().orElseThrow().term() == term;
-            assertThat(keptItsLead || isUnwell(leader))
-                    .as("it kept its lead, unless the real machine has been slow")
-                    .isTrue();
+            assumeTrue(keptItsLead || !isUnwell(leader), "the real machine has been slow");
+            assertThat(keptItsLead).as("it kept its lead").isTrue();
             cluster.runUntil(() -> electionTimeoutMillis(leader) < 2000);
         }
     }
