@@ -2,6 +2,7 @@ package dev.driftwood.invocation.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.driftwood.testing.ExpectedToFail;
 import java.time.Duration;
 import java.util.Map;
 import java.util.Objects;
@@ -31,10 +32,18 @@ class OutageSimulationTest {
     }
 
     @Test
+    @ExpectedToFail(issue = "Calls that share keys can be late during an outage", with = "isolated: of")
+    void callsThatContendForKeysAreOnTimeInEachOutage() {
+        Seeds.forEach(0, 250, seed -> runContested(seed, new LongOutage(seed, Sabotage.NONE)));
+    }
+
+    @Test
     void aShardThatIsDownForAnHourDisturbsNoOtherCall() {
-        Map<String, Long> endings =
-                Seeds.runEach(Seeds.FIRST, 1, seed -> new LongOutage(seed, Sabotage.NONE, Duration.ofHours(1)));
-        assertThat(endings.values().stream().mapToLong(n -> n).sum()).isGreaterThan(10_000);
+        Seeds.forEach(
+                Seeds.FIRST,
+                1,
+                seed -> assertThat(runContested(seed, new LongOutage(seed, Sabotage.NONE, Duration.ofHours(1))))
+                        .isGreaterThan(10_000));
     }
 
     @Test
@@ -45,7 +54,7 @@ class OutageSimulationTest {
     @ParameterizedTest
     @ValueSource(longs = {77_001_218, 77_003_592, 77_004_836})
     void whatHasWaitedForAShardDoesNotMakeOtherCallsLateWhenItReturns(long first) {
-        Seeds.runEach(first, 1, seed -> new LongOutage(seed, Sabotage.NONE));
+        Seeds.forEach(first, 1, seed -> runContested(seed, new LongOutage(seed, Sabotage.NONE)));
     }
 
     @ParameterizedTest
@@ -71,6 +80,13 @@ class OutageSimulationTest {
     @Test
     void anInvocationWhoseAttemptsAreAllKilledFailsWithoutWriting() {
         assertThat(Seeds.runEach(0, 20, seed -> new FatalOutages(seed, 0))).containsKey("too_many_attempts");
+    }
+
+    /** Returns how many invocations it had. */
+    private static int runContested(long seed, LongOutage outage) {
+        int invocations = Seeds.run(seed, outage.withContestedKeys()).size();
+        outage.punctuality().check();
+        return invocations;
     }
 
     private static Map<String, Long> repeatOutages(Duration shortest, boolean holdersAreHeard) {
