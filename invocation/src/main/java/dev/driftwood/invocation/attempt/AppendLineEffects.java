@@ -16,7 +16,7 @@ record AppendLineEffects(Attempt attempt, Effects inner) implements Effects {
             attempt.journey()
                     .profiles()
                     .learnThatItGoesOnAfterAppending(attempt.journey().code());
-            attempt.turns().requireNoPrediction();
+            attempt.turns().leaveLine();
         }
         return inner.perform(effect, rest, buffer);
     }

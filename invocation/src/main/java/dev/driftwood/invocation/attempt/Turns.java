@@ -182,10 +182,16 @@ final class Turns {
     }
 
     /** For a run that cannot go on with numbers that may never be true. */
-    void requireNoPrediction() {
+    private void requireNoPrediction() {
         if (state.hasPredictedSize()) {
             throw new RerunException(state.getHeld(0));
         }
+    }
+
+    /** For a run that goes on after its append. Its place then serves as a plain turn, and its commit takes the ordinary way. */
+    void leaveLine() {
+        requireNoPrediction();
+        state.clearIsInLine();
     }
 
     /** For a run that has failed. No commit will check its numbers, so its next run needs a turn of its own. */

@@ -41,7 +41,7 @@ final class Tripwire implements AutoCloseable {
         BEFORE_THE_PLAN("commit.HomeSteps", "plan"),
         BETWEEN_PLAN_AND_WRITE("commit.Commit", "roundOf"),
         BETWEEN_STAGING_AND_DECISION("home.HomeClient", "decide"),
-        BETWEEN_DECISION_AND_APPLYING("commit.Commit", "apply"),
+        BETWEEN_DECISION_AND_APPLYING("commit.Commit", "versionsOf"),
         BEFORE_THE_OUTCOME("home.HomeClient", "finish"),
         BETWEEN_OUTCOME_AND_REPLY("host.CompletionNotifier", "announce");
 
