@@ -21,13 +21,23 @@ The run with 202 failures showed a fault of its own. A swamped node handed over 
 
 The last row is no better than the one before it, and may be worse. It was kept for what the run with 26 failures showed, where a second wave was accepted just after refusals had
 emptied the queue. But that is not where most get in. On a cold node a call can take over a second to reach its first append, and is accepted after half a second, before any queue exists.
-Closing that needs a bound on calls that have shown nothing yet, which would also refuse bursts of long calls that are served today.
+I first thought that closing this needed a bound on calls that have shown nothing, which would refuse bursts of long calls, and for a while changed the test to blind
+appends. That was wrong: the test had found a real fault, and such calls need only be accepted later, not refused.
 
 ## The choice
 
-The holding back stays, since it cuts the failures to a third or less. **A cold flood of calls that take turns at one key can still have accepted calls fail,** cleanly, and that is a known issue.
+A sudden burst is on probation: none of its calls is accepted by the clock for 2 s, by when a queue has shown. And a late waiter that is over 2 s old sheds its flow, since calls
+that read and then write a key are accepted by the plan that they lose with. The two were measured only together.
 
-The test's function never looked at the numbers, so it now appends blindly, as a hot log should. Its flood, limits and checks are the same.
+| Each adds to those above | Succeeded and failed, at load averages of 190 to 300 |
+|---|---|
+| Both, with a first turn of 3 s | 17 and 0; 28 and 0; 15 and 0; 18 and 0 |
+| Appends take places in a line, and the first turn lasts 1 s again | 35 and 40; 62 and 28; 18 and 0 |
+| The same with 3 s | 60 and 187; 55 and 58; 47 and 0 |
+| Turns are taken in order. Only a call's end counts towards the pace, since a place in a line comes at once, and holding one excuses no call | 6 and 0; 62 and 14; 15 and 0; three more runs without a failure |
+| An attempt that arrives from another node is held back too | 7 and 0; 7 and 0; 12 and 0 |
+
+That refuses far more than 9bf91d57 did, which appended to ten logs side by side. The test now floods with blind appends too:
 
 | Commits at once on a node | Accepted, all of which succeeded | Seconds from the flood's end to the last outcome |
 |---|---|---|

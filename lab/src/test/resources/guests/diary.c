@@ -1,4 +1,4 @@
-// Appends "line" to the objects "prefix"0 to "prefix"9, which is a staged commit at up to ten shards.
+// Appends "line" to the objects "prefix"0 to "prefix"9. Unless "appends" is "blind", it is told their numbers.
 
 #include <driftwood.h>
 
@@ -7,6 +7,7 @@ int main(void) {
   for (int i = 0; i < 10; i++) {
     char key[256];
     snprintf(key, sizeof key, "%s%d", prefix, i);
-    dw_append_blind(key, line, strlen(line));
+    if (strcmp(dw_arg_string("appends"), "blind")) dw_append(key, line, strlen(line));
+    else dw_append_blind(key, line, strlen(line));
   }
 }

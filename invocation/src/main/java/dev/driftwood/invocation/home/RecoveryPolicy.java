@@ -135,8 +135,8 @@ record RecoveryPolicy(ShardId home, InvocationRecovery.Surroundings node) {
                 "timed_out",
                 late
                         + (attempts > 1
-                                ? attempts + " attempts stopped, because they needed more memory than their nodes have,"
-                                        + " or because those failed or are overloaded"
+                                ? attempts + " attempts stopped, because their nodes failed or are overloaded,"
+                                        + " or they waited too long for other writers, or needed more memory than a node has"
                                 : "an object that it reads is unreachable, or the cluster is overloaded"));
     }
 

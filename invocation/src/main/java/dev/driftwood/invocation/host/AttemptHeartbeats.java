@@ -59,7 +59,10 @@ public final class AttemptHeartbeats {
     /** An attempt that hops quickly could be missed by every round, so it is looked at when it arrives, too. */
     void add(LocalAttempt localAttempt) {
         visits.add(localAttempt);
-        noteIfDue(localAttempt);
+        Attempt attempt = localAttempt.attempt();
+        if (attempt.isAccepted() || !contested.isContested(attempt.journey().code())) {
+            noteIfDue(localAttempt);
+        }
     }
 
     void remove(LocalAttempt localAttempt) {

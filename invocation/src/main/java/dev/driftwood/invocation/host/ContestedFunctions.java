@@ -1,56 +1,94 @@
 package dev.driftwood.invocation.host;
 
-import java.util.Collection;
+import java.time.Duration;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * Holds back the calls on this node that would queue at a key for too long, so that they are refused and not accepted. Where several
- * of a function's calls do, its others are expected to join them, and are held back before they have come so far.
+ * of a function's calls do, its others are expected to join them, and are held back before they have come so far. So are those of
+ * a sudden burst, for a time that refuses none, since on a cold node they would all be accepted before the first had reached a key.
  */
 final class ContestedFunctions {
     private static final int MOST_LATE_CALLS = 4;
+    private static final int MOST_UNPROVEN_CALLS = 8;
+    private static final Duration PROBATION = Duration.ofSeconds(2);
+
+    /** A function that has been this busy so lately is not put on probation again. */
+    private static final Duration BURST_MEMORY = Duration.ofSeconds(10);
 
     private final KeyQueues<LocalAttempt> queues = new KeyQueues<>();
+    private final Map<LocalAttempt, String> awaited = new LinkedHashMap<>();
 
-    /** By the hash of the module. Refusals empty a queue, and the flood that filled it may be only a moment behind. */
-    private final Map<String, Long> contestedAt = new ConcurrentHashMap<>();
+    /** Both are by the hash of the module. */
+    private final Map<String, Long> contestedUntil = new ConcurrentHashMap<>();
+
+    private final Map<String, Long> lastBurstAt = new HashMap<>();
 
     /** Returns which attempts are held back. Call it a few times a second, from one thread. */
-    Predicate<LocalAttempt> review(Collection<LocalAttempt> here, long nowNanos) {
-        Map<LocalAttempt, String> awaited = new LinkedHashMap<>();
+    Predicate<LocalAttempt> review(Set<LocalAttempt> here, long nowNanos) {
+        // One that has had its turn may have to queue again, so only its end shows the pace.
+        awaited.keySet().retainAll(here);
         here.stream()
                 .filter(local -> local.attempt().awaitedKey().isPresent())
                 .sorted(Comparator.comparingLong(
                         local -> local.attempt().journey().beganAtNanos()))
-                .forEach(local -> local.attempt().awaitedKey().ifPresent(key -> awaited.put(local, key)));
+                .forEach(local -> local.attempt().awaitedKey().ifPresent(key -> awaited.putIfAbsent(local, key)));
         Set<LocalAttempt> late = queues.heldBack(awaited, ContestedFunctions::isCancelled, nowNanos);
+        Set<LocalAttempt> inTime =
+                awaited.keySet().stream().filter(local -> !late.contains(local)).collect(Collectors.toSet());
+        late.removeIf(local -> local.attempt().awaitedKey().isEmpty());
 
-        // A refused call stays until those before it have gone. Meanwhile its flow is shed at the gate.
+        List<String> queued = codesWithMoreThan(MOST_LATE_CALLS, late.stream());
+
+        // Calls that commit at their first try, or meet their first conflict, are accepted by that. So the flow is shed
+        // too.
         late.stream()
-                .filter(local -> isCancelled(local) && !local.attempt().isAccepted())
+                .filter(local ->
+                        queued.contains(codeOf(local)) && ageOf(local, nowNanos).compareTo(PROBATION) > 0)
                 .forEach(local -> local.attempt().journey().reportQueue(KeyQueues.LONGEST_WAIT));
 
-        contestedAt.values().removeIf(since -> nowNanos - since > KeyQueues.LONGEST_WAIT.toNanos());
-        late.stream()
-                .collect(Collectors.groupingBy(ContestedFunctions::codeOf, Collectors.counting()))
-                .forEach((code, calls) -> {
-                    if (calls > MOST_LATE_CALLS) {
-                        contestedAt.put(code, nowNanos);
-                    }
-                });
-        return local -> late.contains(local)
-                || (isContested(codeOf(local)) && !local.attempt().holdsTurn());
+        contestedUntil.values().removeIf(until -> nowNanos - until > 0);
+        lastBurstAt.values().removeIf(at -> nowNanos - at > BURST_MEMORY.toNanos());
+        Stream<LocalAttempt> unproven = here.stream()
+                .filter(local ->
+                        !local.attempt().isAccepted() && local.attempt().task().isEmpty())
+                .filter(local -> ageOf(local, nowNanos).compareTo(AttemptHeartbeats.INTERVAL.dividedBy(2)) > 0);
+        for (String code : codesWithMoreThan(MOST_UNPROVEN_CALLS, unproven)) {
+            if (lastBurstAt.put(code, nowNanos) == null) {
+                contestedUntil.putIfAbsent(code, nowNanos + PROBATION.toNanos());
+            }
+        }
+        // Refusals empty a queue, and the flood that filled it may be only a moment behind.
+        queued.forEach(code -> contestedUntil.put(code, nowNanos + KeyQueues.LONGEST_WAIT.toNanos()));
+        return local -> late.contains(local) || (isContested(codeOf(local)) && !inTime.contains(local));
     }
 
     /** Any thread may ask. */
     boolean isContested(String code) {
-        return contestedAt.containsKey(code);
+        return contestedUntil.containsKey(code);
+    }
+
+    private static List<String> codesWithMoreThan(int calls, Stream<LocalAttempt> among) {
+        return among
+                .collect(Collectors.groupingBy(ContestedFunctions::codeOf, Collectors.counting()))
+                .entrySet()
+                .stream()
+                .filter(code -> code.getValue() > calls)
+                .map(Map.Entry::getKey)
+                .toList();
+    }
+
+    private static Duration ageOf(LocalAttempt local, long nowNanos) {
+        return Duration.ofNanos(nowNanos - local.attempt().journey().beganAtNanos());
     }
 
     private static boolean isCancelled(LocalAttempt local) {

@@ -39,7 +39,7 @@ final class KeyQueues<A> {
     /**
      * Call it a few times a second. Returns the attempts that are not yet known to get their turn in time.
      *
-     * @param awaited the key that each waiting attempt waits for
+     * @param awaited the key that each attempt has queued for, until the attempt has ended
      * @param isCancelled such an attempt gives its turn back at once, which says nothing of the pace
      */
     Set<A> heldBack(Map<A, String> awaited, Predicate<A> isCancelled, long now) {

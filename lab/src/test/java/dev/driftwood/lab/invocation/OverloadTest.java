@@ -27,6 +27,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Cold nodes with one carrier thread and 1 GiB each, and far more work than they can do. */
 class OverloadTest {
@@ -61,15 +63,17 @@ class OverloadTest {
     }
 
     /** These clients do not wait for one call to end before they send the next, so only refusals hold them back. */
-    @Test
-    void whateverIsAcceptedInAFloodSucceedsInTimeAndWritesOnce() {
+    @ParameterizedTest
+    @ValueSource(strings = {"told", "blind"})
+    void whateverIsAcceptedInAFloodSucceedsInTimeAndWritesOnce(String appends) {
+        String prefix = "test/" + appends + "-";
         Queue<Accepted> accepted = new ConcurrentLinkedQueue<>();
         Queue<String> unknown = new ConcurrentLinkedQueue<>();
         Deadline end = Deadline.after(FLOOD);
         Parallel.forEach(IntStream.range(0, 1200).boxed().toList(), (Integer client) -> {
             for (int call = 0; !end.hasPassed(); call++) {
-                String id = "flood-" + client + "-" + call;
-                var arguments = Map.of("prefix", "test/log-", "line", id + "\n");
+                String id = appends + "-" + client + "-" + call;
+                var arguments = Map.of("appends", appends, "prefix", prefix, "line", id + "\n");
                 InvocationReply reply = node(client).submitAs(id, "diary", arguments);
                 switch (reply.state()) {
                     case "refused" -> end.pause(POLL);
@@ -83,7 +87,7 @@ class OverloadTest {
                 .containsExactly("succeeded");
         List<String> ids = accepted.stream().map(Accepted::id).sorted().toList();
         for (int log = 0; log < LOGS; log++) {
-            Stream<String> lines = cluster.text("test/log-" + log).lines();
+            Stream<String> lines = cluster.text(prefix + log).lines();
             assertThat(lines.filter(line -> !unknown.contains(line)).sorted().toList())
                     .isEqualTo(ids);
         }
