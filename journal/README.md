@@ -167,6 +167,7 @@ Earlier entries use the [old names](1500-names-and-modules.md) of classes.
 | | The decision | It supersedes |
 |---|---|---|
 | [1500](1500-names-and-modules.md) | Names and modules | |
+| [1501](1501-a-quick-suite-and-a-shorter-whole-one.md) | A quick suite, and a shorter whole one | 38 |
 | [1502](1502-a-file-that-never-came-back.md) | A file that never came back | |
 | [1510](1510-rows-are-staged-by-key.md) | Rows are staged by key, and hold their own files | |
 | [1511](1511-an-output-never-goes-back-in-time.md) | An output never goes back in time | |
@@ -177,6 +178,8 @@ Earlier entries use the [old names](1500-names-and-modules.md) of classes.
 | [1523](1523-admission-cannot-see-a-keys-queue.md) | Admission cannot see a key's queue | |
 | [1530](1530-the-overlay.md) | A run's writes go into an overlay | 69 |
 | [1531](1531-random-bytes-were-predictable.md) | Random bytes were predictable | |
+| [1532](1532-appends-share-a-turn.md) | Appends that are told their numbers share a turn | |
+| [1533](1533-turns-in-order.md) | A run holds all of its turns before it commits | |
 | [1540](1540-upgrades-are-tested-against-the-real-old-release.md) | Upgrades are tested against the real old release | |
 | [1545](1545-a-cluster-is-founded-only-on-request.md) | A cluster is founded only on request | 04 |
 | [1546](1546-one-procedure-for-a-revival.md) | One procedure for a revival | 700, 1370, 1371 |
@@ -198,8 +201,12 @@ Earlier entries use the [old names](1500-names-and-modules.md) of classes.
 | [1583](1583-recorders-were-silent-or-clipped.md) | A recorder's WAV came out silent, or clipped | |
 | [1584](1584-a-join-is-searched-for-up-to-the-excerpt.md) | A join in a large FLAC or Ogg file passed unnoticed | 1241 |
 | [1590](1590-the-simulator-runs-the-real-commit.md) | The simulator runs the real commit | |
+| [1591](1591-campaigns-check-one-moment.md) | Campaigns check that writes commit together | |
 | [1600](1600-one-load-generator.md) | One load generator | |
 | [1601](1601-scenarios-that-have-answered.md) | Scenarios that have answered their question | |
+| [1602](1602-one-client.md) | One client, and users' commands without the lab | |
+| [1605](1605-the-commit-checked-from-outside.md) | The all-or-nothing commit, checked from outside | |
+| [1615](1615-a-second-look-at-the-fixes.md) | A second look at the fixes | |
 
 ## Bugs
 
