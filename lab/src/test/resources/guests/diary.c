@@ -7,7 +7,7 @@ int main(void) {
   for (int i = 0; i < 10; i++) {
     char key[256];
     snprintf(key, sizeof key, "%s%d", prefix, i);
-    if (strcmp(dw_arg_string("appends"), "blind")) dw_append(key, line, strlen(line));
+    if (strcmp(dw_arg_string("appends"), "blind") != 0) dw_append(key, line, strlen(line));
     else dw_append_blind(key, line, strlen(line));
   }
 }
