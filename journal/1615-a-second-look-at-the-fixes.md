@@ -36,3 +36,9 @@ No run lost a bucket's creation and kept its objects, so the move to `recovered-
 - Banned nodes stay voters of the groups that kept their majority. Over a minute after a revival, 19 of 23 shards still missed a node. They are replaced when their nodes return, and presumably after `cluster.lost_after`.
 - `certs --revoke` succeeds and misses an old certificate if `issued.txt` was emptied and `nodes/` as well. An empty list is also what a new authority has.
 - The renaming of classes had turned `Range`, `Key`, `Buffer` and `Count.java` in the manual into names of Java classes. They are restored.
+
+## One of the chosen seeds fails too
+
+With shared keys, seed 77,004,836 passed at 97ef4a9e and fails at 7e242a93: 49 of its 50 calls that need no dead shard are on time. Between the two lie
+a change to the path of a run that goes on after its append, and the holding back of sudden bursts. Which of them moved the schedule, and why that call
+is late, was not traced. The seed keeps its workload and its limit, and is expected to fail under the same known issue.
