@@ -101,6 +101,8 @@ class LastCopyTest {
         byte[] content = Writers.randomBytes(1, 1 << 20);
         Retrying.untilOk(Operator.PATIENCE, () -> client.createBucket("last"));
         Retrying.untilOk(Operator.PATIENCE, () -> client.put("last/first", content));
+        // A listing needs every shard. One that has never elected a leader has no copy, and the operator must name it.
+        Retrying.untilOk(Operator.PATIENCE, () -> client.send("GET", "/last?list-type=2"));
         nodes.getFirst().kill();
         Retrying.untilOk(Operator.PATIENCE, () -> client.put("last/second", content));
         nodes.forEach(LabNode::kill);
