@@ -51,7 +51,7 @@ final class FormatDefinitions {
             "replication.ratis.RatisConversions#groupId|peerId",
             "replication.state.RocksTable#stored",
             "store.shard.RowKeys#.*",
-            "store.file.FileFormat#.*",
+            "store.file.ChecksummedBlobFormat#.*",
             "store.file.BlobStore#folderOf|pathOf|nameOf",
             "store.catalog.CatalogQuorums#<clinit>|lambda.*",
             "store.catalog.CatalogSection#keyOf",

@@ -12,7 +12,7 @@ public interface Continuation extends AutoCloseable {
      *
      * @throws IllegalArgumentException if the answer does not fit the effect, which also closes the continuation
      */
-    Step resume(Answer answer);
+    Step resume(EffectAnswer answer);
 
     /** About what {@link #encodedBytes} would say, without reading a large heap. */
     long estimatedBytes();

@@ -4,9 +4,9 @@ import com.google.protobuf.ByteString;
 import java.util.Optional;
 
 /**
- * Something that a function asks of the world. Any effect may be answered with {@link Answer.Rejected}.
+ * Something that a function asks of the world. Any effect may be answered with {@link EffectAnswer.Rejected}.
  *
- * <p>Leaving out {@link Refetch} and {@link Look}, the sequence of effects is a pure function of the module, the {@link Inputs} and
+ * <p>Leaving out {@link Refetch} and {@link Look}, the sequence of effects is a pure function of the module, the {@link RunInputs} and
  * the answers so far, however often the continuation moves.
  */
 public sealed interface Effect {
@@ -40,10 +40,10 @@ public sealed interface Effect {
 
     /**
      * The function is about to see something new of its inputs, so this is the last state that it has in common with runs
-     * that would see something else. Only a run that was {@linkplain Inputs#pausesAtLooks asked to} yields this.
-     * Answer: {@link Answer.Proceed}.
+     * that would see something else. Only a run that was {@linkplain RunInputs#pausesAtLooks asked to} yields this.
+     * Answer: {@link EffectAnswer.Proceed}.
      */
-    record Look(InputQuery look) implements Effect {
+    record Look(OwnInputQuery look) implements Effect {
         @Override
         public String key() {
             return "";
@@ -79,8 +79,8 @@ public sealed interface Effect {
     }
 
     /**
-     * Asks for so many tasks to be run, each from a copy of this continuation. Answer: {@link Answer.Task} to each copy,
-     * and then {@link Answer.Joined} to the original.
+     * Asks for so many tasks to be run, each from a copy of this continuation. Answer: {@link EffectAnswer.Task} to each copy,
+     * and then {@link EffectAnswer.Joined} to the original.
      */
     record Fork(int tasks) implements Effect {
         public static final int MAX_TASKS = 256;
@@ -106,7 +106,7 @@ public sealed interface Effect {
 
         /**
          * Whether the function will learn no number from the answer: none is returned to it, and no open file is pinned to the
-         * new version. So any {@link Answer.Written} will do.
+         * new version. So any {@link EffectAnswer.Written} will do.
          */
         default boolean isBlind() {
             return true;

@@ -5,7 +5,7 @@ import java.lang.foreign.MemorySegment;
 /** A prepared module that is ready to run in this process, any number of times at once. Keep it: it warms up. */
 public interface LoadedFunction {
     /** Runs the function until its first effect or its end. Call it on a {@link GuestThread}. */
-    Step start(Inputs inputs, Limits limits, RunSupervisor supervisor);
+    Step start(RunInputs inputs, Limits limits, RunSupervisor supervisor);
 
     /**
      * Rebuilds a continuation from exactly the bytes that {@link Continuation#encodeTo} wrote, which are only
@@ -25,7 +25,7 @@ public interface LoadedFunction {
      *
      * @throws InvalidContinuationException also if the function has seen its time or its randomness
      */
-    Step restoreForAnother(MemorySegment encoded, Inputs inputs, RunSupervisor supervisor)
+    Step restoreForAnother(MemorySegment encoded, RunInputs inputs, RunSupervisor supervisor)
             throws InvalidContinuationException;
 
     /** About how much memory it keeps while it is loaded, on and off the heap. That leaves out its runs. */

@@ -25,7 +25,7 @@ public sealed interface Outcome {
         public static final String EXIT = "exit";
         /** It did what WebAssembly forbids, or passed the host a bad pointer. */
         public static final String TRAP = "trap";
-        /** One of its effects was answered with {@link Answer.Rejected}. */
+        /** One of its effects was answered with {@link EffectAnswer.Rejected}. */
         public static final String REJECTED = "rejected";
 
         /** An object changed between its reading and its saving. A new call may succeed. */

@@ -9,4 +9,4 @@ import java.util.List;
  * @param effects how many have been answered, leaving out refetches
  * @param looks all that it has seen of its inputs, in order
  */
-public record ResourceUsage(Duration cpu, int effects, long writtenBytes, List<InputQuery> looks) {}
+public record ResourceUsage(Duration cpu, int effects, long writtenBytes, List<OwnInputQuery> looks) {}

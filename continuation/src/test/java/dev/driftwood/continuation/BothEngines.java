@@ -71,7 +71,7 @@ public final class BothEngines implements LoadedFunction {
     }
 
     @Override
-    public Step start(Inputs inputs, Limits limits, RunSupervisor supervisor) {
+    public Step start(RunInputs inputs, Limits limits, RunSupervisor supervisor) {
         return next().start(inputs, limits, supervisor);
     }
 
@@ -81,7 +81,7 @@ public final class BothEngines implements LoadedFunction {
     }
 
     @Override
-    public Step restoreForAnother(MemorySegment encoded, Inputs inputs, RunSupervisor supervisor)
+    public Step restoreForAnother(MemorySegment encoded, RunInputs inputs, RunSupervisor supervisor)
             throws InvalidContinuationException {
         return next().restoreForAnother(encoded, inputs, supervisor);
     }

@@ -11,7 +11,7 @@ import dev.driftwood.invocation.attempt.EffectHandler;
 import dev.driftwood.invocation.attempt.Forks;
 import dev.driftwood.invocation.attempt.RenditionDependencies;
 import dev.driftwood.invocation.attempt.StoreEffects;
-import dev.driftwood.invocation.commit.Coordinator;
+import dev.driftwood.invocation.commit.CommitCoordinator;
 import dev.driftwood.invocation.function.EngineChoice;
 import dev.driftwood.invocation.function.FunctionService;
 import dev.driftwood.invocation.function.Functions;
@@ -22,16 +22,16 @@ import dev.driftwood.invocation.home.RoundRecovery;
 import dev.driftwood.invocation.home.RoundStates;
 import dev.driftwood.invocation.home.v37.V37Closing;
 import dev.driftwood.invocation.home.v37.V37HomeMachine;
-import dev.driftwood.invocation.host.AcceptanceService;
 import dev.driftwood.invocation.host.AttemptExecutor;
 import dev.driftwood.invocation.host.AttemptHeartbeats;
 import dev.driftwood.invocation.host.BacklogLimiter;
 import dev.driftwood.invocation.host.BootTime;
 import dev.driftwood.invocation.host.CompletionNotifier;
 import dev.driftwood.invocation.host.ContinuationShipper;
+import dev.driftwood.invocation.host.EarlyAttemptClaimService;
 import dev.driftwood.invocation.host.ForkTaskRouter;
+import dev.driftwood.invocation.host.HomeRecoverySupervisor;
 import dev.driftwood.invocation.host.InvocationAdmission;
-import dev.driftwood.invocation.host.LocalHomes;
 import dev.driftwood.invocation.host.MapBasedShardHealth;
 import dev.driftwood.invocation.host.PeerLoadTable;
 import dev.driftwood.invocation.host.ResendThrottle;
@@ -46,7 +46,7 @@ import dev.driftwood.invocation.placement.HotObjects;
 import dev.driftwood.invocation.placement.PlacementPolicy;
 import dev.driftwood.invocation.placement.SwitchablePlacement;
 import dev.driftwood.invocation.rendition.Renderer;
-import dev.driftwood.invocation.rendition.RenditionDrafts;
+import dev.driftwood.invocation.rendition.RenditionOutputTransfer;
 import dev.driftwood.invocation.rendition.Renditions;
 import dev.driftwood.invocation.reuse.PrefixSharing;
 import dev.driftwood.invocation.statistics.InvocationStatistics;
@@ -117,14 +117,14 @@ public final class InvocationService implements AutoCloseable {
     private final FunctionService functions;
     private final Invocations invocations;
     private final Renditions renditions;
-    private final NodeWarmUp warmUp;
+    private final StartUpPreloader warmUp;
     private final SlowStart slowStart;
     private final AttemptHeartbeats attemptHeartbeats;
     private final Tracing tracing;
     private final InvocationStatistics statistics = new InvocationStatistics(InstantSource.system());
     private final InvocationAdmission admission;
     private final ShardCircuitBreaker breaker;
-    private final LocalHomes localHomes;
+    private final HomeRecoverySupervisor localHomes;
     private final ScheduledExecutorService ticker = Executors.newSingleThreadScheduledExecutor(
             Thread.ofPlatform().daemon().name("invocation-ticker").factory());
     private volatile boolean isWarm;
@@ -153,7 +153,7 @@ public final class InvocationService implements AutoCloseable {
                 Thread::startVirtualThread,
                 System::nanoTime);
         cluster.store().resolveRoundsAt(new RoundStates(homes, breaker));
-        var claims = new AcceptanceService(transport);
+        var claims = new EarlyAttemptClaimService(transport);
         var store = new StoreEffects(cluster.store(), breaker, memory);
         admission = new InvocationAdmission(
                 cluster.admission(),
@@ -175,9 +175,9 @@ public final class InvocationService implements AutoCloseable {
                 transport, cluster.liveness(), memory, peerLoadTable, functionProfiles, metrics);
         var reuse = new PrefixSharing(settings.reuse(), reuseBytes, transport, store, metrics);
         placement = new SwitchablePlacement(settings.placement(), peerLoadTable);
-        var drafts = new RenditionDrafts(transport, memory);
+        var drafts = new RenditionOutputTransfer(transport, memory);
         var tasks = new ForkTaskRouter(transport, memory);
-        var coordinator = new Coordinator(
+        var coordinator = new CommitCoordinator(
                 homes,
                 claims,
                 cluster.store(),
@@ -236,8 +236,8 @@ public final class InvocationService implements AutoCloseable {
                 new Renderer(invocations, drafts, metrics),
                 new RenditionDependencies(store),
                 metrics);
-        warmUp = new NodeWarmUp(cluster.maps(), homes, functions, slowStart);
-        localHomes = new LocalHomes(
+        warmUp = new StartUpPreloader(cluster.maps(), homes, functions, slowStart);
+        localHomes = new HomeRecoverySupervisor(
                 cluster.groups(),
                 transport,
                 new InvocationRecovery.Surroundings(

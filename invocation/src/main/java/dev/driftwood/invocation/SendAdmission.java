@@ -2,13 +2,13 @@ package dev.driftwood.invocation;
 
 import dev.driftwood.base.Budget;
 import dev.driftwood.base.MonotonicClock;
-import dev.driftwood.base.load.Flow;
+import dev.driftwood.base.load.AdmissionFlow;
 import dev.driftwood.continuation.RunSupervisor;
 import dev.driftwood.invocation.InvocationReply.Reason;
 import dev.driftwood.invocation.function.Functions;
 import dev.driftwood.invocation.function.Grants;
-import dev.driftwood.invocation.home.BlockedSends;
 import dev.driftwood.invocation.home.InvocationIds;
+import dev.driftwood.invocation.home.UnavailableShardRefusals;
 import dev.driftwood.invocation.host.AttemptExecutor;
 import dev.driftwood.invocation.host.SlowStart;
 import dev.driftwood.invocation.tracing.Tracing;
@@ -53,7 +53,11 @@ final class SendAdmission {
      * @param knownObstacle what stopped the same send before. If that is present, the send may only join its id's invocation
      */
     record Permit(
-            Request request, long arrivedAtNanos, Optional<Flow> flow, Optional<Blocked> knownObstacle, Place place)
+            Request request,
+            long arrivedAtNanos,
+            Optional<AdmissionFlow> flow,
+            Optional<Blocked> knownObstacle,
+            Place place)
             implements AutoCloseable {
         @Override
         public void close() {
@@ -67,7 +71,7 @@ final class SendAdmission {
     private final NodeId self;
     private final Functions functions;
     private final ShardCircuitBreaker breaker;
-    private final BlockedSends blockedSends;
+    private final UnavailableShardRefusals blockedSends;
     private final AttemptExecutor host;
     private final Budget memory;
     private final Tracing tracing;
@@ -87,7 +91,7 @@ final class SendAdmission {
         this.self = self;
         this.functions = functions;
         this.breaker = breaker;
-        blockedSends = new BlockedSends(breaker);
+        blockedSends = new UnavailableShardRefusals(breaker);
         this.host = host;
         this.memory = memory;
         this.tracing = tracing;
@@ -165,7 +169,7 @@ final class SendAdmission {
         Optional<Blocked> knownObstacle = blockedSends.obstacleOf(described);
         // Triggers have been admitted already, as background work.
         boolean isNewWork = knownObstacle.isEmpty() && origin.isEmpty();
-        Optional<Flow> flow = isNewWork ? host.admit(described) : Optional.empty();
+        Optional<AdmissionFlow> flow = isNewWork ? host.admit(described) : Optional.empty();
         boolean isAdmitted = isNewWork ? flow.isPresent() : knownObstacle.isEmpty() || host.admitQuestion();
         return isAdmitted
                 ? new Admitted(new Permit(described, arrivedAtNanos, flow, knownObstacle, place))

@@ -2,16 +2,16 @@ package dev.driftwood.invocation;
 
 import dev.driftwood.base.Deadline;
 import dev.driftwood.base.MonotonicClock;
-import dev.driftwood.base.load.Flow;
+import dev.driftwood.base.load.AdmissionFlow;
 import dev.driftwood.invocation.home.HomeClient;
 import dev.driftwood.invocation.home.HomeUnreachable;
 import dev.driftwood.invocation.home.InvocationIds;
 import dev.driftwood.invocation.home.InvocationNumber;
 import dev.driftwood.invocation.home.PendingSubmission;
 import dev.driftwood.invocation.home.RequestDigests;
-import dev.driftwood.invocation.host.AcceptanceService;
 import dev.driftwood.invocation.host.AttemptExecutor;
 import dev.driftwood.invocation.host.CompletionNotifier;
+import dev.driftwood.invocation.host.EarlyAttemptClaimService;
 import dev.driftwood.invocation.statistics.InvocationStatistics;
 import dev.driftwood.invocation.tracing.Tracing;
 import dev.driftwood.invocation.wire.Blocked;
@@ -29,7 +29,7 @@ record Submitter(
         HomeClient homes,
         ShardCircuitBreaker breaker,
         AttemptExecutor host,
-        AcceptanceService claims,
+        EarlyAttemptClaimService claims,
         CompletionNotifier endings,
         InvocationStatistics statistics,
         Tracing tracing,
@@ -128,7 +128,7 @@ record Submitter(
     }
 
     /** It delays the reply to a client that does not wait, but a burst that was all accepted at once might never be finished. */
-    private boolean isWorthStartingEarly(Optional<Flow> flow, Duration wait) {
+    private boolean isWorthStartingEarly(Optional<AdmissionFlow> flow, Duration wait) {
         return wait.compareTo(CLAIM_PATIENCE) > 0
                 || flow.filter(host::isInBurst).isPresent();
     }

@@ -10,11 +10,11 @@ import dev.driftwood.invocation.attempt.Attempt;
 import dev.driftwood.invocation.function.Grants;
 import dev.driftwood.invocation.home.HomeClient;
 import dev.driftwood.invocation.home.MemoryHome;
-import dev.driftwood.invocation.host.AcceptanceService;
 import dev.driftwood.invocation.host.AttemptExecutor;
 import dev.driftwood.invocation.host.AttemptHeartbeats;
 import dev.driftwood.invocation.host.BacklogLimiter;
 import dev.driftwood.invocation.host.CompletionNotifier;
+import dev.driftwood.invocation.host.EarlyAttemptClaimService;
 import dev.driftwood.invocation.host.InvocationAdmission;
 import dev.driftwood.invocation.host.ResendThrottle;
 import dev.driftwood.invocation.host.SlowStart;
@@ -102,7 +102,7 @@ class CrowdedGatewayTest {
                 () -> true,
                 new HotObjects(new ObjectHeat(System::nanoTime)),
                 meters);
-        var claims = new AcceptanceService(transport);
+        var claims = new EarlyAttemptClaimService(transport);
         var sharing = new PrefixSharing(false, 0, transport, null, meters);
         var attemptHeartbeats = new AttemptHeartbeats(transport, null, claims, null, pool);
         var host =

@@ -1,8 +1,8 @@
 package dev.driftwood.invocation;
 
-import dev.driftwood.continuation.Answer;
 import dev.driftwood.continuation.Continuation;
 import dev.driftwood.continuation.Effect;
+import dev.driftwood.continuation.EffectAnswer;
 import dev.driftwood.continuation.ResourceUsage;
 import dev.driftwood.continuation.Step;
 import java.lang.foreign.MemorySegment;
@@ -26,7 +26,7 @@ public record Heap(long estimatedBytes, Duration cpu) implements Continuation {
     }
 
     @Override
-    public Step resume(Answer answer) {
+    public Step resume(EffectAnswer answer) {
         throw new AssertionError("it has no code");
     }
 

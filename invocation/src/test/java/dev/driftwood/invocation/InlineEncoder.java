@@ -3,8 +3,8 @@ package dev.driftwood.invocation;
 import com.google.protobuf.ByteString;
 import dev.driftwood.base.Deadline;
 import dev.driftwood.store.commit.Change;
-import dev.driftwood.store.commit.Edit;
-import dev.driftwood.store.commit.Piece;
+import dev.driftwood.store.commit.ContentPiece;
+import dev.driftwood.store.commit.KeyEdit;
 import dev.driftwood.store.commit.WriteEncoder;
 import dev.driftwood.store.object.ObjectName;
 import dev.driftwood.store.object.StoreException;
@@ -19,11 +19,11 @@ import java.util.Optional;
 /** Encodes changes for a store that has no buckets and no files. */
 public final class InlineEncoder implements WriteEncoder {
     public static Change append(String key, String text) {
-        return new Change(ObjectName.parse(key), Optional.empty(), new Edit.Append(piecesOf(text)), 0);
+        return new Change(ObjectName.parse(key), Optional.empty(), new KeyEdit.Append(piecesOf(text)), 0);
     }
 
-    public static List<Piece> piecesOf(String text) {
-        return List.of(new Piece.Bytes(ByteString.copyFromUtf8(text)));
+    public static List<ContentPiece> piecesOf(String text) {
+        return List.of(new ContentPiece.Bytes(ByteString.copyFromUtf8(text)));
     }
 
     /** For the entry that ends an invocation. */

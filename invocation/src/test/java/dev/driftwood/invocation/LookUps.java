@@ -5,8 +5,8 @@ import dev.driftwood.replication.liveness.ShardCircuitBreaker;
 import dev.driftwood.replication.map.KeyHash;
 import dev.driftwood.replication.map.ShardId;
 import dev.driftwood.store.ObjectCalls;
+import dev.driftwood.store.commit.KeyStamp;
 import dev.driftwood.store.commit.KeyState;
-import dev.driftwood.store.commit.Stamp;
 import java.lang.reflect.Proxy;
 import java.time.Duration;
 import java.util.List;
@@ -51,7 +51,7 @@ public final class LookUps {
             wait.accept((Deadline) arguments[1]);
             return method.getName().equals("open")
                     ? Optional.empty()
-                    : new KeyState(Optional.empty(), new Stamp(0, false), 1);
+                    : new KeyState(Optional.empty(), new KeyStamp(0, false), 1);
         });
     }
 }

@@ -23,8 +23,8 @@ import dev.driftwood.replication.map.KeyHash;
 import dev.driftwood.replication.map.ShardId;
 import dev.driftwood.store.commit.Commits;
 import dev.driftwood.store.commit.Committer;
-import dev.driftwood.store.commit.RowResolver;
 import dev.driftwood.store.commit.ShardPort;
+import dev.driftwood.store.commit.StagedRowResolver;
 import dev.driftwood.store.object.ObjectName;
 import dev.driftwood.store.wire.Applied;
 import dev.driftwood.store.wire.Locate;
@@ -70,7 +70,7 @@ public final class MemoryCluster implements GroupCalls, ShardPort {
 
     /** As a client reads it. It has no version if it is absent. */
     public Version read(String key) {
-        return new RowResolver(this, rounds)
+        return new StagedRowResolver(this, rounds)
                 .look(ObjectName.parse(key), deadline())
                 .getVersion();
     }

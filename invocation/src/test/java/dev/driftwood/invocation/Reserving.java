@@ -1,12 +1,12 @@
 package dev.driftwood.invocation;
 
-import dev.driftwood.continuation.Answer;
 import dev.driftwood.continuation.Continuation;
 import dev.driftwood.continuation.ContinuationBytes;
-import dev.driftwood.continuation.Inputs;
+import dev.driftwood.continuation.EffectAnswer;
 import dev.driftwood.continuation.Limits;
 import dev.driftwood.continuation.LoadedFunction;
 import dev.driftwood.continuation.ResourceUsage;
+import dev.driftwood.continuation.RunInputs;
 import dev.driftwood.continuation.RunSupervisor;
 import dev.driftwood.continuation.Step;
 import java.lang.foreign.MemorySegment;
@@ -17,7 +17,7 @@ import java.util.List;
 public record Reserving(RunSupervisor supervisor, long residentBytes) implements Continuation {
     public static final LoadedFunction NEVER_RESTORED = new LoadedFunction() {
         @Override
-        public Step start(Inputs inputs, Limits limits, RunSupervisor supervisor) {
+        public Step start(RunInputs inputs, Limits limits, RunSupervisor supervisor) {
             throw noCode();
         }
 
@@ -28,7 +28,7 @@ public record Reserving(RunSupervisor supervisor, long residentBytes) implements
         }
 
         @Override
-        public Step restoreForAnother(MemorySegment encoded, Inputs inputs, RunSupervisor supervisor) {
+        public Step restoreForAnother(MemorySegment encoded, RunInputs inputs, RunSupervisor supervisor) {
             throw noCode();
         }
     };
@@ -40,7 +40,7 @@ public record Reserving(RunSupervisor supervisor, long residentBytes) implements
     }
 
     @Override
-    public Step resume(Answer answer) {
+    public Step resume(EffectAnswer answer) {
         throw noCode();
     }
 

@@ -48,7 +48,7 @@ public final class Main {
     public static int run(Path configFile) {
         Libc.stopTranslatingErrors();
         try {
-            FairScheduler.install();
+            FifoVirtualThreadScheduler.install();
         } catch (ReflectiveOperationException e) {
             log.warn("This JDK keeps its own scheduler, so under overload answers and timeouts may come late", e);
         }
@@ -74,7 +74,7 @@ public final class Main {
         Thread.setDefaultUncaughtExceptionHandler(Main::onUncaught);
         Runtime.getRuntime().addShutdownHook(new Thread(this::stop, "stop"));
         try (var _ = new DataLock(config.dataDir())) {
-            MachineCheck.of(config.dataDir()).warnings().forEach(log::warn);
+            KernelRequirementsCheck.of(config.dataDir()).warnings().forEach(log::warn);
             while (!stopping) {
                 Identity identity = Identity.open(config.dataDir(), config.name());
                 identity.onRetirement(endOfLife::release);

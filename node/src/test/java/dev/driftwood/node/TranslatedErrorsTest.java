@@ -19,7 +19,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 /**
  * Few machines that run tests have a second language, so this makes a locale with one translated message. It needs a JVM of
- * its own, since it changes the environment, and a node's start installs {@link FairScheduler}.
+ * its own, since it changes the environment, and a node's start installs {@link FifoVirtualThreadScheduler}.
  */
 class TranslatedErrorsTest {
     private static final String LOCALE = "de_DE.UTF-8";

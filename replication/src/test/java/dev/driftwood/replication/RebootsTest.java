@@ -8,7 +8,7 @@ import static org.awaitility.Awaitility.await;
 
 import com.google.protobuf.ByteString;
 import dev.driftwood.base.FileTree;
-import dev.driftwood.net.identity.BootFile;
+import dev.driftwood.net.identity.UntilRebootFile;
 import dev.driftwood.net.transport.CallFailed;
 import dev.driftwood.net.transport.Rpc;
 import dev.driftwood.net.transport.Tap;
@@ -223,7 +223,7 @@ class RebootsTest {
             leader.save("first");
             node.stop();
             Path disk = copy(node.folder, folder.resolve("copy"));
-            Path bootFile = BootFile.pathOf(node.id().toString());
+            Path bootFile = UntilRebootFile.pathOf(node.id().toString());
             byte[] memory = Files.readAllBytes(bootFile);
 
             node.powerOff();

@@ -5,9 +5,9 @@ import static org.awaitility.Awaitility.await;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.MessageLite;
 import dev.driftwood.base.Deadline;
-import dev.driftwood.net.identity.BootFile;
 import dev.driftwood.net.identity.Identity;
 import dev.driftwood.net.identity.NodeId;
+import dev.driftwood.net.identity.UntilRebootFile;
 import dev.driftwood.net.transport.Address;
 import dev.driftwood.net.transport.CallFailed;
 import dev.driftwood.net.transport.ClusterSecret;
@@ -318,7 +318,7 @@ final class TestCluster implements AutoCloseable {
             var groups = new RatisGroups(
                     identity, transport, maps, seeds, liveness, metrics, MEMORY_BYTES, 0, batching.apply(transport));
             address = transport.address();
-            BootFile.pathOf(identity.id().toString()).toFile().deleteOnExit();
+            UntilRebootFile.pathOf(identity.id().toString()).toFile().deleteOnExit();
             retired = false;
             identity.onRetirement(() -> retired = true);
             groups.register(new Lists());
@@ -343,7 +343,7 @@ final class TestCluster implements AutoCloseable {
         /** Stops it, and its machine forgets it. */
         void powerOff() throws IOException {
             stop();
-            Files.deleteIfExists(BootFile.pathOf(id().toString()));
+            Files.deleteIfExists(UntilRebootFile.pathOf(id().toString()));
         }
 
         Address address() {

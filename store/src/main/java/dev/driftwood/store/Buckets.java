@@ -14,7 +14,7 @@ import dev.driftwood.store.ObjectStore.BucketRemoval;
 import dev.driftwood.store.catalog.Catalog;
 import dev.driftwood.store.catalog.CatalogSection.Entry;
 import dev.driftwood.store.catalog.CatalogTransaction;
-import dev.driftwood.store.commit.RowResolver;
+import dev.driftwood.store.commit.StagedRowResolver;
 import dev.driftwood.store.object.Listing;
 import dev.driftwood.store.object.ObjectName;
 import dev.driftwood.store.object.StoreException;
@@ -57,12 +57,12 @@ final class Buckets {
 
     private final ObjectCalls store;
     private final ShardClient shards;
-    private final RowResolver rows;
+    private final StagedRowResolver rows;
     private final Catalog catalog;
     private final BucketEntries entries;
     private final SecureRandom random = new SecureRandom();
 
-    Buckets(ObjectCalls store, ShardClient shards, RowResolver rows, Catalog catalog) {
+    Buckets(ObjectCalls store, ShardClient shards, StagedRowResolver rows, Catalog catalog) {
         this.store = store;
         this.shards = shards;
         this.rows = rows;

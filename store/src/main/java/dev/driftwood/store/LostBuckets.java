@@ -10,7 +10,7 @@ import dev.driftwood.store.object.PutRequest;
 import dev.driftwood.store.object.StoreException;
 import dev.driftwood.store.object.WriteResult;
 import dev.driftwood.store.read.ObjectReader;
-import dev.driftwood.store.shard.Orphans;
+import dev.driftwood.store.shard.OrphanedObjects;
 import dev.driftwood.store.wire.BucketSighting;
 import dev.driftwood.store.wire.Version;
 import java.io.IOException;
@@ -36,7 +36,7 @@ record LostBuckets(ObjectStore store, Catalog catalog, MonotonicClock clock) {
         // it.
         var _ = catalog.change(Deadline.after(clock, PATIENCE), _ -> true);
         BucketSighting bucket = BucketEntries.sightIn(catalog.lastKnown(), name.bucket());
-        if (!Orphans.isHidden(version, bucket) || Orphans.isOfADeletedBucket(version, bucket)) {
+        if (!OrphanedObjects.isHidden(version, bucket) || OrphanedObjects.isOfADeletedBucket(version, bucket)) {
             return false;
         }
         var copy = ObjectName.of("recovered-" + HexFormat.of().toHexDigits(version.getBucketId()), name.key());

@@ -6,9 +6,9 @@ import dev.driftwood.base.load.DiskLoad;
 import dev.driftwood.replication.map.KeyHash;
 import dev.driftwood.store.commit.AppendPlace;
 import dev.driftwood.store.commit.Commits;
+import dev.driftwood.store.commit.ContentPiece;
 import dev.driftwood.store.commit.KeyState;
-import dev.driftwood.store.commit.Piece;
-import dev.driftwood.store.commit.Turn;
+import dev.driftwood.store.commit.KeyTurn;
 import dev.driftwood.store.heat.ObjectHeat;
 import dev.driftwood.store.object.Bucket;
 import dev.driftwood.store.object.Listing;
@@ -30,7 +30,7 @@ public interface ObjectCalls {
     KeyState lookUp(ObjectName name, Deadline deadline);
 
     /** Waits for the key's turn, and for the commits to it that are under way, and then looks it up. Its holder may ask again. */
-    KeyState lookUpInTurn(ObjectName name, Turn turn, Deadline deadline);
+    KeyState lookUpInTurn(ObjectName name, KeyTurn turn, Deadline deadline);
 
     /**
      * Takes a turn that appends share: says at once what this one will find, if those before it commit. Name it in the {@link ChangeSet}.
@@ -39,7 +39,7 @@ public interface ObjectCalls {
      * @return nothing if the key's leader did not answer
      */
     Optional<AppendPlace> joinAppends(
-            ObjectName name, Turn turn, long length, List<ObjectName> beside, Deadline deadline);
+            ObjectName name, KeyTurn turn, long length, List<ObjectName> beside, Deadline deadline);
 
     /** For a holder that will not write the key after all. Never blocks. */
     void endTurn(ObjectName name, long holder);
@@ -66,10 +66,10 @@ public interface ObjectCalls {
     boolean bucketExists(String bucket, Deadline deadline);
 
     /** Stores content for a later commit to this key, or at the cost of a copy to another. It changes no object. */
-    Piece.Uploaded upload(ObjectName name, ByteString bytes, Deadline deadline);
+    ContentPiece.Uploaded upload(ObjectName name, ByteString bytes, Deadline deadline);
 
     /** Fills {@code into}, unless the piece ends first. */
-    void readUploaded(Piece.Uploaded piece, long offset, ByteBuffer into, Deadline deadline);
+    void readUploaded(ContentPiece.Uploaded piece, long offset, ByteBuffer into, Deadline deadline);
 
     Commits commits();
 

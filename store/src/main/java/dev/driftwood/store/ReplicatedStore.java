@@ -18,11 +18,11 @@ import dev.driftwood.store.catalog.CatalogMachine;
 import dev.driftwood.store.commit.AppendPlace;
 import dev.driftwood.store.commit.Commits;
 import dev.driftwood.store.commit.Committer;
+import dev.driftwood.store.commit.ContentPiece;
 import dev.driftwood.store.commit.KeyState;
-import dev.driftwood.store.commit.Piece;
+import dev.driftwood.store.commit.KeyTurn;
 import dev.driftwood.store.commit.RoundHomes;
-import dev.driftwood.store.commit.RowResolver;
-import dev.driftwood.store.commit.Turn;
+import dev.driftwood.store.commit.StagedRowResolver;
 import dev.driftwood.store.copy.DownloadTracker;
 import dev.driftwood.store.copy.FileCache;
 import dev.driftwood.store.copy.RemoteFiles;
@@ -115,7 +115,7 @@ public final class ReplicatedStore implements ObjectStore, AutoCloseable {
         var uploads = new UploadResources(
                 shards, transport, shelf, deletionFence, Budget.forClients("uploads", 9 * sixteenth, 6 * sixteenth));
         var port = new ClusterShardPort(uploads);
-        var rows = new RowResolver(port, homes);
+        var rows = new StagedRowResolver(port, homes);
         versions = new VersionLookUp(shards, new ReplicaLookUps(transport, maps, shards), rows, heat, sixteenth);
         listings = new BudgetedLister(
                 (hash, scan, deadline) -> rows.scan(scan, each -> shards.scan(hash, each, deadline), deadline),
@@ -182,13 +182,13 @@ public final class ReplicatedStore implements ObjectStore, AutoCloseable {
     }
 
     @Override
-    public KeyState lookUpInTurn(ObjectName name, Turn turn, Deadline deadline) {
+    public KeyState lookUpInTurn(ObjectName name, KeyTurn turn, Deadline deadline) {
         return turns.take(name, turn, deadline).orElseGet(() -> lookUp(name, deadline));
     }
 
     @Override
     public Optional<AppendPlace> joinAppends(
-            ObjectName name, Turn turn, long length, List<ObjectName> beside, Deadline deadline) {
+            ObjectName name, KeyTurn turn, long length, List<ObjectName> beside, Deadline deadline) {
         return turns.joinAppends(name, turn, length, beside, deadline);
     }
 
@@ -235,12 +235,12 @@ public final class ReplicatedStore implements ObjectStore, AutoCloseable {
     }
 
     @Override
-    public Piece.Uploaded upload(ObjectName name, ByteString bytes, Deadline deadline) {
+    public ContentPiece.Uploaded upload(ObjectName name, ByteString bytes, Deadline deadline) {
         return encoder.upload(name, bytes, deadline);
     }
 
     @Override
-    public void readUploaded(Piece.Uploaded piece, long offset, ByteBuffer into, Deadline deadline) {
+    public void readUploaded(ContentPiece.Uploaded piece, long offset, ByteBuffer into, Deadline deadline) {
         encoder.read(piece, offset, into, deadline);
     }
 

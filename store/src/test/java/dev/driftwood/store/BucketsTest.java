@@ -15,8 +15,8 @@ import dev.driftwood.store.catalog.CatalogMachine;
 import dev.driftwood.store.commit.Change;
 import dev.driftwood.store.commit.ChangeSet;
 import dev.driftwood.store.commit.CommitResult;
-import dev.driftwood.store.commit.Edit;
-import dev.driftwood.store.commit.Piece;
+import dev.driftwood.store.commit.ContentPiece;
+import dev.driftwood.store.commit.KeyEdit;
 import dev.driftwood.store.commit.PreparedChanges;
 import dev.driftwood.store.commit.Round;
 import dev.driftwood.store.object.Bucket;
@@ -62,8 +62,8 @@ class BucketsTest extends StoreScenario {
             .orElseThrow();
 
     private static final Mutation.Put PUT = new Mutation.Put(PHOTO, TEXT, Metadata.NONE, Condition.ALWAYS);
-    private static final ChangeSet PUTTING_THE_PHOTO = ChangeSet.of(List.of(
-            new Change(PHOTO, Optional.empty(), new Edit.Put(List.of(new Piece.Bytes(TEXT)), Metadata.NONE), 0)));
+    private static final ChangeSet PUTTING_THE_PHOTO = ChangeSet.of(List.of(new Change(
+            PHOTO, Optional.empty(), new KeyEdit.Put(List.of(new ContentPiece.Bytes(TEXT)), Metadata.NONE), 0)));
 
     enum Kind {
         SMALL,
@@ -79,8 +79,8 @@ class BucketsTest extends StoreScenario {
                             Channels.newChannel(new ByteArrayInputStream(new byte[StoreRig.MIB])),
                             StoreRig.PATIENCE);
                 case NUMBERED_APPEND -> {
-                    var append =
-                            new Change(PHOTO, Optional.empty(), new Edit.Append(List.of(new Piece.Bytes(TEXT))), 0);
+                    var append = new Change(
+                            PHOTO, Optional.empty(), new KeyEdit.Append(List.of(new ContentPiece.Bytes(TEXT))), 0);
                     CommitResult result = store.commits()
                             .prepare(ChangeSet.of(List.of(append)), deadline())
                             .commitOne(new Round(PHOTO.hash(), 1, 1, 0, 0), 0, deadline());

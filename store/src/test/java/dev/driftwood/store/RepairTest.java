@@ -2,7 +2,7 @@ package dev.driftwood.store;
 
 import static dev.driftwood.store.StoreRig.MIB;
 import static dev.driftwood.store.StoreRig.random;
-import static dev.driftwood.store.file.FileFormat.BLOCK_BYTES;
+import static dev.driftwood.store.file.ChecksummedBlobFormat.BLOCK_BYTES;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 

@@ -23,7 +23,7 @@ import dev.driftwood.replication.revival.Revival;
 import dev.driftwood.replication.revival.RevivalPlan;
 import dev.driftwood.store.catalog.CatalogMachine;
 import dev.driftwood.store.heat.ObjectHeat;
-import dev.driftwood.store.shard.LocalChanges;
+import dev.driftwood.store.shard.HomeShardChanges;
 import dev.driftwood.store.shard.ObjectMachine;
 import dev.driftwood.store.shard.ShardView;
 import dev.driftwood.store.wire.Command;
@@ -157,8 +157,8 @@ final class ScriptedLog {
     }
 
     /** As the home of that hash would, within a command of its own. */
-    synchronized LocalChanges.Answer commitAtHome(KeyHash home, ByteString changes) {
-        return LocalChanges.commit(changes, isInUpperHalf(home) ? upperHalf : tables, contextOf(home));
+    synchronized HomeShardChanges.Answer commitAtHome(KeyHash home, ByteString changes) {
+        return HomeShardChanges.commit(changes, isInUpperHalf(home) ? upperHalf : tables, contextOf(home));
     }
 
     private synchronized ByteString propose(GroupRecipient to, ByteString command) throws NotApplied, OutcomeUnknown {

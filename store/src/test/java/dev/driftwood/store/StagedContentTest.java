@@ -11,8 +11,8 @@ import dev.driftwood.store.StoreRig.Node;
 import dev.driftwood.store.commit.Change;
 import dev.driftwood.store.commit.ChangeSet;
 import dev.driftwood.store.commit.CommitResult;
-import dev.driftwood.store.commit.Edit;
-import dev.driftwood.store.commit.Piece;
+import dev.driftwood.store.commit.ContentPiece;
+import dev.driftwood.store.commit.KeyEdit;
 import dev.driftwood.store.commit.PreparedChanges;
 import dev.driftwood.store.commit.Round;
 import dev.driftwood.store.object.Condition;
@@ -36,12 +36,12 @@ import org.junit.jupiter.api.Test;
 /** The files and bytes of staged rows, on real disks. The outsider commits. */
 class StagedContentTest extends StoreScenario {
     private static final byte[] CONTENT = random(MIB + 5);
-    private static final Piece LARGE = bytes(CONTENT);
+    private static final ContentPiece LARGE = bytes(CONTENT);
     private static final ObjectName OTHER = ObjectName.system("other");
 
     @Test
     void anUploadIsReadAndCommittedFromOtherNodesBetweenSmallPieces() {
-        Piece.Uploaded uploaded = upload(NAME);
+        ContentPiece.Uploaded uploaded = upload(NAME);
         for (Node node : List.of(b, outsider)) {
             ByteBuffer tail = ByteBuffer.allocate(CONTENT.length - 7);
             node.store().readUploaded(uploaded, 7, tail, deadline());
@@ -60,8 +60,8 @@ class StagedContentTest extends StoreScenario {
 
     @Test
     void anUploadForAnotherKeyOrOneThatIsUsedTwiceIsCopied() {
-        Piece.Uploaded foreign = upload(OTHER);
-        Piece.Uploaded own = upload(NAME);
+        ContentPiece.Uploaded foreign = upload(OTHER);
+        ContentPiece.Uploaded own = upload(NAME);
 
         commit(stage(prepare(foreign, own, own)));
 
@@ -124,7 +124,7 @@ class StagedContentTest extends StoreScenario {
 
     @Test
     void droppingALateRowDoesNotTakeItsFileFromTheRoundThatFollowed() {
-        var append = new Change(NAME, Optional.empty(), new Edit.Append(List.of(upload(NAME))), 0);
+        var append = new Change(NAME, Optional.empty(), new KeyEdit.Append(List.of(upload(NAME))), 0);
         ChangeSet changes = ChangeSet.of(List.of(append));
         Round aborted = stage(outsider.store().commits().prepare(changes, deadline()));
         rig.homes.end(aborted);
@@ -203,7 +203,7 @@ class StagedContentTest extends StoreScenario {
     @Test
     void theLeaderResolvesRowsThatNobodyMeetsOnceTheirHomesAnswer() {
         rig.homes.commit(stage(prepare(LARGE)));
-        var other = new Change(OTHER, Optional.empty(), new Edit.Put(List.of(LARGE), Metadata.NONE), 0);
+        var other = new Change(OTHER, Optional.empty(), new KeyEdit.Put(List.of(LARGE), Metadata.NONE), 0);
         rig.homes.end(stage(outsider.store().commits().prepare(ChangeSet.of(List.of(other)), deadline())));
         rig.homes.isDown = true;
         a.groups().lead();
@@ -220,16 +220,16 @@ class StagedContentTest extends StoreScenario {
         assertThat(namedFiles()).hasSize(1);
     }
 
-    private static Piece bytes(byte[] content) {
-        return new Piece.Bytes(ByteString.copyFrom(content));
+    private static ContentPiece bytes(byte[] content) {
+        return new ContentPiece.Bytes(ByteString.copyFrom(content));
     }
 
-    private Piece.Uploaded upload(ObjectName name) {
+    private ContentPiece.Uploaded upload(ObjectName name) {
         return a.store().upload(name, ByteString.copyFrom(CONTENT), deadline());
     }
 
-    private PreparedChanges prepare(Piece... pieces) {
-        var put = new Change(NAME, Optional.empty(), new Edit.Put(List.of(pieces), Metadata.NONE), 0);
+    private PreparedChanges prepare(ContentPiece... pieces) {
+        var put = new Change(NAME, Optional.empty(), new KeyEdit.Put(List.of(pieces), Metadata.NONE), 0);
         return outsider.store().commits().prepare(ChangeSet.of(List.of(put)), deadline());
     }
 

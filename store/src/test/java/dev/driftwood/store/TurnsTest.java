@@ -11,11 +11,11 @@ import dev.driftwood.store.StoreRig.Node;
 import dev.driftwood.store.commit.Change;
 import dev.driftwood.store.commit.ChangeSet;
 import dev.driftwood.store.commit.CommitResult;
-import dev.driftwood.store.commit.Edit;
+import dev.driftwood.store.commit.ContentPiece;
+import dev.driftwood.store.commit.KeyEdit;
 import dev.driftwood.store.commit.KeyState;
-import dev.driftwood.store.commit.Piece;
+import dev.driftwood.store.commit.KeyTurn;
 import dev.driftwood.store.commit.Round;
-import dev.driftwood.store.commit.Turn;
 import dev.driftwood.store.object.ObjectName;
 import dev.driftwood.store.object.StoreException;
 import dev.driftwood.store.peer.FileService;
@@ -35,7 +35,8 @@ import org.junit.jupiter.api.Test;
 
 /** Node {@code a} leads. */
 class TurnsTest extends StoreScenario {
-    private static final Edit LINE = new Edit.Append(List.of(new Piece.Bytes(ByteString.copyFromUtf8("x"))));
+    private static final KeyEdit LINE =
+            new KeyEdit.Append(List.of(new ContentPiece.Bytes(ByteString.copyFromUtf8("x"))));
 
     @BeforeEach
     void lead() {
@@ -85,7 +86,8 @@ class TurnsTest extends StoreScenario {
     void aCallerWhoseTurnDoesNotComeGoesAheadOutOfTurn() {
         var _ = take(b, 1, false);
 
-        KeyState key = c.store().lookUpInTurn(NAME, new Turn(2, Turn.LONGEST_LEASE, Duration.ZERO, false), deadline());
+        KeyState key =
+                c.store().lookUpInTurn(NAME, new KeyTurn(2, KeyTurn.LONGEST_LEASE, Duration.ZERO, false), deadline());
 
         assertThat(append(c, key, 2)).isInstanceOf(CommitResult.Applied.class);
     }
@@ -107,15 +109,15 @@ class TurnsTest extends StoreScenario {
     @Test
     void aTurnOutlastsItsLeaseWhileItsHolderQueuesForAnother() throws InterruptedException {
         ObjectName other = ObjectName.system("other");
-        var slow = new Turn(9, Turn.LONGEST_LEASE, StoreRig.PATIENCE, false);
-        var holder = new Turn(1, Turn.LONGEST_LEASE, StoreRig.PATIENCE, false);
+        var slow = new KeyTurn(9, KeyTurn.LONGEST_LEASE, StoreRig.PATIENCE, false);
+        var holder = new KeyTurn(1, KeyTurn.LONGEST_LEASE, StoreRig.PATIENCE, false);
         var _ = c.store().lookUpInTurn(other, slow, deadline());
         KeyState key = b.store().lookUpInTurn(NAME, holder, deadline());
         Thread queuing = Thread.startVirtualThread(() -> b.store().lookUpInTurn(other, holder, deadline()));
         var seenByTheNext = new AtomicReference<KeyState>();
         Thread next = Thread.startVirtualThread(() -> seenByTheNext.set(take(c, 2, false)));
 
-        Deadline pastTheLease = Deadline.after(Turn.LONGEST_LEASE.plusSeconds(1));
+        Deadline pastTheLease = Deadline.after(KeyTurn.LONGEST_LEASE.plusSeconds(1));
         while (pastTheLease.pause(Duration.ofMillis(200))) {
             var _ = c.store().lookUpInTurn(other, slow, deadline());
         }
@@ -157,7 +159,8 @@ class TurnsTest extends StoreScenario {
 
     private static KeyState take(Node node, long holder, boolean barsOthers) {
         return node.store()
-                .lookUpInTurn(NAME, new Turn(holder, Turn.LONGEST_LEASE, StoreRig.PATIENCE, barsOthers), deadline());
+                .lookUpInTurn(
+                        NAME, new KeyTurn(holder, KeyTurn.LONGEST_LEASE, StoreRig.PATIENCE, barsOthers), deadline());
     }
 
     private CommitResult append(Node node, KeyState key, long holder) {

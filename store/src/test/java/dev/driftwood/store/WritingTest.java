@@ -15,8 +15,8 @@ import dev.driftwood.store.StoreRig.Node;
 import dev.driftwood.store.commit.Change;
 import dev.driftwood.store.commit.ChangeSet;
 import dev.driftwood.store.commit.CommitResult;
-import dev.driftwood.store.commit.Edit;
-import dev.driftwood.store.commit.Piece;
+import dev.driftwood.store.commit.ContentPiece;
+import dev.driftwood.store.commit.KeyEdit;
 import dev.driftwood.store.commit.Round;
 import dev.driftwood.store.object.Condition;
 import dev.driftwood.store.object.Metadata;
@@ -82,7 +82,7 @@ class WritingTest extends StoreScenario {
 
     @Test
     void aLargeNumberedAppendSentFromTwoNodesAppliesOnce() {
-        var append = new Edit.Append(List.of(new Piece.Bytes(ByteString.copyFrom(random(MIB)))));
+        var append = new KeyEdit.Append(List.of(new ContentPiece.Bytes(ByteString.copyFrom(random(MIB)))));
         ChangeSet changes = ChangeSet.of(List.of(new Change(NAME, Optional.empty(), append, 0)));
         Round round = rig.homes.open();
         CommitResult first = a.store().commits().prepare(changes, deadline()).commitOne(round, 0, deadline());

@@ -12,12 +12,12 @@ import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 
 /**
- * The one way into a node for clients' work. It lets each {@link Flow} in no faster than the cluster gets through it, so
+ * The one way into a node for clients' work. It lets each {@link AdmissionFlow} in no faster than the cluster gets through it, so
  * that the excess waits or is refused here, where it costs little and is in nobody else's way. Thread-safe.
  *
  * <p>It goes by queueing delay and not by the latency of requests, because an election or a dead peer makes requests slow without
- * anything being overloaded. Each flow has a {@link FlowLimiter} of its own, since flows meet different queues: one for
- * a hot object meets only those of the object's holders. {@link FairShare} says why that is fair, and why it settles.
+ * anything being overloaded. Each flow has a {@link FlowTokenBucket} of its own, since flows meet different queues: one for
+ * a hot object meets only those of the object's holders. {@link FlowRateController} says why that is fair, and why it settles.
  */
 public final class AdmissionController {
     /** About what the platform spends on a look-up, on all nodes. */
@@ -34,9 +34,9 @@ public final class AdmissionController {
     private final Supplier<Duration> schedulingDelay;
     private final LongSupplier nanoTime;
     private final Executor nextTick;
-    private final DelayEstimate ofAllFunctions;
-    private final SequencedMap<Flow, FlowLimiter> byRecentUse = new LinkedHashMap<>();
-    private final Set<FlowLimiter> limited = new LinkedHashSet<>();
+    private final QueueDelayForecast ofAllFunctions;
+    private final SequencedMap<AdmissionFlow, FlowTokenBucket> byRecentUse = new LinkedHashMap<>();
+    private final Set<FlowTokenBucket> limited = new LinkedHashSet<>();
     private int sheddingFlows;
 
     /** @param schedulingDelay how long messages wait for a thread, here or at the peers that this node calls */
@@ -55,7 +55,7 @@ public final class AdmissionController {
         this.schedulingDelay = schedulingDelay;
         this.nanoTime = nanoTime;
         this.nextTick = nextTick;
-        ofAllFunctions = new DelayEstimate(nanoTime.getAsLong());
+        ofAllFunctions = new QueueDelayForecast(nanoTime.getAsLong());
     }
 
     /**
@@ -63,8 +63,8 @@ public final class AdmissionController {
      *
      * @param cpu about what it will cost the cluster
      */
-    public synchronized CompletableFuture<Boolean> admit(Flow flow, Duration cpu) {
-        FlowLimiter limiter = advanced(limiterOf(flow));
+    public synchronized CompletableFuture<Boolean> admit(AdmissionFlow flow, Duration cpu) {
+        FlowTokenBucket limiter = advanced(limiterOf(flow));
         CompletableFuture<Boolean> verdict = limiter.join(costOf(cpu));
         if (limiter.isLimited() && limited.add(limiter) && limited.size() == 1) {
             nextTick.execute(this::tick);
@@ -73,22 +73,22 @@ public final class AdmissionController {
     }
 
     /** Like {@link #admit}, for a caller that will ask again rather than wait. */
-    public synchronized boolean tryAdmit(Flow flow, Duration cpu) {
+    public synchronized boolean tryAdmit(AdmissionFlow flow, Duration cpu) {
         return advanced(limiterOf(flow)).tryAdmit(costOf(cpu));
     }
 
     /** Notes that some of a flow's work, which will take {@code cpu}, has joined a queue for a core, a disk or a link. */
-    public synchronized void observe(Flow flow, Duration delay, boolean isShort, Duration cpu) {
+    public synchronized void observe(AdmissionFlow flow, Duration delay, boolean isShort, Duration cpu) {
         advanced(limiterOf(flow)).queued(delay, isShort, costOf(cpu));
     }
 
     /** Notes how long one of a flow's functions would wait to start on this node. */
-    public synchronized void observeStart(Flow flow, Duration delay) {
+    public synchronized void observeStart(AdmissionFlow flow, Duration delay) {
         advanced(limiterOf(flow)).arrived(delay);
     }
 
     /** Notes how long one of a flow's commits took. */
-    public synchronized void observeCommit(Flow flow, Duration latency) {
+    public synchronized void observeCommit(AdmissionFlow flow, Duration latency) {
         advanced(limiterOf(flow)).committed(latency);
     }
 
@@ -99,21 +99,22 @@ public final class AdmissionController {
     /** Exactly one tick is pending while {@link #limited} has a member, because only a tick removes any. */
     private synchronized void tick() {
         limited.removeIf(limiter -> !advanced(limiter).isLimited());
-        sheddingFlows = (int) limited.stream().filter(FlowLimiter::isShedding).count();
+        sheddingFlows =
+                (int) limited.stream().filter(FlowTokenBucket::isShedding).count();
         if (!limited.isEmpty()) {
             nextTick.execute(this::tick);
         }
     }
 
-    private FlowLimiter advanced(FlowLimiter limiter) {
+    private FlowTokenBucket advanced(FlowTokenBucket limiter) {
         limiter.advance(nanoTime.getAsLong(), (double) schedulingDelay.get().toNanos(), sheddingFlows);
         return limiter;
     }
 
-    private FlowLimiter limiterOf(Flow flow) {
-        FlowLimiter known = byRecentUse.get(flow);
-        FlowLimiter limiter =
-                known != null ? known : new FlowLimiter(flow, ofAllFunctions, cores, nanoTime.getAsLong());
+    private FlowTokenBucket limiterOf(AdmissionFlow flow) {
+        FlowTokenBucket known = byRecentUse.get(flow);
+        FlowTokenBucket limiter =
+                known != null ? known : new FlowTokenBucket(flow, ofAllFunctions, cores, nanoTime.getAsLong());
         byRecentUse.putLast(flow, limiter);
         if (byRecentUse.size() > MAX_FLOWS) {
             byRecentUse.pollFirstEntry();

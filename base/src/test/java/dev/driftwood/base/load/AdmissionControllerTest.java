@@ -11,7 +11,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class AdmissionControllerTest {
-    private static final Flow THUMBNAILS = Flow.ofInvocations("thumbnail");
+    private static final AdmissionFlow THUMBNAILS = AdmissionFlow.ofInvocations("thumbnail");
     private static final Duration THUMBNAIL = Duration.ofMillis(40);
 
     private final Queue<Runnable> ticks = new ArrayDeque<>();
@@ -25,7 +25,7 @@ class AdmissionControllerTest {
         List<CompletableFuture<Boolean>> burst = send(THUMBNAILS, THUMBNAIL, 50);
         assertThat(burst).anyMatch(verdict -> !verdict.isDone());
 
-        pass(FlowLimiter.LONGEST_WAIT);
+        pass(FlowTokenBucket.LONGEST_WAIT);
         assertThat(burst).allMatch(verdict -> verdict.getNow(false));
     }
 
@@ -53,13 +53,13 @@ class AdmissionControllerTest {
         schedulingDelay = Duration.ofMillis(400);
         assertThat(send(THUMBNAILS, THUMBNAIL, 1000).getLast()).isCompletedWithValue(false);
 
-        CompletableFuture<Boolean> read = send(Flow.OBJECT_READS, AdmissionController.LOOK_UP_COST, 10_000)
+        CompletableFuture<Boolean> read = send(AdmissionFlow.OBJECT_READS, AdmissionController.LOOK_UP_COST, 10_000)
                 .getLast();
-        pass(FlowLimiter.LONGEST_WAIT.minusMillis(10));
+        pass(FlowTokenBucket.LONGEST_WAIT.minusMillis(10));
         assertThat(read).isNotDone();
         pass(Duration.ofMillis(20));
         assertThat(read).isCompletedWithValue(false);
-        pass(FlowLimiter.LONGEST_WAIT);
+        pass(FlowTokenBucket.LONGEST_WAIT);
         assertThat(ticks).isEmpty();
     }
 
@@ -116,7 +116,7 @@ class AdmissionControllerTest {
         assertThat(sent.getLast()).isNotDone();
     }
 
-    private List<CompletableFuture<Boolean>> send(Flow flow, Duration cpu, int count) {
+    private List<CompletableFuture<Boolean>> send(AdmissionFlow flow, Duration cpu, int count) {
         return IntStream.range(0, count)
                 .mapToObj(_ -> controller.admit(flow, cpu))
                 .toList();

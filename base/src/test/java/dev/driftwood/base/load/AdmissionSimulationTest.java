@@ -18,8 +18,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** The controller on every node of a cluster at once, against floods, surges and slow nodes. */
 class AdmissionSimulationTest {
     private static final Duration THUMBNAIL = Duration.ofMillis(40);
-    private static final Flow THUMBNAILS = Flow.ofInvocations("thumbnail");
-    private static final Flow VIRAL = Flow.ofInvocations("photos/viral");
+    private static final AdmissionFlow THUMBNAILS = AdmissionFlow.ofInvocations("thumbnail");
+    private static final AdmissionFlow VIRAL = AdmissionFlow.ofInvocations("photos/viral");
     private static final int SECONDS = 20;
 
     @ParameterizedTest
@@ -62,7 +62,7 @@ class AdmissionSimulationTest {
     void theQueuesAreNoLongerForThirtyFlowsThanForOne() {
         var cluster = new QueueingModel(12, 7);
         Source[] sources = IntStream.range(0, 30)
-                .mapToObj(n -> new Source(Flow.ofInvocations("function " + n), THUMBNAIL, false, _ -> 200))
+                .mapToObj(n -> new Source(AdmissionFlow.ofInvocations("function " + n), THUMBNAIL, false, _ -> 200))
                 .toArray(Source[]::new);
         cluster.run(SECONDS, sources);
 
@@ -73,7 +73,7 @@ class AdmissionSimulationTest {
     @Test
     void flowsThatAllWantMoreGetEqualCpuWhateverTheirCallsCostOrHowOftenTheyAsk() {
         var cluster = new QueueingModel(12, 3);
-        var previews = Flow.ofInvocations("preview");
+        var previews = AdmissionFlow.ofInvocations("preview");
         cluster.run(
                 SECONDS,
                 new Source(THUMBNAILS, THUMBNAIL.dividedBy(4), false, _ -> 12_000),
@@ -86,7 +86,7 @@ class AdmissionSimulationTest {
     @Test
     void underOverloadDearCallsYieldSoThatMoreClientsAreServed() {
         var cluster = new QueueingModel(12, 3);
-        var transcodes = Flow.ofInvocations("transcode");
+        var transcodes = AdmissionFlow.ofInvocations("transcode");
         cluster.run(
                 SECONDS,
                 new Source(THUMBNAILS, THUMBNAIL, false, _ -> 6000),
@@ -101,13 +101,14 @@ class AdmissionSimulationTest {
         var cluster = new QueueingModel(12, 4);
         cluster.run(
                 SECONDS,
-                new Source(Flow.RETRIES, THUMBNAIL, false, _ -> 2000),
+                new Source(AdmissionFlow.RETRIES, THUMBNAIL, false, _ -> 2000),
                 new Source(THUMBNAILS, THUMBNAIL, false, _ -> 2000),
-                new Source(Flow.BACKGROUND, THUMBNAIL, false, _ -> 2000));
+                new Source(AdmissionFlow.BACKGROUND, THUMBNAIL, false, _ -> 2000));
 
         double fresh = perSecond(cluster, admitted(THUMBNAILS), 5, SECONDS);
-        assertThat(perSecond(cluster, admitted(Flow.RETRIES), 5, SECONDS)).isBetween(3 * fresh, 12 * fresh);
-        assertThat(perSecond(cluster, admitted(Flow.BACKGROUND), 5, SECONDS))
+        assertThat(perSecond(cluster, admitted(AdmissionFlow.RETRIES), 5, SECONDS))
+                .isBetween(3 * fresh, 12 * fresh);
+        assertThat(perSecond(cluster, admitted(AdmissionFlow.BACKGROUND), 5, SECONDS))
                 .isBetween(Math.max(1, fresh / 128), fresh / 32);
     }
 
@@ -131,13 +132,14 @@ class AdmissionSimulationTest {
     void aCrowdedHostStillAdmitsSomeWork() {
         var cluster = new QueueingModel(3, 6);
         cluster.delayThreads(Duration.ofMillis(400));
-        cluster.run(SECONDS, new Source(Flow.OBJECT_READS, AdmissionController.LOOK_UP_COST, false, _ -> 5000));
+        cluster.run(
+                SECONDS, new Source(AdmissionFlow.OBJECT_READS, AdmissionController.LOOK_UP_COST, false, _ -> 5000));
 
         assertThat(perSecond(cluster, Call::isAdmitted, 5, SECONDS - 1)).isBetween(50.0, 200.0);
     }
 
     /** The mean delay of each half second stays in a narrow band, so the queues neither run dry nor swing. */
-    private static void assertSteady(QueueingModel cluster, Flow flow, int fromSecond, double belowSeconds) {
+    private static void assertSteady(QueueingModel cluster, AdmissionFlow flow, int fromSecond, double belowSeconds) {
         DoubleSummaryStatistics delays = IntStream.range(2 * fromSecond, 2 * SECONDS - 2)
                 .mapToObj(half -> cluster.calls(admitted(flow), half / 2.0, (half + 1) / 2.0))
                 .mapToDouble(AdmissionSimulationTest::meanQueueing)
@@ -150,7 +152,7 @@ class AdmissionSimulationTest {
         return calls.stream().mapToDouble(Call::queueing).average().orElse(0);
     }
 
-    private static Predicate<Call> admitted(Flow flow) {
+    private static Predicate<Call> admitted(AdmissionFlow flow) {
         return call -> call.isAdmitted() && call.flow().equals(flow);
     }
 

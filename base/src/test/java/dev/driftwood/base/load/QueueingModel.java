@@ -22,10 +22,10 @@ final class QueueingModel {
     private static final Duration LOOK_UP = Duration.ofMillis(10);
 
     /** Calls of one flow. A hot flow's calls all have the same holders. */
-    record Source(Flow flow, Duration cpu, boolean isHot, DoubleUnaryOperator perSecondAt) {}
+    record Source(AdmissionFlow flow, Duration cpu, boolean isHot, DoubleUnaryOperator perSecondAt) {}
 
     /** Times are in seconds. A refused call has no delay. */
-    record Call(Flow flow, double sentAt, boolean isAdmitted, double queueing, double answeredAt) {
+    record Call(AdmissionFlow flow, double sentAt, boolean isAdmitted, double queueing, double answeredAt) {
         boolean isOnTime() {
             return isAdmitted && answeredAt - sentAt < 1;
         }

@@ -16,8 +16,8 @@ import org.junit.jupiter.params.provider.ValueSource;
  * Its capacity may be far from what the price of a call suggests, as it is on a cold node or a slow machine.
  */
 class SchedulingDelayLoopTest {
-    private static final Flow HEAVY = Flow.ofInvocations("heavy");
-    private static final Flow LIGHT = Flow.ofInvocations("light");
+    private static final AdmissionFlow HEAVY = AdmissionFlow.ofInvocations("heavy");
+    private static final AdmissionFlow LIGHT = AdmissionFlow.ofInvocations("light");
     private static final Duration PRICE = Duration.ofMillis(3);
 
     /** Each request that is let in waits for a thread this many times, so the delay is that share of the backlog. */
@@ -28,7 +28,7 @@ class SchedulingDelayLoopTest {
     private static final int END_MILLIS = 30_000;
 
     private final Queue<Runnable> ticks = new ArrayDeque<>();
-    private final Queue<Flow> admitted = new ArrayDeque<>();
+    private final Queue<AdmissionFlow> admitted = new ArrayDeque<>();
     private long millis;
     private double delayMillis;
     private double backlog;
@@ -66,7 +66,7 @@ class SchedulingDelayLoopTest {
         assertThat(light).allMatch(verdict -> verdict.getNow(false));
     }
 
-    private CompletableFuture<Boolean> send(Flow flow) {
+    private CompletableFuture<Boolean> send(AdmissionFlow flow) {
         return controller.admit(flow, PRICE).whenComplete((isAdmitted, _) -> {
             if (isAdmitted) {
                 admitted.add(flow);
@@ -76,7 +76,7 @@ class SchedulingDelayLoopTest {
 
     private void pass(int perSecond) {
         millis++;
-        for (Flow flow; (flow = admitted.poll()) != null; backlog++) {
+        for (AdmissionFlow flow; (flow = admitted.poll()) != null; backlog++) {
             // Its function finds a core at once, and admission is told so.
             controller.observe(flow, Duration.ZERO, true, PRICE);
         }

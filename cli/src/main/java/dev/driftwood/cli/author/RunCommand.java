@@ -1,11 +1,11 @@
 package dev.driftwood.cli.author;
 
 import dev.driftwood.continuation.Effect;
-import dev.driftwood.continuation.Inputs;
 import dev.driftwood.continuation.Limits;
 import dev.driftwood.continuation.LoadedFunction;
 import dev.driftwood.continuation.Outcome;
-import dev.driftwood.continuation.Seed;
+import dev.driftwood.continuation.RandomSeed;
+import dev.driftwood.continuation.RunInputs;
 import dev.driftwood.continuation.local.LocalRunner;
 import dev.driftwood.continuation.run.FunctionRuntime;
 import dev.driftwood.tooling.CommandException;
@@ -58,7 +58,7 @@ public final class RunCommand implements Callable<Integer> {
             throw new CommandException("the arguments must be a JSON object");
         }
         var files = new ObjectFolder(folder);
-        var inputs = new Inputs(arguments, Seed.random(), Instant.now(), false);
+        var inputs = new RunInputs(arguments, RandomSeed.random(), Instant.now(), false);
         LocalRunner.Result result = LocalRunner.moving(load(), files.objects()).run(inputs, Limits.DEFAULT);
         if (result.outcome() instanceof Outcome.Succeeded) {
             files.save(result.effects());

@@ -43,11 +43,11 @@ final class ClusterFounder {
             Rpc.of("map.found", TrafficClass.CONTROL, Found.parser(), FoundReply.parser());
 
     private final Membership.Settings settings;
-    private final ClusterDiscovery discovery;
+    private final FirstMapFetcher discovery;
     private final Transport transport;
     private final MapCache maps;
 
-    ClusterFounder(Membership.Settings settings, ClusterDiscovery discovery, Transport transport, MapCache maps) {
+    ClusterFounder(Membership.Settings settings, FirstMapFetcher discovery, Transport transport, MapCache maps) {
         this.settings = settings;
         this.discovery = discovery;
         this.transport = transport;

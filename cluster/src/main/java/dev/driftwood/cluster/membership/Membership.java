@@ -63,7 +63,7 @@ public final class Membership implements AutoCloseable {
     private final MapCache maps;
     private final MapClient mapLog;
     private final MapGossip gossip;
-    private final ClusterDiscovery discovery;
+    private final FirstMapFetcher discovery;
     private final ClusterFounder founder;
     private final NodeRegistration enrolment;
     private final ClusterController clusterController;
@@ -83,7 +83,7 @@ public final class Membership implements AutoCloseable {
         this.maps = maps;
         this.mapLog = new MapClient(groups, maps);
         this.gossip = new MapGossip(transport, maps, settings.seeds(), groups::isWaitingForWitnesses, groups::holding);
-        this.discovery = new ClusterDiscovery(self, settings.seeds(), transport, maps, gossip);
+        this.discovery = new FirstMapFetcher(self, settings.seeds(), transport, maps, gossip);
         this.founder = new ClusterFounder(settings, discovery, transport, maps);
         this.enrolment = new NodeRegistration(self, identity, discovery, gossip, mapLog);
         this.clusterController = new ClusterController(mapLog, gossip, settings.lostAfter());

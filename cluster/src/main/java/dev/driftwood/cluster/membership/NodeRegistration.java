@@ -36,14 +36,14 @@ final class NodeRegistration implements AutoCloseable {
 
     private final Member self;
     private final Identity identity;
-    private final ClusterDiscovery discovery;
+    private final FirstMapFetcher discovery;
     private final MapGossip gossip;
     private final MapClient mapLog;
     private final PeriodicTask task = new PeriodicTask("enrolment", RESTING_INTERVAL, this::enrol);
     private volatile boolean mayJoin;
     private Deadline nextComplaint = Deadline.after(COMPLAINT_INTERVAL);
 
-    NodeRegistration(Member self, Identity identity, ClusterDiscovery discovery, MapGossip gossip, MapClient mapLog) {
+    NodeRegistration(Member self, Identity identity, FirstMapFetcher discovery, MapGossip gossip, MapClient mapLog) {
         this.self = self;
         this.identity = identity;
         this.discovery = discovery;

@@ -8,7 +8,7 @@ import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonPointer;
 import com.fasterxml.jackson.core.JsonToken;
 import com.google.protobuf.ByteString;
-import dev.driftwood.continuation.InputQuery;
+import dev.driftwood.continuation.OwnInputQuery;
 import java.io.IOException;
 import java.io.StringWriter;
 import java.util.Optional;
@@ -21,8 +21,8 @@ public final class ArgumentQueries {
     private ArgumentQueries() {}
 
     /** The answer is absent if the pointer leads nowhere, or to the wrong type, or if the arguments are not JSON. */
-    public static Optional<ByteString> answer(InputQuery look, ByteString arguments) {
-        if (look.equals(InputQuery.ALL_ARGUMENTS)) {
+    public static Optional<ByteString> answer(OwnInputQuery look, ByteString arguments) {
+        if (look.equals(OwnInputQuery.ALL_ARGUMENTS)) {
             return Optional.of(arguments);
         }
         try (JsonParser json = JSON.createParser(arguments.toStringUtf8())) {
@@ -37,7 +37,7 @@ public final class ArgumentQueries {
         }
     }
 
-    private static Optional<String> answerAt(JsonParser json, InputQuery.Kind kind, ByteString arguments)
+    private static Optional<String> answerAt(JsonParser json, OwnInputQuery.Kind kind, ByteString arguments)
             throws IOException {
         Optional<String> text = json.hasToken(JsonToken.VALUE_STRING) ? Optional.of(json.getText()) : Optional.empty();
         return switch (kind) {

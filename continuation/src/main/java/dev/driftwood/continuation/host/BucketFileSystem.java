@@ -1,9 +1,9 @@
 package dev.driftwood.continuation.host;
 
 import com.google.protobuf.ByteString;
-import dev.driftwood.continuation.Answer;
 import dev.driftwood.continuation.Condition;
 import dev.driftwood.continuation.Effect;
+import dev.driftwood.continuation.EffectAnswer;
 import dev.driftwood.continuation.host.NameLookUps.FolderStatus;
 import dev.driftwood.continuation.host.NameLookUps.ObjectStatus;
 import dev.driftwood.continuation.wire.InodeState;
@@ -130,7 +130,7 @@ final class BucketFileSystem implements FileSystem {
         Errno.require(!folder.hasEntries() && localNamesIn(name).isEmpty(), Errno.NOT_EMPTY);
         if (folder.markerVersion() > 0) {
             var delete = environment.deletion(name + "/", new Condition.IfVersion(folder.markerVersion()));
-            Errno.require(environment.effects.perform(delete) instanceof Answer.Written, Errno.NO_ENTRY);
+            Errno.require(environment.effects.perform(delete) instanceof EffectAnswer.Written, Errno.NO_ENTRY);
         } else if (!emptiedFolders.contains(name)) {
             // One that exists with neither a marker nor entries is a grant of the function's.
             Errno.require(!folder.exists(), Errno.BUSY);
@@ -151,7 +151,7 @@ final class BucketFileSystem implements FileSystem {
             }
         }
         environment.writeBehind.beforeEffect(unsaved);
-        Answer.Found old = unsaved == null
+        EffectAnswer.Found old = unsaved == null
                 ? requireObject(name)
                 : environment.lookUps.stat(name, unsaved).ifPermitted();
         Errno.require(target.fileSystem().equals(this), Errno.CROSS_DEVICE);
@@ -191,11 +191,11 @@ final class BucketFileSystem implements FileSystem {
     }
 
     /** The key has been deleted or replaced. Descriptors that are open on it keep what they had. */
-    void unlinkFilesAt(String key, Answer.@Nullable Found last) {
+    void unlinkFilesAt(String key, EffectAnswer.@Nullable Found last) {
         environment.inodes.storedAt(key).forEach(inode -> environment.inodes.unlink(inode, last));
     }
 
-    private void move(String name, @Nullable Inode unsaved, Answer.@Nullable Found old, String newKey) {
+    private void move(String name, @Nullable Inode unsaved, EffectAnswer.@Nullable Found old, String newKey) {
         pinFilesAt(newKey);
         Inode moved = unsaved != null ? unsaved : load(name, Objects.requireNonNull(old));
         place(moved, newKey, old == null ? null : name);
@@ -208,7 +208,7 @@ final class BucketFileSystem implements FileSystem {
         keepParentOf(name);
     }
 
-    private Answer.Found requireObject(String name) {
+    private EffectAnswer.Found requireObject(String name) {
         ObjectStatus object = isKey(name) ? environment.lookUps.open(name, null) : null;
         Errno.require((object != null && object.ifPermitted() != null) || !isFolder(name), Errno.CROSS_DEVICE);
         return Optional.ofNullable(object)
@@ -216,10 +216,10 @@ final class BucketFileSystem implements FileSystem {
                 .orElseThrow(() -> new Errno.Raised(Errno.NO_ENTRY));
     }
 
-    private Inode load(String key, Answer.Found found) {
+    private Inode load(String key, EffectAnswer.Found found) {
         environment.inodes.requireRoomInStore(found.size());
-        Answer.Bytes contents = found.size() == 0
-                ? new Answer.Bytes(MemorySegment.NULL)
+        EffectAnswer.Bytes contents = found.size() == 0
+                ? new EffectAnswer.Bytes(MemorySegment.NULL)
                 : environment.effects.read(new PinnedVersion(key, found.version(), found.size()).read(0, found.size()));
         Inode inode = openVersion(key, found);
         inode.load(contents);
@@ -255,12 +255,12 @@ final class BucketFileSystem implements FileSystem {
                 && (object.isHidden() ? isFolder(key) : isKnownFolder(key))) {
             return null;
         }
-        Answer.Found found = object.orFail();
+        EffectAnswer.Found found = object.orFail();
         Errno.require(found != null || mode.create(), Errno.NO_ENTRY);
         return found == null ? create(key, Change.CREATED) : openVersion(key, found);
     }
 
-    private Inode openVersion(String key, Answer.Found found) {
+    private Inode openVersion(String key, EffectAnswer.Found found) {
         Inode inode = environment.inodes.storedAt(key).stream()
                 .filter(open -> open.canStandFor(found.version()))
                 .findFirst()
@@ -272,7 +272,7 @@ final class BucketFileSystem implements FileSystem {
 
     private void createExclusively(String key) {
         var write = new Effect.Write(key, ByteString.EMPTY, new Condition.IfAbsent());
-        Errno.require(environment.effects.perform(write) instanceof Answer.Written, Errno.EXISTS);
+        Errno.require(environment.effects.perform(write) instanceof EffectAnswer.Written, Errno.EXISTS);
     }
 
     private Inode create(String key, Change change) {

@@ -1,7 +1,7 @@
 package dev.driftwood.continuation.host;
 
-import dev.driftwood.continuation.Answer;
 import dev.driftwood.continuation.Effect;
+import dev.driftwood.continuation.EffectAnswer;
 import dev.driftwood.continuation.memory.MemoryReservation;
 import dev.driftwood.continuation.wire.DirectoryState;
 import java.util.ArrayList;
@@ -115,9 +115,9 @@ final class Directory implements Descriptor {
         environment.writeBehind.beforeEffect(null);
         String prefix = name.isEmpty() ? "" : name + "/";
         var list = new Effect.List(prefix, listedThrough, SdkCalls.MAX_LIST, true);
-        var listing = (Answer.Listing) environment.effects.perform(list);
+        var listing = (EffectAnswer.Listing) environment.effects.perform(list);
         var local = new HashSet<>(names.subList(0, localNames));
-        for (Answer.Listing.Entry entry : listing.entries()) {
+        for (EffectAnswer.Listing.Entry entry : listing.entries()) {
             String next = firstNameAfter(prefix, entry.key());
             listedThrough = next.endsWith("/") ? prefix + next + LAST_CHARACTER : entry.key();
             if (!UNREACHABLE.contains(next)

@@ -1,10 +1,10 @@
 package dev.driftwood.continuation.host;
 
-import dev.driftwood.continuation.Answer;
 import dev.driftwood.continuation.Effect;
-import dev.driftwood.continuation.InputQuery;
+import dev.driftwood.continuation.EffectAnswer;
 import dev.driftwood.continuation.Limits;
 import dev.driftwood.continuation.Outcome.Failed;
+import dev.driftwood.continuation.OwnInputQuery;
 import dev.driftwood.continuation.host.HostCallInterruption.Failure;
 import dev.driftwood.continuation.host.HostCallInterruption.Suspension;
 import dev.driftwood.continuation.memory.MemoryReservation;
@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * is given only to an effect that equals the one that it was made for, in its key, version, range and bytes.
  */
 final class EffectSuspender {
-    private record Arrival(Effect asked, Answer answer) {}
+    private record Arrival(Effect asked, EffectAnswer answer) {}
 
     private final Limits limits;
     private final MemoryReservation reservation;
@@ -57,7 +57,7 @@ final class EffectSuspender {
     }
 
     /** The call that was suspended must ask for that effect first when it is repeated. */
-    void deliver(Effect asked, Answer answer) {
+    void deliver(Effect asked, EffectAnswer answer) {
         arrived = new Arrival(asked, answer);
     }
 
@@ -67,45 +67,45 @@ final class EffectSuspender {
         }
     }
 
-    Answer perform(Effect effect) {
+    EffectAnswer perform(Effect effect) {
         return unlessRejected(attempt(effect));
     }
 
     /** As {@link #perform}, but a rejection is returned, and does not end the function. */
-    Answer attempt(Effect effect) {
+    EffectAnswer attempt(Effect effect) {
         if (arrived == null) {
             requireMore(1);
             if (effect instanceof Effect.Mutation) {
                 requireWritable(0);
             }
         }
-        Answer answer = answerTo(effect);
+        EffectAnswer answer = answerTo(effect);
         performed++;
         return answer;
     }
 
-    Answer.Bytes read(Effect.Read read) {
-        return (Answer.Bytes) perform(read);
+    EffectAnswer.Bytes read(Effect.Read read) {
+        return (EffectAnswer.Bytes) perform(read);
     }
 
     /** Not counted, because whether it is needed depends on where the function has been. */
-    Answer.Bytes refetch(Effect.Read read) {
-        return (Answer.Bytes) unlessRejected(answerTo(new Effect.Refetch(read)));
+    EffectAnswer.Bytes refetch(Effect.Read read) {
+        return (EffectAnswer.Bytes) unlessRejected(answerTo(new Effect.Refetch(read)));
     }
 
     /** Not counted, because whether the run pauses is no choice of the function's. */
-    void pauseBefore(InputQuery look) {
+    void pauseBefore(OwnInputQuery look) {
         unlessRejected(answerTo(new Effect.Look(look)));
     }
 
     /** The effect is built only once it is paid for, because that copies its bytes. */
-    Answer mutate(long bytes, Supplier<Effect.Mutation> mutation) {
+    EffectAnswer mutate(long bytes, Supplier<Effect.Mutation> mutation) {
         if (arrived == null) {
             requireMore(1);
             requireWritable(bytes);
             reservation.takeOnHeap(bytes);
         }
-        Answer answer = answerTo(mutation.get());
+        EffectAnswer answer = answerTo(mutation.get());
         reservation.giveBackOnHeap(bytes);
         performed++;
         writtenBytes += bytes;
@@ -128,7 +128,7 @@ final class EffectSuspender {
         }
     }
 
-    private Answer answerTo(Effect effect) {
+    private EffectAnswer answerTo(Effect effect) {
         Arrival arrival = arrived;
         if (arrival == null) {
             throw new Suspension(effect);
@@ -140,8 +140,8 @@ final class EffectSuspender {
         return arrival.answer;
     }
 
-    private static Answer unlessRejected(Answer answer) {
-        if (answer instanceof Answer.Rejected(var why)) {
+    private static EffectAnswer unlessRejected(EffectAnswer answer) {
+        if (answer instanceof EffectAnswer.Rejected(var why)) {
             throw new Failure(Failed.REJECTED, why);
         }
         return answer;

@@ -1,8 +1,8 @@
 package dev.driftwood.continuation.host;
 
 import com.google.protobuf.ByteString;
-import dev.driftwood.continuation.Answer;
 import dev.driftwood.continuation.Effect;
+import dev.driftwood.continuation.EffectAnswer;
 import dev.driftwood.continuation.Outcome;
 import dev.driftwood.continuation.Outcome.Failed;
 import dev.driftwood.continuation.Step;
@@ -32,12 +32,12 @@ final class ForkCalls {
         Struct lengths = environment.memory.struct(call.u32(1), call.u32(0) * Integer.BYTES);
         environment.writeBehind.beforeEffect(null);
         environment.joined.free();
-        Answer answer = environment.effects.perform(new Effect.Fork(call.i32(0)));
-        if (answer instanceof Answer.Task task) {
+        EffectAnswer answer = environment.effects.perform(new Effect.Fork(call.i32(0)));
+        if (answer instanceof EffectAnswer.Task task) {
             environment.becomeTask(task.index());
             return task.index();
         }
-        List<Step.Finished> tasks = ((Answer.Joined) answer).tasks();
+        List<Step.Finished> tasks = ((EffectAnswer.Joined) answer).tasks();
         long resultBytes = tasks.stream()
                 .mapToLong(task -> task.outcome() instanceof Outcome.Returned ended
                         ? ended.result().size()

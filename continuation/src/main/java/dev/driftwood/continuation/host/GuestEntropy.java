@@ -1,8 +1,8 @@
 package dev.driftwood.continuation.host;
 
 import com.google.protobuf.ByteString;
-import dev.driftwood.continuation.InputQuery;
-import dev.driftwood.continuation.Seed;
+import dev.driftwood.continuation.OwnInputQuery;
+import dev.driftwood.continuation.RandomSeed;
 import dev.driftwood.continuation.wire.FileTime;
 import dev.driftwood.continuation.wire.OwnedValues;
 import java.lang.foreign.MemorySegment;
@@ -25,14 +25,14 @@ final class GuestEntropy {
     private static final int CHUNK_BYTES = 4096;
 
     private final InputAccessLog looks;
-    private Seed seed;
+    private RandomSeed seed;
     private long draws;
     private long clockNanos;
     private long elapsedNanos;
 
     GuestEntropy(OwnedValues owned, InputAccessLog looks) {
         this.looks = looks;
-        seed = new Seed(owned.getSeed());
+        seed = new RandomSeed(owned.getSeed());
         draws = owned.getDraws();
         clockNanos = owned.getClockNanos();
         elapsedNanos = owned.getElapsedNanos();
@@ -53,11 +53,11 @@ final class GuestEntropy {
      * @param fork which of the parent's effects the fork is, counting from 1
      */
     void branch(int fork, int task) {
-        seed = new Seed(ByteString.copyFrom(keystream(fork, task).update(new byte[Seed.BYTES])));
+        seed = new RandomSeed(ByteString.copyFrom(keystream(fork, task).update(new byte[RandomSeed.BYTES])));
     }
 
     long now() {
-        looks.note(InputQuery.ENTROPY);
+        looks.note(OwnInputQuery.ENTROPY);
         long now = clockNanos;
         advance(TICK_NANOS);
         return now;
@@ -71,7 +71,7 @@ final class GuestEntropy {
 
     long nanosOf(FileTime time) {
         if (time.getSinceStart()) {
-            looks.note(InputQuery.ENTROPY);
+            looks.note(OwnInputQuery.ENTROPY);
         }
         return time.getNanos() + (time.getSinceStart() ? clockNanos - elapsedNanos : 0);
     }
@@ -87,7 +87,7 @@ final class GuestEntropy {
     }
 
     void fill(MemorySegment target) {
-        looks.note(InputQuery.ENTROPY);
+        looks.note(OwnInputQuery.ENTROPY);
         Cipher stream = keystream(0, draws++);
         for (long at = 0; at < target.byteSize(); at += CHUNK_BYTES) {
             var zeros = new byte[(int) Math.min(CHUNK_BYTES, target.byteSize() - at)];

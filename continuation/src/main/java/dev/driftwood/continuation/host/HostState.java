@@ -1,15 +1,15 @@
 package dev.driftwood.continuation.host;
 
 import com.google.protobuf.ByteString;
-import dev.driftwood.continuation.Answer;
 import dev.driftwood.continuation.Condition;
 import dev.driftwood.continuation.Effect;
-import dev.driftwood.continuation.InputQuery;
-import dev.driftwood.continuation.Inputs;
+import dev.driftwood.continuation.EffectAnswer;
 import dev.driftwood.continuation.Limits;
 import dev.driftwood.continuation.Outcome;
 import dev.driftwood.continuation.Outcome.Failed;
+import dev.driftwood.continuation.OwnInputQuery;
 import dev.driftwood.continuation.ResourceUsage;
+import dev.driftwood.continuation.RunInputs;
 import dev.driftwood.continuation.host.HostCallInterruption.Failure;
 import dev.driftwood.continuation.memory.GuestMemorySlot;
 import dev.driftwood.continuation.memory.MemoryReservation;
@@ -80,20 +80,20 @@ public final class HostState {
         this.stderr = new OutputBuffer(reservation, owned.getStderr());
     }
 
-    public static OwnedValues atStart(Inputs inputs) {
+    public static OwnedValues atStart(RunInputs inputs) {
         return afterStartUp(
                 OwnedValues.newBuilder().putAllDescriptors(Descriptors.AT_START).build(), inputs);
     }
 
     /** The values of a run that begins where a start-up was captured. */
-    public static OwnedValues afterStartUp(OwnedValues captured, Inputs inputs) {
+    public static OwnedValues afterStartUp(OwnedValues captured, RunInputs inputs) {
         var owned = captured.toBuilder().setPausesAtLooks(inputs.pausesAtLooks());
         setInputs(owned, inputs);
         return owned.build();
     }
 
     /** Replaces all that the values hold of a run's inputs. The run must not have drawn a random byte. */
-    public static void setInputs(OwnedValues.Builder owned, Inputs inputs) {
+    public static void setInputs(OwnedValues.Builder owned, RunInputs inputs) {
         owned.setArguments(ByteString.copyFromUtf8(inputs.arguments()))
                 .setSeed(inputs.seed().bytes())
                 .setClockNanos(Instant.EPOCH.until(inputs.time()).toNanos() + owned.getElapsedNanos());
@@ -152,11 +152,11 @@ public final class HostState {
 
     /** Suspends a start-up that has come to the end of its program without a look. It does nothing to any other run. */
     public void endStartUp() {
-        looks.suspendIfForbidden(InputQuery.ALL_ARGUMENTS);
+        looks.suspendIfForbidden(OwnInputQuery.ALL_ARGUMENTS);
     }
 
     /** Hands over the answer that the suspended call will find when it is repeated. */
-    public void deliver(Effect asked, Answer answer) {
+    public void deliver(Effect asked, EffectAnswer answer) {
         effects.deliver(asked, answer);
     }
 
@@ -215,7 +215,7 @@ public final class HostState {
     }
 
     /** A function reads its own writes: every descriptor on the key moves to the new version, unless it has edits. */
-    void repin(String key, Answer.Written written) {
+    void repin(String key, EffectAnswer.Written written) {
         var pin = new PinnedVersion(key, written.version(), written.size());
         descriptors.repinObjects(pin);
         inodes.storedAt(key).forEach(inode -> inode.repin(pin));

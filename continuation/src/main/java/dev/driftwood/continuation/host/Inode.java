@@ -1,8 +1,8 @@
 package dev.driftwood.continuation.host;
 
-import dev.driftwood.continuation.Answer;
 import dev.driftwood.continuation.Condition;
 import dev.driftwood.continuation.Effect;
+import dev.driftwood.continuation.EffectAnswer;
 import dev.driftwood.continuation.memory.MemoryReservation;
 import dev.driftwood.continuation.wire.FileTime;
 import dev.driftwood.continuation.wire.InodeState;
@@ -134,17 +134,17 @@ final class Inode {
     }
 
     /** The bytes, fewer only at the end. Copy them before the next call. */
-    Answer.Bytes read(HostState environment, long offset, long length) {
+    EffectAnswer.Bytes read(HostState environment, long offset, long length) {
         long draftStart = isWhole() ? 0 : pin(environment).size();
         long from = Math.clamp(offset - draftStart, 0, draft.size());
         long storedBytes = Math.clamp(draftStart - offset, 0, length);
         MemorySegment drafted = draft.contents().asSlice(from, Math.min(length - storedBytes, draft.size() - from));
         if (storedBytes == 0) {
-            return new Answer.Bytes(drafted);
+            return new EffectAnswer.Bytes(drafted);
         }
         environment.writeBehind.beforeRead();
-        Answer.Bytes stored = environment.readAhead.read(pin(environment), offset, storedBytes);
-        return drafted.byteSize() == 0 ? stored : stored.followedBy(new Answer.Bytes(drafted));
+        EffectAnswer.Bytes stored = environment.readAhead.read(pin(environment), offset, storedBytes);
+        return drafted.byteSize() == 0 ? stored : stored.followedBy(new EffectAnswer.Bytes(drafted));
     }
 
     void write(HostState environment, long offset, List<MemorySegment> pieces, long length) {
@@ -185,7 +185,7 @@ final class Inode {
     }
 
     /** Makes the draft these bytes, which are all of the version that it reads. */
-    void load(Answer.Bytes stored) {
+    void load(EffectAnswer.Bytes stored) {
         assert change == Change.NONE : "loading would overwrite unsaved changes";
         draft.resize(stored.length());
         stored.copyTo(draft.contents());
@@ -200,7 +200,7 @@ final class Inode {
         pin = null;
     }
 
-    void pinTo(Answer.Found found) {
+    void pinTo(EffectAnswer.Found found) {
         setPin(new PinnedVersion(name, found.version(), found.size()));
         if (change == Change.NONE || change == Change.CREATED) {
             change = Change.NONE;
@@ -212,7 +212,7 @@ final class Inode {
     }
 
     /** Its key is about to be deleted, so a file that has not looked it up yet must remember what was there. */
-    void unlink(Answer.@Nullable Found last) {
+    void unlink(EffectAnswer.@Nullable Found last) {
         if (pin == null && !isWhole()) {
             setPin(last == null ? PinnedVersion.none(name) : new PinnedVersion(name, last.version(), last.size()));
         }
@@ -244,7 +244,7 @@ final class Inode {
         return change == Change.CREATED;
     }
 
-    void saved(Answer.Written written) {
+    void saved(EffectAnswer.Written written) {
         if (isAppendingBlindly()) {
             firstSize = Math.max(0, written.size() - draft.size());
         }
@@ -270,7 +270,7 @@ final class Inode {
             // Finding an object would leave a file that is due with nothing to save.
             environment.writeBehind.beforeRead();
             // A function that may only append cannot learn what is there, and sees just what it has added.
-            Answer.Found found = environment.lookUps.open(name, this).ifPermitted();
+            EffectAnswer.Found found = environment.lookUps.open(name, this).ifPermitted();
             if (found != null) {
                 pinTo(found);
             }
@@ -294,7 +294,7 @@ final class Inode {
         environment.inodes.requireRoom(this, Math.max(storedBytes + draft.size(), leastSize));
         if (storedBytes > 0) {
             environment.writeBehind.beforeRead();
-            Answer.Bytes stored = environment.effects.read(base.read(0, storedBytes));
+            EffectAnswer.Bytes stored = environment.effects.read(base.read(0, storedBytes));
             int appendedBytes = draft.size();
             draft.resize(storedBytes + appendedBytes);
             MemorySegment.copy(draft.contents(), 0, draft.contents(), storedBytes, appendedBytes);

@@ -1,6 +1,6 @@
 package dev.driftwood.continuation.host;
 
-import dev.driftwood.continuation.Answer;
+import dev.driftwood.continuation.EffectAnswer;
 import dev.driftwood.continuation.Limits;
 import dev.driftwood.continuation.wire.InodeState;
 import java.util.ArrayList;
@@ -119,7 +119,7 @@ final class Inodes {
     }
 
     /** For a stored file, {@code last} is the version that its key had. */
-    void unlink(Inode inode, Answer.@Nullable Found last) {
+    void unlink(Inode inode, EffectAnswer.@Nullable Found last) {
         scratchByName.remove(inode.name, inode);
         inode.unlink(last);
         environment.writeBehind.cancel(inode);

@@ -1,7 +1,7 @@
 package dev.driftwood.continuation.host;
 
 import dev.driftwood.continuation.Effect;
-import dev.driftwood.continuation.InputQuery;
+import dev.driftwood.continuation.OwnInputQuery;
 import dev.driftwood.continuation.wire.OwnedValues;
 import java.util.List;
 import java.util.stream.Stream;
@@ -18,17 +18,17 @@ final class InputAccessLog {
 
     private final EffectSuspender effects;
     private final boolean pauses;
-    private List<InputQuery> seen;
+    private List<OwnInputQuery> seen;
     private boolean isForbidden;
 
     InputAccessLog(EffectSuspender effects, OwnedValues owned) {
         this.effects = effects;
         this.pauses = owned.getPausesAtLooks();
-        this.seen = owned.getLooksList().stream().map(InputQuery::parse).toList();
+        this.seen = owned.getLooksList().stream().map(OwnInputQuery::parse).toList();
     }
 
     /** In the order in which they were first made. */
-    List<InputQuery> seen() {
+    List<OwnInputQuery> seen() {
         return seen;
     }
 
@@ -38,8 +38,8 @@ final class InputAccessLog {
     }
 
     /** Notes the look, but first suspends the host call if the run is to pause. The call must have changed nothing yet. */
-    void pauseBefore(InputQuery look) {
-        InputQuery recorded = bounded(look);
+    void pauseBefore(OwnInputQuery look) {
+        OwnInputQuery recorded = bounded(look);
         if (pauses && !effects.isTask() && isNew(recorded)) {
             effects.pauseBefore(recorded);
         }
@@ -50,27 +50,28 @@ final class InputAccessLog {
         isForbidden = true;
     }
 
-    void suspendIfForbidden(InputQuery look) {
+    void suspendIfForbidden(OwnInputQuery look) {
         if (isForbidden) {
             throw new HostCallInterruption.Suspension(new Effect.Look(look));
         }
     }
 
     /** In a start-up this suspends the host call, which must therefore be one that may yield and can be repeated. */
-    void note(InputQuery look) {
+    void note(OwnInputQuery look) {
         suspendIfForbidden(look);
-        InputQuery recorded = bounded(look);
+        OwnInputQuery recorded = bounded(look);
         if (isNew(recorded)) {
             seen = Stream.concat(seen.stream(), Stream.of(recorded)).toList();
         }
     }
 
-    private InputQuery bounded(InputQuery look) {
+    private OwnInputQuery bounded(OwnInputQuery look) {
         boolean fits = seen.size() < MAX_LOOKS && look.pointer().length() <= MAX_POINTER_CHARS;
-        return fits || seen.contains(look) || look.equals(InputQuery.ENTROPY) ? look : InputQuery.ALL_ARGUMENTS;
+        return fits || seen.contains(look) || look.equals(OwnInputQuery.ENTROPY) ? look : OwnInputQuery.ALL_ARGUMENTS;
     }
 
-    private boolean isNew(InputQuery look) {
-        return !seen.contains(look) && (look.equals(InputQuery.ENTROPY) || !seen.contains(InputQuery.ALL_ARGUMENTS));
+    private boolean isNew(OwnInputQuery look) {
+        return !seen.contains(look)
+                && (look.equals(OwnInputQuery.ENTROPY) || !seen.contains(OwnInputQuery.ALL_ARGUMENTS));
     }
 }

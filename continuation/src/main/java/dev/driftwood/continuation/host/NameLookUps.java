@@ -1,7 +1,7 @@
 package dev.driftwood.continuation.host;
 
-import dev.driftwood.continuation.Answer;
 import dev.driftwood.continuation.Effect;
+import dev.driftwood.continuation.EffectAnswer;
 import dev.driftwood.continuation.Outcome.Failed;
 import dev.driftwood.continuation.host.HostCallInterruption.Failure;
 import dev.driftwood.continuation.wire.LookUp;
@@ -26,15 +26,15 @@ final class NameLookUps {
     /** What is known of a key. The function's grants may keep it from knowing. */
     record ObjectStatus(LookUp answer) {
         /** Null if it is missing. A function that may not know fails. */
-        Answer.@Nullable Found orFail() {
+        EffectAnswer.@Nullable Found orFail() {
             requirePermitted(answer);
             return ifPermitted();
         }
 
         /** Null if it is missing, or if the function may not know. */
-        Answer.@Nullable Found ifPermitted() {
+        EffectAnswer.@Nullable Found ifPermitted() {
             return answer.getFound()
-                    ? new Answer.Found(answer.getVersion(), answer.getSize(), answer.getModifiedMillis())
+                    ? new EffectAnswer.Found(answer.getVersion(), answer.getSize(), answer.getModifiedMillis())
                     : null;
         }
 
@@ -106,9 +106,9 @@ final class NameLookUps {
         }
         var lookUp = LookUp.newBuilder().setKind(kind).setKey(effect.key());
         switch (environment.effects.attempt(effect)) {
-            case Answer.Found(long version, long size, long modifiedMillis) ->
+            case EffectAnswer.Found(long version, long size, long modifiedMillis) ->
                 lookUp.setFound(true).setVersion(version).setSize(size).setModifiedMillis(modifiedMillis);
-            case Answer.Listing(var entries) ->
+            case EffectAnswer.Listing(var entries) ->
                 entries.forEach(entry -> {
                     if (entry.key().equals(effect.key())) {
                         lookUp.setFound(true).setVersion(entry.version());
@@ -116,7 +116,7 @@ final class NameLookUps {
                         lookUp.setFound(true).setSize(1);
                     }
                 });
-            case Answer.Rejected(var why) when !SYSTEM_NAMES.contains(effect.key()) -> lookUp.setRejected(why);
+            case EffectAnswer.Rejected(var why) when !SYSTEM_NAMES.contains(effect.key()) -> lookUp.setRejected(why);
             default -> {}
         }
         remembered.add(lookUp.build());

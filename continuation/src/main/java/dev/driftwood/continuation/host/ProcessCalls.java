@@ -1,7 +1,7 @@
 package dev.driftwood.continuation.host;
 
-import dev.driftwood.continuation.InputQuery;
 import dev.driftwood.continuation.Outcome.Failed;
+import dev.driftwood.continuation.OwnInputQuery;
 import dev.driftwood.continuation.host.Descriptor.Stream;
 import dev.driftwood.continuation.host.GuestMemory.Struct;
 import dev.driftwood.continuation.host.HostCallInterruption.Exit;
@@ -64,14 +64,14 @@ final class ProcessCalls {
     static long time(HostState environment, Arguments call) {
         Errno.require(call.u32(0) <= MONOTONIC_CLOCK, Errno.INVALID);
         Struct time = environment.memory.struct(call.u32(2), Long.BYTES);
-        environment.looks.pauseBefore(InputQuery.ENTROPY);
+        environment.looks.pauseBefore(OwnInputQuery.ENTROPY);
         time.put64(0, environment.entropy.now());
         return Errno.SUCCESS;
     }
 
     static long random(HostState environment, Arguments call) {
         MemorySegment target = environment.memory.bytes(call.u32(0), call.u32(1));
-        environment.looks.pauseBefore(InputQuery.ENTROPY);
+        environment.looks.pauseBefore(OwnInputQuery.ENTROPY);
         environment.entropy.fill(target);
         return Errno.SUCCESS;
     }

@@ -4,9 +4,9 @@ import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
 import com.google.protobuf.ByteString;
-import dev.driftwood.continuation.Answer;
-import dev.driftwood.continuation.InputQuery;
+import dev.driftwood.continuation.EffectAnswer;
 import dev.driftwood.continuation.Outcome.Failed;
+import dev.driftwood.continuation.OwnInputQuery;
 import dev.driftwood.continuation.host.HostCallInterruption.Failure;
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
@@ -93,7 +93,7 @@ final class ProcessInputs {
 
     /** Returns how many bytes it read. */
     long readInput(List<MemorySegment> pieces) {
-        long count = new Answer.Bytes(unreadInput()).copyTo(pieces);
+        long count = new EffectAnswer.Bytes(unreadInput()).copyTo(pieces);
         inputPosition += (int) count;
         return count;
     }
@@ -112,7 +112,7 @@ final class ProcessInputs {
 
     /** Does nothing if the arguments have no such member. */
     private void readMember(String member, String form, ValueReader reader) {
-        looks.note(new InputQuery(InputQuery.Kind.VALUE, "/" + member));
+        looks.note(new OwnInputQuery(OwnInputQuery.Kind.VALUE, "/" + member));
         try (JsonParser json = JSON.createParser(arguments.newInput())) {
             if (json.nextToken() == JsonToken.START_OBJECT && skipTo(json, member) && !reader.read(json)) {
                 throw new Failure(Failed.BAD_ARGUMENTS, "the argument \"" + member + "\" must be " + form);

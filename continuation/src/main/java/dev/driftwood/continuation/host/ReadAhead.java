@@ -1,7 +1,7 @@
 package dev.driftwood.continuation.host;
 
-import dev.driftwood.continuation.Answer.Bytes;
 import dev.driftwood.continuation.Effect.Read;
+import dev.driftwood.continuation.EffectAnswer.Bytes;
 import dev.driftwood.continuation.memory.GuestMemorySlot;
 import dev.driftwood.continuation.memory.MemoryReservation;
 import dev.driftwood.continuation.wire.ObjectRange;

@@ -5,11 +5,11 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.protobuf.ByteString;
-import dev.driftwood.continuation.Answer;
 import dev.driftwood.continuation.Condition;
 import dev.driftwood.continuation.Effect;
-import dev.driftwood.continuation.InputQuery;
+import dev.driftwood.continuation.EffectAnswer;
 import dev.driftwood.continuation.Outcome.Failed;
+import dev.driftwood.continuation.OwnInputQuery;
 import dev.driftwood.continuation.host.Descriptor.OpenObject;
 import dev.driftwood.continuation.host.GuestMemory.Struct;
 import dev.driftwood.continuation.host.HostCallInterruption.Failure;
@@ -58,17 +58,17 @@ final class SdkCalls {
 
     private static final int ALWAYS = -1;
 
-    private static final List<InputQuery.Kind> LOOK_KINDS = List.of(
-            InputQuery.Kind.VALUE,
-            InputQuery.Kind.OUTLINE,
-            InputQuery.Kind.EXTENSION,
-            InputQuery.Kind.IS_OBJECT_NAME,
-            InputQuery.Kind.IDENTITY);
+    private static final List<OwnInputQuery.Kind> LOOK_KINDS = List.of(
+            OwnInputQuery.Kind.VALUE,
+            OwnInputQuery.Kind.OUTLINE,
+            OwnInputQuery.Kind.EXTENSION,
+            OwnInputQuery.Kind.IS_OBJECT_NAME,
+            OwnInputQuery.Kind.IDENTITY);
 
     private SdkCalls() {}
 
     static long arguments(HostState environment, Arguments call) {
-        return look(environment, InputQuery.ALL_ARGUMENTS, environment.memory.bytes(call.u32(0), call.u32(1)));
+        return look(environment, OwnInputQuery.ALL_ARGUMENTS, environment.memory.bytes(call.u32(0), call.u32(1)));
     }
 
     static long argument(HostState environment, Arguments call) {
@@ -80,11 +80,11 @@ final class SdkCalls {
                 .exactText(call.u32(1), call.u32(2), MAX_KEY_BYTES)
                 .filter(text -> call.u32(2) <= MAX_KEY_BYTES && (text.isEmpty() || text.startsWith("/")))
                 .orElseThrow(() -> GuestMemory.misuse("no JSON Pointer of at most " + MAX_KEY_BYTES + " bytes"));
-        var look = new InputQuery(LOOK_KINDS.get(call.i32(0)), pointer);
+        var look = new OwnInputQuery(LOOK_KINDS.get(call.i32(0)), pointer);
         return look(environment, look, environment.memory.bytes(call.u32(3), call.u32(4)));
     }
 
-    private static long look(HostState environment, InputQuery look, MemorySegment buffer) {
+    private static long look(HostState environment, OwnInputQuery look, MemorySegment buffer) {
         environment.looks.pauseBefore(look);
         ByteString answer = ArgumentQueries.answer(look, environment.arguments).orElse(null);
         return answer == null ? MISSING : copyWhatFits(answer, buffer);
@@ -114,7 +114,7 @@ final class SdkCalls {
         if (environment.descriptors.isFull()) {
             throw GuestMemory.misuse("more than " + Descriptors.MAX_OPEN + " objects to keep open at once");
         }
-        if (environment.effects.perform(new Effect.Open(key)) instanceof Answer.Found found) {
+        if (environment.effects.perform(new Effect.Open(key)) instanceof EffectAnswer.Found found) {
             return environment.descriptors.add(new OpenObject(new PinnedVersion(key, found.version(), found.size())));
         }
         return MISSING;
@@ -159,7 +159,7 @@ final class SdkCalls {
     static long stat(HostState environment, Arguments call) {
         var stat = new Effect.Stat(key(environment, call, 0));
         Struct info = environment.memory.struct(call.u32(2), INFO_BYTES);
-        return environment.effects.perform(stat) instanceof Answer.Found(var version, var size, var _)
+        return environment.effects.perform(stat) instanceof EffectAnswer.Found(var version, var size, var _)
                 ? putInfo(info, 0, version, size)
                 : MISSING;
     }
@@ -170,9 +170,9 @@ final class SdkCalls {
         }
         var list = new Effect.List(key(environment, call, 0), key(environment, call, 2), call.i32(5));
         Struct entries = environment.memory.struct(call.u32(4), call.u32(5) * ENTRY_BYTES);
-        var listing = (Answer.Listing) environment.effects.perform(list);
+        var listing = (EffectAnswer.Listing) environment.effects.perform(list);
         long at = 0;
-        for (Answer.Listing.Entry entry : listing.entries()) {
+        for (EffectAnswer.Listing.Entry entry : listing.entries()) {
             putInfo(entries, at, entry.version(), entry.size());
             entries.put(at + INFO_BYTES, spell(entry.key()));
             at += ENTRY_BYTES;
@@ -210,7 +210,7 @@ final class SdkCalls {
     static long delete(HostState environment, Arguments call) {
         var delete = environment.deletion(key(environment, call, 0), condition(call.i64(2)));
         environment.namespace.buckets.pinFilesAt(delete.key());
-        if (environment.effects.perform(delete) instanceof Answer.ConditionFailed) {
+        if (environment.effects.perform(delete) instanceof EffectAnswer.ConditionFailed) {
             return CONDITION_FAILED;
         }
         environment.namespace.buckets.unlinkFilesAt(delete.key(), null);
@@ -244,9 +244,9 @@ final class SdkCalls {
         MemorySegment bytes = environment.memory.bytes(call.u32(2), call.u32(3));
         Struct info = environment.memory.struct(infoAddress, INFO_BYTES);
         boolean isBlind = infoAddress == NOWHERE && !environment.hasOpen(key);
-        Answer answer = environment.effects.mutate(
+        EffectAnswer answer = environment.effects.mutate(
                 bytes.byteSize(), () -> kind.of(key, ByteString.copyFrom(bytes.asByteBuffer()), isBlind));
-        if (answer instanceof Answer.Written written) {
+        if (answer instanceof EffectAnswer.Written written) {
             environment.repin(key, written);
             return infoAddress == NOWHERE ? DONE : putInfo(info, 0, written.version(), written.size());
         }

@@ -1,7 +1,7 @@
 package dev.driftwood.continuation.host;
 
-import dev.driftwood.continuation.Answer;
 import dev.driftwood.continuation.Condition;
+import dev.driftwood.continuation.EffectAnswer;
 import dev.driftwood.continuation.Outcome.Failed;
 import dev.driftwood.continuation.host.HostCallInterruption.Failure;
 import dev.driftwood.continuation.wire.WriteBehindState;
@@ -133,14 +133,14 @@ final class WriteBehind {
         boolean isBlind = isItsLastUse
                 && environment.inodes.storedAt(inode.name).size() == 1
                 && !environment.descriptors.hasObjectOpen(inode.name);
-        Answer answer = environment.effects.mutate(
+        EffectAnswer answer = environment.effects.mutate(
                 inode.draftBytes(), () -> inode.mutation(isBlind, environment.keepsVersionOf(inode.name)));
-        if (answer instanceof Answer.ConditionFailed && !inode.onlyNeedsToExist()) {
+        if (answer instanceof EffectAnswer.ConditionFailed && !inode.onlyNeedsToExist()) {
             throw new Failure(
                     Failed.CONFLICT, inode.name + " was written in another way while the function was editing it");
         }
         cancel(inode);
-        if (answer instanceof Answer.Written written) {
+        if (answer instanceof EffectAnswer.Written written) {
             inode.saved(written);
             environment.repin(inode.name, written);
         } else {

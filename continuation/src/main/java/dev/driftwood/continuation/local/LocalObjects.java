@@ -1,9 +1,9 @@
 package dev.driftwood.continuation.local;
 
 import com.google.protobuf.ByteString;
-import dev.driftwood.continuation.Answer;
 import dev.driftwood.continuation.Effect;
-import dev.driftwood.continuation.overlay.Committed;
+import dev.driftwood.continuation.EffectAnswer;
+import dev.driftwood.continuation.overlay.CommittedObjects;
 import dev.driftwood.continuation.overlay.KeyCommit;
 import dev.driftwood.continuation.overlay.KeyOrder;
 import dev.driftwood.continuation.wire.Content;
@@ -21,7 +21,7 @@ import java.util.Set;
 import java.util.TreeMap;
 
 /** Versioned objects in memory, which stand in for the store. Every version is kept. */
-public final class LocalObjects implements Committed {
+public final class LocalObjects implements CommittedObjects {
     @SuppressWarnings("ArrayRecordComponent")
     private record Version(long number, byte[] bytes, long modifiedMillis) {}
 
@@ -36,20 +36,20 @@ public final class LocalObjects implements Committed {
     }
 
     /** The array is kept, and must not change. */
-    public Answer.Written put(String key, byte[] bytes) {
+    public EffectAnswer.Written put(String key, byte[] bytes) {
         return put(key, bytes, 0);
     }
 
     /** No clock is involved, so an object has only the time that it is given here. */
-    public synchronized Answer.Written put(String key, byte[] bytes, long modifiedMillis) {
+    public synchronized EffectAnswer.Written put(String key, byte[] bytes, long modifiedMillis) {
         return put(key, new Version(lookUp(key).getNextVersion(), bytes, modifiedMillis));
     }
 
-    private Answer.Written put(String key, Version version) {
+    private EffectAnswer.Written put(String key, Version version) {
         buckets.add(key.substring(0, key.indexOf('/') + 1));
         versions.computeIfAbsent(key, _ -> new TreeMap<>()).put(version.number(), version);
         current.put(key, version);
-        return new Answer.Written(version.number(), version.bytes().length);
+        return new EffectAnswer.Written(version.number(), version.bytes().length);
     }
 
     public synchronized Optional<byte[]> get(String key) {
@@ -102,22 +102,22 @@ public final class LocalObjects implements Committed {
     }
 
     @Override
-    public synchronized Answer list(Effect.List list) {
-        var entries = new TreeMap<String, Answer.Listing.Entry>(KeyOrder.BY_UTF8);
+    public synchronized EffectAnswer list(Effect.List list) {
+        var entries = new TreeMap<String, EffectAnswer.Listing.Entry>(KeyOrder.BY_UTF8);
         if (list.asFolder()) {
-            buckets.forEach(bucket -> entries.put(bucket, new Answer.Listing.Entry(bucket, 0, 0)));
+            buckets.forEach(bucket -> entries.put(bucket, new EffectAnswer.Listing.Entry(bucket, 0, 0)));
         }
         if (!list.asFolder() || !list.prefix().isEmpty()) {
             current.tailMap(list.after(), false).entrySet().stream()
                     .filter(object -> object.getKey().startsWith(list.prefix()))
                     .limit(list.limit())
-                    .map(object -> new Answer.Listing.Entry(
+                    .map(object -> new EffectAnswer.Listing.Entry(
                             object.getKey(),
                             object.getValue().number(),
                             object.getValue().bytes().length))
                     .forEach(entry -> entries.put(entry.key(), entry));
         }
-        return new Answer.Listing(entries.tailMap(list.after(), false).values().stream()
+        return new EffectAnswer.Listing(entries.tailMap(list.after(), false).values().stream()
                 .filter(entry -> entry.key().startsWith(list.prefix()))
                 .limit(list.limit())
                 .toList());

@@ -1,15 +1,15 @@
 package dev.driftwood.continuation.local;
 
-import dev.driftwood.continuation.Answer;
 import dev.driftwood.continuation.Continuation;
 import dev.driftwood.continuation.Effect;
+import dev.driftwood.continuation.EffectAnswer;
 import dev.driftwood.continuation.GuestThread;
-import dev.driftwood.continuation.Inputs;
 import dev.driftwood.continuation.InvalidContinuationException;
 import dev.driftwood.continuation.Limits;
 import dev.driftwood.continuation.LoadedFunction;
 import dev.driftwood.continuation.Outcome;
 import dev.driftwood.continuation.ResourceUsage;
+import dev.driftwood.continuation.RunInputs;
 import dev.driftwood.continuation.RunSupervisor;
 import dev.driftwood.continuation.Step;
 import java.lang.foreign.MemorySegment;
@@ -53,10 +53,10 @@ public final class LocalRunner {
     }
 
     public Result run(String arguments) {
-        return run(new Inputs(arguments, 0, Instant.EPOCH), Limits.DEFAULT);
+        return run(new RunInputs(arguments, 0, Instant.EPOCH), Limits.DEFAULT);
     }
 
-    public Result run(Inputs inputs, Limits limits) {
+    public Result run(RunInputs inputs, Limits limits) {
         while (true) {
             var handler = new Handler(limits);
             Step.Finished end =
@@ -100,7 +100,7 @@ public final class LocalRunner {
                     }
                     effects.add(yielded.effect());
                 }
-                Answer answer = yielded.effect() instanceof Effect.Fork fork
+                EffectAnswer answer = yielded.effect() instanceof Effect.Fork fork
                         ? runInTurn(fork, yielded.rest())
                         : transaction.answer(yielded.effect());
                 step = yielded.rest().resume(answer);
@@ -111,17 +111,17 @@ public final class LocalRunner {
             throw new IllegalStateException("the run was abandoned: " + step);
         }
 
-        private Answer runInTurn(Effect.Fork fork, Continuation parent) {
+        private EffectAnswer runInTurn(Effect.Fork fork, Continuation parent) {
             byte[] encoded = parent.encode();
             Duration cpuLeft = limits.cpu().minus(parent.usage().cpu());
             List<Step.Finished> ended = new ArrayList<>();
             while (ended.size() < fork.tasks()
                     && (ended.isEmpty() || ended.getLast().outcome() instanceof Outcome.Returned)) {
-                var task = new Answer.Task(ended.size(), cpuLeft.isNegative() ? Duration.ZERO : cpuLeft);
+                var task = new EffectAnswer.Task(ended.size(), cpuLeft.isNegative() ? Duration.ZERO : cpuLeft);
                 ended.add(handle(restore(encoded).requireAt(fork).rest().resume(task)));
                 cpuLeft = cpuLeft.minus(ended.getLast().usage().cpu());
             }
-            return new Answer.Joined(ended);
+            return new EffectAnswer.Joined(ended);
         }
     }
 

@@ -1,10 +1,10 @@
 package dev.driftwood.continuation.local;
 
-import dev.driftwood.continuation.Answer;
 import dev.driftwood.continuation.Effect;
+import dev.driftwood.continuation.EffectAnswer;
 import dev.driftwood.continuation.Outcome;
 import dev.driftwood.continuation.overlay.Overlay;
-import dev.driftwood.continuation.overlay.Part;
+import dev.driftwood.continuation.overlay.ReadSegment;
 import dev.driftwood.continuation.wire.OverlayState;
 import java.lang.foreign.MemorySegment;
 
@@ -17,14 +17,14 @@ public final class LocalTransaction {
         this.objects = objects;
     }
 
-    public Answer answer(Effect effect) {
+    public EffectAnswer answer(Effect effect) {
         return switch (effect) {
             case Effect.Open _, Effect.Stat _ -> overlay.lookUp(effect.key(), objects);
             case Effect.Read read -> read(read);
             case Effect.Refetch(var read) -> read(read);
             case Effect.List list -> overlay.list(list, objects);
             case Effect.Mutation mutation -> overlay.write(mutation, objects);
-            case Effect.Look _ -> new Answer.Proceed();
+            case Effect.Look _ -> new EffectAnswer.Proceed();
             case Effect.Fork _ -> throw new IllegalArgumentException("a fork is not about objects");
         };
     }
@@ -39,15 +39,15 @@ public final class LocalTransaction {
         overlay = new Overlay(overlay.pack(), 0);
     }
 
-    private Answer read(Effect.Read read) {
+    private EffectAnswer read(Effect.Read read) {
         return overlay.locate(read).stream()
-                .map(part -> new Answer.Bytes(
+                .map(part -> new EffectAnswer.Bytes(
                         switch (part) {
-                            case Part.Stored(var stored) -> objects.read(stored);
-                            case Part.Held(var bytes) -> MemorySegment.ofArray(bytes.toByteArray());
-                            case Part.Uploaded _ -> throw new IllegalStateException("nothing is uploaded here");
+                            case ReadSegment.Stored(var stored) -> objects.read(stored);
+                            case ReadSegment.Held(var bytes) -> MemorySegment.ofArray(bytes.toByteArray());
+                            case ReadSegment.Uploaded _ -> throw new IllegalStateException("nothing is uploaded here");
                         }))
-                .reduce(Answer.Bytes::followedBy)
+                .reduce(EffectAnswer.Bytes::followedBy)
                 .orElseThrow();
     }
 }

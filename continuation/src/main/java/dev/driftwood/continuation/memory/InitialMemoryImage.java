@@ -4,8 +4,8 @@ import static dev.driftwood.continuation.memory.AddressRange.PAGE_BYTES;
 
 import dev.driftwood.continuation.wire.ImageSegment;
 import dev.driftwood.continuation.wire.ProgramImage;
+import dev.driftwood.wasm.mapped.InPlaceProtobufFields;
 import dev.driftwood.wasm.mapped.MappedBytes;
-import dev.driftwood.wasm.mapped.MessageFields;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.lang.foreign.Arena;
@@ -56,7 +56,7 @@ public final class InitialMemoryImage implements AutoCloseable {
     public record Segment(int address, MappedBytes data) {
         /** Adds it to a serialized {@link ProgramImage}. */
         public void appendTo(OutputStream image) throws IOException {
-            MessageFields.appendMessage(
+            InPlaceProtobufFields.appendMessage(
                     image,
                     ProgramImage.SEGMENTS_FIELD_NUMBER,
                     ImageSegment.newBuilder().setAddress(address).build().toByteString(),

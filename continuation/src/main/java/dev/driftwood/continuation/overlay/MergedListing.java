@@ -2,9 +2,9 @@ package dev.driftwood.continuation.overlay;
 
 import static dev.driftwood.continuation.overlay.KeyOrder.BY_UTF8;
 
-import dev.driftwood.continuation.Answer;
-import dev.driftwood.continuation.Answer.Listing.Entry;
 import dev.driftwood.continuation.Effect;
+import dev.driftwood.continuation.EffectAnswer;
+import dev.driftwood.continuation.EffectAnswer.Listing.Entry;
 import dev.driftwood.continuation.wire.StoredKey;
 import java.util.List;
 import java.util.Map;
@@ -17,24 +17,25 @@ import java.util.function.Function;
  *
  * @param bases what the run's writes to a key build on
  */
-record MergedListing(Map<String, Draft> drafts, Committed committed, Function<String, StoredKey> bases) {
-    Answer answer(Effect.List list) {
+record MergedListing(
+        Map<String, PendingKeyWrite> drafts, CommittedObjects committed, Function<String, StoredKey> bases) {
+    EffectAnswer answer(Effect.List list) {
         String prefix = prefixOf(list);
-        List<Draft> within = drafts.values().stream()
+        List<PendingKeyWrite> within = drafts.values().stream()
                 .filter(draft -> draft.key().startsWith(prefix)
                         && BY_UTF8.compare(draft.key(), list.after()) > 0
                         && committed.isVisible(draft.key()))
                 .toList();
-        int deleted = (int) within.stream().filter(Draft::isDeleted).count();
-        Answer stored = list.takesAnyEntry() && deleted < within.size()
-                ? new Answer.Listing(List.of())
+        int deleted = (int) within.stream().filter(PendingKeyWrite::isDeleted).count();
+        EffectAnswer stored = list.takesAnyEntry() && deleted < within.size()
+                ? new EffectAnswer.Listing(List.of())
                 : committed.list(new Effect.List(list.prefix(), list.after(), list.limit() + deleted, list.asFolder()));
-        if (!(stored instanceof Answer.Listing(var entries))) {
+        if (!(stored instanceof EffectAnswer.Listing(var entries))) {
             return stored;
         }
         NavigableMap<String, Entry> merged = new TreeMap<>(BY_UTF8);
         entries.forEach(entry -> merged.put(entry.key(), entry));
-        for (Draft draft : within) {
+        for (PendingKeyWrite draft : within) {
             if (draft.isDeleted()) {
                 // An entry without a version is a folder that exists by a grant.
                 merged.computeIfPresent(draft.key(), (_, entry) -> entry.version() == 0 ? entry : null);
@@ -42,7 +43,7 @@ record MergedListing(Map<String, Draft> drafts, Committed committed, Function<St
                 merged.put(draft.key(), new Entry(draft.key(), 0, 0));
             }
         }
-        return new Answer.Listing(merged.values().stream()
+        return new EffectAnswer.Listing(merged.values().stream()
                 .limit(list.limit())
                 .map(entry -> numbered(entry, list))
                 .toList());
@@ -55,7 +56,7 @@ record MergedListing(Map<String, Draft> drafts, Committed committed, Function<St
 
     /** Numbers cost a look-up, and make the key checked. A folder shows none, and needs only those of its own marker. */
     private Entry numbered(Entry entry, Effect.List list) {
-        Draft draft = drafts.get(entry.key());
+        PendingKeyWrite draft = drafts.get(entry.key());
         if (draft == null
                 || draft.isDeleted()
                 || (list.asFolder() && !entry.key().equals(list.prefix()))) {

@@ -1,9 +1,9 @@
 package dev.driftwood.continuation.overlay;
 
 import com.google.protobuf.ByteString;
-import dev.driftwood.continuation.Answer;
 import dev.driftwood.continuation.Condition;
 import dev.driftwood.continuation.Effect;
+import dev.driftwood.continuation.EffectAnswer;
 import dev.driftwood.continuation.Outcome;
 import dev.driftwood.continuation.wire.ListedPage;
 import dev.driftwood.continuation.wire.OverlayState;
@@ -18,7 +18,7 @@ import java.util.function.Function;
 import java.util.stream.Stream;
 
 /**
- * The objects as one run sees them: what is {@link Committed}, beneath its own writes. Nobody else sees those until its
+ * The objects as one run sees them: what is {@link CommittedObjects}, beneath its own writes. Nobody else sees those until its
  * {@link #commits} are applied, all at once or not at all. For one thread.
  *
  * <p><b>Why no update is lost.</b> Whatever the function learns of a key comes from a look-up or a listing, and that includes the outcome of a
@@ -30,9 +30,9 @@ import java.util.stream.Stream;
  * only one commits, even if all that they have in common is a listing.
  */
 public final class Overlay {
-    private final Sightings sightings = new Sightings();
-    private final ListedPages listed = new ListedPages();
-    private final Map<String, Draft> drafts = new LinkedHashMap<>();
+    private final ObservedVersions sightings = new ObservedVersions();
+    private final ListedVersions listed = new ListedVersions();
+    private final Map<String, PendingKeyWrite> drafts = new LinkedHashMap<>();
     private final long modifiedMillis;
     private long draftBytes;
 
@@ -41,7 +41,7 @@ public final class Overlay {
         this.modifiedMillis = modifiedMillis;
         state.getSightingsList().forEach(sightings::add);
         state.getListedList().forEach(listed::add);
-        state.getDraftsList().forEach(draft -> put(new Draft(draft)));
+        state.getDraftsList().forEach(draft -> put(new PendingKeyWrite(draft)));
     }
 
     public OverlayState pack() {
@@ -62,7 +62,8 @@ public final class Overlay {
 
     private OverlayState.Builder packDrafts() {
         return OverlayState.newBuilder()
-                .addAllDrafts(drafts.values().stream().map(Draft::state).toList());
+                .addAllDrafts(
+                        drafts.values().stream().map(PendingKeyWrite::state).toList());
     }
 
     public List<Sighting> sightings() {
@@ -83,30 +84,30 @@ public final class Overlay {
     }
 
     /** A key that the run has not written is looked up afresh each time, so a function can wait for one to change. */
-    public Answer lookUp(String key, Committed committed) {
-        Draft draft = drafts.get(key);
+    public EffectAnswer lookUp(String key, CommittedObjects committed) {
+        PendingKeyWrite draft = drafts.get(key);
         if (draft == null) {
             return answerTo(sightings.note(key, committed.lookUp(key)));
         }
         if (draft.isDeleted()) {
-            return new Answer.Missing();
+            return new EffectAnswer.Missing();
         }
         StoredKey base = base(key, committed);
-        return new Answer.Found(draft.version(base), draft.size(base), modifiedMillis);
+        return new EffectAnswer.Found(draft.version(base), draft.size(base), modifiedMillis);
     }
 
-    public static Answer answerTo(StoredKey stored) {
+    public static EffectAnswer answerTo(StoredKey stored) {
         return stored.getExists()
-                ? new Answer.Found(stored.getVersion(), stored.getSize(), stored.getModifiedMillis())
-                : new Answer.Missing();
+                ? new EffectAnswer.Found(stored.getVersion(), stored.getSize(), stored.getModifiedMillis())
+                : new EffectAnswer.Missing();
     }
 
-    public Answer list(Effect.List list, Committed committed) {
-        Answer answer = drafts.isEmpty()
+    public EffectAnswer list(Effect.List list, CommittedObjects committed) {
+        EffectAnswer answer = drafts.isEmpty()
                 ? committed.list(list)
                 : new MergedListing(drafts, committed, key -> base(key, committed)).answer(list);
         // A folder shows only names, and as on any file system, reading one guards nothing.
-        if (!list.asFolder() && answer instanceof Answer.Listing listing) {
+        if (!list.asFolder() && answer instanceof EffectAnswer.Listing listing) {
             listed.note(list, listing);
         }
         return answer;
@@ -122,32 +123,32 @@ public final class Overlay {
     }
 
     /** The parts of a read, in order. */
-    public List<Part> locate(Effect.Read read) {
+    public List<ReadSegment> locate(Effect.Read read) {
         return covers(read)
                 ? draftOf(read.key()).locate(read, sightings.latest(read.key()).orElseThrow())
-                : List.of(new Part.Stored(read));
+                : List.of(new ReadSegment.Stored(read));
     }
 
-    public Answer write(Effect.Mutation mutation, Committed committed) {
+    public EffectAnswer write(Effect.Mutation mutation, CommittedObjects committed) {
         String key = mutation.key();
         if (!holds(mutation.condition(), key, committed)) {
-            return new Answer.ConditionFailed();
+            return new EffectAnswer.ConditionFailed();
         }
         if (!drafts.containsKey(key)) {
             listed.versionOf(key).ifPresent(version -> dependOnListed(key, version, committed));
         }
-        Draft draft = draftOf(key).after(mutation);
-        Answer answer = new Answer.Written(0, 0);
+        PendingKeyWrite draft = draftOf(key).after(mutation);
+        EffectAnswer answer = new EffectAnswer.Written(0, 0);
         if (!mutation.isBlind()) {
             StoredKey base = base(key, committed);
-            answer = new Answer.Written(draft.version(base), draft.size(base));
+            answer = new EffectAnswer.Written(draft.version(base), draft.size(base));
         }
         put(draft);
         return answer;
     }
 
     /** A listing shows no deletions, so the key is looked up. If it differs, what was listed counts as found first, and the commit conflicts. */
-    private void dependOnListed(String key, long version, Committed committed) {
+    private void dependOnListed(String key, long version, CommittedObjects committed) {
         StoredKey found = base(key, committed);
         if (version != (found.getExists() ? found.getVersion() : 0)) {
             var _ = sightings.note(
@@ -160,7 +161,7 @@ public final class Overlay {
     }
 
     /** A condition that holds for what the run has seen needs no look-up, since the commit checks it. */
-    private boolean holds(Condition condition, String key, Committed committed) {
+    private boolean holds(Condition condition, String key, CommittedObjects committed) {
         if (condition instanceof Condition.Always) {
             return true;
         }
@@ -170,12 +171,12 @@ public final class Overlay {
                         .filter(seen -> condition.holdsFor(seen.getExists() ? seen.getVersion() : 0))
                         .isPresent();
         return holdsAsSeen
-                || condition.holdsFor(lookUp(key, committed) instanceof Answer.Found found ? found.version() : 0);
+                || condition.holdsFor(lookUp(key, committed) instanceof EffectAnswer.Found found ? found.version() : 0);
     }
 
     /** Replaces the bytes at the end of a written key by the ticket of their upload, if there are more than {@code leastBytes}. */
     public void upload(String key, int leastBytes, Function<ByteString, ByteString> upload) {
-        Draft draft = draftOf(key);
+        PendingKeyWrite draft = draftOf(key);
         if (draft.tail().size() > leastBytes) {
             put(draft.withTailUploaded(upload.apply(draft.tail())));
         }
@@ -210,7 +211,7 @@ public final class Overlay {
         return commits;
     }
 
-    private KeyCommit commitOf(Draft draft) {
+    private KeyCommit commitOf(PendingKeyWrite draft) {
         boolean isWritten = !cameAndWent(draft) || draft.state().getIsLock();
         return new KeyCommit(
                 draft.key(),
@@ -223,24 +224,24 @@ public final class Overlay {
                         .orElse(0L));
     }
 
-    private boolean cameAndWent(Draft draft) {
+    private boolean cameAndWent(PendingKeyWrite draft) {
         return draft.isDeleted()
                 && Stream.of(sightings.first(draft.key()), sightings.latest(draft.key()))
                         .allMatch(seen -> seen.isPresent() && !seen.get().getExists());
     }
 
     /** The key as the run's writes to it build on it. */
-    private StoredKey base(String key, Committed committed) {
+    private StoredKey base(String key, CommittedObjects committed) {
         return sightings.latest(key).orElseGet(() -> sightings.note(key, committed.lookUp(key)));
     }
 
-    private Draft draftOf(String key) {
-        Draft draft = drafts.get(key);
-        return draft != null ? draft : Draft.of(key);
+    private PendingKeyWrite draftOf(String key) {
+        PendingKeyWrite draft = drafts.get(key);
+        return draft != null ? draft : PendingKeyWrite.of(key);
     }
 
-    private void put(Draft draft) {
-        Draft replaced = drafts.put(draft.key(), draft);
+    private void put(PendingKeyWrite draft) {
+        PendingKeyWrite replaced = drafts.put(draft.key(), draft);
         draftBytes += draft.heapBytes() - (replaced == null ? 0 : replaced.heapBytes());
     }
 }

@@ -10,9 +10,9 @@ import dev.driftwood.wasm.InvalidModuleException;
 import dev.driftwood.wasm.binary.BinaryModule;
 import dev.driftwood.wasm.binary.WasmDecoder;
 import dev.driftwood.wasm.engine.GuestImports;
+import dev.driftwood.wasm.mapped.InPlaceProtobufFields;
 import dev.driftwood.wasm.mapped.MappedBytes;
 import dev.driftwood.wasm.mapped.MappedDecoder;
-import dev.driftwood.wasm.mapped.MessageFields;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -169,7 +169,7 @@ public final class ModuleParts {
         ByteString name = fullName.substring(RESOURCE_PREFIX.size());
         require(resourceNames.size() < MAX_RESOURCES, "it has more than " + MAX_RESOURCES + " resources");
         require(resourceNames.add(name), "two of its resources have the same name");
-        MessageFields.appendMessage(
+        InPlaceProtobufFields.appendMessage(
                 out,
                 ProgramImage.RESOURCES_FIELD_NUMBER,
                 Resource.newBuilder().setName(name).build().toByteString(),

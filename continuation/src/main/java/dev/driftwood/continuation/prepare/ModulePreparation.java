@@ -10,8 +10,8 @@ import dev.driftwood.wasm.job.ChildJvm;
 import dev.driftwood.wasm.job.ChildProcessJob;
 import dev.driftwood.wasm.job.JobMemory;
 import dev.driftwood.wasm.job.ProgressFile;
+import dev.driftwood.wasm.mapped.InPlaceProtobufFields;
 import dev.driftwood.wasm.mapped.MappedBytes;
-import dev.driftwood.wasm.mapped.MessageFields;
 import java.io.BufferedOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -174,8 +174,8 @@ public final class ModulePreparation {
                 percent -> progress.advanceTo(PERCENT_FOR_REWRITING + percent * (100 - PERCENT_FOR_REWRITING) / 100));
         write(folder.resolve(PREPARED), out -> {
             description.build().writeTo(out);
-            MessageFields.append(out, PreparedModule.WASM_FIELD_NUMBER, wasm);
-            MessageFields.appendMapEntry(out, PreparedModule.COMPILED_FIELD_NUMBER, engine.name(), compiled);
+            InPlaceProtobufFields.append(out, PreparedModule.WASM_FIELD_NUMBER, wasm);
+            InPlaceProtobufFields.appendMapEntry(out, PreparedModule.COMPILED_FIELD_NUMBER, engine.name(), compiled);
         });
     }
 

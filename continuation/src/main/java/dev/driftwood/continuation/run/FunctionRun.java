@@ -1,8 +1,8 @@
 package dev.driftwood.continuation.run;
 
 import com.google.protobuf.ByteString;
-import dev.driftwood.continuation.Answer;
 import dev.driftwood.continuation.Effect;
+import dev.driftwood.continuation.EffectAnswer;
 import dev.driftwood.continuation.Limits;
 import dev.driftwood.continuation.Outcome;
 import dev.driftwood.continuation.Outcome.Failed;
@@ -25,7 +25,7 @@ import dev.driftwood.continuation.wire.OwnedValues;
 import dev.driftwood.continuation.wire.ViewReference;
 import dev.driftwood.wasm.MemoryRefused;
 import dev.driftwood.wasm.engine.Trap;
-import dev.driftwood.wasm.engine.jvm.StackPointer;
+import dev.driftwood.wasm.engine.jvm.ThreadStackDepth;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
@@ -87,11 +87,11 @@ final class FunctionRun {
         });
     }
 
-    Step resume(Effect asked, Answer answer) {
-        if (answer instanceof Answer.Task task) {
+    Step resume(Effect asked, EffectAnswer answer) {
+        if (answer instanceof EffectAnswer.Task task) {
             limits = limits.withCpu(task.cpuLimit());
             cpuNanos = 0;
-        } else if (answer instanceof Answer.Joined joined) {
+        } else if (answer instanceof EffectAnswer.Joined joined) {
             cpuNanos += joined.cpu().toNanos();
         }
         environment.deliver(asked, answer);
@@ -206,7 +206,7 @@ final class FunctionRun {
 
     private void releaseThreadStack() {
         if (reservedThreadStackBytes > 0) {
-            ThreadStack.release(StackPointer.now(), reservedThreadStackBytes);
+            ThreadStack.release(ThreadStackDepth.now(), reservedThreadStackBytes);
             reservation.giveBack(reservedThreadStackBytes);
             reservedThreadStackBytes = 0;
         }

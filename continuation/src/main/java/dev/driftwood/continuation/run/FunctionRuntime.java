@@ -10,8 +10,8 @@ import dev.driftwood.wasm.InvalidModuleException;
 import dev.driftwood.wasm.engine.Engine;
 import dev.driftwood.wasm.engine.jvm.JvmEngine;
 import dev.driftwood.wasm.job.JobMemory;
+import dev.driftwood.wasm.mapped.InPlaceProtobufFields;
 import dev.driftwood.wasm.mapped.MappedBytes;
-import dev.driftwood.wasm.mapped.MessageFields;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.Optional;
@@ -94,11 +94,12 @@ public final class FunctionRuntime {
         try {
             return MappedBytes.writtenBy(out -> {
                 code.module().writeTo(out);
-                MessageFields.append(out, PreparedModule.PROGRAM_IMAGE_FIELD_NUMBER, code.ownImage());
+                InPlaceProtobufFields.append(out, PreparedModule.PROGRAM_IMAGE_FIELD_NUMBER, code.ownImage());
                 for (var names = code.functionNames().iterator(); names.hasNext(); ) {
-                    MessageFields.append(out, PreparedModule.FUNCTION_NAMES_FIELD_NUMBER, names.next());
+                    InPlaceProtobufFields.append(out, PreparedModule.FUNCTION_NAMES_FIELD_NUMBER, names.next());
                 }
-                MessageFields.appendMapEntry(out, PreparedModule.COMPILED_FIELD_NUMBER, engine.name(), compiled);
+                InPlaceProtobufFields.appendMapEntry(
+                        out, PreparedModule.COMPILED_FIELD_NUMBER, engine.name(), compiled);
             });
         } catch (IOException e) {
             throw new UncheckedIOException(e);

@@ -2,13 +2,13 @@ package dev.driftwood.continuation.run;
 
 import com.google.protobuf.ByteString;
 import dev.driftwood.continuation.ContinuationBytes;
-import dev.driftwood.continuation.InputQuery;
-import dev.driftwood.continuation.Inputs;
 import dev.driftwood.continuation.InvalidContinuationException;
 import dev.driftwood.continuation.Limits;
 import dev.driftwood.continuation.LoadedFunction;
 import dev.driftwood.continuation.Outcome.Failed;
+import dev.driftwood.continuation.OwnInputQuery;
 import dev.driftwood.continuation.ResourceUsage;
+import dev.driftwood.continuation.RunInputs;
 import dev.driftwood.continuation.RunSupervisor;
 import dev.driftwood.continuation.Step;
 import dev.driftwood.continuation.host.HostFunction;
@@ -38,7 +38,7 @@ import org.jspecify.annotations.Nullable;
 /** A loaded module, which is code and an image: what all its runs share. */
 final class LoadedProgram implements LoadedFunction {
     private static final int MAX_FRAMES_SHOWN = 32;
-    private static final Inputs NO_INPUTS = new Inputs("", 0, Instant.EPOCH);
+    private static final RunInputs NO_INPUTS = new RunInputs("", 0, Instant.EPOCH);
 
     /** Of the code and the image together. A continuation makes sense only with both. */
     final ByteString hash;
@@ -156,7 +156,7 @@ final class LoadedProgram implements LoadedFunction {
     }
 
     @Override
-    public Step start(Inputs inputs, Limits limits, RunSupervisor supervisor) {
+    public Step start(RunInputs inputs, Limits limits, RunSupervisor supervisor) {
         if (!image.hasStartUp()) {
             return begin(HostState.atStart(inputs), limits, supervisor, FunctionRun::start);
         }
@@ -207,12 +207,12 @@ final class LoadedProgram implements LoadedFunction {
     }
 
     @Override
-    public Step restoreForAnother(MemorySegment encoded, Inputs inputs, RunSupervisor supervisor)
+    public Step restoreForAnother(MemorySegment encoded, RunInputs inputs, RunSupervisor supervisor)
             throws InvalidContinuationException {
         return restore(ContinuationBytes.of(encoded), inputs, supervisor);
     }
 
-    private Step restore(ContinuationBytes encoded, @Nullable Inputs others, RunSupervisor supervisor)
+    private Step restore(ContinuationBytes encoded, @Nullable RunInputs others, RunSupervisor supervisor)
             throws InvalidContinuationException {
         var reservation = new MemoryReservation(supervisor);
         try {
@@ -227,11 +227,11 @@ final class LoadedProgram implements LoadedFunction {
         }
     }
 
-    private static EncodedContinuation withInputs(EncodedContinuation decoded, Inputs inputs)
+    private static EncodedContinuation withInputs(EncodedContinuation decoded, RunInputs inputs)
             throws InvalidContinuationException {
         var run = decoded.run().toBuilder();
         var owned = run.getOwnedBuilder();
-        if (owned.getLooksList().contains(InputQuery.ENTROPY.toString())) {
+        if (owned.getLooksList().contains(OwnInputQuery.ENTROPY.toString())) {
             throw new InvalidContinuationException("it has looked at its time or its randomness");
         }
         HostState.setInputs(owned, inputs);

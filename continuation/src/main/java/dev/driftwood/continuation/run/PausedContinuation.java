@@ -1,9 +1,9 @@
 package dev.driftwood.continuation.run;
 
-import dev.driftwood.continuation.Answer;
 import dev.driftwood.continuation.Condition;
 import dev.driftwood.continuation.Continuation;
 import dev.driftwood.continuation.Effect;
+import dev.driftwood.continuation.EffectAnswer;
 import dev.driftwood.continuation.ResourceUsage;
 import dev.driftwood.continuation.Step;
 import dev.driftwood.continuation.wire.PausedRun;
@@ -24,7 +24,7 @@ final class PausedContinuation implements Continuation {
     }
 
     @Override
-    public Step resume(Answer answer) {
+    public Step resume(EffectAnswer answer) {
         CpuTimeWatchdog.requireGuestThread();
         if (used.getAndSet(true)) {
             throw alreadyUsed();
@@ -100,23 +100,24 @@ final class PausedContinuation implements Continuation {
         return new IllegalStateException("this continuation has been resumed or closed");
     }
 
-    private static boolean fits(Effect effect, Answer answer) {
+    private static boolean fits(Effect effect, EffectAnswer answer) {
         return switch (answer) {
-            case Answer.Rejected _ -> true;
-            case Answer.Found _, Answer.Missing _ -> effect instanceof Effect.Open || effect instanceof Effect.Stat;
-            case Answer.Bytes bytes ->
+            case EffectAnswer.Rejected _ -> true;
+            case EffectAnswer.Found _, EffectAnswer.Missing _ ->
+                effect instanceof Effect.Open || effect instanceof Effect.Stat;
+            case EffectAnswer.Bytes bytes ->
                 (effect instanceof Effect.Refetch(var again) ? again : effect) instanceof Effect.Read read
                         && read.length() == bytes.length();
-            case Answer.Listing(var entries) ->
+            case EffectAnswer.Listing(var entries) ->
                 effect instanceof Effect.List list
                         && entries.size() <= list.limit()
                         && entries.stream().allMatch(entry -> entry.key().startsWith(list.prefix()));
-            case Answer.Proceed _ -> effect instanceof Effect.Look;
-            case Answer.Task task ->
+            case EffectAnswer.Proceed _ -> effect instanceof Effect.Look;
+            case EffectAnswer.Task task ->
                 effect instanceof Effect.Fork(int tasks) && task.index() >= 0 && task.index() < tasks;
-            case Answer.Joined(var ended) -> effect instanceof Effect.Fork(int tasks) && ended.size() <= tasks;
-            case Answer.Written _ -> effect instanceof Effect.Mutation;
-            case Answer.ConditionFailed _ ->
+            case EffectAnswer.Joined(var ended) -> effect instanceof Effect.Fork(int tasks) && ended.size() <= tasks;
+            case EffectAnswer.Written _ -> effect instanceof Effect.Mutation;
+            case EffectAnswer.ConditionFailed _ ->
                 effect instanceof Effect.Delete
                         || (effect instanceof Effect.Write write && !(write.condition() instanceof Condition.Always));
         };

@@ -3,8 +3,8 @@ package dev.driftwood.continuation.run;
 import dev.driftwood.continuation.prepare.ModulePreparation;
 import dev.driftwood.continuation.wire.PreparedModule;
 import dev.driftwood.wasm.InvalidModuleException;
+import dev.driftwood.wasm.mapped.InPlaceProtobufFields;
 import dev.driftwood.wasm.mapped.MappedBytes;
-import dev.driftwood.wasm.mapped.MessageFields;
 import java.io.IOException;
 import java.util.Map;
 import java.util.Set;
@@ -24,7 +24,7 @@ record PreparedCode(
     static PreparedCode parse(MappedBytes prepared) throws InvalidModuleException {
         PreparedCode code;
         try {
-            var fields = new MessageFields(
+            var fields = new InPlaceProtobufFields(
                     prepared,
                     Set.of(
                             PreparedModule.WASM_FIELD_NUMBER,
@@ -49,6 +49,6 @@ record PreparedCode(
 
     /** By index. It is empty where the author left no name. */
     Stream<MappedBytes> functionNames() {
-        return MessageFields.each(whole, PreparedModule.FUNCTION_NAMES_FIELD_NUMBER);
+        return InPlaceProtobufFields.each(whole, PreparedModule.FUNCTION_NAMES_FIELD_NUMBER);
     }
 }

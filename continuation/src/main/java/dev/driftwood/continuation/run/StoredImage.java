@@ -8,8 +8,8 @@ import dev.driftwood.continuation.memory.InitialMemoryImage;
 import dev.driftwood.continuation.wire.ImageSegment;
 import dev.driftwood.continuation.wire.PausedRun;
 import dev.driftwood.continuation.wire.ProgramImage;
+import dev.driftwood.wasm.mapped.InPlaceProtobufFields;
 import dev.driftwood.wasm.mapped.MappedBytes;
-import dev.driftwood.wasm.mapped.MessageFields;
 import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
@@ -32,11 +32,12 @@ final class StoredImage {
     /** Throws {@link IllegalArgumentException} if it is damaged. */
     StoredImage(MappedBytes bytes) {
         this.bytes = bytes;
-        resources = MessageFields.each(bytes, ProgramImage.RESOURCES_FIELD_NUMBER)
+        resources = InPlaceProtobufFields.each(bytes, ProgramImage.RESOURCES_FIELD_NUMBER)
                 .map(resource -> new EmbeddedResource(
                         fieldOf(resource, NAME_FIELD_NUMBER).toByteString(), fieldOf(resource, DATA_FIELD_NUMBER)))
                 .toList();
-        startUp = MessageFields.each(bytes, ProgramImage.START_UP_FIELD_NUMBER).findFirst();
+        startUp = InPlaceProtobufFields.each(bytes, ProgramImage.START_UP_FIELD_NUMBER)
+                .findFirst();
         parsedStartUp = startUp.filter(stored -> stored.size() <= MAX_PARSED_BYTES)
                 .map(StoredImage::parse)
                 .orElse(null);
@@ -44,9 +45,9 @@ final class StoredImage {
 
     /** A new list, whose data is not copied. */
     List<InitialMemoryImage.Segment> segments() {
-        return MessageFields.each(bytes, ProgramImage.SEGMENTS_FIELD_NUMBER)
+        return InPlaceProtobufFields.each(bytes, ProgramImage.SEGMENTS_FIELD_NUMBER)
                 .map(segment -> new InitialMemoryImage.Segment(
-                        MessageFields.number(segment, ImageSegment.ADDRESS_FIELD_NUMBER),
+                        InPlaceProtobufFields.number(segment, ImageSegment.ADDRESS_FIELD_NUMBER),
                         fieldOf(segment, ImageSegment.DATA_FIELD_NUMBER)))
                 .toList();
     }
@@ -73,6 +74,6 @@ final class StoredImage {
     }
 
     private static MappedBytes fieldOf(MappedBytes message, int number) {
-        return MessageFields.each(message, number).findFirst().orElse(MappedBytes.of(new byte[0]));
+        return InPlaceProtobufFields.each(message, number).findFirst().orElse(MappedBytes.of(new byte[0]));
     }
 }

@@ -3,8 +3,8 @@ package dev.driftwood.continuation.host;
 import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
 
 import com.google.protobuf.ByteString;
-import dev.driftwood.continuation.Answer;
 import dev.driftwood.continuation.Effect;
+import dev.driftwood.continuation.EffectAnswer;
 import dev.driftwood.continuation.Limits;
 import dev.driftwood.continuation.RunSupervisor;
 import dev.driftwood.continuation.memory.MemoryReservation;
@@ -18,7 +18,7 @@ class EffectSuspenderTest {
     @Test
     void bytesNeverReachAnotherReadOfTheSameLength() {
         var asked = new Effect.Read("b/one", 1, 0, 8, 16);
-        effects.deliver(asked, new Answer.Bytes(MemorySegment.ofArray(new byte[8])));
+        effects.deliver(asked, new EffectAnswer.Bytes(MemorySegment.ofArray(new byte[8])));
 
         assertThatIllegalStateException().isThrownBy(() -> effects.read(new Effect.Read("b/one", 1, 8, 8, 16)));
         assertThatIllegalStateException().isThrownBy(() -> effects.read(new Effect.Read("b/one", 2, 0, 8, 16)));
@@ -28,7 +28,7 @@ class EffectSuspenderTest {
 
     @Test
     void aWriteIsNeverConfirmedByTheAnswerToOtherBytes() {
-        effects.deliver(append("one"), new Answer.Written(1, 3));
+        effects.deliver(append("one"), new EffectAnswer.Written(1, 3));
 
         assertThatIllegalStateException().isThrownBy(() -> effects.mutate(3, () -> append("two")));
     }

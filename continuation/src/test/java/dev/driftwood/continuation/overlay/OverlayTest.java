@@ -4,9 +4,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
-import dev.driftwood.continuation.Answer;
 import dev.driftwood.continuation.Condition;
 import dev.driftwood.continuation.Effect;
+import dev.driftwood.continuation.EffectAnswer;
 import dev.driftwood.continuation.Outcome;
 import dev.driftwood.continuation.local.LocalObjects;
 import dev.driftwood.continuation.local.LocalTransaction;
@@ -61,12 +61,12 @@ class OverlayTest {
     void theNumbersThatARunIsToldAreThoseThatItLeaves() {
         objects.put("b/log", new byte[3]);
 
-        assertThat(run.answer(append("b/log", false))).isEqualTo(new Answer.Written(2, 4));
-        assertThat(run.answer(append("b/log", false))).isEqualTo(new Answer.Written(3, 5));
+        assertThat(run.answer(append("b/log", false))).isEqualTo(new EffectAnswer.Written(2, 4));
+        assertThat(run.answer(append("b/log", false))).isEqualTo(new EffectAnswer.Written(3, 5));
 
         assertThat(objects.get("b/log").orElseThrow()).hasSize(3);
         assertThat(run.commit(SUCCESS)).isTrue();
-        assertThat(Overlay.answerTo(objects.lookUp("b/log"))).isEqualTo(new Answer.Found(3, 5));
+        assertThat(Overlay.answerTo(objects.lookUp("b/log"))).isEqualTo(new EffectAnswer.Found(3, 5));
     }
 
     @Test
@@ -142,7 +142,7 @@ class OverlayTest {
         var _ = overlay.write(new Effect.Delete("b/db", ALWAYS, true), objects);
 
         assertThat(overlay.locate(new Effect.Read("b/db", 10, 0, 100_000, 100_000)))
-                .containsExactly(new Part.Held(large));
+                .containsExactly(new ReadSegment.Held(large));
     }
 
     @Test
@@ -157,9 +157,9 @@ class OverlayTest {
         assertThat(overlay.pack().getSerializedSize()).isLessThan(100);
         assertThat(new Overlay(overlay.pack(), 0).locate(new Effect.Read("b/log", 3, 4, 100_007, 100_011)))
                 .containsExactly(
-                        new Part.Stored(new Effect.Read("b/log", 1, 4, 6, 10)),
-                        new Part.Uploaded(ticket, 100_000, 0, 100_000),
-                        new Part.Held(ByteString.copyFromUtf8("x")));
+                        new ReadSegment.Stored(new Effect.Read("b/log", 1, 4, 6, 10)),
+                        new ReadSegment.Uploaded(ticket, 100_000, 0, 100_000),
+                        new ReadSegment.Held(ByteString.copyFromUtf8("x")));
     }
 
     private static Effect randomEffect(Random random, LocalObjects model) {
@@ -177,7 +177,7 @@ class OverlayTest {
         };
     }
 
-    private static Object shown(Effect effect, Answer answer) {
+    private static Object shown(Effect effect, EffectAnswer answer) {
         return effect instanceof Effect.Delete ? answer.getClass() : answer;
     }
 

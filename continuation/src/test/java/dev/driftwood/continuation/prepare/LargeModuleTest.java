@@ -19,8 +19,8 @@ import dev.driftwood.wasm.binary.ValueType;
 import dev.driftwood.wasm.binary.WasmEncoder;
 import dev.driftwood.wasm.engine.jvm.JvmEngine;
 import dev.driftwood.wasm.job.JobMemory;
+import dev.driftwood.wasm.mapped.InPlaceProtobufFields;
 import dev.driftwood.wasm.mapped.MappedBytes;
-import dev.driftwood.wasm.mapped.MessageFields;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -90,7 +90,7 @@ class LargeModuleTest {
                 .addFunctionNames("last")
                 .build();
 
-        var read = new MessageFields(
+        var read = new InPlaceProtobufFields(
                 MappedBytes.writtenBy(message::writeTo),
                 Set.of(PreparedModule.WASM_FIELD_NUMBER, PreparedModule.COMPILED_FIELD_NUMBER));
         Map<String, MappedBytes> compiled = read.map(PreparedModule.COMPILED_FIELD_NUMBER);

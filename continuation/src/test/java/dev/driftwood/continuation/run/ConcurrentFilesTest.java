@@ -3,8 +3,8 @@ package dev.driftwood.continuation.run;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.driftwood.continuation.Answer;
 import dev.driftwood.continuation.Effect;
+import dev.driftwood.continuation.EffectAnswer;
 import dev.driftwood.continuation.Guests;
 import dev.driftwood.continuation.LoadedFunction;
 import dev.driftwood.continuation.Outcome;
@@ -239,8 +239,10 @@ class ConcurrentFilesTest {
     }
 
     private Map<String, String> contents() {
-        return ((Answer.Listing) objects.list(new Effect.List("b/", "", Integer.MAX_VALUE)))
-                .entries().stream().map(Answer.Listing.Entry::key).collect(Collectors.toMap(key -> key, this::textOf));
+        return ((EffectAnswer.Listing) objects.list(new Effect.List("b/", "", Integer.MAX_VALUE)))
+                .entries().stream()
+                        .map(EffectAnswer.Listing.Entry::key)
+                        .collect(Collectors.toMap(key -> key, this::textOf));
     }
 
     private String textOf(String key) {

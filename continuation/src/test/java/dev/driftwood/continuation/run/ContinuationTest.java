@@ -8,10 +8,10 @@ import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException
 import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
-import dev.driftwood.continuation.Answer;
 import dev.driftwood.continuation.Continuation;
 import dev.driftwood.continuation.CountingSupervisor;
 import dev.driftwood.continuation.Effect;
+import dev.driftwood.continuation.EffectAnswer;
 import dev.driftwood.continuation.Guests;
 import dev.driftwood.continuation.InvalidContinuationException;
 import dev.driftwood.continuation.Limits;
@@ -53,7 +53,7 @@ class ContinuationTest {
         Step copy = SDK.restore(MemorySegment.ofArray(rest.encode()), UNBOUNDED);
         assertThat(((Step.Yielded) copy).rest().usage()).isEqualTo(rest.usage());
 
-        assertThat(outcome(onGuestThread(() -> rest.resume(new Answer.Missing()))))
+        assertThat(outcome(onGuestThread(() -> rest.resume(new EffectAnswer.Missing()))))
                 .isEqualTo(SILENT_SUCCESS);
         assertThat(outcome(Runs.finish(copy, Runs.objects()))).isEqualTo(SILENT_SUCCESS);
     }
@@ -61,13 +61,14 @@ class ContinuationTest {
     @Test
     void itCanBeUsedOnlyOnce() {
         Continuation rest = paused(16, UNBOUNDED);
-        onGuestThread(() -> rest.resume(new Answer.Missing()));
+        onGuestThread(() -> rest.resume(new EffectAnswer.Missing()));
         Continuation nextTenant = paused(16, UNBOUNDED);
 
         rest.close();
         assertThatIllegalStateException().isThrownBy(rest::encode);
-        assertThatIllegalStateException().isThrownBy(() -> onGuestThread(() -> rest.resume(new Answer.Missing())));
-        assertThat(outcome(onGuestThread(() -> nextTenant.resume(new Answer.Missing()))))
+        assertThatIllegalStateException()
+                .isThrownBy(() -> onGuestThread(() -> rest.resume(new EffectAnswer.Missing())));
+        assertThat(outcome(onGuestThread(() -> nextTenant.resume(new EffectAnswer.Missing()))))
                 .isEqualTo(SILENT_SUCCESS);
     }
 
@@ -75,8 +76,8 @@ class ContinuationTest {
     void aReadThatFailsHalfwayEndsTheRunAndGivesItsMemoryBack() {
         var budget = new CountingSupervisor(Long.MAX_VALUE / 2);
         var opening = (Step.Yielded) Runs.start(SDK, Runs.sdk("views"), budget);
-        var reading = (Step.Yielded) onGuestThread(() -> opening.rest().resume(new Answer.Found(1, 1 << 20)));
-        var broken = new Answer.Bytes(((Effect.Read) reading.effect()).length(), (_, into) -> {
+        var reading = (Step.Yielded) onGuestThread(() -> opening.rest().resume(new EffectAnswer.Found(1, 1 << 20)));
+        var broken = new EffectAnswer.Bytes(((Effect.Read) reading.effect()).length(), (_, into) -> {
             into.fill((byte) 1);
             throw new IllegalStateException("no sound copy");
         });
@@ -93,7 +94,7 @@ class ContinuationTest {
         Continuation rest = paused(16, budget);
 
         assertThatIllegalArgumentException()
-                .isThrownBy(() -> onGuestThread(() -> rest.resume(new Answer.Written(1, 1))));
+                .isThrownBy(() -> onGuestThread(() -> rest.resume(new EffectAnswer.Written(1, 1))));
         assertThat(budget.held()).isZero();
     }
 
@@ -101,7 +102,7 @@ class ContinuationTest {
     void aRejectedEffectEndsTheFunctionWithTheReason() {
         Continuation rest = paused(16, UNBOUNDED);
 
-        assertThat(outcome(onGuestThread(() -> rest.resume(new Answer.Rejected("no such bucket")))))
+        assertThat(outcome(onGuestThread(() -> rest.resume(new EffectAnswer.Rejected("no such bucket")))))
                 .isEqualTo(new Failed(Failed.REJECTED, "no such bucket", ""));
     }
 

@@ -7,15 +7,15 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.Descriptors.EnumValueDescriptor;
 import com.google.protobuf.Descriptors.FieldDescriptor;
 import com.google.protobuf.Message;
-import dev.driftwood.continuation.Answer;
 import dev.driftwood.continuation.BothEngines;
 import dev.driftwood.continuation.ContinuationBytes;
 import dev.driftwood.continuation.CountingSupervisor;
 import dev.driftwood.continuation.Effect;
+import dev.driftwood.continuation.EffectAnswer;
 import dev.driftwood.continuation.Guests;
-import dev.driftwood.continuation.Inputs;
 import dev.driftwood.continuation.InvalidContinuationException;
 import dev.driftwood.continuation.Limits;
+import dev.driftwood.continuation.RunInputs;
 import dev.driftwood.continuation.RunSupervisor;
 import dev.driftwood.continuation.Step;
 import dev.driftwood.continuation.local.LocalRunner;
@@ -137,7 +137,7 @@ class DecoderFuzzTest {
                 .withMessageContaining("larger than");
     }
 
-    private static void collect(BothEngines function, Inputs inputs) {
+    private static void collect(BothEngines function, RunInputs inputs) {
         for (byte[] encoded : Runs.encodedAtEachEffect(function, inputs, LIMITS)) {
             function.each().forEach(engine -> SAMPLES.add(new Sample((LoadedProgram) engine, encoded)));
         }
@@ -149,10 +149,10 @@ class DecoderFuzzTest {
             assertThat(rest.encodedBytes()).isPositive();
             step = rest.resume(
                     switch (effect instanceof Effect.Refetch(var read) ? read : effect) {
-                        case Effect.Read read -> new Answer.Bytes(MemorySegment.ofArray(new byte[read.length()]));
-                        case Effect.List _ -> new Answer.Listing(List.of());
-                        case Effect.Mutation _ -> new Answer.Written(9, 10);
-                        default -> new Answer.Found(9, 10);
+                        case Effect.Read read -> new EffectAnswer.Bytes(MemorySegment.ofArray(new byte[read.length()]));
+                        case Effect.List _ -> new EffectAnswer.Listing(List.of());
+                        case Effect.Mutation _ -> new EffectAnswer.Written(9, 10);
+                        default -> new EffectAnswer.Found(9, 10);
                     });
         }
         return step;

@@ -9,10 +9,10 @@ import dev.driftwood.continuation.BothEngines;
 import dev.driftwood.continuation.CountingSupervisor;
 import dev.driftwood.continuation.GuestThread;
 import dev.driftwood.continuation.Guests;
-import dev.driftwood.continuation.Inputs;
 import dev.driftwood.continuation.InvalidContinuationException;
 import dev.driftwood.continuation.LoadedFunction;
 import dev.driftwood.continuation.Outcome;
+import dev.driftwood.continuation.RunInputs;
 import dev.driftwood.continuation.RunSupervisor;
 import dev.driftwood.continuation.Step;
 import dev.driftwood.continuation.local.LocalRunner;
@@ -32,7 +32,7 @@ class DeepStackTest {
     private static final int DEPTH = 40_000;
     private static final int LIVE_LOCALS = 24;
     private static final long LEAST_STACK_BYTES = (long) DEPTH * LIVE_LOCALS * Long.BYTES;
-    private static final Inputs NONE = Runs.inputs("{}");
+    private static final RunInputs NONE = Runs.inputs("{}");
 
     /** A window has this byte, so the read pauses only if the function has moved. */
     private static final String READ = "(call $read_a_byte)";

@@ -10,10 +10,10 @@ import dev.driftwood.continuation.BothEngines;
 import dev.driftwood.continuation.CountingSupervisor;
 import dev.driftwood.continuation.Effect;
 import dev.driftwood.continuation.Guests;
-import dev.driftwood.continuation.Inputs;
 import dev.driftwood.continuation.Limits;
 import dev.driftwood.continuation.Outcome;
 import dev.driftwood.continuation.Outcome.Failed;
+import dev.driftwood.continuation.RunInputs;
 import dev.driftwood.continuation.Step;
 import dev.driftwood.continuation.local.LocalObjects;
 import dev.driftwood.continuation.local.LocalRunner;
@@ -183,7 +183,7 @@ class FilesTest {
 
     @Test
     void aProgramThatWorksInTheRootMakesScratchFoldersThereIfItsCallerSaysSo() {
-        Inputs inputs = Runs.inputs("{\"argv\": [\"files\", \"relative_folders\"], \"relative_folders\": true}");
+        RunInputs inputs = Runs.inputs("{\"argv\": [\"files\", \"relative_folders\"], \"relative_folders\": true}");
 
         Result result = bothWays(FILES, inputs);
 
@@ -273,7 +273,7 @@ class FilesTest {
                 .toList();
     }
 
-    private static Inputs argv(String... words) {
+    private static RunInputs argv(String... words) {
         return Runs.inputs("{\"argv\": [\"files\", \"" + String.join("\", \"", words) + "\"]}");
     }
 }

@@ -8,8 +8,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.driftwood.continuation.BothEngines;
 import dev.driftwood.continuation.Effect;
 import dev.driftwood.continuation.Guests;
-import dev.driftwood.continuation.Inputs;
 import dev.driftwood.continuation.Limits;
+import dev.driftwood.continuation.RunInputs;
 import dev.driftwood.continuation.local.LocalObjects;
 import dev.driftwood.continuation.local.LocalRunner.Result;
 import java.time.Duration;
@@ -62,7 +62,7 @@ class ForkTest {
     }
 
     private static Result run(String name, int tasks, Limits limits) {
-        Inputs inputs =
+        RunInputs inputs =
                 Runs.inputs("{\"case\": \"%s\", \"source\": \"b/bytes\", \"tasks\": %d}".formatted(name, tasks));
         return bothWays(FORK, ForkTest::objects, inputs, limits);
     }

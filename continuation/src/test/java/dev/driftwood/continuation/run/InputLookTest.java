@@ -5,12 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.driftwood.continuation.BothEngines;
 import dev.driftwood.continuation.Effect;
 import dev.driftwood.continuation.Guests;
-import dev.driftwood.continuation.InputQuery;
-import dev.driftwood.continuation.Inputs;
 import dev.driftwood.continuation.Limits;
 import dev.driftwood.continuation.Outcome;
+import dev.driftwood.continuation.OwnInputQuery;
+import dev.driftwood.continuation.RandomSeed;
+import dev.driftwood.continuation.RunInputs;
 import dev.driftwood.continuation.RunSupervisor;
-import dev.driftwood.continuation.Seed;
 import dev.driftwood.continuation.Step;
 import dev.driftwood.continuation.local.LocalRunner;
 import java.lang.foreign.MemorySegment;
@@ -35,7 +35,7 @@ class InputLookTest {
                 .map(effect -> ((Effect.Look) effect).look())
                 .isEqualTo(paused.usage().looks());
         assertThat(paused.usage().looks())
-                .map(InputQuery::toString)
+                .map(OwnInputQuery::toString)
                 .containsExactly(
                         "OUTLINE ",
                         "VALUE /a~1~0b",
@@ -64,7 +64,7 @@ class InputLookTest {
         String many = MINE.replace("'list'", "'many': [" + "1,".repeat(500) + "2], 'list'");
 
         assertThat(Runs.bothWays(LOOKS, inputs(many, 5, false)).usage().looks())
-                .contains(InputQuery.ALL_ARGUMENTS, InputQuery.ENTROPY)
+                .contains(OwnInputQuery.ALL_ARGUMENTS, OwnInputQuery.ENTROPY)
                 .hasSizeLessThan(100);
     }
 
@@ -73,7 +73,7 @@ class InputLookTest {
         assertThat(Runs.bothWays(Guests.c("plain"), Runs.plain("numbers"))
                         .usage()
                         .looks())
-                .contains(new InputQuery(InputQuery.Kind.VALUE, "/argv"));
+                .contains(new OwnInputQuery(OwnInputQuery.Kind.VALUE, "/argv"));
     }
 
     @ParameterizedTest
@@ -91,15 +91,15 @@ class InputLookTest {
             IDENTITY /b       | {'a': 'x', 'b': 'y'}             | 4
             """)
     void eachKindOfLookSeesOnlyItsPart(String look, String arguments, String answer) {
-        assertThat(InputQuery.parse(look)
+        assertThat(OwnInputQuery.parse(look)
                         .answerFor(inputs(arguments, 0, false))
                         .map(text -> text.toStringUtf8().replace('"', '\''))
                         .orElse(null))
                 .isEqualTo(answer);
     }
 
-    private static Inputs inputs(String arguments, long second, boolean pauses) {
-        return new Inputs(
-                arguments.replace('\'', '"'), Seed.predictable(second), Instant.ofEpochSecond(second), pauses);
+    private static RunInputs inputs(String arguments, long second, boolean pauses) {
+        return new RunInputs(
+                arguments.replace('\'', '"'), RandomSeed.predictable(second), Instant.ofEpochSecond(second), pauses);
     }
 }

@@ -11,10 +11,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.driftwood.continuation.BothEngines;
 import dev.driftwood.continuation.Guests;
-import dev.driftwood.continuation.InputQuery;
-import dev.driftwood.continuation.Inputs;
 import dev.driftwood.continuation.Limits;
 import dev.driftwood.continuation.Outcome.Failed;
+import dev.driftwood.continuation.OwnInputQuery;
+import dev.driftwood.continuation.RunInputs;
 import dev.driftwood.continuation.Scripts;
 import dev.driftwood.continuation.local.LocalObjects;
 import dev.driftwood.continuation.local.LocalRunner;
@@ -119,8 +119,8 @@ class JavaScriptTest {
         String arguments = sdk("timeAndRandomness").arguments();
         Instant time = Instant.parse("2031-02-03T04:05:06Z");
 
-        String first = stdout(bothWays(API, new Inputs(arguments, 1, time)));
-        String second = stdout(bothWays(API, new Inputs(arguments, 2, time)));
+        String first = stdout(bothWays(API, new RunInputs(arguments, 1, time)));
+        String second = stdout(bothWays(API, new RunInputs(arguments, 2, time)));
 
         assertThat(List.of(first, second))
                 .allMatch(printed -> printed.startsWith("2031-02-03T04:05:06.000Z 1500 0."))
@@ -132,7 +132,7 @@ class JavaScriptTest {
         BothEngines script = Scripts.load(folder, "const id = Math.random(); console.log(id, driftwood.args);");
 
         assertThat(IntStream.range(0, 3)
-                        .mapToObj(seed -> stdout(bothWays(script, new Inputs("{}", seed, Instant.EPOCH)))))
+                        .mapToObj(seed -> stdout(bothWays(script, new RunInputs("{}", seed, Instant.EPOCH)))))
                 .doesNotHaveDuplicates();
     }
 
@@ -158,7 +158,7 @@ class JavaScriptTest {
 
         assertThat(stdout(one)).isEqualTo("2\n");
         assertThat(one.usage().looks())
-                .containsExactly(InputQuery.OUTLINE, new InputQuery(InputQuery.Kind.VALUE, "/n"));
+                .containsExactly(OwnInputQuery.OUTLINE, new OwnInputQuery(OwnInputQuery.Kind.VALUE, "/n"));
         assertThat(stdout(all)).isEqualTo("{\"all\":[true,{}],\"n\":2.5,\"text\":\"" + longText + "\"}\n");
         assertThat(stdout(odd)).isEqualTo("{\"all\":1,\"n\":3,\"a/~\\u0000\":null}\n");
     }

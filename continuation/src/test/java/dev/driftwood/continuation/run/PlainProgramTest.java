@@ -9,10 +9,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.driftwood.continuation.BothEngines;
 import dev.driftwood.continuation.Effect;
 import dev.driftwood.continuation.Guests;
-import dev.driftwood.continuation.InputQuery;
-import dev.driftwood.continuation.Inputs;
 import dev.driftwood.continuation.Limits;
 import dev.driftwood.continuation.Outcome.Failed;
+import dev.driftwood.continuation.OwnInputQuery;
+import dev.driftwood.continuation.RunInputs;
 import dev.driftwood.continuation.local.LocalObjects;
 import dev.driftwood.continuation.local.LocalRunner;
 import dev.driftwood.continuation.local.LocalRunner.Result;
@@ -97,13 +97,13 @@ class PlainProgramTest {
     @Test
     void timeAndRandomnessFollowFromTheInputs() {
         String arguments = plain("entropy").arguments();
-        Result first = bothWays(PLAIN, new Inputs(arguments, 7, Instant.ofEpochSecond(1_800_000_000)));
-        Result otherSeed = bothWays(PLAIN, new Inputs(arguments, 8, Instant.ofEpochSecond(1_800_000_000)));
+        Result first = bothWays(PLAIN, new RunInputs(arguments, 7, Instant.ofEpochSecond(1_800_000_000)));
+        Result otherSeed = bothWays(PLAIN, new RunInputs(arguments, 8, Instant.ofEpochSecond(1_800_000_000)));
 
         assertThat(stdout(first)).startsWith("1800000000 1800003600 ").isNotEqualTo(stdout(otherSeed));
         assertThat(stdout(first).split(" ")).doesNotHaveDuplicates();
-        assertThat(first.usage().looks()).contains(InputQuery.ENTROPY);
-        assertThat(bothWays(PLAIN, plain("numbers")).usage().looks()).doesNotContain(InputQuery.ENTROPY);
+        assertThat(first.usage().looks()).contains(OwnInputQuery.ENTROPY);
+        assertThat(bothWays(PLAIN, plain("numbers")).usage().looks()).doesNotContain(OwnInputQuery.ENTROPY);
     }
 
     @Test

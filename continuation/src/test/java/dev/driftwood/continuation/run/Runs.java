@@ -2,14 +2,14 @@ package dev.driftwood.continuation.run;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.driftwood.continuation.Answer;
 import dev.driftwood.continuation.BothEngines;
 import dev.driftwood.continuation.Effect;
+import dev.driftwood.continuation.EffectAnswer;
 import dev.driftwood.continuation.Guests;
-import dev.driftwood.continuation.Inputs;
 import dev.driftwood.continuation.Limits;
 import dev.driftwood.continuation.LoadedFunction;
 import dev.driftwood.continuation.Outcome;
+import dev.driftwood.continuation.RunInputs;
 import dev.driftwood.continuation.RunSupervisor;
 import dev.driftwood.continuation.Step;
 import dev.driftwood.continuation.local.LocalObjects;
@@ -37,19 +37,19 @@ final class Runs {
         return objects;
     }
 
-    static Inputs inputs(String arguments) {
-        return new Inputs(arguments, 0, Instant.EPOCH);
+    static RunInputs inputs(String arguments) {
+        return new RunInputs(arguments, 0, Instant.EPOCH);
     }
 
-    static Inputs plain(String name) {
+    static RunInputs plain(String name) {
         return inputs("{\"other\": {\"argv\": 1}, \"argv\": [\"plain\", \"" + name + "\", \"/b\"]}");
     }
 
-    static Inputs sdk(String name) {
+    static RunInputs sdk(String name) {
         return inputs("{\"case\": \"" + name + "\"}");
     }
 
-    static Inputs holding(int kib) {
+    static RunInputs holding(int kib) {
         return inputs("{\"case\": \"hold\", \"live_state_kib\": " + kib + "}");
     }
 
@@ -57,7 +57,7 @@ final class Runs {
      * Runs it in place on each engine, and then moving between them. It also moves once from its captured start-up.
      * Requires the same history and outcome of all four, and returns the first moving run.
      */
-    static Result bothWays(BothEngines function, Supplier<LocalObjects> objects, Inputs inputs, Limits limits) {
+    static Result bothWays(BothEngines function, Supplier<LocalObjects> objects, RunInputs inputs, Limits limits) {
         var others = new ArrayList<Result>();
         function.each()
                 .forEach(engine ->
@@ -74,11 +74,11 @@ final class Runs {
         return moved;
     }
 
-    static Result bothWays(BothEngines function, Inputs inputs) {
+    static Result bothWays(BothEngines function, RunInputs inputs) {
         return bothWays(function, Runs::objects, inputs, Limits.DEFAULT);
     }
 
-    static Step start(LoadedFunction function, Inputs inputs, RunSupervisor supervisor) {
+    static Step start(LoadedFunction function, RunInputs inputs, RunSupervisor supervisor) {
         return LocalRunner.onGuestThread(() -> function.start(inputs, Limits.DEFAULT, supervisor));
     }
 
@@ -90,7 +90,7 @@ final class Runs {
             while (step instanceof Step.Yielded(var effect, var rest)) {
                 step = rest.resume(
                         effect instanceof Effect.Fork
-                                ? new Answer.Rejected("no tasks run here")
+                                ? new EffectAnswer.Rejected("no tasks run here")
                                 : transaction.answer(effect));
             }
             if (step instanceof Step.Finished(var outcome, var _)) {
@@ -102,16 +102,16 @@ final class Runs {
 
     /** Starts several calls, and answers their effects one at a time in a random order. */
     static List<Outcome> interleaved(
-            LoadedFunction function, Inputs inputs, int runs, LocalObjects objects, Random order) {
+            LoadedFunction function, RunInputs inputs, int runs, LocalObjects objects, Random order) {
         return SteppedCall.interleave(
                 IntStream.range(0, runs)
-                        .mapToObj(run ->
-                                new SteppedCall(function, new Inputs(inputs.arguments(), run, inputs.time()), objects))
+                        .mapToObj(run -> new SteppedCall(
+                                function, new RunInputs(inputs.arguments(), run, inputs.time()), objects))
                         .toList(),
                 order);
     }
 
-    static List<byte[]> encodedAtEachEffect(LoadedFunction function, Inputs inputs, Limits limits) {
+    static List<byte[]> encodedAtEachEffect(LoadedFunction function, RunInputs inputs, Limits limits) {
         var objects = new LocalTransaction(objects());
         return LocalRunner.onGuestThread(() -> {
             var encoded = new ArrayList<byte[]>();

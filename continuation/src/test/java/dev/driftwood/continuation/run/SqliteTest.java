@@ -3,13 +3,13 @@ package dev.driftwood.continuation.run;
 import static dev.driftwood.continuation.run.Runs.stdout;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.driftwood.continuation.Answer;
 import dev.driftwood.continuation.Effect;
+import dev.driftwood.continuation.EffectAnswer;
 import dev.driftwood.continuation.Guests;
-import dev.driftwood.continuation.Inputs;
 import dev.driftwood.continuation.Limits;
 import dev.driftwood.continuation.LoadedFunction;
 import dev.driftwood.continuation.Outcome;
+import dev.driftwood.continuation.RunInputs;
 import dev.driftwood.continuation.RunSupervisor;
 import dev.driftwood.continuation.Step;
 import dev.driftwood.continuation.local.LocalObjects;
@@ -114,8 +114,9 @@ class SqliteTest {
         Outcome failed = new SteppedCall(sqlite, inputs(DATABASE, "update t set n = 7; nonsense"), objects)
                 .toItsEnd(
                         false,
-                        _ -> assertThat(((Answer.Listing) objects.list(new Effect.List("data/", "", 9))).entries())
-                                .extracting(Answer.Listing.Entry::key)
+                        _ -> assertThat(((EffectAnswer.Listing) objects.list(new Effect.List("data/", "", 9)))
+                                        .entries())
+                                .extracting(EffectAnswer.Listing.Entry::key)
                                 .containsExactly("data/app/main.db"));
 
         assertThat(failed).isInstanceOf(Outcome.Failed.class);
@@ -159,7 +160,8 @@ class SqliteTest {
             while (step instanceof Step.Yielded(var effect, var rest)) {
                 boolean isAllowed =
                         effect instanceof Effect.List || effect.key().startsWith("data/");
-                step = rest.resume(isAllowed ? transaction.answer(effect) : new Answer.Rejected("not " + effect.key()));
+                step = rest.resume(
+                        isAllowed ? transaction.answer(effect) : new EffectAnswer.Rejected("not " + effect.key()));
             }
             Outcome outcome = ((Step.Finished) step).outcome();
             assertThat(transaction.commit(outcome)).isTrue();
@@ -167,7 +169,7 @@ class SqliteTest {
         });
     }
 
-    private static Inputs inputs(String database, String sql) {
+    private static RunInputs inputs(String database, String sql) {
         return Runs.inputs("{\"argv\": [\"sql\", \"%s\", \"%s\"]}".formatted(database, sql.replace('\n', ' ')));
     }
 }

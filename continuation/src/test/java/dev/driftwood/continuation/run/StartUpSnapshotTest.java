@@ -11,9 +11,9 @@ import com.google.protobuf.ByteString;
 import dev.driftwood.continuation.BothEngines;
 import dev.driftwood.continuation.CountingSupervisor;
 import dev.driftwood.continuation.Guests;
-import dev.driftwood.continuation.Inputs;
 import dev.driftwood.continuation.InvalidContinuationException;
 import dev.driftwood.continuation.Limits;
+import dev.driftwood.continuation.RunInputs;
 import dev.driftwood.continuation.RunSupervisor;
 import dev.driftwood.continuation.local.LocalRunner;
 import dev.driftwood.continuation.local.LocalRunner.Result;
@@ -31,8 +31,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** {@link Runs#bothWays} requires of every program that it behaves the same with its start-up captured as without. */
 class StartUpSnapshotTest {
-    private static final Inputs ONE_CALLER = caller("one", 1);
-    private static final Inputs ANOTHER_CALLER = caller("other", 2);
+    private static final RunInputs ONE_CALLER = caller("one", 1);
+    private static final RunInputs ANOTHER_CALLER = caller("other", 2);
 
     @ParameterizedTest
     @ValueSource(
@@ -142,8 +142,8 @@ class StartUpSnapshotTest {
                 .concat(ProgramImage.newBuilder().addResources(resource).build().toByteString()));
     }
 
-    private static Inputs caller(String name, int number) {
+    private static RunInputs caller(String name, int number) {
         String arguments = "{\"argv\": [\"%s\"], \"env\": {\"WHO\": \"%<s\"}, \"stdin\": \"%<s\"}".formatted(name);
-        return new Inputs(arguments, number, Instant.ofEpochSecond(1_000_000L * number));
+        return new RunInputs(arguments, number, Instant.ofEpochSecond(1_000_000L * number));
     }
 }

@@ -1,13 +1,13 @@
 package dev.driftwood.continuation.run;
 
-import dev.driftwood.continuation.Answer;
 import dev.driftwood.continuation.Continuation;
 import dev.driftwood.continuation.Effect;
-import dev.driftwood.continuation.Inputs;
+import dev.driftwood.continuation.EffectAnswer;
 import dev.driftwood.continuation.InvalidContinuationException;
 import dev.driftwood.continuation.Limits;
 import dev.driftwood.continuation.LoadedFunction;
 import dev.driftwood.continuation.Outcome;
+import dev.driftwood.continuation.RunInputs;
 import dev.driftwood.continuation.RunSupervisor;
 import dev.driftwood.continuation.Step;
 import dev.driftwood.continuation.local.LocalObjects;
@@ -24,14 +24,14 @@ import java.util.stream.IntStream;
 /** A call that a test advances an effect at a time, so that others can act in between. It is run again if its commit conflicts. */
 final class SteppedCall {
     private final LoadedFunction function;
-    private final Inputs inputs;
+    private final RunInputs inputs;
     private final LocalObjects objects;
     private LocalTransaction transaction;
     private Optional<Step> step = Optional.empty();
     private Optional<Outcome> outcome = Optional.empty();
     private int runs;
 
-    SteppedCall(LoadedFunction function, Inputs inputs, LocalObjects objects) {
+    SteppedCall(LoadedFunction function, RunInputs inputs, LocalObjects objects) {
         this.function = function;
         this.inputs = inputs;
         this.objects = objects;
@@ -96,16 +96,16 @@ final class SteppedCall {
         }
     }
 
-    private Answer answer(Effect effect, Continuation rest) {
+    private EffectAnswer answer(Effect effect, Continuation rest) {
         return effect instanceof Effect.Fork(var tasks)
-                ? new Answer.Joined(IntStream.range(0, tasks)
+                ? new EffectAnswer.Joined(IntStream.range(0, tasks)
                         .mapToObj(index -> runTask(rest, index))
                         .toList())
                 : transaction.answer(effect);
     }
 
     private Step.Finished runTask(Continuation parent, int index) {
-        Step task = copyOf(parent).resume(new Answer.Task(index, Limits.DEFAULT.cpu()));
+        Step task = copyOf(parent).resume(new EffectAnswer.Task(index, Limits.DEFAULT.cpu()));
         while (task instanceof Step.Yielded(var effect, var rest)) {
             task = rest.resume(transaction.answer(effect));
         }

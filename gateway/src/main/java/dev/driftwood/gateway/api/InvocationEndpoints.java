@@ -1,6 +1,6 @@
 package dev.driftwood.gateway.api;
 
-import dev.driftwood.base.load.Flow;
+import dev.driftwood.base.load.AdmissionFlow;
 import dev.driftwood.gateway.api.Endpoint.Audience;
 import dev.driftwood.gateway.api.InvocationBody.State;
 import dev.driftwood.gateway.api.Json.Problem;
@@ -120,7 +120,7 @@ public final class InvocationEndpoints {
     }
 
     private Response find(Endpoint.Call call) throws RequestFailure {
-        call.admission().awaitTurn(Flow.OUTCOME_QUERIES, ErrorCode.OVERLOADED);
+        call.admission().awaitTurn(AdmissionFlow.OUTCOME_QUERIES, ErrorCode.OVERLOADED);
         try {
             InvocationRecord record = invocations
                     .find(call.caller().invocationPrefix() + call.variable())

@@ -2,7 +2,7 @@ package dev.driftwood.gateway.api;
 
 import com.google.protobuf.InvalidProtocolBufferException;
 import dev.driftwood.base.Budget;
-import dev.driftwood.base.load.Flow;
+import dev.driftwood.base.load.AdmissionFlow;
 import dev.driftwood.gateway.api.Endpoint.Audience;
 import dev.driftwood.gateway.api.TriggerReplies.Counts;
 import dev.driftwood.gateway.api.TriggerReplies.Description;
@@ -92,7 +92,7 @@ public final class TriggerEndpoints {
     /** For a request that asks every shard, of which a node can afford only a few at once. */
     private Endpoint.Action surveying(Endpoint.Action action) {
         return call -> {
-            call.admission().awaitTurn(Flow.OBJECT_READS, ErrorCode.OVERLOADED);
+            call.admission().awaitTurn(AdmissionFlow.OBJECT_READS, ErrorCode.OVERLOADED);
             try (var _ = new RequestAdmission(surveys, call.admission().controller()).admit(Outboxes.SURVEY_BYTES)) {
                 return action.run(call);
             }

@@ -68,10 +68,10 @@ public final class Console {
     private final Supplier<Map<String, Double>> hotObjects;
     private final Supplier<Readiness> readiness;
     private final InstantSource clock;
-    private final SharedSnapshot<Activity> activity =
-            new SharedSnapshot<>(this::clusterActivity, () -> ACTIVITY_LIFE, System::nanoTime);
-    private final SharedSnapshot<Statistics> statistics =
-            new SharedSnapshot<>(this::clusterStatistics, this::statisticsLife, System::nanoTime);
+    private final BrieflyCachedAnswer<Activity> activity =
+            new BrieflyCachedAnswer<>(this::clusterActivity, () -> ACTIVITY_LIFE, System::nanoTime);
+    private final BrieflyCachedAnswer<Statistics> statistics =
+            new BrieflyCachedAnswer<>(this::clusterStatistics, this::statisticsLife, System::nanoTime);
 
     record Activity(List<Node> nodes, List<HotObject> hotObjects) {}
 

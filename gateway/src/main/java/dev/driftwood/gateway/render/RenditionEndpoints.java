@@ -2,7 +2,7 @@ package dev.driftwood.gateway.render;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.protobuf.ByteString;
-import dev.driftwood.base.load.Flow;
+import dev.driftwood.base.load.AdmissionFlow;
 import dev.driftwood.gateway.api.Endpoint;
 import dev.driftwood.gateway.api.Endpoint.Audience;
 import dev.driftwood.gateway.api.Json;
@@ -99,7 +99,7 @@ public record RenditionEndpoints(
         call.caller().requireRead(parts[1]);
         ObjectName source = ObjectName.parse(parts[1]);
         RenditionOptions options = RenditionOptions.of(call.request().target());
-        bodies.awaitTurn(Flow.OBJECT_READS, ErrorCode.OVERLOADED);
+        bodies.awaitTurn(AdmissionFlow.OBJECT_READS, ErrorCode.OVERLOADED);
         try {
             Response response = options.negotiatesFormat()
                     ? inBestFormat(call, parts[0], source, options).with("Vary", "Accept")

@@ -3,7 +3,7 @@ package dev.driftwood.gateway.route;
 import dev.driftwood.base.Budget;
 import dev.driftwood.base.Deadline;
 import dev.driftwood.base.load.AdmissionController;
-import dev.driftwood.base.load.Flow;
+import dev.driftwood.base.load.AdmissionFlow;
 import dev.driftwood.gateway.http.ErrorCode;
 import dev.driftwood.gateway.http.HttpExchange;
 import dev.driftwood.gateway.http.Request;
@@ -20,9 +20,10 @@ public record RequestAdmission(Budget budget, AdmissionController controller) {
         return new RequestAdmission(budget.part(name, half, half / 2), controller);
     }
 
-    public void awaitTurn(Flow flow, ErrorCode refusal) throws RequestFailure {
-        Duration cost =
-                flow.equals(Flow.OBJECT_WRITES) ? AdmissionController.COMMIT_COST : AdmissionController.LOOK_UP_COST;
+    public void awaitTurn(AdmissionFlow flow, ErrorCode refusal) throws RequestFailure {
+        Duration cost = flow.equals(AdmissionFlow.OBJECT_WRITES)
+                ? AdmissionController.COMMIT_COST
+                : AdmissionController.LOOK_UP_COST;
         if (!controller.admit(flow, cost).join()) {
             throw refusal.because("The cluster is overloaded. Nothing was done: try again in a moment.");
         }

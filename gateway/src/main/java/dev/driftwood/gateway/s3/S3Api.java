@@ -1,6 +1,6 @@
 package dev.driftwood.gateway.s3;
 
-import dev.driftwood.base.load.Flow;
+import dev.driftwood.base.load.AdmissionFlow;
 import dev.driftwood.gateway.auth.Authenticator;
 import dev.driftwood.gateway.auth.Caller;
 import dev.driftwood.gateway.http.ErrorCode;
@@ -140,7 +140,8 @@ public final class S3Api implements Api {
             throws IOException {
         // A form takes its turn once its signature has been checked.
         if (operation != S3Operation.POST_OBJECT) {
-            admission.awaitTurn(request.isRead() ? Flow.OBJECT_READS : Flow.OBJECT_WRITES, ErrorCode.SLOW_DOWN);
+            admission.awaitTurn(
+                    request.isRead() ? AdmissionFlow.OBJECT_READS : AdmissionFlow.OBJECT_WRITES, ErrorCode.SLOW_DOWN);
         }
         String bucket = resource.bucket();
         return switch (operation) {

@@ -39,7 +39,7 @@ class NodeSurveyTest {
     void watchersShareOneSurveyUntilItIsOld() {
         var surveys = new AtomicInteger();
         var nanos = new AtomicLong();
-        var shared = new SharedSnapshot<>(surveys::incrementAndGet, () -> Duration.ofNanos(10), nanos::get);
+        var shared = new BrieflyCachedAnswer<>(surveys::incrementAndGet, () -> Duration.ofNanos(10), nanos::get);
 
         assertThat(shared.get()).isOne();
         nanos.set(9);

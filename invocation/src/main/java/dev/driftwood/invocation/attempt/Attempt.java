@@ -2,14 +2,14 @@ package dev.driftwood.invocation.attempt;
 
 import com.google.protobuf.ByteString;
 import dev.driftwood.continuation.Effect;
-import dev.driftwood.continuation.Inputs;
 import dev.driftwood.continuation.Outcome;
+import dev.driftwood.continuation.RandomSeed;
+import dev.driftwood.continuation.RunInputs;
 import dev.driftwood.continuation.RunSupervisor;
-import dev.driftwood.continuation.Seed;
 import dev.driftwood.continuation.Step;
 import dev.driftwood.continuation.overlay.Overlay;
 import dev.driftwood.continuation.wire.OverlayState;
-import dev.driftwood.invocation.commit.Participant;
+import dev.driftwood.invocation.commit.CommittingAttempt;
 import dev.driftwood.invocation.home.InvocationNumber;
 import dev.driftwood.invocation.memory.GuestMemoryLease;
 import dev.driftwood.invocation.placement.AttemptTrace;
@@ -34,7 +34,7 @@ import org.jspecify.annotations.Nullable;
  * One try at an invocation, or at one task of its fork, while it is on this node. It belongs to the thread that handles its
  * effects.
  */
-public final class Attempt implements Participant {
+public final class Attempt implements CommittingAttempt {
     /** These keep an ending within one log entry. A function's own limit does the same for its result. */
     private static final int MAX_LOG_CHARS = 8 * 1024;
 
@@ -50,7 +50,7 @@ public final class Attempt implements Participant {
     private final AttemptTrace journey;
     private volatile @Nullable InvocationNumber number;
     private Overlay overlay;
-    private volatile Turns turns = new Turns(PackedTurns.getDefaultInstance());
+    private volatile AttemptKeyTurns turns = new AttemptKeyTurns(PackedTurns.getDefaultInstance());
     private boolean hasListed;
     private CaptureProgress capture = CaptureProgress.getDefaultInstance();
     private Prefix.@Nullable Builder leading;
@@ -101,7 +101,7 @@ public final class Attempt implements Participant {
             attempt.lead(luggage.getLeading().toBuilder());
         }
         attempt.reused = luggage.getReused();
-        attempt.turns = new Turns(luggage.getTurns());
+        attempt.turns = new AttemptKeyTurns(luggage.getTurns());
         attempt.hasListed = luggage.getHasListed();
         attempt.capture = luggage.getCapture();
         attempt.isRetry = luggage.getIsRetry();
@@ -148,9 +148,12 @@ public final class Attempt implements Participant {
     }
 
     /** The seed is drawn anew for each run, and is kept nowhere but in the run. */
-    public Inputs inputs(boolean pausesAtLooks) {
-        return new Inputs(
-                request.getArguments(), Seed.random(), Instant.ofEpochMilli(request.getTimeMillis()), pausesAtLooks);
+    public RunInputs inputs(boolean pausesAtLooks) {
+        return new RunInputs(
+                request.getArguments(),
+                RandomSeed.random(),
+                Instant.ofEpochMilli(request.getTimeMillis()),
+                pausesAtLooks);
     }
 
     /** Call it before the attempt runs. A function notices by itself that it is cancelled, but only while it computes. */
@@ -369,7 +372,7 @@ public final class Attempt implements Participant {
         return overlay;
     }
 
-    Turns turns() {
+    AttemptKeyTurns turns() {
         return turns;
     }
 

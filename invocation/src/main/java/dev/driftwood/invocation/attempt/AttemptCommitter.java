@@ -2,8 +2,8 @@ package dev.driftwood.invocation.attempt;
 
 import dev.driftwood.continuation.Outcome;
 import dev.driftwood.continuation.overlay.KeyCommit;
-import dev.driftwood.invocation.commit.Coordinator;
-import dev.driftwood.invocation.commit.Decision;
+import dev.driftwood.invocation.commit.CommitCoordinator;
+import dev.driftwood.invocation.commit.CommitOutcome;
 import dev.driftwood.invocation.home.HomeUnreachable;
 import dev.driftwood.invocation.wire.Request;
 import dev.driftwood.store.commit.ChangeSet;
@@ -14,19 +14,20 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Ends a run: commits its outcome together with its writes, unless something that it depends on has changed. */
-public record AttemptCommitter(Coordinator coordinator, StoreEffects store) {
+public record AttemptCommitter(CommitCoordinator coordinator, StoreEffects store) {
     private static final Logger log = LoggerFactory.getLogger(AttemptCommitter.class);
 
-    Decision commit(Attempt attempt, Outcome outcome) throws HomeUnreachable {
+    CommitOutcome commit(Attempt attempt, Outcome outcome) throws HomeUnreachable {
         List<KeyCommit> commits = attempt.overlay().commits(outcome);
         Optional<String> taken = attempt.turns().takeForCommit(commits, store);
         if (taken.isPresent()) {
-            return new Decision.Conflict(ObjectName.parse(taken.get()));
+            return new CommitOutcome.Conflict(ObjectName.parse(taken.get()));
         }
-        Decision decision = commits.stream().anyMatch(commit -> commit.content().isPresent())
-                ? coordinator.commit(attempt, attempt.ending(outcome), ChangeSets.of(attempt, commits))
-                : endWithoutWriting(attempt, outcome, commits);
-        if (decision instanceof Decision.Conflict(var name)) {
+        CommitOutcome decision =
+                commits.stream().anyMatch(commit -> commit.content().isPresent())
+                        ? coordinator.commit(attempt, attempt.ending(outcome), ChangeSetBuilder.of(attempt, commits))
+                        : endWithoutWriting(attempt, outcome, commits);
+        if (decision instanceof CommitOutcome.Conflict(var name)) {
             attempt.turns().noteLost(name.toString(), commits);
         }
         return decision;
@@ -39,12 +40,12 @@ public record AttemptCommitter(Coordinator coordinator, StoreEffects store) {
                 : attempt.request();
     }
 
-    private Decision endWithoutWriting(Attempt attempt, Outcome outcome, List<KeyCommit> checks)
+    private CommitOutcome endWithoutWriting(Attempt attempt, Outcome outcome, List<KeyCommit> checks)
             throws HomeUnreachable {
         attempt.turns().requireNoPredictionAtTheEnd();
         for (KeyCommit check : checks) {
             if (check.isOutdatedBy(store.lookUp(check.key()))) {
-                return new Decision.Conflict(ObjectName.parse(check.key()));
+                return new CommitOutcome.Conflict(ObjectName.parse(check.key()));
             }
         }
         if (outcome instanceof Outcome.Failed failed) {

@@ -1,17 +1,17 @@
 package dev.driftwood.invocation.attempt;
 
-import dev.driftwood.continuation.Answer;
 import dev.driftwood.continuation.Continuation;
 import dev.driftwood.continuation.Effect;
+import dev.driftwood.continuation.EffectAnswer;
 import dev.driftwood.invocation.function.Grants;
 import java.util.Optional;
 
 /** Rejects what a function's grants do not allow. */
-record AuthorizedEffects(Grants grants, Effects inner) implements Effects {
+record AuthorizedEffects(Grants grants, EffectAnswerer inner) implements EffectAnswerer {
     @Override
-    public Answer perform(Effect effect, Continuation rest, ReadBuffer buffer)
+    public EffectAnswer perform(Effect effect, Continuation rest, ReadBuffer buffer)
             throws PermanentFailureException, SupersededException {
-        Optional<Answer> denied = deny(effect, grants);
+        Optional<EffectAnswer> denied = deny(effect, grants);
         return denied.isPresent() ? denied.get() : inner.perform(effect, rest, buffer);
     }
 
@@ -20,7 +20,7 @@ record AuthorizedEffects(Grants grants, Effects inner) implements Effects {
         return inner.isPlaced(effect);
     }
 
-    static Optional<Answer> deny(Effect effect, Grants grants) {
+    static Optional<EffectAnswer> deny(Effect effect, Grants grants) {
         if (effect instanceof Effect.List list && list.asFolder()) {
             return Optional.empty();
         }
@@ -29,7 +29,7 @@ record AuthorizedEffects(Grants grants, Effects inner) implements Effects {
         boolean writes = effect instanceof Effect.Mutation;
         return (writes ? grants.mayWrite(name) : grants.mayRead(name))
                 ? Optional.empty()
-                : Optional.of(new Answer.Rejected("may not " + (writes ? "write " : "read ") + name
+                : Optional.of(new EffectAnswer.Rejected("may not " + (writes ? "write " : "read ") + name
                         + ": it is outside the grants of the function or of its caller"));
     }
 }

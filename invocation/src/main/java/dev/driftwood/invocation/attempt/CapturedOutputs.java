@@ -1,12 +1,12 @@
 package dev.driftwood.invocation.attempt;
 
 import com.google.protobuf.ByteString;
-import dev.driftwood.continuation.Answer;
 import dev.driftwood.continuation.Condition;
 import dev.driftwood.continuation.Effect;
-import dev.driftwood.continuation.Inputs;
+import dev.driftwood.continuation.EffectAnswer;
 import dev.driftwood.continuation.Outcome;
-import dev.driftwood.continuation.Seed;
+import dev.driftwood.continuation.RandomSeed;
+import dev.driftwood.continuation.RunInputs;
 import dev.driftwood.invocation.wire.CaptureDelivery;
 import dev.driftwood.invocation.wire.CaptureProgress;
 import dev.driftwood.invocation.wire.OutputCapture;
@@ -35,21 +35,23 @@ public record CapturedOutputs(Recipient recipient, ClusterSecret secret) {
      * Time and randomness depend on the request alone, so a rendition that is computed again has the same bytes. Its caller knows
      * the request, and so the seed is keyed.
      */
-    Inputs repeatableInputs(Request request) {
+    RunInputs repeatableInputs(Request request) {
         OutputCapture capture = request.getCapture();
         String named = request.getCode().getHash() + " " + capture.getSourceVersion() + " " + request.getArguments();
-        return new Inputs(
+        return new RunInputs(
                 request.getArguments(),
-                new Seed(secret.derive("rendition seed", ByteString.copyFromUtf8(named))),
+                new RandomSeed(secret.derive("rendition seed", ByteString.copyFromUtf8(named))),
                 Instant.ofEpochMilli(capture.getSourceModifiedMillis()),
                 false);
     }
 
-    Answer perform(Attempt attempt, Effect effect) throws PermanentFailureException {
+    EffectAnswer perform(Attempt attempt, Effect effect) throws PermanentFailureException {
         CaptureProgress output = attempt.capture();
         return switch (effect) {
             case Effect.Open _, Effect.Stat _ ->
-                exists(output) ? new Answer.Found(output.getVersion(), output.getSize()) : new Answer.Missing();
+                exists(output)
+                        ? new EffectAnswer.Found(output.getVersion(), output.getSize())
+                        : new EffectAnswer.Missing();
             case Effect.Write write
             when holds(write.condition(), output) ->
                 save(
@@ -58,8 +60,8 @@ public record CapturedOutputs(Recipient recipient, ClusterSecret secret) {
                                 .setContentType(write.contentType().orElse("")));
             case Effect.Append append -> save(attempt, extend(attempt, output.toBuilder(), append.bytes()));
             case Effect.Delete delete when holds(delete.condition(), output) -> save(attempt, emptied(output));
-            case Effect.Write _, Effect.Delete _ -> new Answer.ConditionFailed();
-            default -> new Answer.Rejected("a rendition's output cannot be read back; work on a file in /tmp");
+            case Effect.Write _, Effect.Delete _ -> new EffectAnswer.ConditionFailed();
+            default -> new EffectAnswer.Rejected("a rendition's output cannot be read back; work on a file in /tmp");
         };
     }
 
@@ -93,9 +95,9 @@ public record CapturedOutputs(Recipient recipient, ClusterSecret secret) {
         }
     }
 
-    private static Answer save(Attempt attempt, CaptureProgress.Builder output) {
+    private static EffectAnswer save(Attempt attempt, CaptureProgress.Builder output) {
         attempt.captured(output.setVersion(output.getVersion() + 1).build());
-        return new Answer.Written(output.getVersion(), output.getSize());
+        return new EffectAnswer.Written(output.getVersion(), output.getSize());
     }
 
     private static CaptureProgress.Builder emptied(CaptureProgress output) {

@@ -1,13 +1,13 @@
 package dev.driftwood.invocation.attempt;
 
-import dev.driftwood.continuation.Answer;
 import dev.driftwood.continuation.Continuation;
 import dev.driftwood.continuation.Effect;
-import dev.driftwood.continuation.Inputs;
+import dev.driftwood.continuation.EffectAnswer;
 import dev.driftwood.continuation.LoadedFunction;
+import dev.driftwood.continuation.RunInputs;
 import dev.driftwood.continuation.RunSupervisor;
 import dev.driftwood.continuation.Step;
-import dev.driftwood.invocation.commit.Decision;
+import dev.driftwood.invocation.commit.CommitOutcome;
 import dev.driftwood.invocation.function.Functions;
 import dev.driftwood.invocation.function.Grants;
 import dev.driftwood.invocation.home.HomeUnreachable;
@@ -42,7 +42,7 @@ public record EffectHandler(
     /** Returns how the function ended, or nothing if it has gone on to another node. */
     private Optional<Step.Finished> handle(Attempt attempt, Step step)
             throws PermanentFailureException, SupersededException {
-        Effects effects = effectsOf(attempt);
+        EffectAnswerer effects = effectsOf(attempt);
         while (step instanceof Step.Yielded(Effect effect, Continuation rest)) {
             try (rest;
                     ReadBuffer buffer = store.bufferFor(attempt)) {
@@ -51,7 +51,7 @@ public record EffectHandler(
                     return Optional.empty();
                 }
                 boolean pulls = isPlaced && store.startPulling(effect, attempt.journey());
-                Answer answer = effects.perform(effect, rest, buffer);
+                EffectAnswer answer = effects.perform(effect, rest, buffer);
                 attempt.journey().resumed(effect, rest, pulls);
                 step = turn(attempt, () -> store.readOn(attempt, rest.resume(answer)));
             }
@@ -61,10 +61,10 @@ public record EffectHandler(
         return Optional.of(end);
     }
 
-    private Effects effectsOf(Attempt attempt) {
+    private EffectAnswerer effectsOf(Attempt attempt) {
         Grants grants = Grants.of(attempt.request().getCode());
-        Effects objects = new AuthorizedEffects(grants, new OverlaidEffects(attempt, grants, store));
-        Effects effects = new AppendLineEffects(attempt, new ForkingEffects(attempt, forks, objects));
+        EffectAnswerer objects = new AuthorizedEffects(grants, new OverlaidEffects(attempt, grants, store));
+        EffectAnswerer effects = new AppendLineEffects(attempt, new ForkingEffects(attempt, forks, objects));
         return attempt.request().hasCapture() ? new RenditionEffects(attempt, outputs, effects) : effects;
     }
 
@@ -90,12 +90,12 @@ public record EffectHandler(
             return Optional.empty();
         }
         try {
-            Decision decision = runOnce(attempt, first);
-            while (decision instanceof Decision.Conflict) {
+            CommitOutcome decision = runOnce(attempt, first);
+            while (decision instanceof CommitOutcome.Conflict) {
                 attempt.restart(committer.wholeRequestOf(attempt));
                 decision = runOnce(attempt, afresh.get());
             }
-            return decision instanceof Decision.Ended(var toAnnounce) ? toAnnounce : Optional.empty();
+            return decision instanceof CommitOutcome.Ended(var toAnnounce) ? toAnnounce : Optional.empty();
         } catch (SupersededException | HomeUnreachable | StoreException e) {
             log.info("An attempt stopped: {}", e.getMessage());
             if (e instanceof HomeUnreachable
@@ -107,21 +107,21 @@ public record EffectHandler(
         }
     }
 
-    private Decision runOnce(Attempt attempt, Step first) throws SupersededException, HomeUnreachable {
+    private CommitOutcome runOnce(Attempt attempt, Step first) throws SupersededException, HomeUnreachable {
         boolean hasMoved = false;
         try {
             Optional<Step.Finished> end = handle(attempt, first);
             hasMoved = end.isEmpty();
             return hasMoved
-                    ? new Decision.Stopped("it has moved")
+                    ? new CommitOutcome.Stopped("it has moved")
                     : committer.commit(attempt, end.get().outcome());
         } catch (RerunException early) {
-            return new Decision.Conflict(ObjectName.parse(early.key()));
+            return new CommitOutcome.Conflict(ObjectName.parse(early.key()));
         } catch (PermanentFailureException failure) {
             return committer.coordinator().fail(attempt, failure.fault());
         } catch (ShardUnavailable unavailable) {
             committer.coordinator().block(attempt, unavailable.blocked());
-            return new Decision.Stopped("a shard is unavailable");
+            return new CommitOutcome.Stopped("a shard is unavailable");
         } finally {
             if (!hasMoved) {
                 attempt.turns().endAll(store);
@@ -132,7 +132,7 @@ public record EffectHandler(
     /** Runs the function from its beginning until its first effect. */
     public Step start(Attempt attempt, LoadedFunction function, RunSupervisor supervisor) {
         Request request = attempt.request();
-        Inputs inputs = request.hasCapture()
+        RunInputs inputs = request.hasCapture()
                 ? outputs.repeatableInputs(request)
                 : attempt.inputs(attempt.workLed().isPresent());
         return turn(attempt, () -> function.start(inputs, Functions.limitsOf(request.getCode()), supervisor));
@@ -149,7 +149,7 @@ public record EffectHandler(
     private Step passLooks(Attempt attempt, Step step) {
         attempt.share(step, followers);
         while (step instanceof Step.Yielded(Effect.Look _, Continuation rest)) {
-            step = rest.resume(new Answer.Proceed());
+            step = rest.resume(new EffectAnswer.Proceed());
             attempt.share(step, followers);
         }
         return step;

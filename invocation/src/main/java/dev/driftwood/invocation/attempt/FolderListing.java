@@ -1,8 +1,8 @@
 package dev.driftwood.invocation.attempt;
 
-import dev.driftwood.continuation.Answer;
-import dev.driftwood.continuation.Answer.Listing.Entry;
 import dev.driftwood.continuation.Effect;
+import dev.driftwood.continuation.EffectAnswer;
+import dev.driftwood.continuation.EffectAnswer.Listing.Entry;
 import dev.driftwood.continuation.overlay.KeyOrder;
 import dev.driftwood.invocation.function.Grants;
 import dev.driftwood.store.object.Bucket;
@@ -18,9 +18,9 @@ import java.util.stream.Stream;
  * objects that it may read, and the buckets and folders that lead to any of its grants. A program can therefore walk from
  * the root down to its files, and learns nothing of their neighbours.
  */
-record FolderListing(Grants grants, Supplier<List<Bucket>> buckets, Function<Effect.List, Answer> listKeys) {
+record FolderListing(Grants grants, Supplier<List<Bucket>> buckets, Function<Effect.List, EffectAnswer> listKeys) {
 
-    Answer answer(Effect.List list) {
+    EffectAnswer answer(Effect.List list) {
         String prefix = list.prefix();
         NavigableMap<String, Entry> entries = new TreeMap<>(KeyOrder.BY_UTF8);
         foldersWithin(prefix).forEach(folder -> entries.put(folder, new Entry(folder, 0, 0)));
@@ -32,12 +32,12 @@ record FolderListing(Grants grants, Supplier<List<Bucket>> buckets, Function<Eff
                     break;
                 }
                 if (listKeys.apply(new Effect.List(readable, list.after(), list.limit(), true))
-                        instanceof Answer.Listing keys) {
+                        instanceof EffectAnswer.Listing keys) {
                     keys.entries().forEach(entry -> entries.put(entry.key(), entry));
                 }
             }
         }
-        return new Answer.Listing(entries.tailMap(list.after(), false).values().stream()
+        return new EffectAnswer.Listing(entries.tailMap(list.after(), false).values().stream()
                 .limit(list.limit())
                 .toList());
     }

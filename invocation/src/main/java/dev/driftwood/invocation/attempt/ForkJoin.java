@@ -1,7 +1,7 @@
 package dev.driftwood.invocation.attempt;
 
-import dev.driftwood.continuation.Answer;
 import dev.driftwood.continuation.Effect;
+import dev.driftwood.continuation.EffectAnswer;
 import dev.driftwood.continuation.Limits;
 import dev.driftwood.continuation.Outcome;
 import dev.driftwood.continuation.Step;
@@ -72,7 +72,7 @@ final class ForkJoin {
         effectsLeft = limits.effects();
     }
 
-    Answer.Joined run() throws PermanentFailureException, SupersededException {
+    EffectAnswer.Joined run() throws PermanentFailureException, SupersededException {
         while (!waiting.isEmpty() || !running.isEmpty()) {
             if (parent.isCancelled()) {
                 throw new SupersededException("it was cancelled while it waited for its tasks");
@@ -189,7 +189,7 @@ final class ForkJoin {
         unallottedCpuNanos += run.order.getCpuLimitNanos();
     }
 
-    private Answer.Joined join() {
+    private EffectAnswer.Joined join() {
         List<Step.Finished> tasks = new ArrayList<>();
         for (TaskEnding ending : ended.values()) {
             assert ended.containsKey(tasks.size()) : "no task before the last that counts is left out";
@@ -199,6 +199,6 @@ final class ForkJoin {
                 break;
             }
         }
-        return new Answer.Joined(tasks);
+        return new EffectAnswer.Joined(tasks);
     }
 }

@@ -1,18 +1,18 @@
 package dev.driftwood.invocation.attempt;
 
-import dev.driftwood.continuation.Answer;
 import dev.driftwood.continuation.Continuation;
 import dev.driftwood.continuation.Effect;
+import dev.driftwood.continuation.EffectAnswer;
 
 /** Answers a fork by running its tasks, whose look-ups then count as the attempt's own. */
-record ForkingEffects(Attempt attempt, Forks forks, Effects inner) implements Effects {
+record ForkingEffects(Attempt attempt, Forks forks, EffectAnswerer inner) implements EffectAnswerer {
     @Override
-    public Answer perform(Effect effect, Continuation rest, ReadBuffer buffer)
+    public EffectAnswer perform(Effect effect, Continuation rest, ReadBuffer buffer)
             throws PermanentFailureException, SupersededException {
         if (!(effect instanceof Effect.Fork fork)) {
             return inner.perform(effect, rest, buffer);
         }
-        Answer joined = forks.answer(attempt, fork, rest);
+        EffectAnswer joined = forks.answer(attempt, fork, rest);
         attempt.payForOverlay();
         return joined;
     }

@@ -1,8 +1,8 @@
 package dev.driftwood.invocation.attempt;
 
-import dev.driftwood.continuation.Answer;
 import dev.driftwood.continuation.Continuation;
 import dev.driftwood.continuation.Effect;
+import dev.driftwood.continuation.EffectAnswer;
 import dev.driftwood.continuation.Step;
 import dev.driftwood.invocation.function.Functions;
 import dev.driftwood.invocation.wire.TaskOrder;
@@ -19,11 +19,11 @@ public record Forks(TaskRunner runner) {
     }
 
     /** A task meets a fork only as its first effect, since that is where it was copied. */
-    Answer answer(Attempt attempt, Effect.Fork fork, Continuation rest)
+    EffectAnswer answer(Attempt attempt, Effect.Fork fork, Continuation rest)
             throws PermanentFailureException, SupersededException {
         if (attempt.task().isPresent()) {
             TaskOrder order = attempt.task().get();
-            return new Answer.Task(order.getIndex(), Duration.ofNanos(order.getCpuLimitNanos()));
+            return new EffectAnswer.Task(order.getIndex(), Duration.ofNanos(order.getCpuLimitNanos()));
         }
         try (TaskRunner.Copies copies = runner.copy(attempt, rest)
                 .orElseThrow(() -> new SupersededException("this node has no memory to fork it"))) {

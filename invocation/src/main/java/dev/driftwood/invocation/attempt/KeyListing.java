@@ -1,8 +1,8 @@
 package dev.driftwood.invocation.attempt;
 
 import dev.driftwood.base.Deadline;
-import dev.driftwood.continuation.Answer;
 import dev.driftwood.continuation.Effect;
+import dev.driftwood.continuation.EffectAnswer;
 import dev.driftwood.replication.liveness.ShardCircuitBreaker;
 import dev.driftwood.replication.map.KeyHash;
 import dev.driftwood.store.ObjectCalls;
@@ -16,13 +16,13 @@ import java.util.function.Supplier;
 
 /** Lists a prefix for a function, page by page. Keys are spread by their hashes, so a listing needs every shard. */
 record KeyListing(ObjectCalls store, ShardCircuitBreaker breaker, Supplier<Deadline> patience) {
-    Answer answer(Effect.List list) {
+    EffectAnswer answer(Effect.List list) {
         int slash = list.prefix().indexOf('/');
         String bucket = slash < 0 ? list.prefix() : list.prefix().substring(0, slash);
         try {
             ObjectName.checkBucket(bucket);
         } catch (InvalidNameException e) {
-            return new Answer.Rejected("cannot list that prefix: " + e.getMessage());
+            return new EffectAnswer.Rejected("cannot list that prefix: " + e.getMessage());
         }
         String root = bucket + "/";
         String prefix = slash < 0 ? "" : list.prefix().substring(slash + 1);
@@ -30,31 +30,32 @@ record KeyListing(ObjectCalls store, ShardCircuitBreaker breaker, Supplier<Deadl
         if (unavailable.isPresent()) {
             // One key proves that a folder exists, but only all the shards together can show what is not there.
             var one = new Listing.Request(bucket, prefix, "", "", 1);
-            List<Answer.Listing.Entry> found = list.takesAnyEntry()
+            List<EffectAnswer.Listing.Entry> found = list.takesAnyEntry()
                     ? entriesOf(store.listSome(one, key -> !breaker.isOpen(key), patience.get()))
                     : List.of();
             if (found.isEmpty()) {
                 throw new ShardUnavailable("a part of the listing of " + list.prefix(), unavailable.get());
             }
-            return new Answer.Listing(found);
+            return new EffectAnswer.Listing(found);
         }
         Optional<String> after = list.after().startsWith(root)
                 ? Optional.of(list.after().substring(root.length()))
                 : Optional.of("").filter(_ -> list.after().compareTo(root) < 0);
 
-        List<Answer.Listing.Entry> entries = new ArrayList<>();
+        List<EffectAnswer.Listing.Entry> entries = new ArrayList<>();
         while (after.isPresent() && entries.size() < list.limit()) {
             var request = new Listing.Request(bucket, prefix, "", after.get(), list.limit() - entries.size());
             Listing page = store.list(request, patience.get());
             entries.addAll(entriesOf(page));
             after = page.next();
         }
-        return new Answer.Listing(entries);
+        return new EffectAnswer.Listing(entries);
     }
 
-    private static List<Answer.Listing.Entry> entriesOf(Listing page) {
+    private static List<EffectAnswer.Listing.Entry> entriesOf(Listing page) {
         return page.objects().stream()
-                .map(object -> new Answer.Listing.Entry(object.name().toString(), object.version(), object.size()))
+                .map(object ->
+                        new EffectAnswer.Listing.Entry(object.name().toString(), object.version(), object.size()))
                 .toList();
     }
 }

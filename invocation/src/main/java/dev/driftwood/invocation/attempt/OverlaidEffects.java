@@ -1,13 +1,13 @@
 package dev.driftwood.invocation.attempt;
 
-import dev.driftwood.continuation.Answer;
 import dev.driftwood.continuation.Continuation;
 import dev.driftwood.continuation.Effect;
+import dev.driftwood.continuation.EffectAnswer;
 import dev.driftwood.continuation.Outcome;
-import dev.driftwood.continuation.overlay.Committed;
+import dev.driftwood.continuation.overlay.CommittedObjects;
 import dev.driftwood.continuation.overlay.KeyCommit;
 import dev.driftwood.continuation.overlay.Overlay;
-import dev.driftwood.continuation.overlay.Part;
+import dev.driftwood.continuation.overlay.ReadSegment;
 import dev.driftwood.continuation.wire.StoredKey;
 import dev.driftwood.invocation.function.Grants;
 import dev.driftwood.store.object.StoreException;
@@ -17,15 +17,15 @@ import java.util.List;
 import java.util.Optional;
 
 /** Answers effects from the store, as it looks through the attempt's {@link Overlay}. It changes no object. */
-record OverlaidEffects(Attempt attempt, Grants grants, StoreEffects store) implements Effects {
+record OverlaidEffects(Attempt attempt, Grants grants, StoreEffects store) implements EffectAnswerer {
     /** Beyond this, what a function writes is uploaded at once, so that it stays cheap to move and to keep. */
     private static final int MAX_HELD_BYTES = 1 << 20;
 
     @Override
-    public Answer perform(Effect effect, Continuation rest, ReadBuffer buffer)
+    public EffectAnswer perform(Effect effect, Continuation rest, ReadBuffer buffer)
             throws PermanentFailureException, SupersededException {
         Overlay overlay = attempt.overlay();
-        Answer answer = switch (effect) {
+        EffectAnswer answer = switch (effect) {
             case Effect.Open _, Effect.Stat _ -> overlay.lookUp(effect.key(), new Beneath(this, effect));
             case Effect.Read read -> read(read, buffer);
             case Effect.Refetch(var read) -> read(read, buffer);
@@ -46,30 +46,30 @@ record OverlaidEffects(Attempt attempt, Grants grants, StoreEffects store) imple
         return !(effect instanceof Effect.Read read && attempt.overlay().covers(read));
     }
 
-    private Answer read(Effect.Read read, ReadBuffer buffer) throws SupersededException {
-        List<Answer.Bytes> parts = new ArrayList<>();
-        for (Part part : attempt.overlay().locate(read)) {
+    private EffectAnswer read(Effect.Read read, ReadBuffer buffer) throws SupersededException {
+        List<EffectAnswer.Bytes> parts = new ArrayList<>();
+        for (ReadSegment part : attempt.overlay().locate(read)) {
             parts.add(
                     switch (part) {
-                        case Part.Stored(var stored) -> store.read(stored, attempt, buffer);
-                        case Part.Uploaded uploaded -> store.read(uploaded, buffer);
-                        case Part.Held(var bytes) ->
-                            new Answer.Bytes(
+                        case ReadSegment.Stored(var stored) -> store.read(stored, attempt, buffer);
+                        case ReadSegment.Uploaded uploaded -> store.read(uploaded, buffer);
+                        case ReadSegment.Held(var bytes) ->
+                            new EffectAnswer.Bytes(
                                     bytes.size(),
                                     (offset, into) -> bytes.substring((int) offset, (int) (offset + into.byteSize()))
                                             .copyTo(into.asByteBuffer()));
                     });
         }
-        return parts.stream().reduce(Answer.Bytes::followedBy).orElseThrow();
+        return parts.stream().reduce(EffectAnswer.Bytes::followedBy).orElseThrow();
     }
 
-    private Answer write(Effect.Mutation mutation) throws PermanentFailureException {
-        Optional<Answer> rejected = store.rejectWrite(mutation.key());
+    private EffectAnswer write(Effect.Mutation mutation) throws PermanentFailureException {
+        Optional<EffectAnswer> rejected = store.rejectWrite(mutation.key());
         if (rejected.isPresent()) {
             return rejected.get();
         }
         Overlay overlay = attempt.overlay();
-        Answer answer = overlay.write(mutation, new Beneath(this, mutation));
+        EffectAnswer answer = overlay.write(mutation, new Beneath(this, mutation));
         if (overlay.heapBytes() > MAX_HELD_BYTES) {
             try {
                 overlay.upload(
@@ -90,10 +90,10 @@ record OverlaidEffects(Attempt attempt, Grants grants, StoreEffects store) imple
     }
 
     /** The store, for the look-ups that one effect needs. */
-    private record Beneath(OverlaidEffects of, Effect effect) implements Committed {
+    private record Beneath(OverlaidEffects of, Effect effect) implements CommittedObjects {
         @Override
         public StoredKey lookUp(String key) {
-            Turns turns = of.attempt.turns();
+            AttemptKeyTurns turns = of.attempt.turns();
             Optional<StoredKey> inLine = effect instanceof Effect.Append append && !append.isBlind() && turns.isFree()
                     ? of.joinLine(append)
                     : Optional.empty();
@@ -101,7 +101,7 @@ record OverlaidEffects(Attempt attempt, Grants grants, StoreEffects store) imple
         }
 
         @Override
-        public Answer list(Effect.List list) {
+        public EffectAnswer list(Effect.List list) {
             if (!list.asFolder()) {
                 of.attempt.turns().beforeListing(list.prefix(), of.store);
             }

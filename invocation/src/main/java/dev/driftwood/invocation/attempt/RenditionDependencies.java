@@ -1,8 +1,8 @@
 package dev.driftwood.invocation.attempt;
 
 import com.google.protobuf.ByteString;
-import dev.driftwood.continuation.Answer;
 import dev.driftwood.continuation.Effect;
+import dev.driftwood.continuation.EffectAnswer;
 import dev.driftwood.continuation.overlay.Overlay;
 import dev.driftwood.invocation.function.Grants;
 import dev.driftwood.invocation.home.RequestDigests;
@@ -35,7 +35,7 @@ public record RenditionDependencies(StoreEffects store) {
                         .allMatch(Boolean::booleanValue);
     }
 
-    static void note(Attempt attempt, Effect question, Answer answer) {
+    static void note(Attempt attempt, Effect question, EffectAnswer answer) {
         Dependency.Builder dependency = Dependency.newBuilder().setAnswerDigest(digestOf(answer));
         if (question instanceof Effect.List(var prefix, var after, int limit, boolean asFolder)) {
             dependency
@@ -69,7 +69,7 @@ public record RenditionDependencies(StoreEffects store) {
         return merged.setHasTooManyDependencies(areTooMany).build();
     }
 
-    private Answer ask(Dependency dependency, Grants grants) {
+    private EffectAnswer ask(Dependency dependency, Grants grants) {
         Dependency.Listing listing = dependency.getListing();
         Effect question = dependency.hasListing()
                 ? new Effect.List(listing.getPrefix(), listing.getAfter(), listing.getLimit(), listing.getAsFolder())
@@ -85,20 +85,20 @@ public record RenditionDependencies(StoreEffects store) {
     }
 
     /** Cached renditions hold these digests, so a change here computes them all again. */
-    private static ByteString digestOf(Answer answer) {
+    private static ByteString digestOf(EffectAnswer answer) {
         var recorded = RecordedAnswer.newBuilder();
         switch (answer) {
-            case Answer.Found(long version, long size, long modifiedMillis) ->
+            case EffectAnswer.Found(long version, long size, long modifiedMillis) ->
                 recorded.getFoundBuilder().setVersion(version).setSize(size).setModifiedMillis(modifiedMillis);
-            case Answer.Missing() -> recorded.setMissing(true);
-            case Answer.Listing(var entries) -> {
+            case EffectAnswer.Missing() -> recorded.setMissing(true);
+            case EffectAnswer.Listing(var entries) -> {
                 var listing = recorded.getListingBuilder();
                 entries.forEach(entry -> listing.addVersionsBuilder()
                         .setKey(entry.key())
                         .setVersion(entry.version())
                         .setSize(entry.size()));
             }
-            case Answer.Rejected(var why) -> recorded.setRejected(why);
+            case EffectAnswer.Rejected(var why) -> recorded.setRejected(why);
             default -> throw new IllegalArgumentException("no look-up or listing is answered with " + answer);
         }
         return RequestDigests.of(ByteString.EMPTY, "", recorded.build().toByteString());

@@ -1,15 +1,15 @@
 package dev.driftwood.invocation.attempt;
 
-import dev.driftwood.continuation.Answer;
 import dev.driftwood.continuation.Continuation;
 import dev.driftwood.continuation.Effect;
+import dev.driftwood.continuation.EffectAnswer;
 import dev.driftwood.invocation.function.Grants;
 import dev.driftwood.invocation.wire.OutputCapture;
 
 /** The effects of an attempt that computes a rendition. Its output is captured, and what else it asks for is noted. */
-record RenditionEffects(Attempt attempt, CapturedOutputs outputs, Effects inner) implements Effects {
+record RenditionEffects(Attempt attempt, CapturedOutputs outputs, EffectAnswerer inner) implements EffectAnswerer {
     @Override
-    public Answer perform(Effect effect, Continuation rest, ReadBuffer buffer)
+    public EffectAnswer perform(Effect effect, Continuation rest, ReadBuffer buffer)
             throws PermanentFailureException, SupersededException {
         if (isOnOutput(effect)) {
             return outputs.perform(attempt, effect);
@@ -18,10 +18,10 @@ record RenditionEffects(Attempt attempt, CapturedOutputs outputs, Effects inner)
         if (isLookUp && isOnSource(effect)) {
             // The function gets the version that names the rendition, even if the source has been replaced since.
             OutputCapture capture = attempt.request().getCapture();
-            return new Answer.Found(
+            return new EffectAnswer.Found(
                     capture.getSourceVersion(), capture.getSourceSize(), capture.getSourceModifiedMillis());
         }
-        Answer answer = inner.perform(effect, rest, buffer);
+        EffectAnswer answer = inner.perform(effect, rest, buffer);
         if (isLookUp || effect instanceof Effect.List) {
             RenditionDependencies.note(attempt, effect, answer);
         }

@@ -3,11 +3,11 @@ package dev.driftwood.invocation.attempt;
 import com.google.protobuf.ByteString;
 import dev.driftwood.base.Budget;
 import dev.driftwood.base.Deadline;
-import dev.driftwood.continuation.Answer;
 import dev.driftwood.continuation.Continuation;
 import dev.driftwood.continuation.Effect;
+import dev.driftwood.continuation.EffectAnswer;
 import dev.driftwood.continuation.Step;
-import dev.driftwood.continuation.overlay.Part;
+import dev.driftwood.continuation.overlay.ReadSegment;
 import dev.driftwood.continuation.wire.StoredKey;
 import dev.driftwood.invocation.function.Grants;
 import dev.driftwood.invocation.placement.AttemptTrace;
@@ -17,9 +17,9 @@ import dev.driftwood.replication.liveness.ShardCircuitBreaker;
 import dev.driftwood.replication.map.KeyHash;
 import dev.driftwood.store.ObjectCalls;
 import dev.driftwood.store.commit.AppendPlace;
+import dev.driftwood.store.commit.ContentPiece;
 import dev.driftwood.store.commit.KeyState;
-import dev.driftwood.store.commit.Piece;
-import dev.driftwood.store.commit.Turn;
+import dev.driftwood.store.commit.KeyTurn;
 import dev.driftwood.store.object.InvalidNameException;
 import dev.driftwood.store.object.ObjectName;
 import dev.driftwood.store.object.StoreException;
@@ -86,7 +86,7 @@ public final class StoreEffects {
     }
 
     /** Returns nothing if the turn did not come in time. */
-    Optional<StoredKey> lookUpInTurn(String key, Turn turn) {
+    Optional<StoredKey> lookUpInTurn(String key, KeyTurn turn) {
         Optional<KeyState> state = stateOf(
                 key,
                 name -> store.lookUpInTurn(
@@ -94,7 +94,7 @@ public final class StoreEffects {
         return state.filter(KeyState::isOutOfTurn).isPresent() ? Optional.empty() : Optional.of(found(state));
     }
 
-    Optional<AppendPlace> joinAppends(String key, Turn turn, long length, List<ObjectName> beside) {
+    Optional<AppendPlace> joinAppends(String key, KeyTurn turn, long length, List<ObjectName> beside) {
         return store.joinAppends(
                 ObjectName.parse(key),
                 turn,
@@ -139,16 +139,16 @@ public final class StoreEffects {
     }
 
     /** The answer to a write that no commit could apply. The function need not compute any further to find that out. */
-    Optional<Answer> rejectWrite(String key) {
+    Optional<EffectAnswer> rejectWrite(String key) {
         try {
             ObjectName name = ObjectName.parse(key);
             requireAvailable(name);
             return store.bucketExists(name.bucket(), patience(0))
                     ? Optional.empty()
-                    : Optional.of(new Answer.Rejected(
+                    : Optional.of(new EffectAnswer.Rejected(
                             "cannot write " + key + ": " + WriteResult.Reason.NO_SUCH_BUCKET.message()));
         } catch (InvalidNameException e) {
-            return Optional.of(new Answer.Rejected("cannot write that name: " + e.getMessage()));
+            return Optional.of(new EffectAnswer.Rejected("cannot write that name: " + e.getMessage()));
         }
     }
 
@@ -171,7 +171,7 @@ public final class StoreEffects {
         }
     }
 
-    Answer.Bytes read(Effect.Read read, Attempt attempt, ReadBuffer scratch) throws SupersededException {
+    EffectAnswer.Bytes read(Effect.Read read, Attempt attempt, ReadBuffer scratch) throws SupersededException {
         if (isAtHand(read)) {
             return readInPlace(read);
         }
@@ -179,7 +179,7 @@ public final class StoreEffects {
         return fetch(read, attempt.journey().beganAtNanos(), scratch);
     }
 
-    private Answer.Bytes fetch(Effect.Read read, long since, ReadBuffer scratch) throws SupersededException {
+    private EffectAnswer.Bytes fetch(Effect.Read read, long since, ReadBuffer scratch) throws SupersededException {
         if (store.isAHolderStalled(ObjectName.parse(read.key()))) {
             // Thousands may be waiting, and their buffers cannot be spilled. So each waits for one byte before it takes
             // one.
@@ -193,7 +193,7 @@ public final class StoreEffects {
         Deadline deadline = patience(read.length());
         ByteBuffer buffer = scratch.take(read.length(), deadline);
         fill(buffer, read, since, deadline, 1);
-        return new Answer.Bytes(MemorySegment.ofBuffer(buffer.flip()));
+        return new EffectAnswer.Bytes(MemorySegment.ofBuffer(buffer.flip()));
     }
 
     /** If it is the holders' disks that are late, another attempt would only join the same queues, so this one asks again. */
@@ -279,9 +279,9 @@ public final class StoreEffects {
     }
 
     /** For bytes that are at hand: the function's own thread reads them, and checks them, in the function's memory. */
-    private Answer.Bytes readInPlace(Effect.Read read) {
+    private EffectAnswer.Bytes readInPlace(Effect.Read read) {
         ObjectName name = ObjectName.parse(read.key());
-        return new Answer.Bytes(
+        return new EffectAnswer.Bytes(
                 read.length(),
                 (offset, into) -> store.read(
                         name, read.version(), read.offset() + offset, into.asByteBuffer(), patience(read.length())));
@@ -315,7 +315,7 @@ public final class StoreEffects {
         }
     }
 
-    Answer list(Effect.List list, Grants grants) {
+    EffectAnswer list(Effect.List list, Grants grants) {
         var keys = new KeyListing(store, breaker, () -> patience(0));
         return list.asFolder()
                 ? new FolderListing(grants, () -> store.buckets(patience(0)), keys::answer).answer(list)
@@ -329,11 +329,11 @@ public final class StoreEffects {
                 .ticket();
     }
 
-    Answer.Bytes read(Part.Uploaded part, ReadBuffer scratch) throws SupersededException {
+    EffectAnswer.Bytes read(ReadSegment.Uploaded part, ReadBuffer scratch) throws SupersededException {
         Deadline deadline = patience(part.length());
         ByteBuffer buffer = scratch.take(part.length(), deadline);
-        store.readUploaded(new Piece.Uploaded(part.ticket(), part.size()), part.offset(), buffer, deadline);
-        return new Answer.Bytes(MemorySegment.ofBuffer(buffer.flip()));
+        store.readUploaded(new ContentPiece.Uploaded(part.ticket(), part.size()), part.offset(), buffer, deadline);
+        return new EffectAnswer.Bytes(MemorySegment.ofBuffer(buffer.flip()));
     }
 
     private static Deadline patience(long bytes) {

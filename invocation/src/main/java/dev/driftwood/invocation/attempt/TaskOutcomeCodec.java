@@ -1,7 +1,7 @@
 package dev.driftwood.invocation.attempt;
 
-import dev.driftwood.continuation.InputQuery;
 import dev.driftwood.continuation.Outcome;
+import dev.driftwood.continuation.OwnInputQuery;
 import dev.driftwood.continuation.ResourceUsage;
 import dev.driftwood.continuation.Step;
 import dev.driftwood.invocation.wire.Fault;
@@ -17,8 +17,9 @@ final class TaskOutcomeCodec {
                 .setStderr(end.outcome().stderr())
                 .setCpuNanos(end.usage().cpu().toNanos())
                 .setEffects(end.usage().effects())
-                .addAllLooks(
-                        end.usage().looks().stream().map(InputQuery::toString).toList())
+                .addAllLooks(end.usage().looks().stream()
+                        .map(OwnInputQuery::toString)
+                        .toList())
                 .addAllFound(task.overlay().sightings())
                 .addAllListed(task.overlay().listedPages())
                 .setHasListed(task.hasListed())
@@ -45,6 +46,6 @@ final class TaskOutcomeCodec {
                         Duration.ofNanos(ending.getCpuNanos()),
                         ending.getEffects(),
                         0,
-                        ending.getLooksList().stream().map(InputQuery::parse).toList()));
+                        ending.getLooksList().stream().map(OwnInputQuery::parse).toList()));
     }
 }

@@ -16,14 +16,14 @@ record HomeSteps(HomeClient homes, WaitingGateways gateways) {
     /** Every resend of an id runs early, and its claim is copied at the gateway and at the home, though only one is accepted. */
     private static final int MAX_CLAIMED_BYTES = 136 << 10;
 
-    Verdict end(Participant attempt, Command.End end) throws HomeUnreachable {
+    Verdict end(CommittingAttempt attempt, Command.End end) throws HomeUnreachable {
         return take(
                 attempt,
                 FirstStep.newBuilder().setEnd(end),
                 Command.newBuilder().setEnd(end));
     }
 
-    Verdict plan(Participant attempt, Command.Plan plan) throws HomeUnreachable {
+    Verdict plan(CommittingAttempt attempt, Command.Plan plan) throws HomeUnreachable {
         return take(
                 attempt,
                 FirstStep.newBuilder().setPlan(plan),
@@ -31,14 +31,14 @@ record HomeSteps(HomeClient homes, WaitingGateways gateways) {
     }
 
     /** Has the send refused if it is not accepted yet. Otherwise home waits for the shard before it tries again. */
-    void block(Participant attempt, Blocked blocked) throws HomeUnreachable {
+    void block(CommittingAttempt attempt, Blocked blocked) throws HomeUnreachable {
         var _ = claim(attempt, FirstStep.newBuilder().setBlocked(blocked).build());
         if (attempt.isAccepted() && !blocked.getIsOverloaded()) {
             homes.block(attempt.number(), blocked);
         }
     }
 
-    Optional<Entry> unfinishedEntryOf(Participant attempt) throws HomeUnreachable {
+    Optional<Entry> unfinishedEntryOf(CommittingAttempt attempt) throws HomeUnreachable {
         var _ = claim(attempt, FirstStep.getDefaultInstance());
         return attempt.isAccepted()
                 ? homes.findUnfinished(attempt.request().getId(), attempt.number())
@@ -46,17 +46,17 @@ record HomeSteps(HomeClient homes, WaitingGateways gateways) {
     }
 
     /** For a verdict after which the attempt has nothing left to do. */
-    static Decision conclusionOf(Verdict verdict) {
+    static CommitOutcome conclusionOf(Verdict verdict) {
         if (verdict.getEntry().hasEnding()) {
-            return new Decision.Ended(Optional.of(verdict.getEntry()));
+            return new CommitOutcome.Ended(Optional.of(verdict.getEntry()));
         }
         // The gateway keeps the entry of an ending that came with the acceptance.
         return verdict.getGranted()
-                ? new Decision.Ended(Optional.empty())
-                : new Decision.Stopped("its send was not accepted, or another attempt is committing");
+                ? new CommitOutcome.Ended(Optional.empty())
+                : new CommitOutcome.Stopped("its send was not accepted, or another attempt is committing");
     }
 
-    private Verdict take(Participant attempt, FirstStep.Builder asFirst, Command.Builder asCommand)
+    private Verdict take(CommittingAttempt attempt, FirstStep.Builder asFirst, Command.Builder asCommand)
             throws HomeUnreachable {
         FirstStep step = asFirst.build();
         Optional<Verdict> claimed =
@@ -67,7 +67,7 @@ record HomeSteps(HomeClient homes, WaitingGateways gateways) {
     }
 
     /** Returns home's verdict on the step, if the acceptance was still due and has carried it. */
-    private Optional<Verdict> claim(Participant attempt, FirstStep step) {
+    private Optional<Verdict> claim(CommittingAttempt attempt, FirstStep step) {
         if (attempt.isAccepted()) {
             return Optional.empty();
         }

@@ -12,7 +12,7 @@ import dev.driftwood.invocation.wire.CompilerStatus;
 import dev.driftwood.invocation.wire.ModuleRecord;
 import dev.driftwood.net.identity.NodeId;
 import dev.driftwood.net.transport.CallFailed;
-import dev.driftwood.net.transport.ParallelQuery;
+import dev.driftwood.net.transport.ParallelPeerQuery;
 import dev.driftwood.net.transport.Transport;
 import dev.driftwood.replication.liveness.PeerSuspicion;
 import dev.driftwood.replication.map.KeyHash;
@@ -124,7 +124,7 @@ final class NativeBuilds {
                 .map(Member::id)
                 .filter(node -> !liveness.isSuspect(node))
                 .toList();
-        Map<NodeId, CompilerStatus> answers = ParallelQuery.of(nodes, node -> ask(node, "", Action.ASK))
+        Map<NodeId, CompilerStatus> answers = ParallelPeerQuery.of(nodes, node -> ask(node, "", Action.ASK))
                 .await(_ -> false, Deadline.after(CALL_TIMEOUT));
         return answers.entrySet().stream()
                 .map(answer -> describe(answer.getKey(), answer.getValue()))
@@ -158,7 +158,7 @@ final class NativeBuilds {
             } else {
                 batch.remove(transport.self());
             }
-            Map<NodeId, CompilerStatus> answers = ParallelQuery.of(batch, node -> ask(node, hash, Action.ASK))
+            Map<NodeId, CompilerStatus> answers = ParallelPeerQuery.of(batch, node -> ask(node, hash, Action.ASK))
                     .await(_ -> false, Deadline.after(CALL_TIMEOUT));
             for (NodeId node : batch) {
                 CompilerStatus status = answers.get(node);

@@ -13,7 +13,7 @@ import dev.driftwood.replication.Table;
 import dev.driftwood.store.commit.Round;
 import dev.driftwood.store.commit.RoundHomes;
 import dev.driftwood.store.object.ObjectName;
-import dev.driftwood.store.shard.LocalChanges;
+import dev.driftwood.store.shard.HomeShardChanges;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
@@ -88,7 +88,7 @@ final class CommitLedger {
         } else if (end.getKeysCount() == 0) {
             return conclude(entry, end.getEnding(), List.of());
         }
-        LocalChanges.Answer answer = LocalChanges.commit(end.getChange(), table, context);
+        HomeShardChanges.Answer answer = HomeShardChanges.commit(end.getChange(), table, context);
         Verdict.Builder verdict = Verdict.newBuilder().setStoreAnswer(answer.encoded());
         if (!answer.isDone()) {
             answer.contested()
@@ -126,7 +126,7 @@ final class CommitLedger {
                 .setRound(planned.getRounds() - 1)
                 .setMark(mark);
         if (!plan.getChange().isEmpty() && planned.getRound().getPhase() != Phase.COMMITTED) {
-            verdict.setStoreAnswer(LocalChanges.stage(lastRoundOf(planned), mark, plan.getChange(), table, context)
+            verdict.setStoreAnswer(HomeShardChanges.stage(lastRoundOf(planned), mark, plan.getChange(), table, context)
                     .encoded());
         }
         return verdict.build();
@@ -142,7 +142,7 @@ final class CommitLedger {
             return DENIED;
         }
         Verdict.Builder verdict = Verdict.newBuilder().setGranted(true);
-        LocalChanges.apply(lastRoundOf(entry), namesOf(entry.getRound()), table, context)
+        HomeShardChanges.apply(lastRoundOf(entry), namesOf(entry.getRound()), table, context)
                 .forEach((name, written) -> verdict.addAppliedBuilder()
                         .setKey(name.toString())
                         .setVersion(written.version())

@@ -1,6 +1,6 @@
 package dev.driftwood.invocation.host;
 
-import dev.driftwood.base.load.Flow;
+import dev.driftwood.base.load.AdmissionFlow;
 import dev.driftwood.continuation.InvalidContinuationException;
 import dev.driftwood.continuation.LoadedFunction;
 import dev.driftwood.continuation.Step;
@@ -66,7 +66,7 @@ public final class AttemptExecutor implements InvocationRecovery.Runner {
         this.announce = announce;
     }
 
-    public Optional<Flow> admit(Request request) {
+    public Optional<AdmissionFlow> admit(Request request) {
         return admission.admit(request, sharing.covers(request)).join();
     }
 
@@ -74,7 +74,7 @@ public final class AttemptExecutor implements InvocationRecovery.Runner {
         return admission.admitBackground(code);
     }
 
-    public void observeCommit(Flow flow, Duration latency) {
+    public void observeCommit(AdmissionFlow flow, Duration latency) {
         admission.observeCommit(flow, latency);
     }
 
@@ -86,7 +86,7 @@ public final class AttemptExecutor implements InvocationRecovery.Runner {
         admission.forget(request);
     }
 
-    public boolean isInBurst(Flow flow) {
+    public boolean isInBurst(AdmissionFlow flow) {
         return admission.isInBurst(flow);
     }
 

@@ -1,7 +1,7 @@
 package dev.driftwood.invocation.host;
 
 import dev.driftwood.base.DecayingMean;
-import dev.driftwood.base.load.Flow;
+import dev.driftwood.base.load.AdmissionFlow;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -52,7 +52,7 @@ public final class BacklogLimiter {
     private final LongSupplier nanoTime;
     private final DecayingMean meanLagNanos;
     private final Map<SendId, Backlog> backlogsBySend = new HashMap<>();
-    private final SequencedMap<Flow, Backlog> byRecentUse = new LinkedHashMap<>();
+    private final SequencedMap<AdmissionFlow, Backlog> byRecentUse = new LinkedHashMap<>();
     private long sampledAt;
 
     /** One flow's unfinished sends. */
@@ -87,12 +87,12 @@ public final class BacklogLimiter {
     }
 
     /** Whether the flow has more unfinished than would surely end in time, whatever they turn out to cost. */
-    synchronized boolean isInBurst(Flow flow) {
+    synchronized boolean isInBurst(AdmissionFlow flow) {
         return backlogOf(flow, nanoTime.getAsLong()).admittedAt.size() > CALLS_THAT_ALWAYS_FIT;
     }
 
     /** If this returns true, the send is counted until {@link #remove}. */
-    synchronized boolean tryAdd(Flow flow, SendId send, Duration usualCpu) {
+    synchronized boolean tryAdd(AdmissionFlow flow, SendId send, Duration usualCpu) {
         long now = nanoTime.getAsLong();
         Backlog backlog = backlogOf(flow, now);
         Duration drainTime = DRAIN_TIME.plus(usualCpu.multipliedBy(2));
@@ -131,7 +131,7 @@ public final class BacklogLimiter {
         return Math.min(1, Math.pow(meanLagNanos.valueAt(now) / (double) CONGESTED_LAG.toNanos(), STEEPNESS));
     }
 
-    private Backlog backlogOf(Flow flow, long now) {
+    private Backlog backlogOf(AdmissionFlow flow, long now) {
         Backlog backlog = byRecentUse.computeIfAbsent(flow, _ -> new Backlog());
         byRecentUse.putLast(flow, backlog);
         backlog.advance(now);

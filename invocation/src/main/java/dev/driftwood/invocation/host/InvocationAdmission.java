@@ -3,7 +3,7 @@ package dev.driftwood.invocation.host;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.driftwood.base.load.AdmissionController;
-import dev.driftwood.base.load.Flow;
+import dev.driftwood.base.load.AdmissionFlow;
 import dev.driftwood.invocation.placement.HotObjects;
 import dev.driftwood.invocation.placement.LegForecast;
 import dev.driftwood.invocation.placement.QueueObserver;
@@ -97,13 +97,13 @@ public final class InvocationAdmission {
      *
      * @param isShared whether it will take over another invocation's computing, and so read and compute nothing
      */
-    public CompletableFuture<Optional<Flow>> admit(Request request, boolean isShared) {
+    public CompletableFuture<Optional<AdmissionFlow>> admit(Request request, boolean isShared) {
         if (!hasRoom()) {
             return CompletableFuture.completedFuture(refuse(hasMemory.getAsBoolean() ? "workers" : "memory"));
         }
         String code = request.getCode().getHash();
         UsualCost usual = usualCostOf(code);
-        Flow flow = isShared ? Flow.ofInvocations("shared " + code) : flowOf(request);
+        AdmissionFlow flow = isShared ? AdmissionFlow.ofInvocations("shared " + code) : flowOf(request);
         if (!backlogs.tryAdd(flow, SendId.of(request), usual.ofFunction())) {
             return CompletableFuture.completedFuture(refuse("backlog"));
         }
@@ -125,7 +125,7 @@ public final class InvocationAdmission {
     }
 
     /** Whether so many of the flow's calls are unfinished that one more should show its cost before it is accepted. */
-    public boolean isInBurst(Flow flow) {
+    public boolean isInBurst(AdmissionFlow flow) {
         return backlogs.isInBurst(flow);
     }
 
@@ -138,19 +138,20 @@ public final class InvocationAdmission {
     public boolean admitRetry(Duration cpu) {
         return hasRoom()
                 && controller.tryAdmit(
-                        Flow.RETRIES, UsualCost.UNKNOWN.ofPlatform().plus(cpu));
+                        AdmissionFlow.RETRIES, UsualCost.UNKNOWN.ofPlatform().plus(cpu));
     }
 
     /** An invocation of the module with this hash that nobody waits for. */
     public boolean admitBackground(String code) {
         return hasRoom()
-                && controller.tryAdmit(Flow.BACKGROUND, usualCostOf(code).total());
+                && controller.tryAdmit(
+                        AdmissionFlow.BACKGROUND, usualCostOf(code).total());
     }
 
     /** Whether a waiting client's node may ask home for the outcome. This may wait for the flow's turn. */
     boolean admitQuestion() {
         return controller
-                .admit(Flow.OUTCOME_QUERIES, AdmissionController.LOOK_UP_COST)
+                .admit(AdmissionFlow.OUTCOME_QUERIES, AdmissionController.LOOK_UP_COST)
                 .join();
     }
 
@@ -166,11 +167,11 @@ public final class InvocationAdmission {
 
     /** For an attempt on this node, wherever it was admitted. */
     public QueueObserver observerOf(Request request) {
-        Flow flow = flowOf(request);
+        AdmissionFlow flow = flowOf(request);
         return (delay, leg) -> controller.observe(flow, delay, leg.isShort(), Duration.ofNanos(leg.cpuNanos()));
     }
 
-    public void observeCommit(Flow flow, Duration latency) {
+    public void observeCommit(AdmissionFlow flow, Duration latency) {
         controller.observeCommit(flow, latency);
     }
 
@@ -190,16 +191,17 @@ public final class InvocationAdmission {
         return controller.schedulingDelay();
     }
 
-    private Flow flowOf(Request request) {
+    private AdmissionFlow flowOf(Request request) {
         String code = request.getCode().getHash();
-        return Flow.ofInvocations(hotObjects.hotObjectOf(request.getArguments()).orElse(code));
+        return AdmissionFlow.ofInvocations(
+                hotObjects.hotObjectOf(request.getArguments()).orElse(code));
     }
 
     private UsualCost usualCostOf(String code) {
         return Objects.requireNonNullElse(usualCosts.getIfPresent(code), UsualCost.UNKNOWN);
     }
 
-    private Optional<Flow> refuse(String shortOf) {
+    private Optional<AdmissionFlow> refuse(String shortOf) {
         refusals.withTag("short_of", shortOf).increment();
         return Optional.empty();
     }

@@ -84,7 +84,7 @@ public final class WorkerPool implements GuestExecutor, BlockingListener {
     private final Lane shortLane;
     private final Lane longLane;
     private final Executor threads = Executors.newCachedThreadPool(GuestThread.factory("guest"));
-    private final CoreShare share = new CoreShare();
+    private final EffectiveCpuShare share = new EffectiveCpuShare();
     private final Map<String, PriorityQueue<Turn>> heldBackByCode = new HashMap<>();
     private final Map<String, PriorityQueue<Turn>> unbegunByCode = new HashMap<>();
     private final List<Turn> stalled = new ArrayList<>();

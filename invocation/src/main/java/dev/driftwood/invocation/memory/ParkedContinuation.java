@@ -1,9 +1,9 @@
 package dev.driftwood.invocation.memory;
 
 import dev.driftwood.base.Budget;
-import dev.driftwood.continuation.Answer;
 import dev.driftwood.continuation.Continuation;
 import dev.driftwood.continuation.Effect;
+import dev.driftwood.continuation.EffectAnswer;
 import dev.driftwood.continuation.InvalidContinuationException;
 import dev.driftwood.continuation.LoadedFunction;
 import dev.driftwood.continuation.ResourceUsage;
@@ -121,7 +121,7 @@ final class ParkedContinuation implements Continuation {
     }
 
     @Override
-    public Step resume(Answer answer) {
+    public Step resume(EffectAnswer answer) {
         State was = takeOut();
         lease.handAnswerOver();
         Step step = switch (was) {

@@ -45,10 +45,10 @@ public final class Renderer {
     static final Duration LONGEST = ADMISSION_PATIENCE.plus(RUN_PATIENCE);
 
     private final Invocations invocations;
-    private final RenditionDrafts drafts;
+    private final RenditionOutputTransfer drafts;
     private final Counter computed;
 
-    public Renderer(Invocations invocations, RenditionDrafts drafts, MeterRegistry metrics) {
+    public Renderer(Invocations invocations, RenditionOutputTransfer drafts, MeterRegistry metrics) {
         this.invocations = invocations;
         this.drafts = drafts;
         computed = Counter.builder("driftwood.renditions.computed")
@@ -67,7 +67,7 @@ public final class Renderer {
                 Optional.of(order),
                 order.getTraceparent(),
                 order.getAccount());
-        try (RenditionDrafts.Inbox inbox = drafts.expect(request.id())) {
+        try (RenditionOutputTransfer.Inbox inbox = drafts.expect(request.id())) {
             // The output arrives before the invocation ends, so its end matters only if there was no output.
             Thread.startVirtualThread(() -> {
                 try {
@@ -115,7 +115,7 @@ public final class Renderer {
         };
     }
 
-    private static RenditionPiece describe(RenditionOrder order, RenditionDrafts.Output output)
+    private static RenditionPiece describe(RenditionOrder order, RenditionOutputTransfer.Output output)
             throws RenditionException {
         CaptureProgress progress = output.progress();
         if (progress.getHasTooManyDependencies()) {

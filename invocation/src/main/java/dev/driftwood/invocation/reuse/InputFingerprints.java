@@ -1,8 +1,8 @@
 package dev.driftwood.invocation.reuse;
 
 import com.google.protobuf.ByteString;
-import dev.driftwood.continuation.InputQuery;
-import dev.driftwood.continuation.Inputs;
+import dev.driftwood.continuation.OwnInputQuery;
+import dev.driftwood.continuation.RunInputs;
 import dev.driftwood.invocation.function.Grants;
 import dev.driftwood.invocation.home.RequestDigests;
 import dev.driftwood.invocation.wire.Code;
@@ -32,7 +32,7 @@ final class InputFingerprints {
         code = reading.toByteString();
     }
 
-    /** @param looks as {@link InputQuery#toString} writes them, in any order */
+    /** @param looks as {@link OwnInputQuery#toString} writes them, in any order */
     ByteString of(Collection<String> looks) {
         List<ByteString> pairs = new ArrayList<>();
         new TreeSet<>(looks).forEach(look -> pairs.add(answers.computeIfAbsent(look, this::framedAnswer)));
@@ -43,8 +43,8 @@ final class InputFingerprints {
     private ByteString framedAnswer(String look) {
         // No two sends have the same seed, which is all that a look at randomness needs to show here.
         var inputs =
-                new Inputs(request.getArguments(), request.getSeed(), Instant.ofEpochMilli(request.getTimeMillis()));
-        ByteString answer = InputQuery.parse(look).answerFor(inputs).orElse(null);
+                new RunInputs(request.getArguments(), request.getSeed(), Instant.ofEpochMilli(request.getTimeMillis()));
+        ByteString answer = OwnInputQuery.parse(look).answerFor(inputs).orElse(null);
         ByteString head =
                 ByteString.copyFromUtf8(look.length() + " " + look + (answer == null ? -1 : answer.size()) + " ");
         return answer == null ? head : head.concat(answer);

@@ -7,10 +7,10 @@ import com.google.protobuf.Empty;
 import com.google.protobuf.UnsafeByteOperations;
 import dev.driftwood.base.Deadline;
 import dev.driftwood.continuation.Effect;
-import dev.driftwood.continuation.InputQuery;
 import dev.driftwood.continuation.InvalidContinuationException;
 import dev.driftwood.continuation.LoadedFunction;
 import dev.driftwood.continuation.Outcome;
+import dev.driftwood.continuation.OwnInputQuery;
 import dev.driftwood.continuation.ResourceUsage;
 import dev.driftwood.continuation.RunSupervisor;
 import dev.driftwood.continuation.Step;
@@ -43,7 +43,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Starts an attempt from the longest <em>prefix</em> of another run that it would have computed itself. Thread-safe.
  *
- * <p>Work is named by a set of {@linkplain InputQuery looks} and the answers to them, beginning with the looks that the
+ * <p>Work is named by a set of {@linkplain OwnInputQuery looks} and the answers to them, beginning with the looks that the
  * function made before its first effect last time. One call leads that work, and its prefix ends just before its first look
  * outside the set, its first write, or its end. The others then add that look, with their own answers, and try again.
  *
@@ -171,14 +171,14 @@ public final class PrefixSharing implements SharedRunListener {
     @Override
     public void prefixEnded(Attempt leader, Prefix.Builder prefix, Step step) {
         ResourceUsage usage = usageAt(step);
-        List<String> looks = usage.looks().stream().map(InputQuery::toString).toList();
+        List<String> looks = usage.looks().stream().map(OwnInputQuery::toString).toList();
         // A run that listed, saw a key change, or looked up more than is worth repeating, has answers that nobody would
         // check.
         boolean isWorthSharing = !leader.hasListed()
                 && prefix.getFoundCount() <= MAX_LOOK_UPS
                 && prefix.getFoundList().stream().noneMatch(Sighting::hasLatest)
                 && usage.cpu().toNanos() - prefix.getCpuNanos() >= LEAST_CPU_WORTH_SHARING.toNanos()
-                && !usage.looks().contains(InputQuery.ENTROPY);
+                && !usage.looks().contains(OwnInputQuery.ENTROPY);
         prefix.clearLooks()
                 .addAllLooks(looks)
                 .setAnswers(new InputFingerprints(leader.request()).of(looks))
@@ -254,7 +254,7 @@ public final class PrefixSharing implements SharedRunListener {
 
         Search(Request request) {
             prints = new InputFingerprints(request);
-            shape = prints.of(List.of(InputQuery.OUTLINE.toString()));
+            shape = prints.of(List.of(OwnInputQuery.OUTLINE.toString()));
         }
 
         /** Returns the entry at which the way ends, if the function is known to do anything that could be shared. */
@@ -284,7 +284,7 @@ public final class PrefixSharing implements SharedRunListener {
             if (!(first instanceof Step.Abandoned)) {
                 ResourceUsage usage = usageAt(first);
                 List<String> made =
-                        usage.looks().stream().map(InputQuery::toString).toList();
+                        usage.looks().stream().map(OwnInputQuery::toString).toList();
                 if (first instanceof Step.Yielded(var effect, var _) && !(effect instanceof Effect.Mutation)) {
                     earlyLooks.put(shape, made);
                 } else if (usage.cpu().compareTo(LEAST_CPU_WORTH_SHARING) >= 0) {

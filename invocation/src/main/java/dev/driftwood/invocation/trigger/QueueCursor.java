@@ -16,7 +16,7 @@ import java.util.function.Predicate;
 
 /**
  * A dispatcher's place in one trigger's queue in one shard. It remembers a bounded number of events at the head, and the rest
- * of the backlog stays on disk. While none of those can be sent, a {@link QueueSweep} goes through the rest, so an event that
+ * of the backlog stays on disk. While none of those can be sent, a {@link BeyondCursorEventScan} goes through the rest, so an event that
  * cannot be sent yet never holds up other objects. One object's events are sent in order, each after the one before has
  * ended. Its dispatcher guards it.
  */
@@ -49,12 +49,12 @@ final class QueueCursor {
     private final long subscription;
     private final Map<Long, Pending> bySerial = new LinkedHashMap<>();
     private final Set<Long> beingSent = new HashSet<>();
-    private final QueueSweep sweep;
+    private final BeyondCursorEventScan sweep;
     private long readThrough;
 
     QueueCursor(long subscription, long now) {
         this.subscription = subscription;
-        sweep = new QueueSweep(subscription, now);
+        sweep = new BeyondCursorEventScan(subscription, now);
     }
 
     int sending() {

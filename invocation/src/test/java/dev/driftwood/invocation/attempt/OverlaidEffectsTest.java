@@ -6,9 +6,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
 import dev.driftwood.base.Budget;
-import dev.driftwood.continuation.Answer;
 import dev.driftwood.continuation.Condition;
 import dev.driftwood.continuation.Effect;
+import dev.driftwood.continuation.EffectAnswer;
 import dev.driftwood.continuation.Outcome;
 import dev.driftwood.continuation.RunSupervisor;
 import dev.driftwood.invocation.LookUps;
@@ -22,10 +22,10 @@ import dev.driftwood.invocation.placement.FunctionProfiles;
 import dev.driftwood.invocation.wire.Request;
 import dev.driftwood.store.ObjectCalls;
 import dev.driftwood.store.commit.AppendPlace;
+import dev.driftwood.store.commit.ContentPiece;
+import dev.driftwood.store.commit.KeyStamp;
 import dev.driftwood.store.commit.KeyState;
-import dev.driftwood.store.commit.Piece;
-import dev.driftwood.store.commit.Stamp;
-import dev.driftwood.store.commit.Turn;
+import dev.driftwood.store.commit.KeyTurn;
 import java.lang.reflect.Proxy;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -50,16 +50,16 @@ class OverlaidEffectsTest {
                         }
                         asked.add(method.getName() + " " + arguments[0]);
                         if (method.getName().equals("joinAppends")) {
-                            return Optional.of(new AppendPlace(new Stamp(6, true), 60, 7, true));
+                            return Optional.of(new AppendPlace(new KeyStamp(6, true), 60, 7, true));
                         }
                         return method.getName().equals("upload")
-                                ? new Piece.Uploaded(
+                                ? new ContentPiece.Uploaded(
                                         ByteString.copyFromUtf8("ticket"), ((ByteString) arguments[1]).size())
                                 : new KeyState(
                                         Optional.empty(),
-                                        new Stamp(0, false),
+                                        new KeyStamp(0, false),
                                         1,
-                                        arguments[1] instanceof Turn turn
+                                        arguments[1] instanceof KeyTurn turn
                                                 && turn.maxWait().toSeconds() == 0
                                                 && arguments[0].toString().endsWith("busy"));
                     }),
@@ -73,7 +73,7 @@ class OverlaidEffectsTest {
         attempt = Attempt.unpack(attempt.pack(), 1, here);
 
         assertThat(asked).isEmpty();
-        assertThat(perform(new Effect.Stat("box/out"))).isEqualTo(new Answer.Found(1, 1000));
+        assertThat(perform(new Effect.Stat("box/out"))).isEqualTo(new EffectAnswer.Found(1, 1000));
     }
 
     @Test
@@ -143,14 +143,14 @@ class OverlaidEffectsTest {
     @Test
     void aRunThatWouldReadAPredictedVersionIsRunAgainWithATurnOfItsOwn() throws Exception {
         var append = new Effect.Append("box/log", ByteString.copyFromUtf8("x"), false);
-        assertThat(perform(append)).isEqualTo(new Answer.Written(7, 61));
+        assertThat(perform(append)).isEqualTo(new EffectAnswer.Written(7, 61));
 
         assertThatThrownBy(() -> perform(new Effect.Read("box/log", 7, 0, 61, 61)))
                 .isInstanceOf(RerunException.class);
         attempt.turns().endAll(store);
         attempt.restart(attempt.request());
 
-        assertThat(perform(append)).isEqualTo(new Answer.Written(1, 1));
+        assertThat(perform(append)).isEqualTo(new EffectAnswer.Written(1, 1));
         assertThat(asked).contains("lookUpInTurn box/log");
     }
 
@@ -191,7 +191,7 @@ class OverlaidEffectsTest {
         assertThat(asked).containsExactly("lookUpInTurn box/a");
     }
 
-    private Answer perform(Effect effect) throws Exception {
+    private EffectAnswer perform(Effect effect) throws Exception {
         try (ReadBuffer buffer = store.bufferFor(attempt)) {
             return new AppendLineEffects(attempt, new OverlaidEffects(attempt, Grants.ALL, store))
                     .perform(effect, new Reserving(RunSupervisor.UNBOUNDED, 0), buffer);

@@ -2,7 +2,7 @@ package dev.driftwood.invocation.attempt;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.driftwood.continuation.Seed;
+import dev.driftwood.continuation.RandomSeed;
 import dev.driftwood.invocation.wire.Request;
 import dev.driftwood.net.transport.ClusterSecret;
 import org.junit.jupiter.api.Test;
@@ -10,14 +10,14 @@ import org.junit.jupiter.api.Test;
 class RenditionSeedTest {
     @Test
     void itIsRepeatableWithinAClusterAndUnknownToWhoeverKnowsOnlyTheRequest() {
-        Seed seed = seedOf("the secret of one cluster", "{}");
+        RandomSeed seed = seedOf("the secret of one cluster", "{}");
 
         assertThat(seedOf("the secret of one cluster", "{}")).isEqualTo(seed);
         assertThat(seedOf("the secret of one cluster", "{\"a\": 1}")).isNotEqualTo(seed);
         assertThat(seedOf("the secret of another cluster", "{}")).isNotEqualTo(seed);
     }
 
-    private static Seed seedOf(String secret, String arguments) {
+    private static RandomSeed seedOf(String secret, String arguments) {
         return new CapturedOutputs((_, _) -> true, new ClusterSecret(secret))
                 .repeatableInputs(Request.newBuilder().setArguments(arguments).build())
                 .seed();

@@ -4,11 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.fail;
 
 import dev.driftwood.base.Budget;
-import dev.driftwood.continuation.Answer;
 import dev.driftwood.continuation.Continuation;
 import dev.driftwood.continuation.Effect;
-import dev.driftwood.continuation.InputQuery;
+import dev.driftwood.continuation.EffectAnswer;
 import dev.driftwood.continuation.Outcome;
+import dev.driftwood.continuation.OwnInputQuery;
 import dev.driftwood.continuation.ResourceUsage;
 import dev.driftwood.continuation.RunSupervisor;
 import dev.driftwood.continuation.Step;
@@ -41,7 +41,7 @@ import org.junit.jupiter.api.Timeout;
 /** No guest code runs here. A test says what the leader came to, and sees who takes that over. */
 @Timeout(60)
 class SharedPrefixTest {
-    private static final InputQuery SIZE = new InputQuery(InputQuery.Kind.VALUE, "/size");
+    private static final OwnInputQuery SIZE = new OwnInputQuery(OwnInputQuery.Kind.VALUE, "/size");
     private static final String ARGUMENTS = "{'size': 1, 'output': 'mine'}";
     private static final AtomicLong SEEDS = new AtomicLong();
 
@@ -74,7 +74,7 @@ class SharedPrefixTest {
 
     @Test
     void aRunThatLookedAtEverythingIsSharedOnlyWithIdenticalCalls() throws Exception {
-        leader().share(finished(InputQuery.ALL_ARGUMENTS), sharing);
+        leader().share(finished(OwnInputQuery.ALL_ARGUMENTS), sharing);
 
         assertThat(follows(attempt())).isTrue();
         assertThat(follows(attempt("{'size': 1, 'output': 'other'}"))).isFalse();
@@ -82,7 +82,7 @@ class SharedPrefixTest {
 
     @Test
     void aRunThatLookedAtTheTimeIsNotShared() throws Exception {
-        leader().share(finished(InputQuery.ENTROPY), sharing);
+        leader().share(finished(OwnInputQuery.ENTROPY), sharing);
 
         assertThat(follows(attempt())).isFalse();
     }
@@ -190,7 +190,7 @@ class SharedPrefixTest {
     /** A state that is worth sharing. */
     private record Computed() implements Continuation {
         @Override
-        public Step resume(Answer answer) {
+        public Step resume(EffectAnswer answer) {
             throw new AssertionError("it has no code");
         }
 
@@ -233,7 +233,7 @@ class SharedPrefixTest {
                         .build()));
     }
 
-    private static Step finished(InputQuery... looks) {
+    private static Step finished(OwnInputQuery... looks) {
         return new Step.Finished(
                 new Outcome.Succeeded("done", ""), new ResourceUsage(Duration.ofSeconds(1), 1, 0, List.of(looks)));
     }

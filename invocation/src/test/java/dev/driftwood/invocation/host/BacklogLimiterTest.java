@@ -2,14 +2,14 @@ package dev.driftwood.invocation.host;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.driftwood.base.load.Flow;
+import dev.driftwood.base.load.AdmissionFlow;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class BacklogLimiterTest {
-    private static final Flow FLOW = Flow.ofInvocations("thumbnail");
+    private static final AdmissionFlow FLOW = AdmissionFlow.ofInvocations("thumbnail");
     private static final Duration CONGESTED = Duration.ofMillis(50);
 
     private long now;
@@ -38,12 +38,12 @@ class BacklogLimiterTest {
         isCold = true;
         lag = Duration.ofMillis(300);
         assertThat(offer(FLOW, 3)).hasSize(3);
-        assertThat(offer(Flow.ofInvocations("probe"), 3)).hasSize(1);
-        assertThat(offer(Flow.ofInvocations("append"), 3)).isEmpty();
+        assertThat(offer(AdmissionFlow.ofInvocations("probe"), 3)).hasSize(1);
+        assertThat(offer(AdmissionFlow.ofInvocations("append"), 3)).isEmpty();
 
         lag = CONGESTED;
         pass(Duration.ofSeconds(5));
-        assertThat(offer(Flow.ofInvocations("append"), 3)).hasSize(3);
+        assertThat(offer(AdmissionFlow.ofInvocations("append"), 3)).hasSize(3);
     }
 
     @Test
@@ -58,7 +58,7 @@ class BacklogLimiterTest {
         offer(FLOW, 100);
         pass(Duration.ofSeconds(3));
         assertThat(offer(FLOW, 100)).isEmpty();
-        assertThat(offer(Flow.ofInvocations("probe"), 100)).hasSize(100);
+        assertThat(offer(AdmissionFlow.ofInvocations("probe"), 100)).hasSize(100);
     }
 
     @Test
@@ -98,7 +98,7 @@ class BacklogLimiterTest {
         assertThat(offer(FLOW, 500)).hasSize(4);
     }
 
-    private List<SendId> offer(Flow flow, int sends) {
+    private List<SendId> offer(AdmissionFlow flow, int sends) {
         return Stream.generate(() -> new SendId("id", seeds++))
                 .limit(sends)
                 .filter(send -> limiter.tryAdd(flow, send, Duration.ZERO))

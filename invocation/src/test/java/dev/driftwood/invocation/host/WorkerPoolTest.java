@@ -267,7 +267,7 @@ class WorkerPoolTest {
 
     @Test
     void aNodeThatGetsATenthOfItsCoresKnowsIt() {
-        var share = new CoreShare();
+        var share = new EffectiveCpuShare();
         for (int turn = 0; turn < 10; turn++) {
             share.observe(Duration.ofMillis(100).toNanos(), (double)
                     Duration.ofSeconds(1).toNanos());

@@ -3,17 +3,17 @@ package dev.driftwood.invocation.memory;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.driftwood.base.Budget;
-import dev.driftwood.continuation.Answer;
 import dev.driftwood.continuation.BothEngines;
 import dev.driftwood.continuation.Continuation;
 import dev.driftwood.continuation.Effect;
+import dev.driftwood.continuation.EffectAnswer;
 import dev.driftwood.continuation.Guests;
-import dev.driftwood.continuation.InputQuery;
-import dev.driftwood.continuation.Inputs;
 import dev.driftwood.continuation.InvalidContinuationException;
 import dev.driftwood.continuation.Limits;
 import dev.driftwood.continuation.Outcome;
-import dev.driftwood.continuation.Seed;
+import dev.driftwood.continuation.OwnInputQuery;
+import dev.driftwood.continuation.RandomSeed;
+import dev.driftwood.continuation.RunInputs;
 import dev.driftwood.continuation.SelfCheck;
 import dev.driftwood.continuation.Step;
 import dev.driftwood.continuation.local.LocalObjects;
@@ -43,7 +43,7 @@ class CombinationsTest {
     private static final int SEEDS = 60;
     private static final BothEngines FUNCTION = Guests.c(SelfCheck.GUEST).deployed(Limits.DEFAULT);
     private static final SelfCheck CHECK = new SelfCheck(List.of("b/0", "b/1", "b/2", "b/3"), 4, 256);
-    private static final InputQuery LATE = new InputQuery(InputQuery.Kind.VALUE, "/late");
+    private static final OwnInputQuery LATE = new OwnInputQuery(OwnInputQuery.Kind.VALUE, "/late");
 
     private enum Event {
         SPILL,
@@ -73,12 +73,12 @@ class CombinationsTest {
     @Test
     void aFunctionCannotTellWhatIsDoneToItsContinuation() {
         for (int seed = 0; seed < SEEDS; seed++) {
-            Inputs inputs = inputs(seed, 1);
+            RunInputs inputs = inputs(seed, 1);
             LocalRunner.Result alone = LocalRunner.inPlace(FUNCTION, objects()).run(inputs, Limits.DEFAULT);
             assertThat(alone.outcome()).as("seed %d", seed).isInstanceOf(Outcome.Succeeded.class);
 
             var disturbed = new Handler(new Random(seed), inputs, objects(), new ArrayList<>(), true);
-            Inputs ofLeader = inputs(seed, 2);
+            RunInputs ofLeader = inputs(seed, 2);
             Step.Finished end = LocalRunner.onGuestThread(() -> disturbed.run(ofLeader));
 
             assertThat(end.outcome()).as("seed %d", seed).isEqualTo(alone.outcome());
@@ -90,12 +90,12 @@ class CombinationsTest {
 
     private final class Handler {
         private final Random random;
-        private final Inputs inputs;
+        private final RunInputs inputs;
         private final LocalTransaction objects;
         private final List<Effect> history;
         private final boolean mayBeCopied;
 
-        Handler(Random random, Inputs inputs, LocalObjects objects, List<Effect> history, boolean mayBeCopied) {
+        Handler(Random random, RunInputs inputs, LocalObjects objects, List<Effect> history, boolean mayBeCopied) {
             this.random = random;
             this.inputs = inputs;
             this.objects = new LocalTransaction(objects);
@@ -104,7 +104,7 @@ class CombinationsTest {
         }
 
         /** It begins as a leader whose late argument differs, and takes that run over just before it looks. */
-        Step.Finished run(Inputs ofLeader) {
+        Step.Finished run(RunInputs ofLeader) {
             return handle(lodged(lease -> FUNCTION.start(ofLeader, Limits.DEFAULT, lease)));
         }
 
@@ -112,7 +112,7 @@ class CombinationsTest {
             Step step = first;
             while (step instanceof Step.Yielded paused) {
                 Step.Yielded disturbed = disturb(paused);
-                Answer answer = answer(disturbed);
+                EffectAnswer answer = answer(disturbed);
                 maybeSpill(disturbed);
                 step = disturbed.rest().resume(answer);
             }
@@ -143,7 +143,7 @@ class CombinationsTest {
             return isSpilled;
         }
 
-        private Answer answer(Step.Yielded paused) {
+        private EffectAnswer answer(Step.Yielded paused) {
             history.addAll(ofItsHistory(List.of(paused.effect())));
             if (!(paused.effect() instanceof Effect.Fork(int tasks))) {
                 return objects.answer(paused.effect());
@@ -153,9 +153,9 @@ class CombinationsTest {
             while (ended.size() < tasks) {
                 Step.Yielded task = copy(paused);
                 maybeSpill(task);
-                ended.add(handle(task.rest().resume(new Answer.Task(ended.size(), Limits.MAX_CPU))));
+                ended.add(handle(task.rest().resume(new EffectAnswer.Task(ended.size(), Limits.MAX_CPU))));
             }
-            return new Answer.Joined(ended);
+            return new EffectAnswer.Joined(ended);
         }
 
         private boolean hasWritten() {
@@ -196,8 +196,9 @@ class CombinationsTest {
                 .toList();
     }
 
-    private static Inputs inputs(int seed, int late) {
-        return new Inputs(CHECK.arguments(seed, late, "b/log", "b/copy"), Seed.predictable(late), Instant.EPOCH, true);
+    private static RunInputs inputs(int seed, int late) {
+        return new RunInputs(
+                CHECK.arguments(seed, late, "b/log", "b/copy"), RandomSeed.predictable(late), Instant.EPOCH, true);
     }
 
     private static LocalObjects objects() {

@@ -5,10 +5,10 @@ import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 
 import com.google.protobuf.ByteString;
 import dev.driftwood.base.Budget;
-import dev.driftwood.continuation.Answer;
 import dev.driftwood.continuation.Continuation;
 import dev.driftwood.continuation.ContinuationBytes;
 import dev.driftwood.continuation.Effect;
+import dev.driftwood.continuation.EffectAnswer;
 import dev.driftwood.continuation.ResourceUsage;
 import dev.driftwood.continuation.Step;
 import dev.driftwood.invocation.Reserving;
@@ -32,7 +32,7 @@ import org.junit.jupiter.api.io.TempDir;
 @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class StalledSpillsTest {
     private static final int MIB = 1 << 20;
-    private static final Answer ANSWER = new Answer.Written(1, 0);
+    private static final EffectAnswer ANSWER = new EffectAnswer.Written(1, 0);
 
     private final CompletableFuture<Void> diskRecovers = new CompletableFuture<>();
     private final CompletableFuture<Void> writeBegan = new CompletableFuture<>();
@@ -144,7 +144,7 @@ class StalledSpillsTest {
         }
 
         @Override
-        public Step resume(Answer answer) {
+        public Step resume(EffectAnswer answer) {
             throw new AssertionError("it is still being read");
         }
 

@@ -1,12 +1,12 @@
 package dev.driftwood.invocation.simulation;
 
 import com.google.protobuf.ByteString;
-import dev.driftwood.continuation.Answer;
 import dev.driftwood.continuation.Condition;
 import dev.driftwood.continuation.Continuation;
 import dev.driftwood.continuation.Effect;
-import dev.driftwood.continuation.InputQuery;
+import dev.driftwood.continuation.EffectAnswer;
 import dev.driftwood.continuation.Outcome;
+import dev.driftwood.continuation.OwnInputQuery;
 import dev.driftwood.continuation.ResourceUsage;
 import dev.driftwood.continuation.Step;
 import dev.driftwood.invocation.simulation.Diary.Kind;
@@ -55,35 +55,35 @@ record ScriptedFunction(String id, List<String> keys, long state, int effectsLef
     }
 
     @Override
-    public Step resume(Answer answer) {
-        long learnt = answer instanceof Answer.Found found ? found.version() : 0;
+    public Step resume(EffectAnswer answer) {
+        long learnt = answer instanceof EffectAnswer.Found found ? found.version() : 0;
         var random = new SplittableRandom(state * 31 + learnt);
         return switch (answer) {
-            case Answer.Task task -> {
+            case EffectAnswer.Task task -> {
                 var open = new Effect.Open(keys.get(Math.floorMod(state + task.index(), keys.size())));
                 yield new Step.Yielded(open, new ScriptedFunction(id, keys, state, IN_A_TASK, open, Diary.EMPTY));
             }
-            case Answer.Joined(var tasks) -> {
+            case EffectAnswer.Joined(var tasks) -> {
                 String lines = tasks.stream()
                         .map(task ->
                                 ((Outcome.Returned) task.outcome()).result().toStringUtf8())
                         .collect(Collectors.joining());
                 yield next(random, new Diary(diary.text() + lines));
             }
-            case Answer.Found found -> afterOpening(found, random);
-            case Answer.Bytes bytes -> {
+            case EffectAnswer.Found found -> afterOpening(found, random);
+            case EffectAnswer.Bytes bytes -> {
                 var content = new byte[(int) bytes.length()];
                 bytes.copyTo(MemorySegment.ofArray(content));
                 long version = ((Effect.Read) effect).version();
                 String text = new String(content, StandardCharsets.UTF_8);
                 yield next(random, diary.with(Kind.READ, effect.key(), version, content.length, text));
             }
-            case Answer.Written written -> afterWriting(written, random);
+            case EffectAnswer.Written written -> afterWriting(written, random);
             default -> throw new AssertionError(effect + " was answered " + answer);
         };
     }
 
-    private Step afterOpening(Answer.Found found, SplittableRandom random) {
+    private Step afterOpening(EffectAnswer.Found found, SplittableRandom random) {
         Diary noted = diary.with(Kind.OPENED, effect.key(), found.version(), found.size(), "");
         if (effectsLeft == IN_A_TASK) {
             var result = new Outcome.Returned(ByteString.copyFromUtf8(noted.text()), ByteString.EMPTY, "");
@@ -95,7 +95,7 @@ record ScriptedFunction(String id, List<String> keys, long state, int effectsLef
         return perform(use, random, noted);
     }
 
-    private Step afterWriting(Answer.Written written, SplittableRandom random) {
+    private Step afterWriting(EffectAnswer.Written written, SplittableRandom random) {
         var write = (Effect.Mutation) effect;
         if (write instanceof Effect.Delete) {
             return finish(random, diary);
@@ -103,7 +103,7 @@ record ScriptedFunction(String id, List<String> keys, long state, int effectsLef
         Kind kind = LOCK_NAMES.contains(write.key())
                 ? Kind.LOCKED
                 : write instanceof Effect.Append ? Kind.APPENDED : Kind.PUT;
-        Answer.Written told = write.isBlind() ? new Answer.Written(0, 0) : written;
+        EffectAnswer.Written told = write.isBlind() ? new EffectAnswer.Written(0, 0) : written;
         return next(
                 random,
                 diary.with(
@@ -188,7 +188,7 @@ record ScriptedFunction(String id, List<String> keys, long state, int effectsLef
 
     private static ResourceUsage usageAfter(Diary diary) {
         return new ResourceUsage(
-                CPU_FOR_EACH_LINE.multipliedBy(diary.text().lines().count()), 0, 0, List.of(InputQuery.ENTROPY));
+                CPU_FOR_EACH_LINE.multipliedBy(diary.text().lines().count()), 0, 0, List.of(OwnInputQuery.ENTROPY));
     }
 
     @Override

@@ -16,7 +16,7 @@ import dev.driftwood.replication.OutcomeUnknown;
 import dev.driftwood.replication.map.GroupRecipient;
 import dev.driftwood.replication.map.KeyHash;
 import dev.driftwood.replication.map.ShardId;
-import dev.driftwood.store.shard.LocalChanges;
+import dev.driftwood.store.shard.HomeShardChanges;
 import java.util.function.Consumer;
 
 /** The way to the homes. It sees every command and verdict, so it can report on them, or make a ledger seem careless. */
@@ -141,7 +141,7 @@ final class SimulatedHomes implements GroupCalls {
                         && !step.getGranted()
                         && verdict.getEntry().hasEnding()) {
                     var _ = tables.inOneEntry(
-                            home, (table, context) -> LocalChanges.commit(end.getChange(), table, context));
+                            home, (table, context) -> HomeShardChanges.commit(end.getChange(), table, context));
                 }
             }
             case END_DESPITE_A_DIRECT_ROUND -> {

@@ -13,8 +13,7 @@ import dev.driftwood.invocation.attempt.CapturedOutputs;
 import dev.driftwood.invocation.attempt.EffectHandler;
 import dev.driftwood.invocation.attempt.Forks;
 import dev.driftwood.invocation.attempt.StoreEffects;
-import dev.driftwood.invocation.commit.Coordinator;
-import dev.driftwood.invocation.home.BlockedSends;
+import dev.driftwood.invocation.commit.CommitCoordinator;
 import dev.driftwood.invocation.home.HomeClient;
 import dev.driftwood.invocation.home.HomeUnreachable;
 import dev.driftwood.invocation.home.InvocationIds;
@@ -24,6 +23,7 @@ import dev.driftwood.invocation.home.PendingSubmission;
 import dev.driftwood.invocation.home.RecordRetention;
 import dev.driftwood.invocation.home.RoundRecovery;
 import dev.driftwood.invocation.home.RoundStates;
+import dev.driftwood.invocation.home.UnavailableShardRefusals;
 import dev.driftwood.invocation.host.BacklogLimiter;
 import dev.driftwood.invocation.host.ExcusedAttempts;
 import dev.driftwood.invocation.host.InvocationAdmission;
@@ -72,7 +72,7 @@ final class SimulatedNode implements InvocationRecovery.Runner {
     private final SimulatedCores cores;
     private final InvocationAdmission admission;
     private final ShardCircuitBreaker breaker;
-    private final BlockedSends blockedSends;
+    private final UnavailableShardRefusals blockedSends;
     private final HomeClient homes;
     private final SimulatedStore store;
     private final SimulatedTasks forkedTasks;
@@ -101,11 +101,11 @@ final class SimulatedNode implements InvocationRecovery.Runner {
                 new HotObjects(new ObjectHeat(world.time::nanos)),
                 meters);
         breaker = new ShardCircuitBreaker(new Shards(), tasks, world.time::nanos);
-        blockedSends = new BlockedSends(breaker);
+        blockedSends = new UnavailableShardRefusals(breaker);
         homes = new HomeClient(world.homes, RecordRetention.DEFAULT, world.network::believedShardOf);
         store = new SimulatedStore(world, new RoundStates(homes, breaker), tasks);
         var effects = new StoreEffects(store, breaker, new Budget("reads", 1 << 20));
-        var coordinator = new Coordinator(homes, this::claim, store, breaker, world.time, world.random::nextLong);
+        var coordinator = new CommitCoordinator(homes, this::claim, store, breaker, world.time, world.random::nextLong);
         forkedTasks = new SimulatedTasks(world, this::run);
         handler = new EffectHandler(
                 this::choose,

@@ -10,13 +10,13 @@ import dev.driftwood.store.commit.AppendPlace;
 import dev.driftwood.store.commit.Change;
 import dev.driftwood.store.commit.Commits;
 import dev.driftwood.store.commit.Committer;
+import dev.driftwood.store.commit.ContentPiece;
 import dev.driftwood.store.commit.KeyState;
-import dev.driftwood.store.commit.Piece;
+import dev.driftwood.store.commit.KeyTurn;
 import dev.driftwood.store.commit.Round;
 import dev.driftwood.store.commit.RoundHomes;
-import dev.driftwood.store.commit.RowResolver;
-import dev.driftwood.store.commit.RowWait;
-import dev.driftwood.store.commit.Turn;
+import dev.driftwood.store.commit.StagedRowResolver;
+import dev.driftwood.store.commit.StagedRowWait;
 import dev.driftwood.store.commit.WriteEncoder;
 import dev.driftwood.store.heat.ObjectHeat;
 import dev.driftwood.store.object.Bucket;
@@ -24,7 +24,7 @@ import dev.driftwood.store.object.Listing;
 import dev.driftwood.store.object.ObjectName;
 import dev.driftwood.store.object.ObjectVersion;
 import dev.driftwood.store.object.StoreException;
-import dev.driftwood.store.shard.RowRules;
+import dev.driftwood.store.shard.StagedRowConflicts;
 import dev.driftwood.store.wire.Applied;
 import dev.driftwood.store.wire.Command;
 import dev.driftwood.store.wire.KeyRows;
@@ -47,23 +47,23 @@ import java.util.function.Predicate;
 import java.util.function.Supplier;
 
 /**
- * One node's store: the real {@link Committer} and {@link RowResolver}, with no files and no catalog. Functions give their look-ups
+ * One node's store: the real {@link Committer} and {@link StagedRowResolver}, with no files and no catalog. Functions give their look-ups
  * deadlines on the real clock, so it makes its own.
  */
 final class SimulatedStore implements ObjectCalls {
     private final Simulation world;
     private final Executor tasks;
     private final Commits commits;
-    private final RowResolver writers;
-    private final RowResolver readers;
+    private final StagedRowResolver writers;
+    private final StagedRowResolver readers;
     private final Map<ObjectName, Located> lastFound = new HashMap<>();
 
     SimulatedStore(Simulation world, RoundHomes homes, Executor tasks) {
         this.world = world;
         this.tasks = tasks;
         commits = new Committer(world.port, this::encode, homes);
-        writers = new RowResolver(world.port, homes);
-        readers = new RowResolver(world.port, new HomesAsReadersSeeThem(homes, world.sabotage));
+        writers = new StagedRowResolver(world.port, homes);
+        readers = new StagedRowResolver(world.port, new HomesAsReadersSeeThem(homes, world.sabotage));
     }
 
     @Override
@@ -101,11 +101,11 @@ final class SimulatedStore implements ObjectCalls {
     void put(String key) {
         Write.Builder write = world.tables.newPlainPut(key);
         Deadline deadline = patience();
-        RowWait wait = writers.newWait();
+        StagedRowWait wait = writers.newWait();
         Applied answer = propose(key, Command.newBuilder().setWrite(write), deadline);
         while (answer.hasBlockedBy()) {
             var _ = wait.makeWay(
-                    List.of(new RowWait.Blocked(write, answer.getBlockedBy())), Optional.empty(), deadline);
+                    List.of(new StagedRowWait.Blocked(write, answer.getBlockedBy())), Optional.empty(), deadline);
             answer = propose(key, Command.newBuilder().setWrite(write), deadline);
         }
     }
@@ -115,11 +115,12 @@ final class SimulatedStore implements ObjectCalls {
         if (key.getReservedFor() != 0) {
             unreserve(key.getName(), key.getReservedFor());
         }
-        var _ = world.port.inParallel(RowRules.byRound(List.of(key)), rows -> writers.resolve(rows, patience()));
+        var _ = world.port.inParallel(
+                StagedRowConflicts.byRound(List.of(key)), rows -> writers.resolve(rows, patience()));
     }
 
     @Override
-    public KeyState lookUpInTurn(ObjectName name, Turn turn, Deadline onTheRealClock) {
+    public KeyState lookUpInTurn(ObjectName name, KeyTurn turn, Deadline onTheRealClock) {
         Supplier<Located> lookAsWriter = () -> {
             long beganAt = world.time.nanos();
             if (turn.barsOthers()) {
@@ -140,7 +141,7 @@ final class SimulatedStore implements ObjectCalls {
 
     @Override
     public Optional<AppendPlace> joinAppends(
-            ObjectName name, Turn turn, long length, List<ObjectName> beside, Deadline onTheRealClock) {
+            ObjectName name, KeyTurn turn, long length, List<ObjectName> beside, Deadline onTheRealClock) {
         return world.turns.join(name, turn, length, () -> look(name));
     }
 
@@ -231,12 +232,12 @@ final class SimulatedStore implements ObjectCalls {
     }
 
     @Override
-    public Piece.Uploaded upload(ObjectName name, ByteString bytes, Deadline deadline) {
+    public ContentPiece.Uploaded upload(ObjectName name, ByteString bytes, Deadline deadline) {
         throw new AssertionError("no simulated function writes that much");
     }
 
     @Override
-    public void readUploaded(Piece.Uploaded piece, long offset, ByteBuffer into, Deadline deadline) {
+    public void readUploaded(ContentPiece.Uploaded piece, long offset, ByteBuffer into, Deadline deadline) {
         throw new AssertionError("no simulated function writes that much");
     }
 

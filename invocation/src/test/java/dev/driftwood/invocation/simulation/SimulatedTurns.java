@@ -2,8 +2,8 @@ package dev.driftwood.invocation.simulation;
 
 import dev.driftwood.base.Deadline;
 import dev.driftwood.store.commit.AppendPlace;
-import dev.driftwood.store.commit.Stamp;
-import dev.driftwood.store.commit.Turn;
+import dev.driftwood.store.commit.KeyStamp;
+import dev.driftwood.store.commit.KeyTurn;
 import dev.driftwood.store.object.ObjectName;
 import dev.driftwood.store.wire.Located;
 import java.time.Duration;
@@ -31,7 +31,7 @@ final class SimulatedTurns {
     }
 
     /** Returns what the look found, or nothing if the turn did not come in time. */
-    Optional<Located> take(ObjectName name, Turn turn, Supplier<Located> look) {
+    Optional<Located> take(ObjectName name, KeyTurn turn, Supplier<Located> look) {
         for (Deadline wait = Deadline.after(time, turn.maxWait()); isHeldByAnother(name, turn.holder()); ) {
             if (!wait.pause(NAP)) {
                 return Optional.empty();
@@ -44,7 +44,7 @@ final class SimulatedTurns {
     }
 
     /** It keeps no order and notices no loss, so many of its predictions are wrong. Every third holder gets no place. */
-    Optional<AppendPlace> join(ObjectName name, Turn turn, long length, Supplier<Located> look) {
+    Optional<AppendPlace> join(ObjectName name, KeyTurn turn, long length, Supplier<Located> look) {
         if (turn.holder() % 3 == 0) {
             return Optional.empty();
         }
@@ -56,9 +56,9 @@ final class SimulatedTurns {
         long size = key.getVersion().getSize();
         predictions.put(
                 name,
-                new AppendPlace(new Stamp(key.getNextNumber(), true), size + length, key.getNextNumber() + 1, true));
+                new AppendPlace(new KeyStamp(key.getNextNumber(), true), size + length, key.getNextNumber() + 1, true));
         return Optional.of(
-                new AppendPlace(new Stamp(key.getLastNumber(), key.hasVersion()), size, key.getNextNumber(), false));
+                new AppendPlace(new KeyStamp(key.getLastNumber(), key.hasVersion()), size, key.getNextNumber(), false));
     }
 
     void end(ObjectName name, long holder) {

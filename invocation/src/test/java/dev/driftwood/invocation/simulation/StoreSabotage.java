@@ -2,8 +2,8 @@ package dev.driftwood.invocation.simulation;
 
 import com.google.protobuf.ByteString;
 import dev.driftwood.replication.MemoryTable;
-import dev.driftwood.store.shard.RowRules;
 import dev.driftwood.store.shard.ShardView;
+import dev.driftwood.store.shard.StagedRowConflicts;
 import dev.driftwood.store.wire.Applied;
 import dev.driftwood.store.wire.Command;
 import dev.driftwood.store.wire.RowNote;
@@ -71,8 +71,8 @@ final class StoreSabotage {
     }
 
     private static void dropRows(ShardView view, Predicate<RowNote> isDropped, Consumer<Command> machine) {
-        RowRules.byRound(view.stagedKeys().stream()
-                        .map(key -> RowRules.only(key, isDropped))
+        StagedRowConflicts.byRound(view.stagedKeys().stream()
+                        .map(key -> StagedRowConflicts.only(key, isDropped))
                         .toList())
                 .forEach(rows ->
                         machine.accept(Command.newBuilder().setDropRows(rows).build()));

@@ -11,7 +11,7 @@ import dev.driftwood.lab.host.ExternalCommand;
 import dev.driftwood.lab.host.HostProcess;
 import dev.driftwood.lab.host.PageCache;
 import dev.driftwood.lab.network.Racks;
-import dev.driftwood.net.identity.BootFile;
+import dev.driftwood.net.identity.UntilRebootFile;
 import dev.driftwood.tooling.CommandException;
 import dev.driftwood.tooling.Folders;
 import java.io.IOException;
@@ -202,7 +202,8 @@ public final class LabNode {
         if (Files.isDirectory(members)) {
             try (var folders = Files.list(members)) {
                 for (Path member : folders.toList()) {
-                    Files.deleteIfExists(BootFile.pathOf(member.getFileName().toString()));
+                    Files.deleteIfExists(
+                            UntilRebootFile.pathOf(member.getFileName().toString()));
                 }
             } catch (IOException e) {
                 throw new CommandException("cannot clear the memory of " + name() + ": " + e, e);

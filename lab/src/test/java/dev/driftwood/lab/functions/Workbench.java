@@ -4,11 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.driftwood.continuation.Effect;
-import dev.driftwood.continuation.InputQuery;
-import dev.driftwood.continuation.Inputs;
 import dev.driftwood.continuation.Limits;
 import dev.driftwood.continuation.LoadedFunction;
 import dev.driftwood.continuation.Outcome;
+import dev.driftwood.continuation.OwnInputQuery;
+import dev.driftwood.continuation.RunInputs;
 import dev.driftwood.continuation.local.LocalObjects;
 import dev.driftwood.continuation.local.LocalRunner;
 import dev.driftwood.continuation.run.FunctionRuntime;
@@ -93,8 +93,8 @@ final class Workbench {
         Limits usual = Limits.DEFAULT;
         var limits = new Limits(memoryBytes, usual.cpu(), usual.outputBytes(), usual.writtenBytes(), usual.effects());
         var result = LocalRunner.moving(LOADED.computeIfAbsent(moduleOf(function), Workbench::load), objects)
-                .run(new Inputs(json(arguments), 0, Instant.EPOCH), limits);
-        assertThat(result.usage().looks()).doesNotContain(InputQuery.ENTROPY);
+                .run(new RunInputs(json(arguments), 0, Instant.EPOCH), limits);
+        assertThat(result.usage().looks()).doesNotContain(OwnInputQuery.ENTROPY);
         for (Effect effect : result.outcome() instanceof Outcome.Succeeded ? result.effects() : List.<Effect>of()) {
             switch (effect) {
                 case Effect.Write write -> save(objects, write.key());

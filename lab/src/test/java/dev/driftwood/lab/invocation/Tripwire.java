@@ -39,9 +39,9 @@ final class Tripwire implements AutoCloseable {
         BEFORE_THE_COMMIT("attempt.AttemptCommitter", "commit"),
         /** Only a commit that has a key away from its home has a plan. */
         BEFORE_THE_PLAN("commit.HomeSteps", "plan"),
-        BETWEEN_PLAN_AND_WRITE("commit.Commit", "roundOf"),
+        BETWEEN_PLAN_AND_WRITE("commit.RunCommit", "roundOf"),
         BETWEEN_STAGING_AND_DECISION("home.HomeClient", "decide"),
-        BETWEEN_DECISION_AND_APPLYING("commit.Commit", "versionsOf"),
+        BETWEEN_DECISION_AND_APPLYING("commit.RunCommit", "versionsOf"),
         BEFORE_THE_OUTCOME("home.HomeClient", "finish"),
         BETWEEN_OUTCOME_AND_REPLY("host.CompletionNotifier", "announce");
 

@@ -87,11 +87,12 @@ public final class Sabotage {
                 List.of(replace(SHARD + "WriteDeduplicator", "recallAt", Sabotage::returnEmpty));
             // A reader takes every round for open, and answers with the version beside its row.
             case "read-past-rows" ->
-                List.of(replace("dev/driftwood/store/commit/RowResolver", "applyIfCommitted", code -> {
+                List.of(replace("dev/driftwood/store/commit/StagedRowResolver", "applyIfCommitted", code -> {
                     var state = ClassDesc.of("dev.driftwood.store.commit.RoundHomes$State");
                     code.getstatic(state, "OPEN", state).areturn();
                 }));
-            case "write-past-rows" -> List.of(replace(SHARD + "RowRules", "inTheWayOf", Sabotage::returnEmpty));
+            case "write-past-rows" ->
+                List.of(replace(SHARD + "StagedRowConflicts", "inTheWayOf", Sabotage::returnEmpty));
             // A key is written whatever has become of it since the function read it.
             case "commit-without-checking" ->
                 List.of(replace(SHARD + "KeyChange", "isAsExpected", Sabotage::returnTrue));
@@ -112,8 +113,8 @@ public final class Sabotage {
                                 .ifThen(Sabotage::returnTrue)));
             case "trust-an-old-disk" ->
                 List.of(
-                        replace(CONSENSUS + "witness/RollbackCheck", "lossShownBy", Sabotage::returnEmpty),
-                        replace(CONSENSUS + "witness/RollbackCheck", "suffice", Sabotage::returnTrue),
+                        replace(CONSENSUS + "witness/DiskRollbackCheck", "lossShownBy", Sabotage::returnEmpty),
+                        replace(CONSENSUS + "witness/DiskRollbackCheck", "suffice", Sabotage::returnTrue),
                         replace(CONSENSUS + "witness/RealWitnessEnvironment", "readBootFile", Sabotage::returnEmpty),
                         replace(
                                 CONSENSUS + "witness/WitnessService",

@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class ClientConnection extends PeerConnection {
     /** A deadline nearer than this could fall before the next tick. */
-    private static final long IMMINENT_NANOS = 2 * ConnectionTimer.TICK.toNanos();
+    private static final long IMMINENT_NANOS = 2 * ReplyTimeoutTimer.TICK.toNanos();
 
     private static final int TICKS_TO_PING = 2;
     private static final int TICKS_TO_DOUBT_OWN_LINK = 3;
@@ -37,9 +37,9 @@ final class ClientConnection extends PeerConnection {
 
     private final NodeId node;
     private final Peer peer;
-    private final ConnectionTimer ticker;
+    private final ReplyTimeoutTimer ticker;
     private final SchedulingDelayMonitor schedulingDelayMonitor;
-    private final FlapDetector flaps;
+    private final LinkFlapDetector flaps;
     private final AtomicLong lastCall = new AtomicLong();
     private final Map<Long, Call> calls = new ConcurrentHashMap<>();
     private final AtomicBoolean watching = new AtomicBoolean();
@@ -86,9 +86,9 @@ final class ClientConnection extends PeerConnection {
             Channel channel,
             NodeId node,
             Peer peer,
-            ConnectionTimer ticker,
+            ReplyTimeoutTimer ticker,
             SchedulingDelayMonitor schedulingDelayMonitor,
-            FlapDetector flaps) {
+            LinkFlapDetector flaps) {
         super(channel);
         this.node = node;
         this.peer = peer;

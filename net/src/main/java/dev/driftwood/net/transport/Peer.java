@@ -125,7 +125,7 @@ final class Peer {
 
     void said(Head reply, long atNanos) {
         swampedUntil = reply.getFlapping()
-                ? Deadline.after(FlapDetector.HOLD_DOWN)
+                ? Deadline.after(LinkFlapDetector.HOLD_DOWN)
                 : reply.getSwamped() ? Deadline.after(SWAMPED_MEMORY) : null;
         starvedUntil = reply.getStarved() ? Deadline.after(STARVED_MEMORY) : null;
         slowSyncMillis = reply.getSlowSyncMillis();

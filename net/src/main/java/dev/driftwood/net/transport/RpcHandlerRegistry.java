@@ -46,8 +46,8 @@ final class RpcHandlerRegistry implements AutoCloseable {
     private final SchedulingDelayMonitor lag = new SchedulingDelayMonitor(
             System::nanoTime,
             ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class)::getProcessCpuTime,
-            StarvationDetector::spinInBackground);
-    private final FlapDetector flaps = new FlapDetector(System::nanoTime);
+            CpuStarvationDetector::spinInBackground);
+    private final LinkFlapDetector flaps = new LinkFlapDetector(System::nanoTime);
     private final SlowDiskDetector ownDisk = new SlowDiskDetector(System::nanoTime);
     private final ExecutorService threads =
             Executors.newThreadPerTaskExecutor(Thread.ofVirtual().name("call").factory());
@@ -176,7 +176,7 @@ final class RpcHandlerRegistry implements AutoCloseable {
         return ownDisk;
     }
 
-    FlapDetector flaps() {
+    LinkFlapDetector flaps() {
         return flaps;
     }
 

@@ -15,7 +15,7 @@ import org.slf4j.LoggerFactory;
  *
  * <p>A mean over peers shows a cluster that is full, and hides a few full nodes among hundreds. So a node that lags far
  * more than its peers is <em>swamped</em>: it says so on every reply, and work that has a choice goes elsewhere. One
- * that is swamped because it is given almost no CPU is also <em>starved</em>: see {@link StarvationDetector}.
+ * that is swamped because it is given almost no CPU is also <em>starved</em>: see {@link CpuStarvationDetector}.
  */
 public final class SchedulingDelayMonitor {
     private static final long READING_NANOS = Duration.ofMillis(10).toNanos();
@@ -42,10 +42,10 @@ public final class SchedulingDelayMonitor {
     private static final Logger log = LoggerFactory.getLogger(SchedulingDelayMonitor.class);
 
     private final LongSupplier nanoTime;
-    private final StarvationDetector starvation;
-    private final RecentWaits here = new RecentWaits();
-    private final RecentWaits atPeers = new RecentWaits();
-    private final RecentWaits ofPeers = new RecentWaits();
+    private final CpuStarvationDetector starvation;
+    private final RecentWaitMean here = new RecentWaitMean();
+    private final RecentWaitMean atPeers = new RecentWaitMean();
+    private final RecentWaitMean ofPeers = new RecentWaitMean();
     private long latenessNanos;
     private long swampedForNanos;
     private volatile Reading last;
@@ -66,7 +66,7 @@ public final class SchedulingDelayMonitor {
     SchedulingDelayMonitor(LongSupplier nanoTime, LongSupplier cpuNanos, Consumer<Duration> spin) {
         this.nanoTime = nanoTime;
         long now = nanoTime.getAsLong();
-        starvation = new StarvationDetector(cpuNanos, spin, now);
+        starvation = new CpuStarvationDetector(cpuNanos, spin, now);
         last = new Reading(now, Duration.ZERO, 0, false, false, now, now);
     }
 
@@ -86,7 +86,7 @@ public final class SchedulingDelayMonitor {
 
     /** While the whole process is held back, messages wait unseen in the kernel. Only a timer shows that. */
     synchronized void tickedLate(long nanos) {
-        latenessNanos += (Math.min(nanos, RecentWaits.LONGEST_NANOS) - latenessNanos) / TICKS_AVERAGED;
+        latenessNanos += (Math.min(nanos, RecentWaitMean.LONGEST_NANOS) - latenessNanos) / TICKS_AVERAGED;
     }
 
     /** Here or at peers, whichever is longer. A swamped node's counts double, since its clients have better nodes. */
@@ -148,7 +148,7 @@ public final class SchedulingDelayMonitor {
     }
 
     private boolean isLasting(boolean isSwamped, long elapsed) {
-        long change = isSwamped ? Math.min(elapsed, RecentWaits.LONGEST_NANOS) : -elapsed / WELL_TIME_DISCOUNT;
+        long change = isSwamped ? Math.min(elapsed, RecentWaitMean.LONGEST_NANOS) : -elapsed / WELL_TIME_DISCOUNT;
         swampedForNanos = Math.clamp(swampedForNanos + change, 0, LASTING_NANOS);
         boolean isLasting = isSwamped && swampedForNanos == LASTING_NANOS;
         if (isLasting && !last.isConvalescent()) {

@@ -57,7 +57,7 @@ final class Sockets implements AutoCloseable {
     private final Consumer<Party> onIntroduction;
     private final Counter rejections;
     private final EventLoopGroup loops;
-    private final Map<EventExecutor, ConnectionTimer> tickers = new ConcurrentHashMap<>();
+    private final Map<EventExecutor, ReplyTimeoutTimer> tickers = new ConcurrentHashMap<>();
     private final SequencedSet<Channel> strangers = new LinkedHashSet<>();
     private final InetSocketAddress source;
     private final Party self;
@@ -169,7 +169,8 @@ final class Sockets implements AutoCloseable {
                         channel,
                         other.node(),
                         peer,
-                        tickers.computeIfAbsent(channel.eventLoop(), loop -> new ConnectionTimer(loop, services.lag())),
+                        tickers.computeIfAbsent(
+                                channel.eventLoop(), loop -> new ReplyTimeoutTimer(loop, services.lag())),
                         services.lag(),
                         services.flaps());
                 channel.pipeline().addLast(connection);

@@ -169,7 +169,7 @@ public final class Transport implements AutoCloseable {
         return routeTo(node).map(peers::get).map(Peer::isSuspect).orElse(false);
     }
 
-    /** Whether this node's own link {@linkplain FlapDetector has lately been down}. */
+    /** Whether this node's own link {@linkplain LinkFlapDetector has lately been down}. */
     public boolean isFlapping() {
         return services.flaps().isHeldDown();
     }

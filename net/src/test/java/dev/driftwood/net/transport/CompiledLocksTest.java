@@ -11,14 +11,14 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.Executors;
 import org.junit.jupiter.api.Test;
 
-/** Without jvm.options, JDK 25.0.3 removes a {@link ParallelQuery}'s lock when it happens to inline just these methods. */
+/** Without jvm.options, JDK 25.0.3 removes a {@link ParallelPeerQuery}'s lock when it happens to inline just these methods. */
 class CompiledLocksTest {
     private static final int ASKERS = 3;
     private static final int POLLS_EACH = 400_000;
 
     @Test
     void aLockStillExcludesOnceItsCodeIsCompiled() throws Exception {
-        String poll = ParallelQuery.class.getName();
+        String poll = ParallelPeerQuery.class.getName();
         Process process = new ProcessBuilder(
                         Path.of(System.getProperty("java.home"), "bin", "java").toString(),
                         "@" + Path.of(System.getProperty("driftwood.home"), "jvm.options"),
@@ -59,7 +59,7 @@ class CompiledLocksTest {
         }
 
         private static int ask(List<Integer> nodes) {
-            return ParallelQuery.of(nodes, node -> node)
+            return ParallelPeerQuery.of(nodes, node -> node)
                     .await(answers -> !answers.isEmpty(), Deadline.after(Duration.ofSeconds(1)))
                     .size();
         }

@@ -8,9 +8,9 @@ import dev.driftwood.replication.ratis.patches.AppenderScheduler;
 import dev.driftwood.replication.ratis.patches.IdleWakeUpPatch;
 import dev.driftwood.replication.ratis.patches.RefusedVotePatch;
 import dev.driftwood.replication.ratis.patches.RepeatedAppendPatch;
+import dev.driftwood.replication.ratis.patches.SegmentMetadataSyncPatch;
 import dev.driftwood.replication.ratis.patches.SelfElectionPatch;
 import dev.driftwood.replication.ratis.patches.StaleConfigurationPatch;
-import dev.driftwood.replication.ratis.patches.UnsyncedSegmentPatch;
 import dev.driftwood.replication.wire.Envelope;
 import dev.driftwood.replication.wire.Progress;
 import dev.driftwood.replication.wire.Rest;
@@ -51,7 +51,7 @@ final class InboundRaftGate {
     private final ReplicaHost host;
     private final RaftServer server;
     private final RaftServer.Division division;
-    private final UnsyncedSegmentPatch segments;
+    private final SegmentMetadataSyncPatch segments;
     private final VoteGuard voteGuard;
     private final RefusedVotePatch voter;
     private final StaleConfigurationPatch configurations;
@@ -70,7 +70,7 @@ final class InboundRaftGate {
     InboundRaftGate(
             ReplicaHost host,
             RaftServer.Division division,
-            UnsyncedSegmentPatch segments,
+            SegmentMetadataSyncPatch segments,
             VoteGuard voteGuard,
             StaleConfigurationPatch configurations,
             SelfElectionPatch pause) {

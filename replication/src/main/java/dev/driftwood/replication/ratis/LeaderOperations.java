@@ -12,7 +12,7 @@ import dev.driftwood.replication.GroupFailure;
 import dev.driftwood.replication.NotApplied;
 import dev.driftwood.replication.OutcomeUnknown;
 import dev.driftwood.replication.map.GroupId;
-import dev.driftwood.replication.ratis.patches.StuckTransferPatch;
+import dev.driftwood.replication.ratis.patches.StuckLeaderTransferPatch;
 import dev.driftwood.replication.wire.Batch;
 import dev.driftwood.replication.wire.DiskLevel;
 import dev.driftwood.replication.wire.Reply;
@@ -234,7 +234,7 @@ public final class LeaderOperations {
         if (succeeded("hand over", failureOf(() -> server.transferLeadershipAsync(request)))) {
             return true;
         }
-        StuckTransferPatch.abandon(division);
+        StuckLeaderTransferPatch.abandon(division);
         return false;
     }
 

@@ -10,8 +10,8 @@ import dev.driftwood.net.identity.NodeId;
 import dev.driftwood.replication.ApplyContext;
 import dev.driftwood.replication.CommittedMembers;
 import dev.driftwood.replication.ratis.patches.LostVotePatch;
+import dev.driftwood.replication.ratis.patches.SegmentMetadataSyncPatch;
 import dev.driftwood.replication.ratis.patches.StuckClosePatch;
-import dev.driftwood.replication.ratis.patches.UnsyncedSegmentPatch;
 import dev.driftwood.replication.state.DamagedReplicaException;
 import dev.driftwood.replication.state.OutOfSpaceException;
 import dev.driftwood.replication.state.ReplicaDatabase;
@@ -48,7 +48,7 @@ final class RatisStateMachine extends BaseStateMachine {
 
     private final ReplicaHost host;
     private final ReplicaDatabase state;
-    private final UnsyncedSegmentPatch segments;
+    private final SegmentMetadataSyncPatch segments;
     private final VoteFile votes;
     private final ForkDetector forks;
     private final Runnable afterEachEntry;
@@ -104,7 +104,7 @@ final class RatisStateMachine extends BaseStateMachine {
     RatisStateMachine(
             ReplicaHost host,
             ReplicaDatabase state,
-            UnsyncedSegmentPatch segments,
+            SegmentMetadataSyncPatch segments,
             VoteFile votes,
             ForkDetector forks,
             Runnable afterEachEntry) {

@@ -3,7 +3,7 @@ package dev.driftwood.replication.replica;
 import dev.driftwood.base.Deadline;
 import dev.driftwood.net.identity.NodeId;
 import dev.driftwood.net.transport.CallFailed;
-import dev.driftwood.net.transport.ParallelQuery;
+import dev.driftwood.net.transport.ParallelPeerQuery;
 import dev.driftwood.replication.ratis.ReplicaHost;
 import dev.driftwood.replication.wire.Status;
 import dev.driftwood.replication.wire.StatusRequest;
@@ -41,7 +41,7 @@ record FastFailover(ReplicaHost host, LocalReplica replica, NodeId leader, Cause
         if (cause == Cause.SLOW_DISK) {
             asked.remove(leader);
         }
-        Map<NodeId, Status> survivors = ParallelQuery.<NodeId, Status>of(
+        Map<NodeId, Status> survivors = ParallelPeerQuery.<NodeId, Status>of(
                         asked, voter -> host.transport().call(voter, LocalReplica.STATUS, request, deadline))
                 .await(_ -> false, deadline);
         boolean undisputed = survivors.size() > voters.size() / 2

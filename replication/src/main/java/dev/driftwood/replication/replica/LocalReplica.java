@@ -3,7 +3,7 @@ package dev.driftwood.replication.replica;
 import com.google.protobuf.ByteString;
 import dev.driftwood.base.Deadline;
 import dev.driftwood.net.identity.NodeId;
-import dev.driftwood.net.transport.ParallelQuery;
+import dev.driftwood.net.transport.ParallelPeerQuery;
 import dev.driftwood.net.transport.Rpc;
 import dev.driftwood.net.transport.TrafficClass;
 import dev.driftwood.replication.ApplyContext;
@@ -61,9 +61,9 @@ public final class LocalReplica implements Replica {
     private final ReplicaDatabase state;
     private final RaftReplica raft;
     private final BatchingProposer proposer;
-    private final NewDataAdmission newData = new NewDataAdmission();
+    private final SlowDiskWriteAdmission newData = new SlowDiskWriteAdmission();
     private final ReadBarrier barrier;
-    private final TransferPrecheck rehearsal;
+    private final LeaderTransferPrecheck rehearsal;
     private final LogCompaction compaction;
     private final SnapshotReceiver snapshots;
     private final Timer commits;
@@ -98,7 +98,7 @@ public final class LocalReplica implements Replica {
         }
         proposer = new BatchingProposer(this::commit, host.batching()::gap, this::linger);
         barrier = new ReadBarrier(host, folder.group(), raft);
-        rehearsal = new TransferPrecheck(host, folder.group());
+        rehearsal = new LeaderTransferPrecheck(host, folder.group());
         compaction = new LogCompaction(state, raft, host.reserve());
         snapshots = new SnapshotReceiver(host, folder);
         commits = Timer.builder("driftwood.consensus.commit")
@@ -182,7 +182,7 @@ public final class LocalReplica implements Replica {
     /** Asks the peers that were short of room how they stand now. Returns whether any has changed since its last heartbeat. */
     public boolean learnsNewsOfDisks(Deadline deadline) {
         var request = StatusRequest.newBuilder().setGroup(group().value()).build();
-        Map<NodeId, Status> answers = ParallelQuery.<NodeId, Status>of(
+        Map<NodeId, Status> answers = ParallelPeerQuery.<NodeId, Status>of(
                         raft.leadership().peersShortOfRoom(),
                         peer -> host.transport().call(peer, STATUS, request, deadline))
                 .await(_ -> false, deadline);
@@ -264,7 +264,7 @@ public final class LocalReplica implements Replica {
         return barrier;
     }
 
-    TransferPrecheck rehearsal() {
+    LeaderTransferPrecheck rehearsal() {
         return rehearsal;
     }
 

@@ -4,7 +4,7 @@ import dev.driftwood.base.Deadline;
 import dev.driftwood.base.RequestCoalescer;
 import dev.driftwood.net.identity.NodeId;
 import dev.driftwood.net.transport.CallFailed;
-import dev.driftwood.net.transport.ParallelQuery;
+import dev.driftwood.net.transport.ParallelPeerQuery;
 import dev.driftwood.net.transport.Rpc;
 import dev.driftwood.net.transport.TrafficClass;
 import dev.driftwood.replication.map.GroupId;
@@ -143,7 +143,7 @@ final class ReadBarrier {
         if (electorates.stream().allMatch(voters -> isMajorityOf(voters, trusted))) {
             others.retainAll(trusted);
         }
-        Map<NodeId, Long> terms = ParallelQuery.<NodeId, Long>of(others, voter -> termOf(voter, deadline))
+        Map<NodeId, Long> terms = ParallelPeerQuery.<NodeId, Long>of(others, voter -> termOf(voter, deadline))
                 .await(answers -> isMajority(electorates, term, answers), deadline);
         seconder = terms.keySet().stream()
                 .filter(voter -> isMajority(electorates, term, Map.of(voter, terms.getOrDefault(voter, term))))

@@ -109,7 +109,7 @@ public record ReplicaRpcService(
         upkeep.stir();
         boolean rehearsed = request.getRehearses()
                 && !host.transport().ownDisk().isSlow()
-                && host.witnesses().awaitLedgerRound(Deadline.after(TransferPrecheck.TIME_ALLOWED));
+                && host.witnesses().awaitLedgerRound(Deadline.after(LeaderTransferPrecheck.TIME_ALLOWED));
         CommittedMembers roster = replica.context().roster();
         boolean sound = host.witnesses().isVouchedFor()
                 && !replica.isDamaged()

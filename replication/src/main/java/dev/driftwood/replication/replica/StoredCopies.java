@@ -8,8 +8,8 @@ import dev.driftwood.replication.map.ClusterMap;
 import dev.driftwood.replication.map.GroupId;
 import dev.driftwood.replication.map.KeyHash;
 import dev.driftwood.replication.map.Member;
-import dev.driftwood.replication.ratis.LastCopy;
 import dev.driftwood.replication.ratis.ReplicaHost;
+import dev.driftwood.replication.ratis.RevivalSteps;
 import dev.driftwood.replication.state.DamagedReplicaException;
 import dev.driftwood.replication.state.ReplicaDatabase;
 import dev.driftwood.replication.state.SplitState;
@@ -62,7 +62,7 @@ record StoredCopies(ReplicaHost host, LocalReplicas replicas) {
         }
         try (var state = new ReplicaDatabase(GroupId.of(order.getGroup()), into, host.memory())) {
             state.restartWith(order.getFamily(), host.machines());
-            LastCopy.appointSoleVoter(
+            RevivalSteps.appointSoleVoter(
                     state, host.self(), new RecoveryEpoch(order.getRevival().getEpoch()));
             state.flush();
         }
@@ -71,11 +71,11 @@ record StoredCopies(ReplicaHost host, LocalReplicas replicas) {
     private void copy(CopyEntry source, Family family, Path into) throws IOException, NotApplied {
         GroupId from = GroupId.of(source.getGroup());
         var changed = new NotApplied(source.getFolder() + " has changed meanwhile");
-        LastCopy.Log entries;
+        RevivalSteps.Log entries;
         if (source.getIsCurrent()) {
             LocalReplica replica = replicas.opened(from).orElseThrow(() -> changed);
             replica.state().copyTo(into);
-            entries = LastCopy.logOf(replica.raft());
+            entries = RevivalSteps.logOf(replica.raft());
         } else {
             ReplicaFolder folder = setAside().stream()
                     .filter(each -> nameOf(each).equals(source.getFolder()))
@@ -86,7 +86,7 @@ record StoredCopies(ReplicaHost host, LocalReplicas replicas) {
         }
         try (var state = new ReplicaDatabase(from, into, host.memory())) {
             var first = new KeyHash(new SplitState(family).range().first());
-            LastCopy.applyLogTo(state, entries, first, host.machines());
+            RevivalSteps.applyLogTo(state, entries, first, host.machines());
             boolean hasAll = state.lineage().isFrozenFor(first)
                     || state.applied().getIndex() >= source.getEnd().getIndex();
             if (!hasAll || (family.hasRange() && !state.lineage().hasRowsOf(first))) {
@@ -122,7 +122,7 @@ record StoredCopies(ReplicaHost host, LocalReplicas replicas) {
         if (replica.isDamaged()) {
             return Optional.empty();
         }
-        CopyEntry.Builder copy = describe(replica.folder(), replica.applied(), LastCopy.logOf(replica.raft()))
+        CopyEntry.Builder copy = describe(replica.folder(), replica.applied(), RevivalSteps.logOf(replica.raft()))
                 .setIsCurrent(true)
                 .setEnd(idOf(replica.raft().end()));
         for (Set<NodeId> voters : replica.raft().electorates()) {
@@ -144,7 +144,8 @@ record StoredCopies(ReplicaHost host, LocalReplicas replicas) {
         }
     }
 
-    private CopyEntry.Builder describe(ReplicaFolder folder, Applied state, LastCopy.Log entries) throws IOException {
+    private CopyEntry.Builder describe(ReplicaFolder folder, Applied state, RevivalSteps.Log entries)
+            throws IOException {
         CopyEntry.Builder copy = CopyEntry.newBuilder()
                 .setGroup(folder.group().value())
                 .setFolder(nameOf(folder))
@@ -152,7 +153,7 @@ record StoredCopies(ReplicaHost host, LocalReplicas replicas) {
                 .setEnd(idOf(new LogPosition(state.getTerm(), state.getIndex())));
         entries.readAfter(state.getIndex(), entry -> {
             copy.setEnd(idOf(new LogPosition(entry.getTerm(), entry.getIndex())));
-            LastCopy.commandsIn(entry)
+            RevivalSteps.commandsIn(entry)
                     .forEach(command -> SplitState.begunBy(command).ifPresent(copy::addSplitting));
         });
         return copy;

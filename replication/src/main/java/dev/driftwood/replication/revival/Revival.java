@@ -8,7 +8,7 @@ import com.google.protobuf.MessageLite;
 import dev.driftwood.base.Deadline;
 import dev.driftwood.net.identity.NodeId;
 import dev.driftwood.net.transport.CallFailed;
-import dev.driftwood.net.transport.ParallelQuery;
+import dev.driftwood.net.transport.ParallelPeerQuery;
 import dev.driftwood.net.transport.Rpc;
 import dev.driftwood.net.transport.TrafficClass;
 import dev.driftwood.net.transport.Transport;
@@ -72,8 +72,8 @@ public record Revival(Transport transport, MapCache maps) {
 
     /** See {@link dev.driftwood.replication.Groups#revive}. */
     public RevivalPlan run(Request request, Deadline deadline) throws NotApplied, OutcomeUnknown {
-        Attendance attendance = Attendance.take(transport, maps, request.goneForGood(), deadline);
-        Survey survey = survey(attendance, INVENTORY, _ -> Empty.getDefaultInstance(), deadline);
+        RevivalParticipants attendance = RevivalParticipants.take(transport, maps, request.goneForGood(), deadline);
+        RevivalSurvey survey = survey(attendance, INVENTORY, _ -> Empty.getDefaultInstance(), deadline);
         RevivalPlan plan = RevivalPlanner.plan(survey, survey.nextEpoch(), attendance.banned(), request.mayBeEmpty());
         List<NodeId> untrusted = plan.steps().stream()
                 .map(RevivalPlan.Step::heir)
@@ -93,7 +93,11 @@ public record Revival(Transport transport, MapCache maps) {
     }
 
     private RevivalPlan apply(
-            RevivalPlan first, Survey before, Attendance attendance, Set<GroupId> mayBeEmpty, Deadline deadline)
+            RevivalPlan first,
+            RevivalSurvey before,
+            RevivalParticipants attendance,
+            Set<GroupId> mayBeEmpty,
+            Deadline deadline)
             throws NotApplied {
         RevivalRecord revival = RevivalRecord.newBuilder()
                 .setEpoch(first.steps().isEmpty() ? 0 : first.epoch().number())
@@ -106,7 +110,7 @@ public record Revival(Transport transport, MapCache maps) {
             plan.revived().forEach(group -> fenced.add(group.value()));
             Fence fence =
                     Fence.newBuilder().setRevival(revival).addAllGroups(fenced).build();
-            Survey after = survey(
+            RevivalSurvey after = survey(
                     attendance,
                     FENCE,
                     node -> fence.toBuilder()
@@ -129,7 +133,7 @@ public record Revival(Transport transport, MapCache maps) {
      * Whether the node is to stop waiting for the banned as its witnesses. That clears a whole disk. So one that may be an old
      * copy is excused only if it is needed, and no group in which a banned node may have known better goes on as it is.
      */
-    private static boolean isExcused(NodeId node, Survey survey, RevivalPlan plan) {
+    private static boolean isExcused(NodeId node, RevivalSurvey survey, RevivalPlan plan) {
         NodeInventory inventory = Objects.requireNonNull(survey.nodes().get(node));
         if (inventory.getIsChecked()) {
             return !plan.steps().isEmpty() || inventory.getIsWaitingForWitnesses();
@@ -145,7 +149,8 @@ public record Revival(Transport transport, MapCache maps) {
                                 || plan.withoutCopy().contains(group.id()));
     }
 
-    private Empty restart(RevivalPlan.Step step, RevivalRecord revival, Attendance attendance, Deadline deadline)
+    private Empty restart(
+            RevivalPlan.Step step, RevivalRecord revival, RevivalParticipants attendance, Deadline deadline)
             throws CallFailed {
         // The map cannot name a voter that is no member.
         deadline.await(() -> step.group().equals(GroupId.MAP)
@@ -159,28 +164,29 @@ public record Revival(Transport transport, MapCache maps) {
         return transport.call(attendance.addressOf(step.heir()), RESTART, order.build(), deadline);
     }
 
-    private <Q extends MessageLite> Survey survey(
-            Attendance attendance, Rpc<Q, NodeInventory> rpc, Function<NodeId, Q> request, Deadline deadline)
+    private <Q extends MessageLite> RevivalSurvey survey(
+            RevivalParticipants attendance, Rpc<Q, NodeInventory> rpc, Function<NodeId, Q> request, Deadline deadline)
             throws NotApplied {
-        ParallelQuery.Question<NodeId, NodeInventory> question = node -> {
+        ParallelPeerQuery.Question<NodeId, NodeInventory> question = node -> {
             NodeInventory inventory = transport.call(attendance.addressOf(node), rpc, request.apply(node), deadline);
             if (!inventory.getNode().equals(node.toString())) {
                 throw new CallFailed.Refused(inventory.getNode() + " has taken its place");
             }
             return inventory;
         };
-        return new Survey(attendance.map(), askAll(attendance.present().keySet(), question, node -> node, deadline));
+        return new RevivalSurvey(
+                attendance.map(), askAll(attendance.present().keySet(), question, node -> node, deadline));
     }
 
     /** A node that fails to say what it has must not pass for one that has nothing. */
     private static <K, A> Collection<A> askAll(
             Collection<K> subjects,
-            ParallelQuery.Question<K, A> question,
+            ParallelPeerQuery.Question<K, A> question,
             Function<K, NodeId> nodeOf,
             Deadline deadline)
             throws NotApplied {
         var reasons = new ConcurrentHashMap<K, String>();
-        Map<K, A> answers = ParallelQuery.<K, A>of(subjects, subject -> {
+        Map<K, A> answers = ParallelPeerQuery.<K, A>of(subjects, subject -> {
                     try {
                         return question.putTo(subject);
                     } catch (CallFailed e) {

@@ -29,7 +29,7 @@ import java.util.TreeSet;
 import java.util.stream.Stream;
 
 /**
- * Picks the newest copy for each range of hashes that no group can serve, as a pure function of a {@link Survey}.
+ * Picks the newest copy for each range of hashes that no group can serve, as a pure function of a {@link RevivalSurvey}.
  *
  * <p>A shard always splits in the middle, so the shards of all times form one binary tree under each founding shard. The
  * walk goes down it. A shard that can go on is left alone, and has the splits that its own log says. One that cannot has
@@ -39,7 +39,7 @@ final class RevivalPlanner {
     /** The map's group comes first, since an heir may need it to join. */
     private static final int FIRST_ROUND = Integer.MIN_VALUE;
 
-    private final Survey survey;
+    private final RevivalSurvey survey;
     private final ClusterMap map;
     private final RecoveryEpoch epoch;
     private final Set<GroupId> mayBeEmpty;
@@ -48,7 +48,7 @@ final class RevivalPlanner {
     private final Map<GroupId, RevivalPlan.Step> steps = new LinkedHashMap<>();
     private final List<GroupId> withoutCopy = new ArrayList<>();
 
-    private RevivalPlanner(Survey survey, RecoveryEpoch epoch, Set<GroupId> mayBeEmpty) {
+    private RevivalPlanner(RevivalSurvey survey, RecoveryEpoch epoch, Set<GroupId> mayBeEmpty) {
         this.survey = survey;
         this.map = survey.map();
         this.epoch = epoch;
@@ -59,7 +59,7 @@ final class RevivalPlanner {
     }
 
     /** @param mayBeEmpty the groups that begin again with nothing, if no copy of them is left */
-    static RevivalPlan plan(Survey survey, RecoveryEpoch epoch, Set<NodeId> banned, Set<GroupId> mayBeEmpty) {
+    static RevivalPlan plan(RevivalSurvey survey, RecoveryEpoch epoch, Set<NodeId> banned, Set<GroupId> mayBeEmpty) {
         var planner = new RevivalPlanner(survey, epoch, mayBeEmpty);
         planner.visitAll();
         List<RevivalPlan.Step> ordered = planner.steps.values().stream()

@@ -4,7 +4,7 @@ import dev.driftwood.base.Deadline;
 import dev.driftwood.base.RequestCoalescer;
 import dev.driftwood.net.identity.NodeId;
 import dev.driftwood.net.transport.CallFailed;
-import dev.driftwood.net.transport.ParallelQuery;
+import dev.driftwood.net.transport.ParallelPeerQuery;
 import dev.driftwood.replication.map.GroupId;
 import dev.driftwood.replication.map.GroupPlacement;
 import dev.driftwood.replication.ratis.ReplicaHost;
@@ -104,7 +104,7 @@ final class LeaderSearch {
 
     private Optional<NodeId> poll(Set<NodeId> candidates, List<NodeId> hosts) {
         List<NodeId> asked = candidates.stream().filter(owingAnswers::add).toList();
-        ParallelQuery.of(asked, node -> {
+        ParallelPeerQuery.of(asked, node -> {
                     try {
                         return ask(node, hosts);
                     } finally {

@@ -5,9 +5,9 @@ import dev.driftwood.base.ChecksummedFile;
 import dev.driftwood.base.Deadline;
 import dev.driftwood.base.FatalError;
 import dev.driftwood.base.TimeoutScheduler;
-import dev.driftwood.net.identity.BootFile;
 import dev.driftwood.net.identity.Identity;
 import dev.driftwood.net.identity.NodeId;
+import dev.driftwood.net.identity.UntilRebootFile;
 import dev.driftwood.net.transport.Address;
 import dev.driftwood.net.transport.CallFailed;
 import dev.driftwood.net.transport.Rpc;
@@ -50,7 +50,7 @@ final class RealWitnessEnvironment implements WitnessEnvironment, AutoCloseable 
     private final MapCache maps;
     private final List<Address> seeds;
     private final Supplier<List<Progress>> replicas;
-    private final BootFile bootFile;
+    private final UntilRebootFile bootFile;
     private final Map<String, DoubleBufferedFile> registers = new ConcurrentHashMap<>();
 
     /** Shared by whatever runs the protocol's code, so that closing can wait for its writes. */
@@ -70,7 +70,7 @@ final class RealWitnessEnvironment implements WitnessEnvironment, AutoCloseable 
         this.maps = maps;
         this.seeds = seeds;
         this.replicas = replicas;
-        this.bootFile = new BootFile(identity.id());
+        this.bootFile = new UntilRebootFile(identity.id());
         Files.createDirectories(identity.stateDir().resolve(WitnessService.FOLDER));
         ChecksummedFile.syncFolder(identity.stateDir());
         identity.onRetirement(() -> {
@@ -218,7 +218,7 @@ final class RealWitnessEnvironment implements WitnessEnvironment, AutoCloseable 
 
     @Override
     public void sync(String file, byte[] value, Runnable onSynced) {
-        if (file.equals(ProgressReporter.LEDGER_FILE)) {
+        if (file.equals(WitnessReporter.LEDGER_FILE)) {
             transport.ownDisk().time(() -> write(file, value));
         } else {
             write(file, value);

@@ -5,7 +5,7 @@ import com.google.protobuf.Empty;
 import dev.driftwood.base.Deadline;
 import dev.driftwood.net.identity.NodeId;
 import dev.driftwood.net.transport.CallFailed;
-import dev.driftwood.net.transport.ParallelQuery;
+import dev.driftwood.net.transport.ParallelPeerQuery;
 import dev.driftwood.net.transport.Rpc;
 import dev.driftwood.net.transport.TrafficClass;
 import dev.driftwood.net.transport.Transport;
@@ -38,7 +38,7 @@ public record WitnessAdmin(Transport transport) {
     /** For each of these nodes that answers and is waiting, the names of the witnesses that it waits for. */
     public Map<NodeId, List<String>> waitingAmong(Collection<NodeId> nodes, Deadline deadline) {
         var waiting = new HashMap<NodeId, List<String>>();
-        ParallelQuery.<NodeId, SilentWitnesses>of(
+        ParallelPeerQuery.<NodeId, SilentWitnesses>of(
                         nodes, node -> transport.call(node, WAITING, Empty.getDefaultInstance(), deadline))
                 .await(_ -> false, deadline)
                 .forEach((node, silent) -> waiting.put(node, List.copyOf(silent.getNamesList())));

@@ -3,7 +3,7 @@ package dev.driftwood.replication.witness;
 import java.time.Duration;
 
 /**
- * What a {@link ProgressReporter} knows of one witness, or of a node that may become one. Each route waits for one
+ * What a {@link WitnessReporter} knows of one witness, or of a node that may become one. Each route waits for one
  * testimony at a time, so a slow witness is sent fewer. Guarded by the reporter's lock.
  */
 final class WitnessLink {

@@ -7,7 +7,7 @@ import dev.driftwood.replication.map.Role;
 import dev.driftwood.replication.wire.Ledger;
 import dev.driftwood.replication.wire.Progress;
 import dev.driftwood.replication.wire.Testimony;
-import dev.driftwood.replication.witness.RollbackCheck.Floor;
+import dev.driftwood.replication.witness.DiskRollbackCheck.Floor;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -29,11 +29,11 @@ import org.jspecify.annotations.Nullable;
  * <ol>
  *   <li>No vote or acknowledgement counts until it has been synced here, noted in the machine's {@link BootRecord}, and
  *       synced by a write quorum of the disk's witnesses. Telling them is a <em>round</em>. About once a second, a round
- *       also raises a counter on the disk. See {@link ProgressReporter}.
+ *       also raises a counter on the disk. See {@link WitnessReporter}.
  *   <li>A machine that has not rebooted therefore knows exactly whether its disk is current, and asks nobody.
  *   <li>After a reboot no replica runs until a read quorum of the witnesses <em>that the disk names</em> has said what it
  *       remembers, or all of that replica's peers have. Every read quorum meets every write quorum: see {@link
- *       WitnessQuorum}. If anybody remembers more than the disk holds, the member retires. See {@link RollbackCheck}.
+ *       WitnessQuorum}. If anybody remembers more than the disk holds, the member retires. See {@link DiskRollbackCheck}.
  *   <li>Such a start begins a new <em>generation</em>, and those who answer refuse earlier ones from then on. So once a copy
  *       has been cleared on another machine, the first can complete no round, whatever its own record says.
  *   <li>Witnesses change by joint consensus: until one round has reached write quorums of both the old and the new set,
@@ -50,7 +50,7 @@ import org.jspecify.annotations.Nullable;
  * <p>A disk whose last confirmed round began within the {@link #LEASE} is <em>vouched for</em>. One that is not falls
  * silent, so that it neither leads a group in which it could commit nothing, nor goes on beside a later copy. Reads need no
  * round, so a start that some peer has not heard of waits until the lease of any other copy has ended. Only that takes clocks to run at about the same rate.
- * While slow disks hold rounds up, {@link LeaseRenewal} extends the lease without a sync.
+ * While slow disks hold rounds up, {@link DiskLeaseRenewal} extends the lease without a sync.
  *
  * <p><b>What it costs the shards.</b> A round needs only two witnesses, or three in a large cluster, out of many. No fault
  * stops a round while the nodes that can still reach one another have a majority of every shard. Nor does any other fault
@@ -67,7 +67,7 @@ public final class WitnessProtocol {
     private final WitnessEnvironment node;
     private final PeerProgressCache peers;
     private final WitnessService service;
-    private final ProgressReporter reporter;
+    private final WitnessReporter reporter;
     private final Ledger foundLedger;
     private final BootRecord boot;
     private final Map<Integer, Floor> clearedByPeers = new ConcurrentHashMap<>();
@@ -92,10 +92,10 @@ public final class WitnessProtocol {
     public WitnessProtocol(WitnessEnvironment node) {
         this.node = node;
         this.boot = new BootRecord(node);
-        this.foundLedger = boot.notingCopy(ProgressReporter.readLedger(node));
+        this.foundLedger = boot.notingCopy(WitnessReporter.readLedger(node));
         this.peers = new PeerProgressCache(node::nanoTime);
         this.service = new WitnessService(node, peers, boot, foundLedger, this::replicasAsPeer, this::isCleared);
-        this.reporter = new ProgressReporter(node, foundLedger, boot, peers, () -> goneForGood, this::needsWitnesses);
+        this.reporter = new WitnessReporter(node, foundLedger, boot, peers, () -> goneForGood, this::needsWitnesses);
     }
 
     /** Has a disk that has never been used vouched for. It cannot be an old copy. */
@@ -316,17 +316,17 @@ public final class WitnessProtocol {
                         .isPresent();
     }
 
-    private RollbackCheck checkOf(List<Progress> found) {
+    private DiskRollbackCheck checkOf(List<Progress> found) {
         Ledger ledger =
                 foundLedger.toBuilder().setGeneration(reporter.generation()).build();
-        return new RollbackCheck(node, ledger, found, isKnownOld);
+        return new DiskRollbackCheck(node, ledger, found, isKnownOld);
     }
 
     /**
      * A disk that is known to be old never goes on by itself. But it retires only once others show that they carry on
      * without it, since every disk of the cluster may have been put back, and each may be the best that there is.
      */
-    private void run(RollbackCheck check) {
+    private void run(DiskRollbackCheck check) {
         if (!node.map().isFounded() || !needsWitnesses()) {
             node.schedule(node.untilNextMultipleOf(RETRY_INTERVAL.multipliedBy(2)), () -> run(check));
             return;
@@ -334,14 +334,14 @@ public final class WitnessProtocol {
         check.ask(goneForGood, verdict -> {
             remembered = check.remembered();
             switch (verdict) {
-                case RollbackCheck.Old(var evidence) -> node.retire(evidence);
-                case RollbackCheck.Provisional _ -> node.schedule(Duration.ZERO, () -> run(check));
-                case RollbackCheck.Cleared(var promised, var _) when !isKnownOld -> clear(promised, 0);
-                case RollbackCheck.Cleared(var promised, var byRestoredDisks)
+                case DiskRollbackCheck.Old(var evidence) -> node.retire(evidence);
+                case DiskRollbackCheck.Provisional _ -> node.schedule(Duration.ZERO, () -> run(check));
+                case DiskRollbackCheck.Cleared(var promised, var _) when !isKnownOld -> clear(promised, 0);
+                case DiskRollbackCheck.Cleared(var promised, var byRestoredDisks)
                 when !promised.isEmpty() && !byRestoredDisks && !isTrustedByOperator ->
                     node.retire("its disk is an old copy. This machine remembers more");
-                case RollbackCheck.Cleared _ -> awaitOperator(List.of(node.self()), () -> run(check));
-                case RollbackCheck.Undecided(var silent, var byPeers) -> {
+                case DiskRollbackCheck.Cleared _ -> awaitOperator(List.of(node.self()), () -> run(check));
+                case DiskRollbackCheck.Undecided(var silent, var byPeers) -> {
                     if (!byPeers.isEmpty()) {
                         reporter.startUncleared();
                         clearedByPeers.putAll(byPeers);

@@ -13,7 +13,7 @@ import java.util.Set;
 import java.util.TreeMap;
 
 /**
- * Decides which witnesses are sent each round, and by which route. Guarded by the {@link ProgressReporter}'s lock.
+ * Decides which witnesses are sent each round, and by which route. Guarded by the {@link WitnessReporter}'s lock.
  *
  * <p>Every round goes to the <em>primaries</em>: the write quorum that has lately been quickest, so that a slow witness
  * delays only one. The others are on <em>standby</em>. They hear of a round every few seconds, and of any that is overdue.

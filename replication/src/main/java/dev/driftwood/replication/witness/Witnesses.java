@@ -55,7 +55,7 @@ public final class Witnesses implements AutoCloseable {
         this.identity = identity;
         this.node = new RealWitnessEnvironment(identity, transport, maps, seeds, replicas);
         // The file is made now, so that a disk which fills up later has room for it.
-        node.create(ProgressReporter.LEDGER_FILE);
+        node.create(WitnessReporter.LEDGER_FILE);
         this.protocol = new WitnessProtocol(node);
         node.serve(protocol.service());
         new WitnessAdmin(transport).serve(this);

@@ -85,7 +85,7 @@ class RevivalSimulationTest {
 
     /** Returns false if it was cut short. */
     private boolean revive(SimulatedDisks cluster) {
-        Survey survey = cluster.survey(cluster.disks.keySet());
+        RevivalSurvey survey = cluster.survey(cluster.disks.keySet());
         RecoveryEpoch epoch = survey.nextEpoch();
         cluster.disks.values().forEach(disk -> assertThat(epoch.number()).isGreaterThan(disk.epoch));
         RevivalPlan cautious = RevivalPlanner.plan(survey, epoch, Set.of(), Set.of());

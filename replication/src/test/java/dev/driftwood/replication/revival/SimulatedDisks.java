@@ -168,8 +168,8 @@ final class SimulatedDisks {
                 List.of());
     }
 
-    Survey survey(Collection<NodeId> nodes) {
-        return new Survey(map, nodes.stream().map(this::inventoryOf).toList());
+    RevivalSurvey survey(Collection<NodeId> nodes) {
+        return new RevivalSurvey(map, nodes.stream().map(this::inventoryOf).toList());
     }
 
     Copy find(GroupCopy copy) {

@@ -3,7 +3,7 @@ package dev.driftwood.store.catalog;
 import com.google.protobuf.BoolValue;
 import dev.driftwood.base.Deadline;
 import dev.driftwood.net.transport.CallFailed;
-import dev.driftwood.net.transport.ParallelQuery;
+import dev.driftwood.net.transport.ParallelPeerQuery;
 import dev.driftwood.replication.GroupCalls;
 import dev.driftwood.replication.GroupFailure;
 import dev.driftwood.replication.NotApplied;
@@ -125,8 +125,9 @@ final class CatalogReplication {
     }
 
     /** Makes the call to all these groups at once. A group that fails gives no answer. */
-    static <T> ParallelQuery<GroupRecipient, T> poll(Collection<? extends GroupRecipient> groups, GroupCall<T> call) {
-        return ParallelQuery.of(List.<GroupRecipient>copyOf(groups), group -> {
+    static <T> ParallelPeerQuery<GroupRecipient, T> poll(
+            Collection<? extends GroupRecipient> groups, GroupCall<T> call) {
+        return ParallelPeerQuery.of(List.<GroupRecipient>copyOf(groups), group -> {
             try {
                 return call.to(group);
             } catch (GroupFailure e) {

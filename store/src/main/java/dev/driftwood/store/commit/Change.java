@@ -10,18 +10,18 @@ import java.util.Optional;
  * @param expected the state that the key must still be in. Without it the change is blind
  * @param version the number that the edit must make, or 0 for the next
  */
-public record Change(ObjectName name, Optional<Stamp> expected, Edit edit, long version) {
+public record Change(ObjectName name, Optional<KeyStamp> expected, KeyEdit edit, long version) {
     public Change {
-        if (expected.isEmpty() && (version != 0 || edit instanceof Edit.None)) {
+        if (expected.isEmpty() && (version != 0 || edit instanceof KeyEdit.None)) {
             throw new IllegalArgumentException("a check, or a promise of a version, needs an expected state: " + name);
         }
     }
 
-    public List<Piece> pieces() {
+    public List<ContentPiece> pieces() {
         return switch (edit) {
-            case Edit.Put put -> put.pieces();
-            case Edit.Append append -> append.pieces();
-            case Edit.None _, Edit.Delete _ -> List.of();
+            case KeyEdit.Put put -> put.pieces();
+            case KeyEdit.Append append -> append.pieces();
+            case KeyEdit.None _, KeyEdit.Delete _ -> List.of();
         };
     }
 }

@@ -12,12 +12,12 @@ import java.util.OptionalLong;
  * @param changes one for each key
  * @param inputs what the writer has read. No put or delete replaces a version that was made from a later state of one of these
  * @param causes the subscriptions whose deliveries led to these writes, by which the outbox stops a loop
- * @param turnHolder as in the writer's {@link Turn}s, or 0
+ * @param turnHolder as in the writer's {@link KeyTurn}s, or 0
  * @param inLine the append for which that holder has a place in a line, if any
  */
 public record ChangeSet(
         List<Change> changes,
-        Map<ObjectName, Stamp> inputs,
+        Map<ObjectName, KeyStamp> inputs,
         List<Long> causes,
         long turnHolder,
         Optional<InLine> inLine) {
@@ -32,7 +32,7 @@ public record ChangeSet(
         }
     }
 
-    public ChangeSet(List<Change> changes, Map<ObjectName, Stamp> inputs, List<Long> causes, long turnHolder) {
+    public ChangeSet(List<Change> changes, Map<ObjectName, KeyStamp> inputs, List<Long> causes, long turnHolder) {
         this(changes, inputs, causes, turnHolder, Optional.empty());
     }
 

@@ -18,7 +18,7 @@ import java.util.Optional;
 public final class Committer implements Commits {
     private final ShardPort shards;
     private final WriteEncoder encoder;
-    private final RowResolver rows;
+    private final StagedRowResolver rows;
     private final Lines lines;
 
     /** Sends a write to its key's leader, which proposes it after those before it in the key's line. */
@@ -42,22 +42,22 @@ public final class Committer implements Commits {
         this.lines = lines;
         this.shards = shards;
         this.encoder = encoder;
-        this.rows = new RowResolver(shards, homes);
+        this.rows = new StagedRowResolver(shards, homes);
     }
 
     @Override
     public PreparedChanges prepare(ChangeSet set, Deadline deadline) {
-        var inputs = new Inputs(set, rows, shards);
-        List<PendingChanges.Pending> changes = shards.inParallel(set.changes(), change -> {
+        var inputs = new InputVersions(set, rows, shards);
+        List<ChangeSender.Pending> changes = shards.inParallel(set.changes(), change -> {
             WriteEncoder.Encoded encoded = encoder.encode(change, set.causes(), deadline);
             inputs.noteIn(encoded.write().setTurnHolder(set.turnHolder()));
             set.inLine()
                     .filter(append -> append.name().equals(change.name()))
                     .ifPresent(append ->
                             append.predictedSize().ifPresent(encoded.write().getExpectedBuilder()::setSize));
-            return new PendingChanges.Pending(change.name(), change.name().hash(), encoded);
+            return new ChangeSender.Pending(change.name(), change.name().hash(), encoded);
         });
-        return new PendingChanges(changes, set.inLine().map(ChangeSet.InLine::name), inputs, shards, rows, this, lines);
+        return new ChangeSender(changes, set.inLine().map(ChangeSet.InLine::name), inputs, shards, rows, this, lines);
     }
 
     @Override

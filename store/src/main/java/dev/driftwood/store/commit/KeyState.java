@@ -8,17 +8,17 @@ import java.util.Optional;
 
 /**
  * @param nextVersion what a write would make now. A {@link Change} may ask for it, or for a later one
- * @param isOutOfTurn whether a {@link Turn} was asked for, and another still had it when the wait was over
+ * @param isOutOfTurn whether a {@link KeyTurn} was asked for, and another still had it when the wait was over
  */
-public record KeyState(Optional<ObjectVersion> current, Stamp stamp, long nextVersion, boolean isOutOfTurn) {
-    public KeyState(Optional<ObjectVersion> current, Stamp stamp, long nextVersion) {
+public record KeyState(Optional<ObjectVersion> current, KeyStamp stamp, long nextVersion, boolean isOutOfTurn) {
+    public KeyState(Optional<ObjectVersion> current, KeyStamp stamp, long nextVersion) {
         this(current, stamp, nextVersion, false);
     }
 
     public static KeyState of(ObjectName name, Located key) {
         return new KeyState(
                 key.hasVersion() ? Optional.of(VersionCodec.decode(name, key.getVersion())) : Optional.empty(),
-                Stamp.of(key),
+                KeyStamp.of(key),
                 key.getNextNumber(),
                 key.getIsOutOfTurn());
     }

@@ -17,7 +17,7 @@ public interface PreparedChanges {
     /** How many shards have the keys, by this node's map. */
     int shards();
 
-    /** For {@code LocalChanges.commit} at that home. It is empty if a key is elsewhere, or the changes are too large for one entry. */
+    /** For {@code HomeShardChanges.commit} at that home. It is empty if a key is elsewhere, or the changes are too large for one entry. */
     Optional<ByteString> forOneEntryAt(KeyHash home);
 
     /** Reads the answer to that command. It returns nothing once it has removed an obstacle, so that the command can be made anew. */
@@ -34,7 +34,7 @@ public interface PreparedChanges {
     /** Like {@link #commitOne}, for the append that {@linkplain Round#decidedAt decides} a round whose other keys are staged. */
     CommitResult commitInLine(Round round, long mark, Deadline deadline);
 
-    /** For {@code LocalChanges.stage} at that home: as many of its own keys as fit, if it has any. */
+    /** For {@code HomeShardChanges.stage} at that home: as many of its own keys as fit, if it has any. */
     Optional<ByteString> forPlanAt(KeyHash home);
 
     /**

@@ -1,6 +1,6 @@
 package dev.driftwood.store.copy;
 
-import dev.driftwood.store.file.SparseFile;
+import dev.driftwood.store.file.SparseCacheFile;
 import dev.driftwood.store.peer.FileService;
 import dev.driftwood.store.wire.Upstream;
 import java.io.IOException;
@@ -12,14 +12,14 @@ import org.jspecify.annotations.Nullable;
 
 /** This node's copy of one file. It fills as it is read, by this node or by those downstream of it. Thread-safe. */
 final class CachedFile {
-    private final SparseFile bytes;
+    private final SparseCacheFile bytes;
     private final BitSet chunks = new BitSet();
     private final ReentrantLock joining = new ReentrantLock();
     private boolean hasBeenFilled;
     private boolean isFilling;
     private volatile @Nullable Upstream upstream;
 
-    CachedFile(SparseFile bytes) {
+    CachedFile(SparseCacheFile bytes) {
         this.bytes = bytes;
     }
 

@@ -64,7 +64,7 @@ public final class BlobStore {
                     Thread.ofPlatform().name("disk-", 0).daemon().factory()),
             System::nanoTime));
     private final DiskLookUps lookUps = new DiskLookUps();
-    private final OptionalWrites copyWrites = new OptionalWrites();
+    private final SkippableCacheWrites copyWrites = new SkippableCacheWrites();
     private final List<ReentrantLock> sealLocks =
             Stream.generate(ReentrantLock::new).limit(SEAL_LOCKS).toList();
 
@@ -123,7 +123,7 @@ public final class BlobStore {
 
     /** Whether the file is here at its full length. Its bytes are not read. */
     public boolean has(StoredFile file) {
-        return pathOf(file.getTicket()).toFile().length() == FileFormat.lengthOnDisk(file.getSize());
+        return pathOf(file.getTicket()).toFile().length() == ChecksummedBlobFormat.lengthOnDisk(file.getSize());
     }
 
     /** Whether nothing of the file is here, for certain. */
@@ -145,8 +145,8 @@ public final class BlobStore {
         return DiskWriters.run(this::draft, patience, PartialFile::close);
     }
 
-    public SparseFile sparse(StoredFile file) throws IOException {
-        return new SparseFile(
+    public SparseCacheFile sparse(StoredFile file) throws IOException {
+        return new SparseCacheFile(
                 copies.resolve(UUID.randomUUID().toString()), file, space, prefetcher, lookUps, copyWrites);
     }
 
@@ -234,7 +234,8 @@ public final class BlobStore {
 
     private boolean isProvedUnsound(StoredFile file, long block) {
         try {
-            return !unsoundBlocks(file, block * FileFormat.BLOCK_BYTES, 1).isEmpty();
+            return !unsoundBlocks(file, block * ChecksummedBlobFormat.BLOCK_BYTES, 1)
+                    .isEmpty();
         } catch (IOException _) {
             return false;
         }
@@ -262,7 +263,7 @@ public final class BlobStore {
         try (var checked = new ChecksumVerifyingFile(path, file, prefetcher, prefetcher.disk()::backgroundSince)) {
             return checked.damagedBlocks(offset, length);
         } catch (NoSuchFileException _) {
-            return FileFormat.allBlocksOf(length);
+            return ChecksummedBlobFormat.allBlocksOf(length);
         }
     }
 

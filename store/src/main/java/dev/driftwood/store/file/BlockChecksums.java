@@ -1,13 +1,13 @@
 package dev.driftwood.store.file;
 
-import static dev.driftwood.store.file.FileFormat.BLOCK_BYTES;
+import static dev.driftwood.store.file.ChecksummedBlobFormat.BLOCK_BYTES;
 
 import dev.driftwood.store.wire.Ticket;
 import java.nio.ByteBuffer;
 import java.util.stream.IntStream;
 import java.util.zip.CRC32C;
 
-/** Watches a file's content go by, and makes what follows it in {@link FileFormat}. For one thread. */
+/** Watches a file's content go by, and makes what follows it in {@link ChecksummedBlobFormat}. For one thread. */
 public final class BlockChecksums {
     private final Ticket ticket;
     private final CRC32C blockCrc = new CRC32C();
@@ -38,7 +38,7 @@ public final class BlockChecksums {
     public void addLostBlock(ByteBuffer zeros) {
         var crc = new CRC32C();
         crc.update(zeros.duplicate());
-        addDamagedBlock(zeros.remaining(), ~FileFormat.sum(crc, ticket, size / BLOCK_BYTES));
+        addDamagedBlock(zeros.remaining(), ~ChecksummedBlobFormat.sum(crc, ticket, size / BLOCK_BYTES));
     }
 
     /** Adds a whole block that keeps the sum which it had. */
@@ -58,13 +58,13 @@ public final class BlockChecksums {
         if (size > endedAt) {
             endBlock();
         }
-        ByteBuffer trailer = ByteBuffer.allocate((int) (FileFormat.lengthOnDisk(size) - size));
+        ByteBuffer trailer = ByteBuffer.allocate((int) (ChecksummedBlobFormat.lengthOnDisk(size) - size));
         sums.build().forEachOrdered(trailer::putInt);
-        return trailer.putLong(FileFormat.FOOTER).flip();
+        return trailer.putLong(ChecksummedBlobFormat.FOOTER).flip();
     }
 
     private void endBlock() {
-        sums.add(FileFormat.sum(blockCrc, ticket, FileFormat.blocks(size) - 1));
+        sums.add(ChecksummedBlobFormat.sum(blockCrc, ticket, ChecksummedBlobFormat.blocks(size) - 1));
         blockCrc.reset();
         endedAt = size;
     }

@@ -1,6 +1,6 @@
 package dev.driftwood.store.file;
 
-import static dev.driftwood.store.file.FileFormat.BLOCK_BYTES;
+import static dev.driftwood.store.file.ChecksummedBlobFormat.BLOCK_BYTES;
 
 import dev.driftwood.base.Deadline;
 import dev.driftwood.store.wire.StoredFile;
@@ -22,7 +22,7 @@ import java.util.function.Supplier;
 import java.util.zip.CRC32C;
 
 /**
- * An open file in {@link FileFormat} that gives out no byte before its block has passed its checksum. For one thread
+ * An open file in {@link ChecksummedBlobFormat} that gives out no byte before its block has passed its checksum. For one thread
  * at a time.
  *
  * <p>It reads with system calls and never through a mapping: a checksum over a mapped file that is truncated, or whose
@@ -101,7 +101,7 @@ public final class ChecksumVerifyingFile implements AutoCloseable {
     /** Checks every block that the range touches. */
     public void verify(long offset, long length) throws IOException {
         Objects.checkFromIndexSize(offset, length, file.getSize());
-        long end = Math.min(file.getSize(), FileFormat.blocks(offset + length) * BLOCK_BYTES);
+        long end = Math.min(file.getSize(), ChecksummedBlobFormat.blocks(offset + length) * BLOCK_BYTES);
         long first = offset - offset % BLOCK_BYTES;
         for (long at = first; at < end; at += STEP_BYTES) {
             long from = at;
@@ -156,13 +156,13 @@ public final class ChecksumVerifyingFile implements AutoCloseable {
 
     /** Checks what {@link #verify} does not: that the file ends where it should, in a format that this node knows. */
     public void verifyFooter() throws IOException {
-        long length = FileFormat.lengthOnDisk(file.getSize());
+        long length = ChecksummedBlobFormat.lengthOnDisk(file.getSize());
         ByteBuffer footer = ByteBuffer.allocate(Long.BYTES);
         sparingTheCarrier(length, Long.BYTES, 0, ChecksumVerifyingFile::endless, () -> {
             fill(footer.clear(), length - Long.BYTES);
             return Long.BYTES;
         });
-        if (footer.getLong(0) != FileFormat.FOOTER || channel.size() != length) {
+        if (footer.getLong(0) != ChecksummedBlobFormat.FOOTER || channel.size() != length) {
             throw new DamagedFileException(path, "its footer is wrong, or of an unknown version");
         }
     }
@@ -200,7 +200,7 @@ public final class ChecksumVerifyingFile implements AutoCloseable {
             long block = (offset + at) / BLOCK_BYTES;
             crc.reset();
             crc.update(blocks.limit(Math.min(length, at + BLOCK_BYTES)).position(at));
-            if (FileFormat.sum(crc, file.getTicket(), block) != storedSum(block)) {
+            if (ChecksummedBlobFormat.sum(crc, file.getTicket(), block) != storedSum(block)) {
                 throw new DamagedFileException(path, "block " + block + " fails its checksum");
             }
         }
@@ -210,7 +210,7 @@ public final class ChecksumVerifyingFile implements AutoCloseable {
         long first = block - block % SUMS_PER_LOAD;
         if (first != firstLoadedSum) {
             firstLoadedSum = -1;
-            int count = (int) Math.min(SUMS_PER_LOAD, FileFormat.blocks(file.getSize()) - first);
+            int count = (int) Math.min(SUMS_PER_LOAD, ChecksummedBlobFormat.blocks(file.getSize()) - first);
             fill(sums.clear().limit(count * Integer.BYTES), file.getSize() + first * Integer.BYTES);
             firstLoadedSum = first;
         }

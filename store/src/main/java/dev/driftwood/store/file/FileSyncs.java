@@ -15,7 +15,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Optional;
 
-/** Makes a blob store's files durable, through one {@link SyncWindow}. Thread-safe. */
+/** Makes a blob store's files durable, through one {@link SyncByteLimiter}. Thread-safe. */
 final class FileSyncs {
     /** A growing file is synced this often, so that dirty pages stay few and the last sync is short. */
     private static final long SYNC_EVERY_BYTES = 8 << 20;
@@ -23,14 +23,14 @@ final class FileSyncs {
     /** After this a short file would be too late for its client. A long one is worth waiting for. */
     private static final Duration LONGEST_WAIT = Duration.ofSeconds(5);
 
-    private final SyncWindow window;
+    private final SyncByteLimiter window;
     private final boolean isBackground;
 
     FileSyncs() {
-        this(new SyncWindow(System::nanoTime), false);
+        this(new SyncByteLimiter(System::nanoTime), false);
     }
 
-    private FileSyncs(SyncWindow window, boolean isBackground) {
+    private FileSyncs(SyncByteLimiter window, boolean isBackground) {
         this.window = window;
         this.isBackground = isBackground;
     }

@@ -63,7 +63,7 @@ final class Prefetcher {
         boolean hasSums;
         long uncachedBytes = 0;
         try (FileChannel channel = FileChannel.open(path)) {
-            if (channel.size() != FileFormat.lengthOnDisk(size)) {
+            if (channel.size() != ChecksummedBlobFormat.lengthOnDisk(size)) {
                 throw new DamagedFileException(path, "it has the wrong length");
             }
             hasSums = PageCache.holds(channel, sums.offset(), sums.length());
@@ -104,8 +104,9 @@ final class Prefetcher {
     /** A reader loads checksums a whole group at a time. */
     private static Range sumsOf(long size, long offset, long end) {
         int group = ChecksumVerifyingFile.SUMS_PER_LOAD;
-        long first = offset / FileFormat.BLOCK_BYTES / group * group;
-        long last = Math.min(FileFormat.blocks(size), Math.ceilDiv(FileFormat.blocks(end), group) * group);
+        long first = offset / ChecksummedBlobFormat.BLOCK_BYTES / group * group;
+        long last = Math.min(
+                ChecksummedBlobFormat.blocks(size), Math.ceilDiv(ChecksummedBlobFormat.blocks(end), group) * group);
         return new Range(size + first * Integer.BYTES, (int) (last - first) * Integer.BYTES);
     }
 

@@ -10,11 +10,11 @@ import dev.driftwood.net.transport.TrafficClass;
 import dev.driftwood.net.transport.Transport;
 import dev.driftwood.store.file.BlobStore;
 import dev.driftwood.store.file.ChecksumVerifyingFile;
+import dev.driftwood.store.file.ChecksummedBlobFormat;
 import dev.driftwood.store.file.DamagedFileException;
 import dev.driftwood.store.file.DeletionFence;
 import dev.driftwood.store.file.DiskFullException;
 import dev.driftwood.store.file.DiskTooSlowException;
-import dev.driftwood.store.file.FileFormat;
 import dev.driftwood.store.file.LostFileListener;
 import dev.driftwood.store.meter.StoreCounter;
 import dev.driftwood.store.shard.ObjectMachine;
@@ -54,7 +54,7 @@ public final class FileService {
             Rpc.of("file.pull", TrafficClass.BULK, PullRange.parser(), FileReply.parser());
 
     private static final Logger log = LoggerFactory.getLogger(FileService.class);
-    private static final long MAX_POSITION = FileFormat.lengthOnDisk(ObjectMachine.MAX_OBJECT_BYTES);
+    private static final long MAX_POSITION = ChecksummedBlobFormat.lengthOnDisk(ObjectMachine.MAX_OBJECT_BYTES);
 
     private final BlobStore blobStore;
     private final DeletionFence deletionFence;

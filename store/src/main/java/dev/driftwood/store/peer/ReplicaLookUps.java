@@ -2,7 +2,7 @@ package dev.driftwood.store.peer;
 
 import dev.driftwood.base.Deadline;
 import dev.driftwood.net.transport.CallFailed;
-import dev.driftwood.net.transport.ParallelQuery;
+import dev.driftwood.net.transport.ParallelPeerQuery;
 import dev.driftwood.net.transport.Rpc;
 import dev.driftwood.net.transport.TrafficClass;
 import dev.driftwood.net.transport.Transport;
@@ -43,7 +43,8 @@ public final class ReplicaLookUps {
         }
         Deadline soon = deadline.atMost(PATIENCE);
         var map = maps.current();
-        return ParallelQuery.of(map.holders(map.shardFor(key)), holder -> transport.call(holder, LOCATE, locate, soon))
+        return ParallelPeerQuery.of(
+                        map.holders(map.shardFor(key)), holder -> transport.call(holder, LOCATE, locate, soon))
                 .await(answers -> !answers.isEmpty(), soon)
                 .values()
                 .stream()

@@ -27,7 +27,7 @@ import dev.driftwood.store.object.MultipartId;
 import dev.driftwood.store.object.StoreException;
 import dev.driftwood.store.object.WriteResult;
 import dev.driftwood.store.shard.ObjectMachine;
-import dev.driftwood.store.shard.Orphans;
+import dev.driftwood.store.shard.OrphanedObjects;
 import dev.driftwood.store.shard.ShardView;
 import dev.driftwood.store.shard.WriteCommands;
 import dev.driftwood.store.shard.WriteResultCodec;
@@ -147,7 +147,7 @@ public final class ShardClient {
     private Located locate(KeyHash key, QueryTarget by, Locate locate, Deadline deadline) {
         Located located = query(key, by, Query.newBuilder().setLocate(locate), Located.parser(), deadline);
         boolean isOrphan = located.getMayBeOrphan()
-                && Orphans.isHidden(
+                && OrphanedObjects.isHidden(
                         located.getVersion(), buckets.sight(BucketIds.bucketOf(locate.getName()), deadline));
         return isOrphan ? located.toBuilder().clearVersion().clearExtents().build() : located;
     }

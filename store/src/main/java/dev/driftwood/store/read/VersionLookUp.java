@@ -6,7 +6,7 @@ import dev.driftwood.base.Deadline;
 import dev.driftwood.base.RequestCoalescer;
 import dev.driftwood.replication.map.ShardId;
 import dev.driftwood.store.commit.KeyState;
-import dev.driftwood.store.commit.RowResolver;
+import dev.driftwood.store.commit.StagedRowResolver;
 import dev.driftwood.store.file.DiskLookUps;
 import dev.driftwood.store.heat.ObjectHeat;
 import dev.driftwood.store.object.ObjectName;
@@ -34,7 +34,7 @@ public final class VersionLookUp {
 
     private final ShardClient shards;
     private final ReplicaLookUps replicas;
-    private final RowResolver rows;
+    private final StagedRowResolver rows;
     private final ObjectHeat heat;
     private final Cache<Pin, ExtentLayout> layouts;
     private final RequestCoalescer<ObjectName, KeyState> current = RequestCoalescer.ofQuery(this::lookUp);
@@ -42,7 +42,7 @@ public final class VersionLookUp {
     record Pin(ObjectName name, long version) {}
 
     public VersionLookUp(
-            ShardClient shards, ReplicaLookUps replicas, RowResolver rows, ObjectHeat heat, long cacheBytes) {
+            ShardClient shards, ReplicaLookUps replicas, StagedRowResolver rows, ObjectHeat heat, long cacheBytes) {
         this.shards = shards;
         this.replicas = replicas;
         this.rows = rows;

@@ -48,7 +48,7 @@ final class KeyChange {
     private final ByteString name;
     private final KeyHead last;
 
-    /** The head, unless that is one of the {@link Orphans}. */
+    /** The head, unless that is one of the {@link OrphanedObjects}. */
     private final Optional<Version> current;
 
     private final boolean isContentRetained;
@@ -64,7 +64,8 @@ final class KeyChange {
         this.name = write.getNameBytes();
         this.last = KeyHead.read(table, shard::state, name);
         this.current = last.head()
-                .filter(version -> !write.hasAdmittedBy() || !Orphans.include(version, shard.era(), bucketOf(write)));
+                .filter(version ->
+                        !write.hasAdmittedBy() || !OrphanedObjects.include(version, shard.era(), bucketOf(write)));
         this.isContentRetained = isContentRetained;
     }
 
@@ -104,7 +105,7 @@ final class KeyChange {
     /** Staged appends have been promised their room. */
     private long sizeWithAllAppends() {
         return current.map(Version::getSize).orElse(0L)
-                + RowRules.appendedBytes(shard.rows().on(name))
+                + StagedRowConflicts.appendedBytes(shard.rows().on(name))
                 + ContentReferences.sizeOf(write);
     }
 

@@ -56,7 +56,8 @@ final class ShardScan {
         }
         ShardState state = RowDecoder.state(table);
         if (state.getStagedKeys() > 0 && !reply.getNeedsBucket() && ORDER.compare(start, end) < 0) {
-            reply.setLastSerial(state.getLastSerial()).addAllStaged(RowRules.byRound(stagedBetween(start, end)));
+            reply.setLastSerial(state.getLastSerial())
+                    .addAllStaged(StagedRowConflicts.byRound(stagedBetween(start, end)));
         }
         return reply.build();
     }
@@ -69,11 +70,11 @@ final class ShardScan {
                 continue;
             }
             Version version = RowDecoder.parse(row.value(), Version.parser());
-            if (!request.hasBucket() && Orphans.mayInclude(version, era)) {
+            if (!request.hasBucket() && OrphanedObjects.mayInclude(version, era)) {
                 reply.clear().setNeedsBucket(true);
                 return end;
             }
-            if (Orphans.include(version, era, request.getBucket())) {
+            if (OrphanedObjects.include(version, era, request.getBucket())) {
                 continue;
             }
             Optional<ByteString> common = commonPrefix(name);
@@ -103,8 +104,8 @@ final class ShardScan {
         List<KeyRows> keys = new ArrayList<>();
         long stagedBytes = 0;
         for (var row : table.scan(RowKeys.staged(start), RowKeys.staged(end))) {
-            KeyRows key = RowRules.only(
-                    RowRules.seenByAReader(ShardView.keyRowsIn(row)),
+            KeyRows key = StagedRowConflicts.only(
+                    StagedRowConflicts.seenByAReader(ShardView.keyRowsIn(row)),
                     note -> note.getSerial() <= lastSerial && !known.contains(note.getRound()));
             if (key.getRowsCount() > 0 && range.contains(KeyHash.of(key.getName()))) {
                 if (stagedBytes >= MAX_STAGED_BYTES) {

@@ -39,7 +39,7 @@ public final class ShardView {
     public record Arrival(long serial, StoredFile file) {}
 
     /**
-     * The current versions that may be {@link Orphans}, by name.
+     * The current versions that may be {@link OrphanedObjects}, by name.
      *
      * @param lastSeen where to go on from, unless no name is left
      */
@@ -81,7 +81,7 @@ public final class ShardView {
         KeyHead key = KeyHead.read(table, this::state, name);
         located.setLastNumber(key.lastNumber()).setNextNumber(key.nextNumber(era));
         KeyRows staged = StagedRows.read(table, name);
-        if (!RowRules.isEmpty(staged)) {
+        if (!StagedRowConflicts.isEmpty(staged)) {
             located.setStaged(staged.toBuilder().setNameBytes(name));
         }
         return key.head();
@@ -117,7 +117,7 @@ public final class ShardView {
     }
 
     boolean mayBeOrphan(Version version) {
-        return Orphans.mayInclude(version, era);
+        return OrphanedObjects.mayInclude(version, era);
     }
 
     /** Looks at so many of the names that follow. */

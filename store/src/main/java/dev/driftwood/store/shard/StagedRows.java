@@ -54,7 +54,7 @@ final class StagedRows {
                 rows -> rows.addRows(RowNote.newBuilder()
                         .setSerial(serial)
                         .setRound(round)
-                        .setKind(RowRules.kindOf(write))
+                        .setKind(StagedRowConflicts.kindOf(write))
                         .setAppendedBytes(write.hasAppend() ? ContentReferences.sizeOf(write) : 0)));
     }
 
@@ -84,7 +84,7 @@ final class StagedRows {
     /** A reservation has served its purpose once a write has passed it. */
     void endReservationPassedBy(Write write) {
         KeyRows staged = on(write.getNameBytes());
-        if (RowRules.passesReservation(write, staged)) {
+        if (StagedRowConflicts.passesReservation(write, staged)) {
             unreserve(write.getNameBytes(), staged.getReservedFor());
         }
     }
@@ -92,9 +92,10 @@ final class StagedRows {
     private void change(ByteString name, UnaryOperator<KeyRows.Builder> edit) {
         KeyRows before = on(name);
         KeyRows after = edit.apply(before.toBuilder()).build();
-        state.setStagedKeys(
-                state.getStagedKeys() + (RowRules.isEmpty(before) ? 1 : 0) - (RowRules.isEmpty(after) ? 1 : 0));
-        if (RowRules.isEmpty(after)) {
+        state.setStagedKeys(state.getStagedKeys()
+                + (StagedRowConflicts.isEmpty(before) ? 1 : 0)
+                - (StagedRowConflicts.isEmpty(after) ? 1 : 0));
+        if (StagedRowConflicts.isEmpty(after)) {
             table.delete(RowKeys.staged(name));
         } else {
             table.put(RowKeys.staged(name), after.toByteString());

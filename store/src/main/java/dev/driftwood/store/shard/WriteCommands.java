@@ -2,8 +2,8 @@ package dev.driftwood.store.shard;
 
 import com.google.protobuf.ByteString;
 import dev.driftwood.store.commit.Change;
-import dev.driftwood.store.commit.Edit;
-import dev.driftwood.store.commit.Piece;
+import dev.driftwood.store.commit.ContentPiece;
+import dev.driftwood.store.commit.KeyEdit;
 import dev.driftwood.store.object.Condition;
 import dev.driftwood.store.object.MultipartId;
 import dev.driftwood.store.object.Mutation;
@@ -65,26 +65,26 @@ public final class WriteCommands {
                 .ifPresent(stamp -> write.setExpected(
                         KeyStamp.newBuilder().setVersion(stamp.version()).setExists(stamp.exists())));
         return switch (change.edit()) {
-            case Edit.None _ -> write.setCheck(true);
-            case Edit.Delete _ -> write.setDelete(true).mergeFrom(causedBy(causes));
-            case Edit.Put(var pieces, var metadata) ->
+            case KeyEdit.None _ -> write.setCheck(true);
+            case KeyEdit.Delete _ -> write.setDelete(true).mergeFrom(causedBy(causes));
+            case KeyEdit.Put(var pieces, var metadata) ->
                 ContentReferences.setPieces(write, contentOf(pieces))
                         .setContentType(metadata.contentType())
                         .putAllUserMetadata(metadata.user())
                         .mergeFrom(causedBy(causes));
-            case Edit.Append(var pieces) ->
+            case KeyEdit.Append(var pieces) ->
                 ContentReferences.setPieces(write.setAppend(Content.getDefaultInstance()), contentOf(pieces))
                         .mergeFrom(causedBy(causes));
         };
     }
 
-    private static List<Content> contentOf(List<Piece> pieces) {
+    private static List<Content> contentOf(List<ContentPiece> pieces) {
         List<Content> content = new ArrayList<>();
         ByteString joined = ByteString.EMPTY;
-        for (Piece piece : pieces) {
-            if (piece instanceof Piece.Bytes(var bytes)) {
+        for (ContentPiece piece : pieces) {
+            if (piece instanceof ContentPiece.Bytes(var bytes)) {
                 joined = joined.concat(bytes);
-            } else if (piece instanceof Piece.Uploaded(var ticket, long size) && size > 0) {
+            } else if (piece instanceof ContentPiece.Uploaded(var ticket, long size) && size > 0) {
                 if (!joined.isEmpty()) {
                     content.add(inline(joined).build());
                     joined = ByteString.EMPTY;

@@ -30,7 +30,7 @@ final class WriteGuard {
         if (write.getNoSuchBucket() || !change.isAsExpected()) {
             return Optional.empty();
         }
-        return RowRules.inTheWayOf(write, shard.rows().on(write.getNameBytes()))
+        return StagedRowConflicts.inTheWayOf(write, shard.rows().on(write.getNameBytes()))
                 .map(rows -> Applied.newBuilder().setBlockedBy(rows))
                 .or(() ->
                         change.newerOutput().map(number -> Applied.newBuilder().setMayBeOlderThan(number)));

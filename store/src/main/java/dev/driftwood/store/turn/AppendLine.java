@@ -1,7 +1,7 @@
 package dev.driftwood.store.turn;
 
 import dev.driftwood.base.Deadline;
-import dev.driftwood.store.commit.Turn;
+import dev.driftwood.store.commit.KeyTurn;
 import dev.driftwood.store.shard.WriteResultCodec;
 import dev.driftwood.store.wire.Applied;
 import dev.driftwood.store.wire.KeyStamp;
@@ -92,7 +92,7 @@ final class AppendLine {
      *
      * @param look finds the state of the key, and is called only if nobody is in line
      */
-    Place join(Turn turn, PlaceRequest request, Supplier<Located> look, Deadline now) {
+    Place join(KeyTurn turn, PlaceRequest request, Supplier<Located> look, Deadline now) {
         synchronized (this) {
             if (isBusy(now) && !served.contains(turn.holder())) {
                 Optional<Ticket> own = find(turn.holder());
@@ -116,7 +116,7 @@ final class AppendLine {
                 .build();
     }
 
-    private Place add(Turn turn, Place place, PlaceRequest request, Deadline now) {
+    private Place add(KeyTurn turn, Place place, PlaceRequest request, Deadline now) {
         line.add(new Ticket(turn.holder(), place, request, turn.lease()));
         var _ = isBusy(now);
         return place;
@@ -136,7 +136,7 @@ final class AppendLine {
     }
 
     /** Of two in line that stage one key, the later could get its row first, and then each would wait for the other. */
-    synchronized boolean isInTheWayOf(Turn turn, PlaceRequest request, Deadline now) {
+    synchronized boolean isInTheWayOf(KeyTurn turn, PlaceRequest request, Deadline now) {
         return isBusy(now)
                 && line.stream()
                         .anyMatch(ticket -> ticket.holder != turn.holder()

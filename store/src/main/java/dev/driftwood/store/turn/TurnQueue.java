@@ -1,7 +1,7 @@
 package dev.driftwood.store.turn;
 
 import dev.driftwood.base.Deadline;
-import dev.driftwood.store.commit.Turn;
+import dev.driftwood.store.commit.KeyTurn;
 import dev.driftwood.store.wire.Located;
 import dev.driftwood.store.wire.Place;
 import dev.driftwood.store.wire.PlaceRequest;
@@ -37,7 +37,7 @@ final class TurnQueue {
      * @param look finds the state of the key from which the turn starts
      * @return that state, or nothing if the turn did not come in time, or was ended before it came
      */
-    Optional<Located> take(Turn turn, Supplier<Located> look, Deadline wait) throws InterruptedException {
+    Optional<Located> take(KeyTurn turn, Supplier<Located> look, Deadline wait) throws InterruptedException {
         if (isHeldBy(holder -> holder == turn.holder())) {
             return Optional.of(grant(turn, look.get(), wait));
         }
@@ -46,7 +46,7 @@ final class TurnQueue {
     }
 
     /** Appends share their turn, so this waits only for turns of the other kind, and for commits that have another key in common. */
-    Optional<Place> joinAppends(Turn turn, PlaceRequest request, Supplier<Located> look, Deadline wait)
+    Optional<Place> joinAppends(KeyTurn turn, PlaceRequest request, Supplier<Located> look, Deadline wait)
             throws InterruptedException {
         return whenFirst(
                 turn,
@@ -59,7 +59,7 @@ final class TurnQueue {
         return appends;
     }
 
-    private <T> Optional<T> whenFirst(Turn turn, BooleanSupplier mustWait, Supplier<T> grant, Deadline wait)
+    private <T> Optional<T> whenFirst(KeyTurn turn, BooleanSupplier mustWait, Supplier<T> grant, Deadline wait)
             throws InterruptedException {
         waiting.add(turn.holder());
         try {
@@ -69,7 +69,7 @@ final class TurnQueue {
         }
     }
 
-    private <T> Optional<T> await(Turn turn, BooleanSupplier mustWait, Supplier<T> grant, Deadline wait)
+    private <T> Optional<T> await(KeyTurn turn, BooleanSupplier mustWait, Supplier<T> grant, Deadline wait)
             throws InterruptedException {
         if (!firstInQueue.tryLock(wait.remainingNanos(), TimeUnit.NANOSECONDS)) {
             return Optional.empty();
@@ -96,7 +96,7 @@ final class TurnQueue {
         appends.leave(holder);
     }
 
-    private synchronized Located grant(Turn turn, Located key, Deadline wait) {
+    private synchronized Located grant(KeyTurn turn, Located key, Deadline wait) {
         current =
                 Optional.of(new Grant(turn.holder(), key.getLastNumber(), Deadline.after(wait.clock(), turn.lease())));
         return key;

@@ -15,11 +15,11 @@ import dev.driftwood.net.transport.Transport;
 import dev.driftwood.replication.Groups;
 import dev.driftwood.replication.map.ShardId;
 import dev.driftwood.store.commit.AppendPlace;
+import dev.driftwood.store.commit.KeyStamp;
 import dev.driftwood.store.commit.KeyState;
-import dev.driftwood.store.commit.RowResolver;
+import dev.driftwood.store.commit.KeyTurn;
 import dev.driftwood.store.commit.ShardPort;
-import dev.driftwood.store.commit.Stamp;
-import dev.driftwood.store.commit.Turn;
+import dev.driftwood.store.commit.StagedRowResolver;
 import dev.driftwood.store.object.ObjectName;
 import dev.driftwood.store.object.StoreException;
 import dev.driftwood.store.peer.ShardClient;
@@ -42,7 +42,7 @@ import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Both ends of the calls for a {@link Turn}. The leader looks the key up itself, so that a turn begins with one message. */
+/** Both ends of the calls for a {@link KeyTurn}. The leader looks the key up itself, so that a turn begins with one message. */
 public final class TurnService {
     private static final Logger log = LoggerFactory.getLogger(TurnService.class);
     private static final Rpc<TurnRequest, Located> TAKE =
@@ -74,7 +74,7 @@ public final class TurnService {
     private final Groups groups;
     private final ShardClient shards;
     private final ShardPort port;
-    private final RowResolver rows;
+    private final StagedRowResolver rows;
     private final MonotonicClock clock;
     private final LoadingCache<ObjectName, TurnQueue> queues = Caffeine.newBuilder()
             .maximumSize(MAX_QUEUES)
@@ -94,7 +94,7 @@ public final class TurnService {
             Groups groups,
             ShardClient shards,
             ShardPort port,
-            RowResolver rows,
+            StagedRowResolver rows,
             MonotonicClock clock) {
         this.transport = transport;
         this.groups = groups;
@@ -113,7 +113,7 @@ public final class TurnService {
     }
 
     /** Returns nothing if no leader answered. The holder's other turns last for as long as it waits for this one. */
-    public Optional<KeyState> take(ObjectName name, Turn turn, Deadline deadline) {
+    public Optional<KeyState> take(ObjectName name, KeyTurn turn, Deadline deadline) {
         Set<ObjectName> held = taken.get(turn.holder(), _ -> ConcurrentHashMap.newKeySet());
         List<Thread> renewals = held.stream()
                 .map(other -> Thread.startVirtualThread(() -> keepRenewing(other, turn.holder(), deadline)))
@@ -128,25 +128,25 @@ public final class TurnService {
 
     private void keepRenewing(ObjectName name, long holder, Deadline deadline) {
         while (deadline.pause(RENEWAL_INTERVAL)) {
-            var _ = callLeader(name, RENEW, reservation(name, holder), deadline.atMost(Turn.LONGEST_LEASE));
+            var _ = callLeader(name, RENEW, reservation(name, holder), deadline.atMost(KeyTurn.LONGEST_LEASE));
         }
     }
 
     private Reservation renewHere(Reservation turn) {
         Optional.ofNullable(queues.getIfPresent(ObjectName.ofStored(turn.getName())))
-                .ifPresent(queue -> queue.renew(turn.getHolder(), Deadline.after(clock, Turn.LONGEST_LEASE)));
+                .ifPresent(queue -> queue.renew(turn.getHolder(), Deadline.after(clock, KeyTurn.LONGEST_LEASE)));
         return Reservation.getDefaultInstance();
     }
 
     /** Returns nothing if no leader answered. */
     public Optional<AppendPlace> joinAppends(
-            ObjectName name, Turn turn, long length, List<ObjectName> beside, Deadline deadline) {
+            ObjectName name, KeyTurn turn, long length, List<ObjectName> beside, Deadline deadline) {
         PlaceRequest.Builder request = PlaceRequest.newBuilder()
                 .setLength(length)
                 .addAllBeside(beside.stream().map(other -> other.hash().value()).toList());
         return queueAtLeader(name, turn, JOIN, each -> request.setTurn(each).build(), deadline)
                 .map(place -> new AppendPlace(
-                        new Stamp(
+                        new KeyStamp(
                                 place.getStamp().getVersion(), place.getStamp().getExists()),
                         place.getSize(),
                         place.getNextVersion(),
@@ -156,13 +156,13 @@ public final class TurnService {
     /** The write is numbered, so it may be proposed again by itself if the leader does not answer. */
     public Applied appendInLine(Write write, Deadline deadline) {
         ObjectName name = ObjectName.ofStored(write.getName());
-        return callLeader(name, APPEND, write, deadline.atMost(Turn.LONGEST_LEASE))
+        return callLeader(name, APPEND, write, deadline.atMost(KeyTurn.LONGEST_LEASE))
                 .orElseGet(() -> port.propose(name.hash(), commandOf(write), deadline));
     }
 
     /** It outlasts a change of leader, or all who were waiting would go ahead at once, and all but one of them in vain. */
     private <Q extends MessageLite, R extends MessageLite> Optional<R> queueAtLeader(
-            ObjectName name, Turn turn, Rpc<Q, R> rpc, Function<TurnRequest, Q> wrap, Deadline deadline) {
+            ObjectName name, KeyTurn turn, Rpc<Q, R> rpc, Function<TurnRequest, Q> wrap, Deadline deadline) {
         Deadline wait = deadline.atMost(turn.maxWait());
         TurnRequest.Builder request = TurnRequest.newBuilder()
                 .setName(name.toString())
@@ -185,7 +185,7 @@ public final class TurnService {
     public void end(ObjectName name, long holder) {
         taken.invalidate(holder);
         Thread.startVirtualThread(() -> {
-            var _ = callLeader(name, END, reservation(name, holder), Deadline.after(clock, Turn.LONGEST_LEASE));
+            var _ = callLeader(name, END, reservation(name, holder), Deadline.after(clock, KeyTurn.LONGEST_LEASE));
         });
     }
 
@@ -210,7 +210,8 @@ public final class TurnService {
     }
 
     private interface Wait<T> {
-        Optional<T> at(TurnQueue queue, Turn turn, Supplier<Located> look, Deadline wait) throws InterruptedException;
+        Optional<T> at(TurnQueue queue, KeyTurn turn, Supplier<Located> look, Deadline wait)
+                throws InterruptedException;
     }
 
     private Located grant(TurnRequest request, RpcCaller caller) throws CallFailed.Refused, InterruptedException {
@@ -236,7 +237,7 @@ public final class TurnService {
         if (!shards.isLedHere(shards.of(name.hash()))) {
             throw new CallFailed.Refused("this node does not lead the key's shard");
         }
-        var turn = new Turn(
+        var turn = new KeyTurn(
                 request.getHolder(),
                 Duration.ofMillis(request.getLeaseMillis()),
                 Duration.ofMillis(request.getMaxWaitMillis()),
@@ -275,7 +276,7 @@ public final class TurnService {
         return Command.newBuilder().setWrite(write).build();
     }
 
-    private Located lookAsWriter(ObjectName name, Turn turn, RpcCaller caller) {
+    private Located lookAsWriter(ObjectName name, KeyTurn turn, RpcCaller caller) {
         // Each waiter of a node that has been paused or killed would hold up the queue for a whole lease.
         if (transport.isUnresponsive(caller.node())) {
             throw new StoreException.Unavailable("the caller's node has fallen silent", null);

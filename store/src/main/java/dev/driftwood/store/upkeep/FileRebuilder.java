@@ -1,6 +1,6 @@
 package dev.driftwood.store.upkeep;
 
-import static dev.driftwood.store.file.FileFormat.BLOCK_BYTES;
+import static dev.driftwood.store.file.ChecksummedBlobFormat.BLOCK_BYTES;
 
 import dev.driftwood.base.Deadline;
 import dev.driftwood.net.identity.NodeId;

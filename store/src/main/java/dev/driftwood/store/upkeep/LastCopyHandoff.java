@@ -8,7 +8,7 @@ import dev.driftwood.net.transport.Rpc;
 import dev.driftwood.net.transport.TrafficClass;
 import dev.driftwood.net.transport.Transport;
 import dev.driftwood.replication.map.KeyHash;
-import dev.driftwood.store.file.FileFormat;
+import dev.driftwood.store.file.ChecksummedBlobFormat;
 import dev.driftwood.store.object.StoreException;
 import dev.driftwood.store.peer.ChunkFetcher;
 import dev.driftwood.store.wire.LackingBlocks;
@@ -68,7 +68,7 @@ record LastCopyHandoff(
                 .toList();
         for (long at = 0; at < file.getSize(); at += RANGE_BYTES) {
             int length = lengthAt(file, at);
-            BitSet lacking = FileFormat.allBlocksOf(length);
+            BitSet lacking = ChecksummedBlobFormat.allBlocksOf(length);
             var range = OfferRange.newBuilder().setFile(file).setOffset(at).build();
             for (NodeId voter : asked) {
                 if (!lacking.isEmpty()) {
@@ -116,7 +116,7 @@ record LastCopyHandoff(
         try {
             return node.shelf().blocksToAskFor(file, offset, length);
         } catch (IOException _) {
-            return FileFormat.allBlocksOf(length);
+            return ChecksummedBlobFormat.allBlocksOf(length);
         }
     }
 

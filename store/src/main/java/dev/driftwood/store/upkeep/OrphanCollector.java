@@ -9,7 +9,7 @@ import dev.driftwood.replication.map.ShardId;
 import dev.driftwood.store.object.StoreException;
 import dev.driftwood.store.peer.BucketIds;
 import dev.driftwood.store.peer.ShardClient;
-import dev.driftwood.store.shard.Orphans;
+import dev.driftwood.store.shard.OrphanedObjects;
 import dev.driftwood.store.shard.ShardView;
 import dev.driftwood.store.wire.Applied;
 import dev.driftwood.store.wire.BucketSighting;
@@ -29,7 +29,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Removes the {@link Orphans} that a revival has left, where no client can find them. Each holder goes once through a shard
+ * Removes the {@link OrphanedObjects} that a revival has left, where no client can find them. Each holder goes once through a shard
  * when it finds that shard, or the catalog, in a new era.
  *
  * <p><b>Why it is safe.</b> It deletes only what was deleted before, or has just been copied to a bucket of its own. The delete names
@@ -101,8 +101,8 @@ final class OrphanCollector implements PeriodicTask.Round {
         batch.suspects().versions().forEach((name, version) -> {
             BucketSighting bucket = sightings.computeIfAbsent(
                     BucketIds.bucketOf(name), each -> buckets.sight(each, Deadline.after(PATIENCE)));
-            if (Orphans.isOfADeletedBucket(version, bucket)
-                    || (Orphans.isHidden(version, bucket) && recover.test(name, version))) {
+            if (OrphanedObjects.isOfADeletedBucket(version, bucket)
+                    || (OrphanedObjects.isHidden(version, bucket) && recover.test(name, version))) {
                 deletes.addCommands(deletionOf(name, version, batch.clock()));
             }
         });

@@ -5,11 +5,11 @@ import dev.driftwood.base.MonotonicClock;
 import dev.driftwood.base.PeriodicTask;
 import dev.driftwood.replication.map.KeyHash;
 import dev.driftwood.replication.map.ShardId;
-import dev.driftwood.store.commit.RowResolver;
 import dev.driftwood.store.commit.ShardPort;
+import dev.driftwood.store.commit.StagedRowResolver;
 import dev.driftwood.store.object.StoreException;
 import dev.driftwood.store.peer.ShardClient;
-import dev.driftwood.store.shard.RowRules;
+import dev.driftwood.store.shard.StagedRowConflicts;
 import dev.driftwood.store.wire.Command;
 import dev.driftwood.store.wire.KeyRows;
 import dev.driftwood.store.wire.Reservation;
@@ -33,7 +33,7 @@ public final class StaleRowResolver implements PeriodicTask.Round {
 
     private final ShardClient shards;
     private final ShardPort port;
-    private final RowResolver rows;
+    private final StagedRowResolver rows;
     private final MonotonicClock clock;
     private final Map<ShardId, Long> serialsAtLastLook = new HashMap<>();
     private volatile int blockedKeys;
@@ -42,7 +42,7 @@ public final class StaleRowResolver implements PeriodicTask.Round {
 
     private record Step(int keys, Consumer<Deadline> resolve) {}
 
-    public StaleRowResolver(ShardClient shards, ShardPort port, RowResolver rows, MonotonicClock clock) {
+    public StaleRowResolver(ShardClient shards, ShardPort port, StagedRowResolver rows, MonotonicClock clock) {
         this.shards = shards;
         this.port = port;
         this.rows = rows;
@@ -73,8 +73,8 @@ public final class StaleRowResolver implements PeriodicTask.Round {
 
     private List<Step> stepsFor(List<KeyRows> keys, long lastOldSerial) {
         List<Step> steps = new ArrayList<>();
-        RowRules.byRound(keys.stream()
-                        .map(key -> RowRules.only(key, row -> row.getSerial() <= lastOldSerial))
+        StagedRowConflicts.byRound(keys.stream()
+                        .map(key -> StagedRowConflicts.only(key, row -> row.getSerial() <= lastOldSerial))
                         .toList())
                 .forEach(
                         round -> steps.add(new Step(round.getNamesCount(), deadline -> rows.resolve(round, deadline))));

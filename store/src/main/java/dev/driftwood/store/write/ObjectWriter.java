@@ -9,7 +9,7 @@ import dev.driftwood.base.Budget;
 import dev.driftwood.base.Deadline;
 import dev.driftwood.replication.map.KeyHash;
 import dev.driftwood.store.catalog.CatalogSnapshot;
-import dev.driftwood.store.commit.RowResolver;
+import dev.driftwood.store.commit.StagedRowResolver;
 import dev.driftwood.store.object.MultipartId;
 import dev.driftwood.store.object.Mutation;
 import dev.driftwood.store.object.ObjectName;
@@ -45,7 +45,7 @@ public final class ObjectWriter {
     private final UploadTicketIssuer tickets;
     private final ContentDeduplicator deduplicator = new ContentDeduplicator();
     private final BucketGate buckets;
-    private final RowResolver rows;
+    private final StagedRowResolver rows;
     private final Supplier<Optional<CatalogSnapshot>> leasedCatalog;
     private final Subscriptions subscriptions = new Subscriptions();
 
@@ -53,7 +53,7 @@ public final class ObjectWriter {
             UploadResources uploads,
             Duration ticketLife,
             BucketGate buckets,
-            RowResolver rows,
+            StagedRowResolver rows,
             Supplier<Optional<CatalogSnapshot>> leasedCatalog) {
         this.leasedCatalog = leasedCatalog;
         this.uploads = uploads;

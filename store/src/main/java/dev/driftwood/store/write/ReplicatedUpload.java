@@ -2,7 +2,7 @@ package dev.driftwood.store.write;
 
 import dev.driftwood.base.Deadline;
 import dev.driftwood.net.identity.NodeId;
-import dev.driftwood.net.transport.ParallelQuery;
+import dev.driftwood.net.transport.ParallelPeerQuery;
 import dev.driftwood.replication.CommittedMembers;
 import dev.driftwood.replication.map.KeyHash;
 import dev.driftwood.store.file.DiskFullException;
@@ -167,7 +167,7 @@ final class ReplicatedUpload implements AutoCloseable {
                 .filter(done.negate().and(ReplicaUploader::isOnlyWaiting))
                 .toList();
         Deadline deadline = patience.deadline().atMost(ROSTER_CHECK_INTERVAL);
-        Map<ReplicaUploader, Long> now = ParallelQuery.<ReplicaUploader, Long>of(
+        Map<ReplicaUploader, Long> now = ParallelPeerQuery.<ReplicaUploader, Long>of(
                         waiting, courier -> courier.progressOfItsDisk(deadline))
                 .await(_ -> false, deadline);
         if (hasQuorum(

@@ -4,8 +4,8 @@ import com.google.protobuf.ByteString;
 import dev.driftwood.base.Deadline;
 import dev.driftwood.replication.map.KeyHash;
 import dev.driftwood.replication.map.ShardId;
-import dev.driftwood.store.commit.RowResolver;
-import dev.driftwood.store.commit.RowWait;
+import dev.driftwood.store.commit.StagedRowResolver;
+import dev.driftwood.store.commit.StagedRowWait;
 import dev.driftwood.store.object.ObjectName;
 import dev.driftwood.store.object.StoreException;
 import dev.driftwood.store.object.WriteResult;
@@ -42,7 +42,7 @@ final class RetryingCommit implements AutoCloseable {
     private final KeyHash key;
     private final ShardId shard;
     private final ProgressDeadline patience;
-    private final RowResolver rows;
+    private final StagedRowResolver rows;
     private final RetryingProposer proposer;
     private @Nullable ReplicatedUpload upload;
     private Optional<Pass> pass = Optional.empty();
@@ -51,7 +51,7 @@ final class RetryingCommit implements AutoCloseable {
             UploadResources uploads,
             UploadTicketIssuer tickets,
             ContentDeduplicator deduplicator,
-            RowResolver rows,
+            StagedRowResolver rows,
             KeyHash key,
             ProgressDeadline patience) {
         this.uploads = uploads;
@@ -111,7 +111,7 @@ final class RetryingCommit implements AutoCloseable {
         if (upload == null && write.hasPut()) {
             deduplicator.abbreviate(shard, write.getPutBuilder());
         }
-        RowWait wait = rows.newWait();
+        StagedRowWait wait = rows.newWait();
         try {
             while (true) {
                 if (upload != null && !write.getNoSuchBucket()) {
@@ -127,7 +127,7 @@ final class RetryingCommit implements AutoCloseable {
                     return ended(applied);
                 }
                 if (applied.hasBlockedBy()) {
-                    var blocked = new RowWait.Blocked(write, applied.getBlockedBy());
+                    var blocked = new StagedRowWait.Blocked(write, applied.getBlockedBy());
                     var _ = wait.makeWay(List.of(blocked), Optional.empty(), patience.deadline());
                 } else if (applied.hasUnfencedEra()) {
                     restoreFences(uploads, key, applied.getUnfencedEra(), pass.orElseThrow(), patience::deadline);

@@ -6,8 +6,8 @@ import com.google.protobuf.ByteString;
 import dev.driftwood.base.Deadline;
 import dev.driftwood.replication.map.KeyHash;
 import dev.driftwood.store.commit.Change;
-import dev.driftwood.store.commit.Edit;
-import dev.driftwood.store.commit.Piece;
+import dev.driftwood.store.commit.ContentPiece;
+import dev.driftwood.store.commit.KeyEdit;
 import dev.driftwood.store.commit.WriteEncoder;
 import dev.driftwood.store.object.ObjectName;
 import dev.driftwood.store.object.StoreException;
@@ -48,12 +48,12 @@ public final class UploadingEncoder implements WriteEncoder {
         this.files = files;
     }
 
-    public Piece.Uploaded upload(ObjectName name, ByteString bytes, Deadline deadline) {
+    public ContentPiece.Uploaded upload(ObjectName name, ByteString bytes, Deadline deadline) {
         Content file = upload(name.hash(), WriteCommands.inline(bytes).build(), deadline);
-        return new Piece.Uploaded(file.toByteString(), bytes.size());
+        return new ContentPiece.Uploaded(file.toByteString(), bytes.size());
     }
 
-    public void read(Piece.Uploaded piece, long offset, ByteBuffer into, Deadline deadline) {
+    public void read(ContentPiece.Uploaded piece, long offset, ByteBuffer into, Deadline deadline) {
         try (ObjectReader reader =
                 files.apply(RowDecoder.parse(piece.ticket(), Content.parser()).getFile())) {
             reader.read(offset, into, deadline);
@@ -63,7 +63,7 @@ public final class UploadingEncoder implements WriteEncoder {
     @Override
     public Encoded encode(Change change, List<Long> causes, Deadline deadline) {
         var encoded = new EncodedChange(change.name().hash(), WriteCommands.change(change, causes, Instant.now()));
-        if (!(change.edit() instanceof Edit.None)) {
+        if (!(change.edit() instanceof KeyEdit.None)) {
             encoded.admit(buckets.admit(change.name().bucket(), deadline));
             writer.notifying(change.name(), encoded.write);
             encoded.place(deadline);

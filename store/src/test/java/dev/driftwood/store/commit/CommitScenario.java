@@ -38,7 +38,7 @@ abstract class CommitScenario {
     final VirtualClock clock = new VirtualClock(0);
     final MemoryShards shards = new MemoryShards();
     final ScriptedHomes homes = new ScriptedHomes();
-    final RowResolver rows = new RowResolver(shards, homes);
+    final StagedRowResolver rows = new StagedRowResolver(shards, homes);
     final Commits commits = new Committer(shards, CommitScenario::encode, homes);
 
     private record Inline(Write.Builder write) implements WriteEncoder.Encoded {
@@ -66,20 +66,20 @@ abstract class CommitScenario {
         return ObjectName.of("box", key);
     }
 
-    static Edit putting(String text) {
-        return new Edit.Put(List.of(new Piece.Bytes(ByteString.copyFromUtf8(text))), Metadata.NONE);
+    static KeyEdit putting(String text) {
+        return new KeyEdit.Put(List.of(new ContentPiece.Bytes(ByteString.copyFromUtf8(text))), Metadata.NONE);
     }
 
-    static Edit appending(String text) {
-        return new Edit.Append(List.of(new Piece.Bytes(ByteString.copyFromUtf8(text))));
+    static KeyEdit appending(String text) {
+        return new KeyEdit.Append(List.of(new ContentPiece.Bytes(ByteString.copyFromUtf8(text))));
     }
 
-    static Change blind(ObjectName name, Edit edit) {
+    static Change blind(ObjectName name, KeyEdit edit) {
         return new Change(name, Optional.empty(), edit, 0);
     }
 
     /** Expects the key as it is now. */
-    Change checked(ObjectName name, Edit edit) {
+    Change checked(ObjectName name, KeyEdit edit) {
         return new Change(name, Optional.of(lookUp(name).stamp()), edit, 0);
     }
 
@@ -121,7 +121,7 @@ abstract class CommitScenario {
         return prepare(change).commitOne(homes.open(), 0, deadline());
     }
 
-    void write(ObjectName name, Edit edit) {
+    void write(ObjectName name, KeyEdit edit) {
         assertThat(commitOne(blind(name, edit))).isInstanceOf(CommitResult.Applied.class);
     }
 

@@ -43,7 +43,7 @@ class OutputOrderTest extends CommitScenario {
         write(SOURCE, putting("new"));
         assertApplies(run(putting("of new"), 0));
         assertThat(commit(slow)).isEqualTo(RUN_AGAIN);
-        write(OUTPUT, new Edit.Delete());
+        write(OUTPUT, new KeyEdit.Delete());
 
         List.copyOf(shards.log).forEach(sent -> shards.apply(sent.key(), sent.command()));
 
@@ -53,8 +53,8 @@ class OutputOrderTest extends CommitScenario {
     @Test
     void aSlowCallDoesNotBringBackTheOutputOfADeletedSource() {
         PreparedChanges slow = run(putting("of old"), 0);
-        write(SOURCE, new Edit.Delete());
-        assertApplies(run(new Edit.Delete(), 0));
+        write(SOURCE, new KeyEdit.Delete());
+        assertApplies(run(new KeyEdit.Delete(), 0));
 
         assertThat(commit(slow)).isEqualTo(RUN_AGAIN);
     }
@@ -82,7 +82,7 @@ class OutputOrderTest extends CommitScenario {
     @Test
     void aSourceThatWasDeletedAndForgottenFreezesNothing() {
         assertApplies(run(putting("of old"), 0));
-        write(SOURCE, new Edit.Delete());
+        write(SOURCE, new KeyEdit.Delete());
         shards.collect();
         assertApplies(run(putting("of nothing"), 0));
 
@@ -91,9 +91,9 @@ class OutputOrderTest extends CommitScenario {
     }
 
     /** Reads the source as it is now. */
-    private PreparedChanges run(Edit output, int otherInputs) {
-        var inputs = new LinkedHashMap<ObjectName, Stamp>();
-        IntStream.range(0, otherInputs).forEach(i -> inputs.put(name("other" + i), new Stamp(0, false)));
+    private PreparedChanges run(KeyEdit output, int otherInputs) {
+        var inputs = new LinkedHashMap<ObjectName, KeyStamp>();
+        IntStream.range(0, otherInputs).forEach(i -> inputs.put(name("other" + i), new KeyStamp(0, false)));
         inputs.put(SOURCE, lookUp(SOURCE).stamp());
         return commits.prepare(new ChangeSet(List.of(blind(OUTPUT, output)), inputs, List.of(), 0), deadline());
     }

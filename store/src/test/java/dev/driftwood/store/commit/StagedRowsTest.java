@@ -10,7 +10,7 @@ import dev.driftwood.store.object.Listing;
 import dev.driftwood.store.object.StoreException;
 import dev.driftwood.store.object.WriteResult;
 import dev.driftwood.store.outbox.Outbox;
-import dev.driftwood.store.shard.LocalChanges;
+import dev.driftwood.store.shard.HomeShardChanges;
 import dev.driftwood.store.shard.ObjectMachine;
 import dev.driftwood.store.shard.WriteCommands;
 import dev.driftwood.store.wire.Command;
@@ -29,8 +29,8 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class StagedRowsTest extends CommitScenario {
-    private static final Edit CHECK = new Edit.None();
-    private static final Edit DELETE = new Edit.Delete();
+    private static final KeyEdit CHECK = new KeyEdit.None();
+    private static final KeyEdit DELETE = new KeyEdit.Delete();
 
     @Test
     void nobodySeesAnOpenRoundAndEverybodySeesAllOfACommittedOne() {
@@ -178,8 +178,8 @@ class StagedRowsTest extends CommitScenario {
         var nearlyAll = Content.newBuilder()
                 .setFile(StoredFile.newBuilder().setSize(ObjectMachine.MAX_OBJECT_BYTES - 3))
                 .build();
-        var huge = new Piece.Uploaded(nearlyAll.toByteString(), ObjectMachine.MAX_OBJECT_BYTES - 3);
-        write(LOW, new Edit.Append(List.of(huge)));
+        var huge = new ContentPiece.Uploaded(nearlyAll.toByteString(), ObjectMachine.MAX_OBJECT_BYTES - 3);
+        write(LOW, new KeyEdit.Append(List.of(huge)));
         Round round = committed(blind(LOW, appending("ab")));
 
         assertThat(commitOne(blind(LOW, appending("cd"))))
@@ -247,7 +247,7 @@ class StagedRowsTest extends CommitScenario {
 
         write(LOW, appending("line"));
 
-        assertThat(elapsed()).isBetween(Turn.LONGEST_LEASE, Turn.LONGEST_LEASE.plusMillis(100));
+        assertThat(elapsed()).isBetween(KeyTurn.LONGEST_LEASE, KeyTurn.LONGEST_LEASE.plusMillis(100));
         assertThat(shards.stagedKeys()).isZero();
     }
 
@@ -359,14 +359,15 @@ class StagedRowsTest extends CommitScenario {
         Round round = homes.open();
         MemoryTable home = shards.tableOf(LOW.hash());
         ApplyContext context = shards.contextOf(LOW.hash());
-        LocalChanges.Answer plan =
-                LocalChanges.stage(round, 0, changes.forPlanAt(LOW.hash()).orElseThrow(), home, context);
+        HomeShardChanges.Answer plan =
+                HomeShardChanges.stage(round, 0, changes.forPlanAt(LOW.hash()).orElseThrow(), home, context);
         assertThat(changes.stage(round, 0, Optional.of(plan.encoded()), deadline()))
                 .isEqualTo(STAGED);
         homes.commit(round);
 
         assertThat(shards.log).hasSize(1);
-        assertThat(LocalChanges.apply(round, changes.names(), home, context)).containsOnlyKeys(LOW);
+        assertThat(HomeShardChanges.apply(round, changes.names(), home, context))
+                .containsOnlyKeys(LOW);
         assertThat(read(HIGH)).contains("high");
     }
 
@@ -387,7 +388,7 @@ class StagedRowsTest extends CommitScenario {
 
     private Optional<CommitResult> commitAtHome(PreparedChanges changes) {
         KeyHash home = LOW.hash();
-        LocalChanges.Answer answer = LocalChanges.commit(
+        HomeShardChanges.Answer answer = HomeShardChanges.commit(
                 changes.forOneEntryAt(home).orElseThrow(), shards.tableOf(home), shards.contextOf(home));
         return changes.interpret(answer.encoded(), deadline());
     }

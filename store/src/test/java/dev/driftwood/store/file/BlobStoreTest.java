@@ -1,6 +1,6 @@
 package dev.driftwood.store.file;
 
-import static dev.driftwood.store.file.FileFormat.BLOCK_BYTES;
+import static dev.driftwood.store.file.ChecksummedBlobFormat.BLOCK_BYTES;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
@@ -142,7 +142,7 @@ class BlobStoreTest {
     void noBitOfAFileCanFlipUnnoticed() throws IOException {
         StoredFile file = store(content(20));
 
-        for (int position = 0; position < FileFormat.lengthOnDisk(20); position++) {
+        for (int position = 0; position < ChecksummedBlobFormat.lengthOnDisk(20); position++) {
             flip(position);
             assertThat(blobStore.confirm(file)).as("byte %d", position).isFalse();
             flip(position);

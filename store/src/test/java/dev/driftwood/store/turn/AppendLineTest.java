@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.driftwood.base.Deadline;
 import dev.driftwood.base.VirtualClock;
-import dev.driftwood.store.commit.Turn;
+import dev.driftwood.store.commit.KeyTurn;
 import dev.driftwood.store.object.WriteResult;
 import dev.driftwood.store.shard.WriteResultCodec;
 import dev.driftwood.store.wire.Applied;
@@ -96,7 +96,7 @@ class AppendLineTest {
 
     @Test
     void aCommitThatHasAnotherKeyInCommonWithOneInLineWaitsForThat() throws Exception {
-        var second = new Turn(2, LEASE, LEASE, false);
+        var second = new KeyTurn(2, LEASE, LEASE, false);
         join(1);
         assertThat(line.isInTheWayOf(second, beside(2), deadline())).isFalse();
         assertThat(line.isInTheWayOf(second, beside(1), deadline())).isTrue();
@@ -116,7 +116,7 @@ class AppendLineTest {
                 .setLastNumber(version)
                 .setNextNumber(version + 1)
                 .build();
-        return line.join(new Turn(holder, LEASE, LEASE, false), beside(holder), () -> key, deadline());
+        return line.join(new KeyTurn(holder, LEASE, LEASE, false), beside(holder), () -> key, deadline());
     }
 
     private Optional<Applied> propose(long holder) throws InterruptedException {

@@ -6,9 +6,9 @@ import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 import com.sun.management.ThreadMXBean;
 import dev.driftwood.continuation.CountingSupervisor;
 import dev.driftwood.continuation.Guests;
-import dev.driftwood.continuation.Inputs;
 import dev.driftwood.continuation.Limits;
 import dev.driftwood.continuation.LoadedFunction;
+import dev.driftwood.continuation.RunInputs;
 import dev.driftwood.continuation.RunSupervisor;
 import dev.driftwood.continuation.Step;
 import dev.driftwood.continuation.local.LocalRunner;
@@ -152,7 +152,7 @@ class FootprintTest {
 
     private static Step start(LoadedFunction function, RunSupervisor supervisor) {
         return LocalRunner.onGuestThread(
-                () -> function.start(new Inputs("{}", 0, Instant.EPOCH), Limits.DEFAULT, supervisor));
+                () -> function.start(new RunInputs("{}", 0, Instant.EPOCH), Limits.DEFAULT, supervisor));
     }
 
     private static long usedHeap() {

@@ -1,12 +1,12 @@
 package dev.driftwood.lab.bench.capture;
 
-import dev.driftwood.continuation.Answer;
 import dev.driftwood.continuation.Continuation;
-import dev.driftwood.continuation.Inputs;
+import dev.driftwood.continuation.EffectAnswer;
 import dev.driftwood.continuation.InvalidContinuationException;
 import dev.driftwood.continuation.Limits;
 import dev.driftwood.continuation.LoadedFunction;
 import dev.driftwood.continuation.Outcome;
+import dev.driftwood.continuation.RunInputs;
 import dev.driftwood.continuation.RunSupervisor;
 import dev.driftwood.continuation.Step;
 import dev.driftwood.tooling.CommandException;
@@ -23,7 +23,7 @@ final class Probe {
 
     Probe(LoadedFunction function, int liveKib) {
         this.function = function;
-        var inputs = new Inputs("{\"live_state_kib\": " + liveKib + "}", 0, Instant.EPOCH);
+        var inputs = new RunInputs("{\"live_state_kib\": " + liveKib + "}", 0, Instant.EPOCH);
         this.rest = paused(function.start(inputs, LIMITS, RunSupervisor.UNBOUNDED));
     }
 
@@ -32,7 +32,7 @@ final class Probe {
     }
 
     void resumeAndPause() {
-        rest = paused(rest.resume(new Answer.Missing()));
+        rest = paused(rest.resume(new EffectAnswer.Missing()));
         pauses++;
     }
 
@@ -47,7 +47,7 @@ final class Probe {
     }
 
     void finish() {
-        Step last = rest.resume(new Answer.Found(1, 0));
+        Step last = rest.resume(new EffectAnswer.Found(1, 0));
         if (!(last instanceof Step.Finished end
                 && end.outcome().equals(new Outcome.Succeeded(Long.toString(pauses), "")))) {
             throw new CommandException("wrong answer after " + pauses + " pauses: " + last);

@@ -6,8 +6,8 @@ import static dev.driftwood.replication.ratis.patches.RatisInternals.method;
 
 import dev.driftwood.base.MonotonicClock;
 import dev.driftwood.replication.map.GroupId;
-import dev.driftwood.replication.ratis.AppendCredit;
 import dev.driftwood.replication.ratis.AppendInFlight;
+import dev.driftwood.replication.ratis.AppendSizeLimit;
 import dev.driftwood.replication.ratis.FollowerPace;
 import dev.driftwood.replication.ratis.RatisSettings;
 import dev.driftwood.replication.wire.Rest;
@@ -33,7 +33,7 @@ public record FollowerProgressPatch(
         AppenderScheduler cadence,
         FollowerPace pace,
         AppendInFlight inFlight,
-        AppendCredit credit,
+        AppendSizeLimit credit,
         AtomicInteger furthestPage,
         AtomicLong snapshotIndex) {
     private static final Method CATCH_UP = method(inner("FollowerInfoImpl"), "catchUp");
@@ -71,7 +71,7 @@ public record FollowerProgressPatch(
                 cadence.resultNow(),
                 new FollowerPace(division.getRaftLog().getNextIndex() - 1),
                 new AppendInFlight(clock),
-                new AppendCredit(),
+                new AppendSizeLimit(),
                 new AtomicInteger(-1),
                 new AtomicLong(NO_SNAPSHOT));
     }

@@ -20,8 +20,8 @@ public final class RatisPatches {
             SelfElectionPatch.class,
             StaleConfigurationPatch.class,
             StuckClosePatch.class,
-            StuckTransferPatch.class,
-            UnsyncedSegmentPatch.class);
+            StuckLeaderTransferPatch.class,
+            SegmentMetadataSyncPatch.class);
 
     private RatisPatches() {}
 

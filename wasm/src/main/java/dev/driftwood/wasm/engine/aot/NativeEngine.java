@@ -5,8 +5,8 @@ import dev.driftwood.wasm.engine.Engine;
 import dev.driftwood.wasm.job.ChildJvm;
 import dev.driftwood.wasm.job.ChildProcessJob;
 import dev.driftwood.wasm.job.JobMemory;
+import dev.driftwood.wasm.mapped.InPlaceProtobufFields;
 import dev.driftwood.wasm.mapped.MappedBytes;
-import dev.driftwood.wasm.mapped.MessageFields;
 import dev.driftwood.wasm.wire.NativeCode;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -77,7 +77,7 @@ public final class NativeEngine implements Engine {
             MappedBytes library = MappedBytes.of(toolchain.link());
             return MappedBytes.writtenBy(out -> {
                 Files.copy(job.file(ModuleTranslator.SHAPE), out);
-                MessageFields.append(out, NativeCode.LIBRARY_FIELD_NUMBER, library);
+                InPlaceProtobufFields.append(out, NativeCode.LIBRARY_FIELD_NUMBER, library);
             });
         } catch (InvalidModuleException e) {
             whyItCannotCompile().ifPresent(why -> {

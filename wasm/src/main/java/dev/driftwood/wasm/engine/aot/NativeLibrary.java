@@ -4,8 +4,8 @@ import dev.driftwood.wasm.engine.Engine;
 import dev.driftwood.wasm.engine.Guest;
 import dev.driftwood.wasm.engine.GuestImports;
 import dev.driftwood.wasm.job.ChildProcessJob;
+import dev.driftwood.wasm.mapped.InPlaceProtobufFields;
 import dev.driftwood.wasm.mapped.MappedBytes;
-import dev.driftwood.wasm.mapped.MessageFields;
 import dev.driftwood.wasm.wire.NativeCode;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -27,7 +27,7 @@ final class NativeLibrary implements Engine.Code {
 
     @SuppressWarnings("MustBeClosedChecker") // The cleanable closes the arena.
     NativeLibrary(MappedBytes code) throws IOException {
-        var fields = new MessageFields(code, Set.of(NativeCode.LIBRARY_FIELD_NUMBER));
+        var fields = new InPlaceProtobufFields(code, Set.of(NativeCode.LIBRARY_FIELD_NUMBER));
         MappedBytes library = fields.bytes(NativeCode.LIBRARY_FIELD_NUMBER);
         shape = NativeCode.parseFrom(fields.rest());
         libraryBytes = library.size();

@@ -69,13 +69,13 @@ public final class GuestState extends EndiveMemory {
 
     /** Guest code is about to start on this thread. */
     void beginStack() {
-        stackFloor = StackPointer.now() - Guest.STACK_BYTES;
+        stackFloor = ThreadStackDepth.now() - Guest.STACK_BYTES;
         paidStackBytes = GuestImports.FREE_STACK_BYTES;
         allowCallsIn(Guest.STACK_BYTES);
     }
 
     private void measureStack() {
-        long left = StackPointer.now() - stackFloor;
+        long left = ThreadStackDepth.now() - stackFloor;
         if (left < 0) {
             throw new MemoryRefused();
         }

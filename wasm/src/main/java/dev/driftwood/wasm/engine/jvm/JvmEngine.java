@@ -10,8 +10,8 @@ import dev.driftwood.wasm.engine.Engine;
 import dev.driftwood.wasm.engine.Guest;
 import dev.driftwood.wasm.engine.GuestImports;
 import dev.driftwood.wasm.engine.jvm.split.MethodSizeLimits;
+import dev.driftwood.wasm.mapped.InPlaceProtobufFields;
 import dev.driftwood.wasm.mapped.MappedBytes;
-import dev.driftwood.wasm.mapped.MessageFields;
 import dev.driftwood.wasm.wire.JvmCode;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
@@ -118,7 +118,7 @@ public final class JvmEngine implements Engine {
             throw new IllegalStateException("the JVM must be started with the options in jvm.options");
         }
         try {
-            var fields = new MessageFields(compiled, Set.of(JvmCode.CLASSES_FIELD_NUMBER));
+            var fields = new InPlaceProtobufFields(compiled, Set.of(JvmCode.CLASSES_FIELD_NUMBER));
             JvmCode code = JvmCode.parseFrom(fields.rest());
             var skeleton = new ModuleSkeleton(code.getSkeleton());
             Constructor<? extends Machine> machine = new GuestClassLoader(

@@ -1,0 +1,18 @@
+package dev.driftwood.continuation;
+
+import java.time.Instant;
+
+/**
+ * All that a function learns other than through effects.
+ *
+ * @param arguments a JSON text
+ * @param seed where its random bytes come from
+ * @param time what its clock shows at the start
+ * @param pausesAtLooks whether the run yields {@link Effect.Look}, which the function cannot notice
+ */
+public record RunInputs(String arguments, RandomSeed seed, Instant time, boolean pausesAtLooks) {
+    /** For a run whose random bytes need not be secret. */
+    public RunInputs(String arguments, long seed, Instant time) {
+        this(arguments, RandomSeed.predictable(seed), time, false);
+    }
+}

@@ -1,0 +1,70 @@
+package dev.driftwood.invocation.attempt;
+
+import dev.driftwood.continuation.overlay.KeyCommit;
+import dev.driftwood.continuation.wire.Content;
+import dev.driftwood.continuation.wire.Sighting;
+import dev.driftwood.continuation.wire.StoredKey;
+import dev.driftwood.store.commit.Change;
+import dev.driftwood.store.commit.ChangeSet;
+import dev.driftwood.store.commit.ContentPiece;
+import dev.driftwood.store.commit.KeyEdit;
+import dev.driftwood.store.commit.KeyStamp;
+import dev.driftwood.store.object.Metadata;
+import dev.driftwood.store.object.ObjectName;
+import java.net.URLConnection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** Puts what an attempt has written into the store's terms. */
+final class ChangeSetBuilder {
+
+    private ChangeSetBuilder() {}
+
+    static ChangeSet of(Attempt attempt, List<KeyCommit> commits) {
+        Map<ObjectName, KeyStamp> inputs = new HashMap<>();
+        for (Sighting seen : attempt.overlay().sightings()) {
+            StoreEffects.nameOf(seen.getKey()).ifPresent(name -> inputs.put(name, stampOf(seen.getFirst())));
+        }
+        return new ChangeSet(
+                commits.stream()
+                        .flatMap(commit ->
+                                StoreEffects.nameOf(commit.key()).map(name -> changeOf(name, commit)).stream())
+                        .toList(),
+                inputs,
+                attempt.request().getOrigin().getCausesList(),
+                attempt.turns().holder(),
+                attempt.turns().inLine());
+    }
+
+    private static Change changeOf(ObjectName name, KeyCommit commit) {
+        KeyEdit edit = commit.content().map(content -> editOf(name, content)).orElseGet(KeyEdit.None::new);
+        return new Change(name, commit.expected().map(ChangeSetBuilder::stampOf), edit, commit.version());
+    }
+
+    private static KeyStamp stampOf(StoredKey found) {
+        return new KeyStamp(found.getVersion(), found.getExists());
+    }
+
+    private static KeyEdit editOf(ObjectName name, Content content) {
+        List<ContentPiece> pieces = content.getPiecesList().stream()
+                .<ContentPiece>map(piece -> piece.hasHeld()
+                        ? new ContentPiece.Bytes(piece.getHeld())
+                        : new ContentPiece.Uploaded(piece.getTicket(), piece.getSize()))
+                .toList();
+        return switch (content.getStart()) {
+            case STORED -> new KeyEdit.Append(pieces);
+            case PUT -> new KeyEdit.Put(pieces, metadataOf(name, content));
+            case DELETED -> new KeyEdit.Delete();
+            case UNRECOGNIZED -> throw new IllegalStateException("an overlay from a newer version");
+        };
+    }
+
+    /** A function that names no content type, as a plain program cannot, gets the one that the name suggests. */
+    private static Metadata metadataOf(ObjectName name, Content content) {
+        String type = content.hasContentType()
+                ? content.getContentType()
+                : URLConnection.guessContentTypeFromName(name.key());
+        return type == null || type.isEmpty() ? Metadata.NONE : new Metadata(type, Map.of());
+    }
+}

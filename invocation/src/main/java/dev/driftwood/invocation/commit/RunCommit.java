@@ -1,0 +1,292 @@
+package dev.driftwood.invocation.commit;
+
+import com.google.protobuf.ByteString;
+import dev.driftwood.base.Deadline;
+import dev.driftwood.base.MonotonicClock;
+import dev.driftwood.invocation.home.HomeUnreachable;
+import dev.driftwood.invocation.home.InvocationIds;
+import dev.driftwood.invocation.wire.AppliedWrite;
+import dev.driftwood.invocation.wire.Command;
+import dev.driftwood.invocation.wire.CommitRound;
+import dev.driftwood.invocation.wire.Ending;
+import dev.driftwood.invocation.wire.Fault;
+import dev.driftwood.invocation.wire.PlannedKey;
+import dev.driftwood.invocation.wire.Verdict;
+import dev.driftwood.replication.GroupCalls;
+import dev.driftwood.replication.map.KeyHash;
+import dev.driftwood.store.ObjectCalls;
+import dev.driftwood.store.commit.Change;
+import dev.driftwood.store.commit.ChangeSet;
+import dev.driftwood.store.commit.CommitResult;
+import dev.driftwood.store.commit.KeyEdit;
+import dev.driftwood.store.commit.KeyTurn;
+import dev.driftwood.store.commit.PreparedChanges;
+import dev.driftwood.store.commit.Round;
+import dev.driftwood.store.object.ObjectName;
+import dev.driftwood.store.object.StoreException;
+import dev.driftwood.store.object.WriteResult;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.LongSupplier;
+import java.util.stream.Collectors;
+
+/**
+ * Takes the changes of one run by the shortest path that they allow. {@code CommitLedger} has the paths, and why they are safe.
+ *
+ * <p>Each method that tries a path returns nothing if it wrote nothing and the same changes may be tried again.
+ */
+record RunCommit(
+        HomeSteps steps,
+        ObjectCalls store,
+        MonotonicClock clock,
+        LongSupplier nonces,
+        CommittingAttempt attempt,
+        Ending ending,
+        ChangeSet changes,
+        PreparedChanges prepared,
+        Duration patience) {
+    /** What a command needs beside its step: its addressee, and the tags around both. */
+    private static final int MAX_STEP_BYTES = GroupCalls.MAX_COMMAND_BYTES - 1024;
+
+    /** Rows that are not dropped in this time are dropped by whoever meets them. */
+    private static final Duration DROP_PATIENCE = Duration.ofSeconds(1);
+
+    /** Enough to commit one round. The turn ends sooner, with the write. */
+    private static final Duration TURN_LEASE = Duration.ofSeconds(1);
+
+    /** It needs no limit of its own, since home grants no step once it has given up. */
+    CommitOutcome run() throws HomeUnreachable {
+        while (true) {
+            Optional<Command.End> inOneEntry = changes.inLine().isPresent() ? Optional.empty() : inOneEntry();
+            Optional<CommitOutcome> decision = inOneEntry.isPresent()
+                    ? tryOneEntry(inOneEntry.get())
+                    : changes.changes().size() == 1 || changes.inLine().isPresent()
+                            ? tryDirectRound()
+                            : tryStagedRound();
+            if (decision.isPresent()) {
+                return decision.get();
+            }
+        }
+    }
+
+    private Optional<Command.End> inOneEntry() {
+        return prepared.forOneEntryAt(home())
+                .map(change -> Command.End.newBuilder()
+                        .setEnding(ending)
+                        .addAllKeys(changes.changes().stream()
+                                .map(RunCommit::planned)
+                                .toList())
+                        .setChange(change)
+                        .build())
+                .filter(end -> end.getSerializedSize() <= MAX_STEP_BYTES);
+    }
+
+    private Optional<CommitOutcome> tryOneEntry(Command.End end) throws HomeUnreachable {
+        Verdict verdict = steps.end(attempt, end);
+        if (!verdict.hasStoreAnswer()) {
+            return Optional.of(HomeSteps.conclusionOf(verdict));
+        }
+        Optional<CommitResult> result = prepared.interpret(verdict.getStoreAnswer(), deadline());
+        if (verdict.getGranted()) {
+            return Optional.of(HomeSteps.conclusionOf(verdict));
+        }
+        return result.isPresent() ? afterRefusal(result.get()) : Optional.empty();
+    }
+
+    private Optional<CommitOutcome> tryDirectRound() throws HomeUnreachable {
+        ObjectName deciding = changes.inLine()
+                .map(ChangeSet.InLine::name)
+                .orElse(prepared.names().getFirst());
+        List<Change> listed = changes.changes().stream()
+                .filter(change -> change.name().equals(deciding) || !(change.edit() instanceof KeyEdit.None))
+                .toList();
+        CommitRound direct = CommitRound.newBuilder()
+                .setPhase(CommitRound.Phase.DIRECT)
+                .addAllKeys(listed.stream().map(RunCommit::planned).toList())
+                .setDecidingKey(listed.stream().map(Change::name).toList().indexOf(deciding))
+                .setEnding(ending)
+                .build();
+        Verdict plan = plan(direct);
+        if (!plan.getGranted()) {
+            return Optional.of(HomeSteps.conclusionOf(plan));
+        }
+        Round round = roundOf(plan).decidedBy(deciding);
+        CommitResult result;
+        try {
+            result = decideAtKey(round, deciding, plan);
+        } catch (StoreException.DiskFull full) {
+            Optional<WriteResult.Written> written = store.commits().settle(round, deciding, plan.getMark(), deadline());
+            if (written.isEmpty()) {
+                abort(round, Optional.empty());
+                throw full;
+            }
+            result = new CommitResult.Applied(Map.of(deciding, written.get()));
+        }
+        if (result instanceof CommitResult.Applied(var writes)) {
+            return finish(round, direct, writes);
+        }
+        abort(round, contestedKeyOf(result));
+        return afterRefusal(result);
+    }
+
+    /** Unless it has applied the deciding write, that write is barred when this returns. */
+    private CommitResult decideAtKey(Round round, ObjectName deciding, Verdict plan) {
+        if (changes.inLine().isEmpty()) {
+            return prepared.commitOne(round, plan.getMark(), deadline());
+        }
+        CommitResult staging = prepared.stage(round, plan.getMark(), answerOfHome(plan), deadline());
+        if (staging instanceof CommitResult.Staged) {
+            return prepared.commitInLine(round, plan.getMark(), deadline());
+        }
+        var _ = store.commits().settle(round, deciding, plan.getMark(), deadline());
+        return staging;
+    }
+
+    /** Home's own keys are staged with the plan, if there are keys to stage. */
+    private Verdict plan(CommitRound round) throws HomeUnreachable {
+        Command.Plan.Builder command =
+                Command.Plan.newBuilder().setNonce(nonces.getAsLong()).setRound(round);
+        if (changes.changes().size() > 1) {
+            prepared.forPlanAt(home())
+                    .filter(change -> round.getSerializedSize() + change.size() <= MAX_STEP_BYTES)
+                    .ifPresent(command::setChange);
+        }
+        return steps.plan(attempt, command.build());
+    }
+
+    private static Optional<ByteString> answerOfHome(Verdict plan) {
+        return plan.hasStoreAnswer() ? Optional.of(plan.getStoreAnswer()) : Optional.empty();
+    }
+
+    private Optional<CommitOutcome> tryStagedRound() throws HomeUnreachable {
+        CommitRound open = CommitRound.newBuilder()
+                .addAllKeys(changes.changes().stream()
+                        .filter(change -> !(change.edit() instanceof KeyEdit.None))
+                        .map(RunCommit::planned)
+                        .toList())
+                .build();
+        Verdict plan = plan(open);
+        if (!plan.getGranted()) {
+            return Optional.of(HomeSteps.conclusionOf(plan));
+        }
+        Round round = roundOf(plan);
+        CommitResult result = stage(round, plan);
+        if (!(result instanceof CommitResult.Staged)) {
+            abort(round, contestedKeyOf(result));
+            return afterRefusal(result);
+        }
+        Verdict decided = steps.homes().decide(round, ending);
+        if (decided.getGranted()) {
+            return finish(round, open, versionsOf(decided.getAppliedList()));
+        }
+        drop(round);
+        return decided.hasEntry() ? Optional.of(HomeSteps.conclusionOf(decided)) : Optional.empty();
+    }
+
+    private CommitResult stage(Round round, Verdict plan) throws HomeUnreachable {
+        try {
+
+            return prepared.stage(round, plan.getMark(), answerOfHome(plan), deadline());
+        } catch (StoreException failure) {
+            abort(round, Optional.empty());
+            throw failure;
+        }
+    }
+
+    private static Map<ObjectName, WriteResult.Written> versionsOf(List<AppliedWrite> writes) {
+        return writes.stream()
+                .collect(Collectors.toMap(
+                        write -> ObjectName.parse(write.getKey()),
+                        write -> new WriteResult.Written(write.getVersion(), write.getSize(), "")));
+    }
+
+    /** Applies the round to the keys that its decision has not written, and ends the invocation. */
+    private Optional<CommitOutcome> finish(
+            Round round, CommitRound planned, Map<ObjectName, WriteResult.Written> decided) throws HomeUnreachable {
+        var writes = store.commits().applyBeside(round, decided, prepared.names(), deadline());
+        return Optional.of(HomeSteps.conclusionOf(steps.homes().finish(round, planned, writes)));
+    }
+
+    /** Only this coordinator could have committed the round, so it is over whatever home answers. A direct one must be barred. */
+    private void abort(Round round, Optional<ObjectName> contested) throws HomeUnreachable {
+        var _ = steps.homes().abort(round, round.decidedAt().isPresent(), contested);
+        if (changes.changes().size() > 1) {
+            drop(round);
+        }
+    }
+
+    private void drop(Round round) {
+        try {
+            store.commits().drop(round, prepared.names(), Deadline.after(clock, DROP_PATIENCE));
+        } catch (StoreException _) {
+            // Each shard's leader asks home about the rows that stay.
+        }
+    }
+
+    private Optional<CommitOutcome> afterRefusal(CommitResult result) throws HomeUnreachable {
+        return switch (result) {
+            case CommitResult.Conflict(var name) -> Optional.of(new CommitOutcome.Conflict(name));
+            case CommitResult.Rejected(var name, var reason) -> Optional.of(afterRejection(name, reason));
+            case CommitResult.GaveWay(var name) -> {
+                long holder = changes.turnHolder() != 0 ? changes.turnHolder() : nonces.getAsLong() | 1;
+                var _ = store.lookUpInTurn(
+                        name, new KeyTurn(holder, TURN_LEASE, patience.dividedBy(2), false), deadline());
+                yield Optional.empty();
+            }
+            case CommitResult.Barred _ -> Optional.empty();
+            case CommitResult.Applied _, CommitResult.Staged _ -> throw new IllegalStateException("not refused");
+        };
+    }
+
+    private CommitOutcome afterRejection(ObjectName name, WriteResult.Reason reason) throws HomeUnreachable {
+        Ending failure = failed(ending, "write_rejected", "cannot write " + name + ": " + reason.message(), true);
+        return HomeSteps.conclusionOf(
+                steps.end(attempt, Command.End.newBuilder().setEnding(failure).build()));
+    }
+
+    /** The ending of a run that succeeded but cannot be committed. It keeps the run's log and trace. */
+    static Ending failed(Ending ending, String code, String message, boolean isFunctionsFault) {
+        return ending.toBuilder()
+                .clearResult()
+                .setFault(Fault.newBuilder().setCode(code).setMessage(message).setOfFunction(isFunctionsFault))
+                .build();
+    }
+
+    private static Optional<ObjectName> contestedKeyOf(CommitResult result) {
+        return switch (result) {
+            case CommitResult.Conflict(var name) -> Optional.of(name);
+            case CommitResult.GaveWay(var name) -> Optional.of(name);
+            default -> Optional.empty();
+        };
+    }
+
+    private static PlannedKey planned(Change change) {
+        // A delete of a key that is checked to be absent is a lock that was made and removed again.
+        boolean isAbsent = change.expected().filter(stamp -> !stamp.exists()).isPresent();
+        PlannedKey.Report report = switch (change.edit()) {
+            case KeyEdit.Put _ -> PlannedKey.Report.VERSION;
+            case KeyEdit.Append _ -> PlannedKey.Report.VERSION_AND_SIZE;
+            case KeyEdit.Delete _ ->
+                isAbsent && change.version() == 0 ? PlannedKey.Report.NOTHING : PlannedKey.Report.VERSION;
+            case KeyEdit.None _ -> PlannedKey.Report.NOTHING;
+        };
+        return PlannedKey.newBuilder()
+                .setName(change.name().toString())
+                .setReport(report)
+                .build();
+    }
+
+    private Round roundOf(Verdict plan) {
+        return attempt.number().round(plan.getRound(), attempt.request());
+    }
+
+    private KeyHash home() {
+        return InvocationIds.homeOf(attempt.request().getId());
+    }
+
+    private Deadline deadline() {
+        return Deadline.after(clock, patience);
+    }
+}

@@ -1,0 +1,64 @@
+package dev.driftwood.invocation.host;
+
+import dev.driftwood.base.Deadline;
+import dev.driftwood.invocation.commit.WaitingGateways;
+import dev.driftwood.invocation.home.PendingSubmission;
+import dev.driftwood.invocation.wire.Acceptance;
+import dev.driftwood.invocation.wire.Claim;
+import dev.driftwood.invocation.wire.FirstStep;
+import dev.driftwood.invocation.wire.Request;
+import dev.driftwood.net.identity.NodeId;
+import dev.driftwood.net.transport.CallFailed;
+import dev.driftwood.net.transport.Rpc;
+import dev.driftwood.net.transport.TrafficClass;
+import dev.driftwood.net.transport.Transport;
+import java.time.Duration;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
+
+/** Takes an early attempt's claim to the {@link PendingSubmission} that started it, for as long as its client waits there. */
+public final class EarlyAttemptClaimService implements WaitingGateways {
+    private static final Rpc<Claim, Acceptance> CLAIM =
+            Rpc.of("invocation.claim", TrafficClass.CONTINUATION, Claim.parser(), Acceptance.parser());
+
+    /** The gateway may itself have to sit out an election. */
+    private static final Duration PATIENCE = Duration.ofSeconds(7);
+
+    private final Transport transport;
+    private final Map<SendId, PendingSubmission> sends = new ConcurrentHashMap<>();
+
+    public EarlyAttemptClaimService(Transport transport) {
+        this.transport = transport;
+        transport.serve(CLAIM, (claim, _) -> {
+            PendingSubmission send = sends.get(new SendId(claim.getId(), claim.getSeed()));
+            return send == null ? Acceptance.getDefaultInstance() : send.claim(claim.getFirst());
+        });
+    }
+
+    public interface Registration extends AutoCloseable {
+        @Override
+        void close();
+    }
+
+    public Registration expect(PendingSubmission send) {
+        var key = SendId.of(send.request());
+        sends.put(key, send);
+        return () -> sends.remove(key);
+    }
+
+    @Override
+    public Optional<Acceptance> claim(Request request, FirstStep first) {
+        Claim claim = Claim.newBuilder()
+                .setId(request.getId())
+                .setSeed(request.getSeed())
+                .setFirst(first)
+                .build();
+        try {
+            return Optional.of(
+                    transport.call(NodeId.parse(request.getGateway()), CLAIM, claim, Deadline.after(PATIENCE)));
+        } catch (CallFailed _) {
+            return Optional.empty();
+        }
+    }
+}

@@ -1,0 +1,272 @@
+package dev.driftwood.store.commit;
+
+import com.google.protobuf.ByteString;
+import dev.driftwood.base.Deadline;
+import dev.driftwood.replication.map.KeyHash;
+import dev.driftwood.replication.map.ShardId;
+import dev.driftwood.store.object.ObjectName;
+import dev.driftwood.store.object.WriteResult;
+import dev.driftwood.store.shard.RowDecoder;
+import dev.driftwood.store.shard.WriteCommands;
+import dev.driftwood.store.shard.WriteResultCodec;
+import dev.driftwood.store.wire.Applied;
+import dev.driftwood.store.wire.Changes;
+import dev.driftwood.store.wire.Command;
+import dev.driftwood.store.wire.StageRows;
+import dev.driftwood.store.wire.Write;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.SequencedSet;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+
+/** Sends changes until their shards have taken them or have given a reason that no further try can remove. */
+final class ChangeSender implements PreparedChanges {
+    record Pending(ObjectName name, KeyHash hash, WriteEncoder.Encoded encoded) {
+        Write.Builder write() {
+            return encoded.write();
+        }
+    }
+
+    private record Reply(Pending change, Applied answer) {}
+
+    private final List<Pending> changes;
+    private final InputVersions inputs;
+    private final ShardPort shards;
+    private final StagedRowWait wait;
+    private final Commits commits;
+    private final Committer.Lines lines;
+
+    /** All but an append that has a place in a line. */
+    private final List<Pending> staged;
+
+    /** What the home has last been given, in the order of its answer. */
+    private List<Pending> sentHome = List.of();
+
+    private boolean hasMetASplit;
+
+    ChangeSender(
+            List<Pending> changes,
+            Optional<ObjectName> inLine,
+            InputVersions inputs,
+            ShardPort shards,
+            StagedRowResolver rows,
+            Commits commits,
+            Committer.Lines lines) {
+        this.lines = lines;
+        this.staged = changes.stream()
+                .filter(change -> !inLine.equals(Optional.of(change.name())))
+                .toList();
+        this.changes = changes;
+        this.inputs = inputs;
+        this.shards = shards;
+        this.wait = rows.newWait();
+        this.commits = commits;
+    }
+
+    @Override
+    public List<ObjectName> names() {
+        return changes.stream().map(Pending::name).toList();
+    }
+
+    @Override
+    public int shards() {
+        return (int) changes.stream().map(this::shardOf).distinct().count();
+    }
+
+    @Override
+    public Optional<ByteString> forOneEntryAt(KeyHash home) {
+        sentHome = firstBatchAt(home);
+        return Optional.of(sentHome)
+                .filter(batch -> batch.size() == changes.size() && !hasMetASplit)
+                .map(batch -> encode(batch).toByteString());
+    }
+
+    @Override
+    public Optional<CommitResult> interpret(ByteString answer, Deadline deadline) {
+        List<Reply> replies = pair(sentHome, parse(answer));
+        hasMetASplit |= replies.stream().anyMatch(reply -> reply.answer().getIsElsewhere());
+        return outcomeOf(replies, deadline);
+    }
+
+    @Override
+    public CommitResult commitOne(Round round, long mark, Deadline deadline) {
+        if (changes.size() != 1) {
+            throw new IllegalStateException("only one key can be committed without a row, not " + changes.size());
+        }
+        Pending only = changes.getFirst();
+        return commit(
+                only,
+                round,
+                mark,
+                write -> shards.propose(
+                        only.hash(), Command.newBuilder().setWrite(write).build(), deadline),
+                deadline);
+    }
+
+    @Override
+    public CommitResult commitInLine(Round round, long mark, Deadline deadline) {
+        Pending append = changes.stream()
+                .filter(change -> round.decidedAt().equals(Optional.of(change.hash())))
+                .findFirst()
+                .orElseThrow();
+        return commit(append, round, mark, write -> lines.propose(write, deadline), deadline);
+    }
+
+    private CommitResult commit(
+            Pending only, Round round, long mark, Function<Write, Applied> send, Deadline deadline) {
+        while (true) {
+            Write.Builder write = only.write().clone().setNumbered(WriteCommands.numbered(round.writeId(), mark));
+            Applied answer = send.apply(write.build());
+            Optional<CommitResult> outcome = outcomeOf(List.of(new Reply(only, answer)), deadline);
+            if (outcome.isPresent()) {
+                // Unless the shard remembers a result, a send that is still on its way could apply.
+                return answer.hasResult()
+                        ? outcome.get()
+                        : commits.settle(round, only.name(), mark, deadline)
+                                .<CommitResult>map(written -> new CommitResult.Applied(Map.of(only.name(), written)))
+                                .orElse(outcome.get());
+            }
+        }
+    }
+
+    @Override
+    public Optional<ByteString> forPlanAt(KeyHash home) {
+        sentHome = firstBatchAt(home);
+        return sentHome.isEmpty()
+                ? Optional.empty()
+                : Optional.of(encode(sentHome).toByteString());
+    }
+
+    @Override
+    public CommitResult stage(Round round, long mark, Optional<ByteString> plansAnswer, Deadline deadline) {
+        SequencedSet<Pending> left = new LinkedHashSet<>(staged);
+        List<Reply> replies =
+                plansAnswer.map(answer -> pair(sentHome, parse(answer))).orElse(List.of());
+        while (true) {
+            Optional<CommitResult> failure = overcome(replies, Optional.of(round), deadline);
+            if (failure.isPresent()) {
+                return failure.get();
+            }
+            replies.stream().filter(reply -> reply.answer().getIsDone()).forEach(reply -> left.remove(reply.change()));
+            if (left.isEmpty()) {
+                return new CommitResult.Staged();
+            }
+            replies = shards.inParallel(batchesOf(left), batch -> stageBatch(round, mark, batch, deadline)).stream()
+                    .flatMap(List::stream)
+                    .toList();
+        }
+    }
+
+    private List<Reply> stageBatch(Round round, long mark, List<Pending> batch, Deadline deadline) {
+        var stage =
+                StageRows.newBuilder().setRound(round.toWire()).setMark(mark).setChanges(encode(batch));
+        Command command = Command.newBuilder().setStage(stage).build();
+        return pair(batch, shards.propose(batch.getFirst().hash(), command, deadline));
+    }
+
+    /** For changes that are applied as soon as they are judged. */
+    private Optional<CommitResult> outcomeOf(List<Reply> replies, Deadline deadline) {
+        if (!replies.stream().allMatch(reply -> WriteResultCodec.hasSucceeded(reply.answer()))) {
+            return overcome(replies, Optional.empty(), deadline);
+        }
+        var writes = new LinkedHashMap<ObjectName, WriteResult.Written>();
+        replies.forEach(reply -> WriteResultCodec.written(reply.answer())
+                .ifPresent(written -> writes.put(reply.change().name(), written)));
+        return Optional.of(new CommitResult.Applied(writes));
+    }
+
+    /** Removes whatever stood in the way of these changes, or returns why it cannot. */
+    private Optional<CommitResult> overcome(List<Reply> replies, Optional<Round> round, Deadline deadline) {
+        return replies.stream()
+                .flatMap(reply -> failureOf(reply).stream())
+                .findFirst()
+                .or(() -> checkInputs(select(replies, Applied::hasMayBeOlderThan), deadline))
+                .or(() -> makeWay(select(replies, Applied::hasBlockedBy), round, deadline))
+                .or(() -> adapt(select(replies, answer -> answer.hasRefusal() || answer.hasUnfencedEra()), deadline));
+    }
+
+    private static Optional<CommitResult> failureOf(Reply reply) {
+        ObjectName name = reply.change().name();
+        // The key's holder is about to change it, and may be waiting for this round's other rows.
+        if (reply.answer().getBlockedBy().getReservedFor() != 0
+                && reply.change().write().hasExpected()) {
+            return Optional.of(new CommitResult.Conflict(name));
+        }
+        if (!reply.answer().hasResult()) {
+            return Optional.empty();
+        }
+        return switch (WriteResultCodec.decode(reply.answer().getResult())) {
+            case WriteResult.Written _ -> Optional.empty();
+            case WriteResult.ConditionFailed _ -> Optional.of(new CommitResult.Conflict(name));
+            case WriteResult.Rejected(var reason) -> Optional.of(new CommitResult.Rejected(name, reason));
+            case WriteResult.Barred _, WriteResult.Forgotten _ -> Optional.of(new CommitResult.Barred());
+        };
+    }
+
+    private Optional<CommitResult> checkInputs(List<Reply> suspects, Deadline deadline) {
+        Optional<ObjectName> changed = suspects.isEmpty() ? Optional.empty() : inputs.findChanged(deadline);
+        if (changed.isEmpty()) {
+            suspects.forEach(
+                    reply -> reply.change().write().setOverrides(reply.answer().getMayBeOlderThan()));
+        }
+        return changed.map(CommitResult.Conflict::new);
+    }
+
+    private Optional<CommitResult> makeWay(List<Reply> blocked, Optional<Round> round, Deadline deadline) {
+        List<StagedRowWait.Blocked> writes = blocked.stream()
+                .map(reply -> new StagedRowWait.Blocked(
+                        reply.change().write(), reply.answer().getBlockedBy()))
+                .toList();
+        return wait.makeWay(writes, round, deadline).map(CommitResult.GaveWay::new);
+    }
+
+    private Optional<CommitResult> adapt(List<Reply> refused, Deadline deadline) {
+        var _ = shards.inParallel(refused, reply -> {
+            reply.change().encoded().adaptTo(reply.answer(), deadline);
+            return reply;
+        });
+        return Optional.empty();
+    }
+
+    private List<Pending> firstBatchAt(KeyHash home) {
+        ShardId shard = shards.shardOf(home);
+        List<Pending> own =
+                staged.stream().filter(change -> shardOf(change).equals(shard)).toList();
+        return own.size() <= 1 ? own : batchesOf(own).getFirst();
+    }
+
+    private List<List<Pending>> batchesOf(Collection<Pending> some) {
+        return KeyBatcher.of(
+                some, this::shardOf, change -> change.write().build().getSerializedSize());
+    }
+
+    private ShardId shardOf(Pending change) {
+        return shards.shardOf(change.hash());
+    }
+
+    private static List<Reply> select(List<Reply> replies, Predicate<Applied> kind) {
+        return replies.stream().filter(reply -> kind.test(reply.answer())).toList();
+    }
+
+    private static List<Reply> pair(List<Pending> batch, Applied answer) {
+        return IntStream.range(0, batch.size())
+                .mapToObj(i -> new Reply(batch.get(i), answer.getEach(i)))
+                .toList();
+    }
+
+    private static Changes encode(List<Pending> batch) {
+        Changes.Builder wire = Changes.newBuilder();
+        batch.forEach(change -> wire.addWrites(change.write()));
+        return wire.build();
+    }
+
+    private static Applied parse(ByteString answer) {
+        return RowDecoder.parse(answer, Applied.parser());
+    }
+}

@@ -1,0 +1,88 @@
+package dev.driftwood.store.shard;
+
+import com.google.protobuf.ByteString;
+import dev.driftwood.replication.ApplyContext;
+import dev.driftwood.replication.Table;
+import dev.driftwood.store.commit.PreparedChanges;
+import dev.driftwood.store.commit.Round;
+import dev.driftwood.store.object.ObjectName;
+import dev.driftwood.store.object.WriteResult;
+import dev.driftwood.store.wire.Applied;
+import dev.driftwood.store.wire.Changes;
+import dev.driftwood.store.wire.Result;
+import dev.driftwood.store.wire.RoundRows;
+import dev.driftwood.store.wire.StageRows;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+
+/** Lets a round's home change its own shard's keys within its own commands. Each method takes that machine's table. */
+public final class HomeShardChanges {
+    private HomeShardChanges() {}
+
+    /**
+     * @param isDone whether every key was committed, or staged
+     * @param contested the first key that another writer has changed, or stands in the way of
+     * @param encoded for the {@link PreparedChanges} that made the command
+     */
+    public record Answer(
+            boolean isDone,
+            Map<ObjectName, WriteResult.Written> writes,
+            Optional<ObjectName> contested,
+            ByteString encoded) {}
+
+    /** Applies all of the changes or none. They are not remembered, so the caller must not apply them twice. */
+    public static Answer commit(ByteString forOneEntry, Table callers, ApplyContext context) {
+        Changes changes = RowDecoder.parse(forOneEntry, Changes.parser());
+        return answer(changes, run(callers, context, commits -> commits.commit(changes)));
+    }
+
+    public static Answer stage(Round round, long mark, ByteString forPlan, Table callers, ApplyContext context) {
+        StageRows stage = StageRows.newBuilder()
+                .setRound(round.toWire())
+                .setMark(mark)
+                .setChanges(RowDecoder.parse(forPlan, Changes.parser()))
+                .build();
+        return answer(stage.getChanges(), run(callers, context, commits -> commits.stage(stage)));
+    }
+
+    /** Applies the rows that are in this shard, as far as they fit into the entry. The round must be committed. */
+    public static Map<ObjectName, WriteResult.Written> apply(
+            Round round, Collection<ObjectName> names, Table callers, ApplyContext context) {
+        RoundRows rows = WriteCommands.rowsOf(round.toWire(), names);
+        return WriteResultCodec.writesAmong(List.copyOf(names), run(callers, context, commits -> commits.apply(rows)));
+    }
+
+    /** The same for a round that is over. */
+    public static void drop(Round round, Collection<ObjectName> names, Table callers, ApplyContext context) {
+        var _ = run(callers, context, commits -> commits.drop(WriteCommands.rowsOf(round.toWire(), names)));
+    }
+
+    private static Applied run(Table callers, ApplyContext context, Function<StagedCommits, Applied.Builder> step) {
+        return ShardUpdate.run(callers.of(ObjectMachine.ID), context, shard -> step.apply(new StagedCommits(shard)))
+                .build();
+    }
+
+    private static Answer answer(Changes changes, Applied answers) {
+        List<ObjectName> names = changes.getWritesList().stream()
+                .map(write -> ObjectName.ofStored(write.getName()))
+                .toList();
+        return new Answer(
+                answers.getEachList().stream().allMatch(WriteResultCodec::hasSucceeded),
+                WriteResultCodec.writesAmong(names, answers),
+                IntStream.range(0, answers.getEachCount())
+                        .filter(i -> isContested(answers.getEach(i)))
+                        .mapToObj(names::get)
+                        .findFirst(),
+                answers.toByteString());
+    }
+
+    private static boolean isContested(Applied answer) {
+        return answer.hasBlockedBy()
+                || answer.hasMayBeOlderThan()
+                || answer.getResult().getKind() == Result.Kind.CONDITION_FAILED;
+    }
+}

@@ -1,0 +1,80 @@
+package dev.driftwood.store.shard;
+
+import dev.driftwood.store.wire.KeyRows;
+import dev.driftwood.store.wire.Precondition;
+import dev.driftwood.store.wire.RoundName;
+import dev.driftwood.store.wire.RoundRows;
+import dev.driftwood.store.wire.RowNote;
+import dev.driftwood.store.wire.RowNote.Kind;
+import dev.driftwood.store.wire.Write;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Predicate;
+
+/** Which staged rows concern whom. */
+public final class StagedRowConflicts {
+    /** Bounds the note that each of them rewrites, and the homes that a reader must ask. */
+    private static final int MAX_ROWS_PER_KEY = 256;
+
+    private StagedRowConflicts() {}
+
+    static Kind kindOf(Write write) {
+        if (write.getCheck()) {
+            return Kind.CHECK;
+        }
+        boolean isBlind =
+                !write.hasExpected() && write.getPrecondition().getKindCase() == Precondition.KindCase.KIND_NOT_SET;
+        return write.hasAppend() && isBlind ? Kind.BLIND_APPEND : Kind.WRITE;
+    }
+
+    /** Checks may share a key with checks, and blind appends with blind appends. */
+    static Optional<KeyRows> inTheWayOf(Write write, KeyRows staged) {
+        Kind kind = kindOf(write);
+        KeyRows.Builder blockers = KeyRows.newBuilder().setName(write.getName());
+        staged.getRowsList().stream()
+                .filter(row -> kind == Kind.WRITE || kind != row.getKind() || staged.getRowsCount() >= MAX_ROWS_PER_KEY)
+                .forEach(blockers::addRows);
+        if (kind != Kind.CHECK && !passesReservation(write, staged)) {
+            blockers.setReservedFor(staged.getReservedFor());
+        }
+        return Optional.of(blockers.build()).filter(Predicate.not(StagedRowConflicts::isEmpty));
+    }
+
+    static boolean passesReservation(Write write, KeyRows staged) {
+        return write.getIgnoresReservation() || write.getTurnHolder() == staged.getReservedFor();
+    }
+
+    static boolean isEmpty(KeyRows staged) {
+        return staged.getRowsCount() == 0 && staged.getReservedFor() == 0;
+    }
+
+    static long appendedBytes(KeyRows staged) {
+        return staged.getRowsList().stream()
+                .mapToLong(RowNote::getAppendedBytes)
+                .sum();
+    }
+
+    public static KeyRows seenByAReader(KeyRows staged) {
+        return only(staged, row -> row.getKind() != Kind.CHECK);
+    }
+
+    public static KeyRows only(KeyRows staged, Predicate<RowNote> isWanted) {
+        return staged.toBuilder()
+                .clearRows()
+                .addAllRows(staged.getRowsList().stream().filter(isWanted).toList())
+                .build();
+    }
+
+    public static List<RoundRows> byRound(List<KeyRows> keys) {
+        var rounds = new LinkedHashMap<RoundName, RoundRows.Builder>();
+        for (KeyRows key : keys) {
+            key.getRowsList()
+                    .forEach(row -> rounds.computeIfAbsent(
+                                    row.getRound(),
+                                    round -> RoundRows.newBuilder().setRound(round))
+                            .addNames(key.getName()));
+        }
+        return rounds.values().stream().map(RoundRows.Builder::build).toList();
+    }
+}
