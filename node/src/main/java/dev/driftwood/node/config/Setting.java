@@ -107,6 +107,10 @@ enum Setting {
                 .toList();
     }
 
+    static boolean isSecret(String key) {
+        return Stream.of(values()).anyMatch(setting -> setting.key.equals(key) && setting.kind == Kind.SECRET);
+    }
+
     /** The real key that is fewest edits away, with or without its section, as {@code seeds} is from its own. */
     static String nearestTo(String unknown) {
         return keys().stream()

@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Properties;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 
 /**
  * One line of Java's properties format. That format takes nearly anything as part of a value, such as the quotes and comments
@@ -28,9 +29,19 @@ record SettingLine(int number, String key, String value) {
         }
     }
 
+    private static final String COMMENT = "a comment would be part of the value, unless it has a line of its own";
+
+    /** Secrets are often made of such signs, and one that is misread fails at its first use. */
+    private static final Doubt UNLESS_SECRET = new Doubt("#", COMMENT);
+
     private static final List<Doubt> DOUBTS = List.of(
+            new Doubt(
+                    Setting.keys().stream()
+                            .map(Pattern::quote)
+                            .collect(Collectors.joining("|", "[\\s,;](", ")\\s*(=|:\\s)")),
+                    "a second setting would be part of the value, unless it has a line of its own"),
             new Doubt("^[" + QUOTES + "]|[" + QUOTES + "]$", "a quote would be part of the value"),
-            new Doubt("(^|\\s)(#|;|//)", "a comment would be part of the value, unless it has a line of its own"),
+            new Doubt("(^|\\s)(#|;|//)", COMMENT),
             new Doubt("[;,]$", "the last character would be part of the value"),
             new Doubt("^[=>]", "the sign after the first '=' would be part of the value"),
             new Doubt(
@@ -94,7 +105,11 @@ record SettingLine(int number, String key, String value) {
         String unescaped = ESCAPE.matcher(KEY_AND_SEPARATOR.matcher(line).replaceFirst(""))
                 .replaceAll("x")
                 .strip();
-        for (Doubt doubt : DOUBTS) {
+        var doubts = new ArrayList<>(DOUBTS);
+        if (!Setting.isSecret(key)) {
+            doubts.add(UNLESS_SECRET);
+        }
+        for (Doubt doubt : doubts) {
             if (doubt.pattern().matcher(unescaped).find()) {
                 throw new Unclear(
                         number,

@@ -109,7 +109,7 @@ class NodeConfigTest {
         Files.writeString(dir.resolve("token"), "\uFEFFfrom-a-file \r\n");
         String text = LEAST.replace("auth.token = hush-token", "auth.token_file = token")
                 .replace("7401, ", "7401, \\\n    ")
-                .replace("= data", "= \\\"a#b \\# c\\\\d\\\"");
+                .replace("= data", "= \\\"a\\#b \\# c\\\\d\\\"");
 
         NodeConfig config = readAsIs("\uFEFF# A comment\\\n" + text.replace("\n", "\r\n") + "name = s0");
 
@@ -125,6 +125,10 @@ class NodeConfigTest {
                 "'hush'",
                 "“hush”",
                 "hush # note",
+                "hush#note",
+                "hush rack = r1",
+                "hush,rack=r1",
+                "hush\tmemory: 4g",
                 "hush\t; note",
                 "hush // note",
                 "# note",
@@ -148,6 +152,13 @@ class NodeConfigTest {
                 .isInstanceOf(BadConfiguration.class)
                 .hasMessageContaining("line 2: ")
                 .hasMessageNotContaining("hush");
+    }
+
+    @Test
+    void aSecretMayHoldAHashSign() throws Exception {
+        NodeConfig config = readAsIs(LEAST.replace("hush-token", "hush#token"));
+
+        assertThat(config.gateway().credentials().token()).isEqualTo("hush#token");
     }
 
     @Test
