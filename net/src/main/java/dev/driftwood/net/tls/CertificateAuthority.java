@@ -104,7 +104,7 @@ public final class CertificateAuthority {
         // Nothing is signed for a node before the key has its name, so until then an empty list is true.
         if (!hasKey && Files.exists(newKey)) {
             addToRevocations(List.of(), newKey);
-            write(folder.resolve(IssuedCertificates.FILE), "", FOR_ALL);
+            write(folder.resolve(IssuedCertificates.FILE), new IssuedCertificates().text(), FOR_ALL);
             Files.move(newKey, keyFile, ATOMIC_MOVE);
             ChecksummedFile.syncFolder(folder);
         }

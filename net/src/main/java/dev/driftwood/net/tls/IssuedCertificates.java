@@ -19,6 +19,7 @@ import java.util.stream.Collectors;
  * NAME SERIAL    in decimal
  * NAME lost      that node may have certificates that are not listed
  * * lost         so may any node
+ * end            a list without this line has been cut short or emptied
  * </pre>
  */
 final class IssuedCertificates {
@@ -26,24 +27,23 @@ final class IssuedCertificates {
 
     private static final String LOST = "lost";
     private static final String ANY_NODE = "*";
-    private static final Pattern LINE = Pattern.compile("\\S+ ([0-9]+|" + LOST + ")");
+    private static final String END = "end";
+    private static final Pattern LINE = Pattern.compile("\\S+ ([0-9]+|" + LOST + ")|" + END);
 
     private final SequencedSet<String> lines = new LinkedHashSet<>();
-
-    private IssuedCertificates() {}
 
     /** @param newest each node's last certificate. A list that lacks one has been cut short, or is an old copy */
     static IssuedCertificates read(Path folder, Map<String, BigInteger> newest) throws IOException {
         var issued = new IssuedCertificates();
-        boolean hasList = Files.exists(folder.resolve(FILE));
-        if (hasList) {
+        if (Files.exists(folder.resolve(FILE))) {
             issued.addLinesOf(folder.resolve(FILE), "");
         }
+        boolean isWhole = issued.lines.remove(END);
         List<Path> earlier = filesOfV37(folder);
         for (Path file : earlier) {
             issued.addLinesOf(file, file.getFileName() + " ");
         }
-        if ((!hasList && !Files.exists(folder.resolve("serials"))) || Files.exists(folder.resolve("serials.lost"))) {
+        if ((!isWhole && !Files.exists(folder.resolve("serials"))) || Files.exists(folder.resolve("serials.lost"))) {
             issued.lines.add(ANY_NODE + " " + LOST);
         }
         newest.forEach((node, serial) -> {
@@ -79,7 +79,7 @@ final class IssuedCertificates {
     }
 
     String text() {
-        return lines.stream().map(line -> line + "\n").collect(Collectors.joining());
+        return lines.stream().map(line -> line + "\n").collect(Collectors.joining()) + END + "\n";
     }
 
     /** V37 kept each node's numbers in {@code serials/NAME}, one a line. */

@@ -242,6 +242,18 @@ class TlsTest {
     }
 
     @Test
+    void norDoesOneWhoseListWasEmptiedAfterItsCertificatesWereMovedAway() throws IOException {
+        issue("ours", "s1");
+        Files.delete(dir.resolve("ours/nodes/s1.pem"));
+        Files.writeString(dir.resolve("ours/issued.txt"), "");
+        issue("ours", "s1");
+
+        assertThatIOException()
+                .isThrownBy(() -> new CertificateAuthority(dir.resolve("ours")).revoke("s1"))
+                .withMessageContaining("still valid");
+    }
+
+    @Test
     void aFolderOfV37KeepsItsSerialsAndIsSeenToHaveLostOneNodes() throws Exception {
         for (String node : List.of("s0", "s0", "s1")) {
             issue("ours", node);
