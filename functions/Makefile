@@ -153,9 +153,13 @@ $(PROGRAMS:%=$(BUILD)/examples/%.wasm): $(BUILD)/examples/%.wasm: $(RULES) | $$(
 	mkdir -p $(@D)
 	cp $|/$*.wasm $@
 
-$(NATIVE)/%.o: %.c $(RULES)
+# Kernels are written for WebAssembly SIMD, and get the instructions that the native engine has for it.
+NATIVE_VECTORS := native/wasm_simd128.h ../wasm/src/main/resources/dev/driftwood/wasm/engine/aot/vectors.h
+NATIVE_PROCESSOR := $(if $(shell grep -m1 -ow avx2 /proc/cpuinfo),-march=x86-64-v3)
+
+$(NATIVE)/%.o: %.c $(RULES) $(NATIVE_VECTORS)
 	mkdir -p $(@D)
-	clang-19 $(CFLAGS) -O3 -Isdk -isystem /usr/include/opus -c $< -o $@
+	clang-19 $(CFLAGS) -O3 $(NATIVE_PROCESSOR) -Inative -Isdk -isystem /usr/include/opus -c $< -o $@
 
 $(NATIVE)/libmedia.a: $(MEDIA:%=$(NATIVE)/%)
 	rm -f $@ && llvm-ar-19 rcs $@ $^

@@ -27,7 +27,7 @@ cp scripts/lint/eslint.config.js "$tools"
 files '*.js' '*.[cm]js' | grep -zv "$console" | xargs -0 "$tools/node_modules/.bin/eslint" -c "$tools/eslint.config.js" "$tools/console.js"
 "$tools/node_modules/.bin/tsc" -p scripts/lint
 
-flags=(-std=gnu2x --target=wasm32-wasi -D_WASI_EMULATED_{SIGNAL,PROCESS_CLOCKS,GETPID} -DSTACK_BYTES=1048576 -DWITH_PICTURES
+flags=(-std=gnu2x --target=wasm32-wasi -msimd128 -mrelaxed-simd -D_WASI_EMULATED_{SIGNAL,PROCESS_CLOCKS,GETPID} -DSTACK_BYTES=1048576 -DWITH_PICTURES
   -Ifunctions/{media,sdk} -isystem functions/sdk/include -isystem /usr/include/stb)
 left_out='^$'
 if [ "${1:-}" = --without-codecs ]; then
