@@ -21,6 +21,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
@@ -152,6 +153,7 @@ final class BenchOptions {
                         Duration.ofSeconds(requireNonNullElse(measureSeconds, scale.measureSeconds()))),
                 folder,
                 keptCorpora,
+                Optional.empty(),
                 line -> System.err.printf("%4.0f s  %s%n", (System.nanoTime() - start) / 1e9, line));
     }
 

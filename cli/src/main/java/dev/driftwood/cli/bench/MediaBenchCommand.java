@@ -2,16 +2,21 @@ package dev.driftwood.cli.bench;
 
 import dev.driftwood.cli.client.Connection;
 import dev.driftwood.lab.bench.BenchmarkCluster;
+import dev.driftwood.lab.bench.OtherCheckout;
 import dev.driftwood.lab.bench.report.MediaReport;
 import dev.driftwood.lab.bench.scenario.MediaScenario;
 import dev.driftwood.lab.bench.scenario.MediaScenario.Row;
 import dev.driftwood.tooling.CommandException;
 import java.net.URI;
+import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.EnumSet;
 import java.util.List;
+import java.util.OptionalDouble;
 import java.util.Set;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -32,17 +37,21 @@ import picocli.CommandLine.Option;
             "Examples:",
             "  ./driftwood bench media --unshaped --json media.json",
             "  ./driftwood bench media --mix phones --rows guest,goodput",
+            "  ./driftwood bench media --checkout ../older --seed 7 --rows outside,platform,goodput",
             "  ./driftwood bench media --short --rows quiet,kill --capacity 90",
             "  ./driftwood bench media --short --storage 4 --compute 0 --unshaped --uncapped",
             "  DRIFTWOOD_TOKEN=... ./driftwood bench media --url http://a:7400,http://b:7400 --cluster-cores 16"
         })
 public final class MediaBenchCommand implements Runnable {
+    /** These deploy functions or start nodes themselves. */
+    private static final Set<Row> OF_THIS_CHECKOUT = Set.of(Row.FIRST, Row.KILL);
+
     @Option(
             names = "--rows",
             paramLabel = "ROW",
             split = ",",
             description =
-                    "Of ${COMPLETION-CANDIDATES}. Default: all but SUSTAINED, or with --url those that need no lab.")
+                    "Of ${COMPLETION-CANDIDATES}. Default: all but PLATFORM and SUSTAINED, or with --url those that need no lab.")
     List<Row> rows = new ArrayList<>();
 
     @Mixin
@@ -50,6 +59,24 @@ public final class MediaBenchCommand implements Runnable {
 
     @Mixin
     BenchOptions options;
+
+    @Option(
+            names = "--rate",
+            paramLabel = "N",
+            description = "Calls a second in OUTSIDE and PLATFORM. Default: saturate.")
+    @Nullable
+    Double rate;
+
+    /**
+     * Serves the objects from memory, which spared release 0.2.0 about 7 ms of CPU a call (journal 1780). It is off because a
+     * real node holds far more than its memory does. Use it to tell the disk's cost from the rest.
+     */
+    @Option(names = "--page-cache", description = "Do not evict the objects from the page cache.")
+    boolean keepsPageCache;
+
+    @Option(names = "--checkout", paramLabel = "DIR", description = "Measure the nodes and functions of that checkout.")
+    @Nullable
+    Path checkout;
 
     @Option(names = "--url", paramLabel = "URL", split = ",", description = "Drive these nodes, and start no lab.")
     List<URI> urls = new ArrayList<>();
@@ -60,13 +87,28 @@ public final class MediaBenchCommand implements Runnable {
     @Override
     public void run() {
         Set<Row> usual = urls.isEmpty()
-                ? EnumSet.complementOf(EnumSet.of(Row.SUSTAINED))
+                ? EnumSet.complementOf(EnumSet.of(Row.PLATFORM, Row.SUSTAINED))
                 : EnumSet.of(Row.GUEST, Row.QUIET, Row.GOODPUT);
+        if (checkout != null) {
+            usual.removeAll(OF_THIS_CHECKOUT);
+            if (!Collections.disjoint(rows, OF_THIS_CHECKOUT)) {
+                throw new CommandException(
+                        "--checkout cannot run the rows first and kill; run that checkout's own command");
+            }
+        }
+        if (rate != null && !(rate > 0)) {
+            throw new CommandException("--rate must be above zero");
+        }
         Set<Row> chosen = rows.isEmpty() ? usual : EnumSet.copyOf(rows);
-        Function<BenchmarkCluster, MediaReport> scenario = rig -> MediaScenario.run(rig, chosen, capacity.known());
+        OptionalDouble costRate = rate == null ? OptionalDouble.empty() : OptionalDouble.of(rate);
+        Function<BenchmarkCluster, MediaReport> scenario =
+                rig -> MediaScenario.run(rig, chosen, capacity.known(), costRate);
         if (urls.isEmpty()) {
-            options.publish(BenchmarkCluster.onLab(options.plan(), options.cluster(), scenario));
-        } else if (clusterCores < 1 || options.describesALab()) {
+            options.publish(BenchmarkCluster.onLab(
+                    checkout == null ? options.plan() : options.plan().withCheckout(new OtherCheckout(checkout)),
+                    options.cluster(),
+                    keepsPageCache ? scenario : rig -> rig.fromDisk(() -> scenario.apply(rig))));
+        } else if (clusterCores < 1 || options.describesALab() || checkout != null || keepsPageCache) {
             throw new CommandException(
                     "--url needs --cluster-cores N, and takes none of the flags that describe a lab");
         } else {

@@ -2,7 +2,9 @@ package dev.driftwood.lab.bench;
 
 import static java.util.stream.Collectors.toMap;
 
+import dev.driftwood.base.Deadline;
 import dev.driftwood.client.NodeClient;
+import dev.driftwood.lab.Parallel;
 import dev.driftwood.lab.client.ClusterPopulator;
 import dev.driftwood.lab.client.DedicatedConnections;
 import dev.driftwood.lab.cluster.ClusterSpec;
@@ -26,8 +28,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** A cluster with the shipped functions and a new corpus in it, and the native build's times and outputs beside it. */
@@ -35,6 +39,8 @@ public final class BenchmarkCluster {
     private static final String OUTPUT_BUCKET = "media-outputs";
     /** Storing and warming up are not measured, and would take long through thin uplinks. */
     private static final LinkRate FAST_UPLINK = LinkRate.parse("10gbit");
+
+    private static final Duration EVICTION_INTERVAL = Duration.ofMillis(500);
 
     private final BenchmarkPlan plan;
     private final @Nullable LocalCluster lab;
@@ -52,8 +58,11 @@ public final class BenchmarkCluster {
         this.cores = cores;
         this.corpus = corpus;
         plan.progress().accept("timing the native codecs");
-        this.references = new References(corpus)
-                .prepare(new Mix(corpus, plan.mix()).shares().keySet());
+        this.references = new References(
+                        corpus, plan.checkout().map(OtherCheckout::root).orElseGet(Checkout::root))
+                .timeRepeatedly(
+                        new Mix(corpus, plan.mix()).shares().keySet(),
+                        Deadline.after(plan.timing().measure()));
         this.trials =
                 new BenchmarkTrials(plan, cores, () -> Optional.ofNullable(lab).map(KernelCounters::of));
     }
@@ -76,9 +85,10 @@ public final class BenchmarkCluster {
         Cores all = Cores.allowed();
         Runtime.getRuntime().addShutdownHook(new Thread(() -> tidy(plan)));
         try (var lab = LocalCluster.create(plan.folder().resolve("cluster"), spec)) {
-            layOut.accept(lab.precompileShippedFunctions());
+            plan.checkout().ifPresentOrElse(OtherCheckout::build, lab::precompileShippedFunctions);
+            layOut.accept(lab);
             Cores spare = lab.spareCores();
-            Cores ofNodes = spec.cores() == null ? all : all.without(spare);
+            Cores ofNodes = lab.nodeCores();
             Corpus corpus = makeCorpus(plan);
             ofNodes.pinThisProcess();
             var rig = new BenchmarkCluster(
@@ -93,10 +103,13 @@ public final class BenchmarkCluster {
 
             plan.progress().accept("starting " + lab.nodes().size() + " nodes on " + ofNodes.count() + " cores");
             long cacheKib = rig.cacheBytes() / 1024;
-            if (!spec.settings().containsKey("store.cache")) {
-                lab.nodes().forEach(node -> node.setSetting("store.cache", cacheKib == 0 ? "0" : cacheKib + "k"));
+            String cache = spec.settings().getOrDefault("store.cache", cacheKib == 0 ? "0" : cacheKib + "k");
+            if (plan.checkout().isPresent()) {
+                plan.checkout().get().up(lab.dir(), spec.withSetting("store.cache", cache), all);
+            } else {
+                lab.nodes().forEach(node -> node.setSetting("store.cache", cache));
+                lab.start();
             }
-            lab.start();
             rig.stock();
             return benchmark.apply(rig);
         } finally {
@@ -183,6 +196,30 @@ public final class BenchmarkCluster {
         throughFastLinks(() -> trials.warmUp(traffic));
     }
 
+    /**
+     * Does the work while the nodes' objects are evicted from the page cache again and again. A lab's corpus would soon be
+     * all in that cache, whereas a real one is vast.
+     */
+    public <R> R fromDisk(Supplier<R> work) {
+        var isDone = new AtomicBoolean();
+        List<LabNode> all = lab().nodes();
+        return Parallel.alongside(
+                () -> {
+                    try {
+                        return work.get();
+                    } finally {
+                        isDone.set(true);
+                    }
+                },
+                () -> {
+                    while (!isDone.get()) {
+                        Deadline next = Deadline.after(EVICTION_INTERVAL);
+                        all.forEach(LabNode::evictObjects);
+                        next.pause(EVICTION_INTERVAL);
+                    }
+                });
+    }
+
     /** Stores these files of the corpus's folder, each as a new version that no node has cached. */
     public void store(List<String> names) {
         Map<String, Path> files = names.stream().collect(toMap(name -> name, corpus.folder()::resolve));
@@ -212,7 +249,9 @@ public final class BenchmarkCluster {
     private void stock() {
         plan.progress().accept("deploying the functions, and storing " + (corpus.bytes() >> 20) + " MiB");
         var stocking = new ClusterPopulator(nodes);
-        throughFastLinks(() -> stocking.deploy(Checkout.shippedFunctions()));
+        if (plan.checkout().isEmpty()) {
+            throughFastLinks(() -> stocking.deploy(Checkout.shippedFunctions()));
+        }
         stocking.createBucket(OUTPUT_BUCKET);
         stocking.createBucket(Corpus.BUCKET);
         store(corpus.objects().stream().map(MediaObject::name).toList());

@@ -32,6 +32,9 @@ public final class BenchmarkTrials {
     private static final int ROUNDS_COMPARED = 3;
 
     private static final double STILL_WARMING = 1.03;
+
+    /** Throughput is too noisy to show the last few percent. The compilers of a warm node still take about 1%. */
+    private static final double STEADY_JIT_SHARE = 0.02;
     /** A closed loop fills its queues in the first of so many parts, which does not count. */
     private static final int RAMP_PARTS = 5;
 
@@ -66,8 +69,8 @@ public final class BenchmarkTrials {
     }
 
     /**
-     * Compiling the codecs takes a small node minutes, so this goes on in rounds until they stop improving. It has one
-     * client a core, to leave the compiler room.
+     * Compiling the codecs takes a small node minutes, so this goes on in rounds until they stop improving and the JIT
+     * compilers have gone quiet. It has one client a core, to leave the compiler room.
      */
     public void warmUp(Traffic traffic) {
         warmUp(traffic, cores);
@@ -84,8 +87,10 @@ public final class BenchmarkTrials {
         steady = false;
         while (!steady && !end.hasPassed()) {
             Duration round = end.atMost(WARM_UP_ROUND).remaining();
-            work.addFirst(settle("warm-up", traffic, clients, round).nativeCores());
+            LoadRun run = settle("warm-up", traffic, clients, round);
+            work.addFirst(run.nativeCores());
             steady = work.size() >= 2 * ROUNDS_COMPARED
+                    && run.jitShare() <= STEADY_JIT_SHARE
                     && sumOfRounds(work, 0) <= STILL_WARMING * sumOfRounds(work, ROUNDS_COMPARED);
         }
     }
@@ -108,11 +113,18 @@ public final class BenchmarkTrials {
 
     /** The run at the highest rate that held, if any did. See {@link RateSearch}. */
     public Optional<LoadRun> goodput(String label, Traffic traffic, double saturated) {
-        BenchmarkPlan.Timing timing = plan.timing();
+        return goodput(
+                label, traffic, saturated, plan.timing().probe(), plan.timing().measure());
+    }
+
+    /** The same, with probes and confirming runs of these lengths. */
+    public Optional<LoadRun> goodput(
+            String label, Traffic traffic, double saturated, Duration probe, Duration confirm) {
+
         var search = new RateSearch(
-                timing.probes(),
-                rate -> keepsUp(label + "probe", traffic, rate, timing.probe()),
-                rate -> keepsUp(label + "confirm", traffic, rate, timing.measure()));
+                plan.timing().probes(),
+                rate -> keepsUp(label + "probe", traffic, rate, probe),
+                rate -> keepsUp(label + "confirm", traffic, rate, confirm));
         return saturated > 0 && search.around(saturated).isPresent() ? Optional.of(runs.getLast()) : Optional.empty();
     }
 

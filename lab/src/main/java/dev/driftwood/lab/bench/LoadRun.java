@@ -43,8 +43,27 @@ public record LoadRun(
                 : (double) usage.allCpuMs() / all.succeeded();
     }
 
+    /** The cores that a hypervisor took from the nodes, on average. */
+    public double stolenCores() {
+        return usage == null ? Double.NaN : usage.stolenMs() / 1e3 / elapsedSeconds();
+    }
+
+    /** The JIT compilers' share of the nodes' CPU time. It is zero where that cannot be seen. */
+    double jitShare() {
+        return usage == null ? 0 : usage.usageOf(ThreadKind.JIT).cpuNanos() / 1e6 / Math.max(1, usage.cpuMs());
+    }
+
+    private double elapsedSeconds() {
+        return Math.max(
+                seconds,
+                sends.stream()
+                        .mapToDouble(send -> send.ended().toNanos() / 1e9)
+                        .max()
+                        .orElse(0));
+    }
+
     String summary() {
-        return "%s, %s: %.1f/s correct, %.1f%% on time, wait p50 %.0f p99 %.0f ms, CPU %.1f ms (guest %.1f); %d refused, %d failed, %d unsettled, %d wrong"
+        return "%s, %s: %.1f/s correct, %.1f%% on time, wait p50 %.0f p99 %.0f ms, CPU %.1f ms (guest %.1f, JIT %.1f%%), %.1f cores stolen; %d refused, %d failed, %d unsettled, %d wrong"
                 .formatted(
                         phase,
                         offeredPerSecond == null ? "closed loop" : "%.1f/s".formatted(offeredPerSecond),
@@ -54,6 +73,8 @@ public record LoadRun(
                         all.waitMs().p99(),
                         cpuMs(),
                         all.guestCpuMs(),
+                        100 * jitShare(),
+                        stolenCores(),
                         all.refused(),
                         all.failed(),
                         all.unsettled(),

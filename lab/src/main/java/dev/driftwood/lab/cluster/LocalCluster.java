@@ -113,6 +113,12 @@ public final class LocalCluster implements AutoCloseable {
         return awake().getFirst();
     }
 
+    /** The cores that any node may run on. */
+    public Cores nodeCores() {
+        LabRecord lab = folder.read();
+        return lab.spec().cores() == null ? lab.cores() : lab.cores().without(spareCores());
+    }
+
     /** The cores that no node is pinned to, for whatever makes the load. */
     public Cores spareCores() {
         LabRecord lab = folder.read();

@@ -17,6 +17,8 @@ public record Cores(List<Integer> ids) {
     /** Idle, waiting for a disk, and stolen by a hypervisor. The kernel times these, where it only samples the rest. */
     private static final List<Integer> NOT_BUSY_FIELDS = List.of(4, 5, 8);
 
+    private static final List<Integer> STOLEN_FIELDS = List.of(8);
+
     public static Cores parse(String list) {
         if (!list.matches("\\d{1,4}(-\\d{1,4})?(,\\d{1,4}(-\\d{1,4})?)*")) {
             throw new CommandException("'" + list + "' is not a list of cores such as 0-3,8");
@@ -52,16 +54,23 @@ public record Cores(List<Integer> ids) {
 
     /** A clock that runs for each of these cores that is busy with anything, interrupts included. Its zero is arbitrary. */
     public Duration busyTime() {
-        long now = System.nanoTime();
-        long notOursTicks = Folders.read(Path.of("/proc/stat"))
+        return Duration.ofNanos(System.nanoTime()).multipliedBy(count()).minus(timeIn(NOT_BUSY_FIELDS));
+    }
+
+    /** For how long these cores had work while a hypervisor ran something else. */
+    public Duration stolenTime() {
+        return timeIn(STOLEN_FIELDS);
+    }
+
+    private Duration timeIn(List<Integer> fields) {
+        long ticks = Folders.read(Path.of("/proc/stat"))
                 .lines()
                 .map(line -> line.split(" +"))
                 .filter(field -> field[0].matches("cpu\\d+") && ids.contains(Integer.valueOf(field[0].substring(3))))
-                .mapToLong(field -> NOT_BUSY_FIELDS.stream()
-                        .mapToLong(i -> Long.parseLong(field[i]))
-                        .sum())
+                .mapToLong(field ->
+                        fields.stream().mapToLong(i -> Long.parseLong(field[i])).sum())
                 .sum();
-        return Duration.ofNanos(now).multipliedBy(count()).minus(HostProcess.TICK.multipliedBy(notOursTicks));
+        return HostProcess.TICK.multipliedBy(ticks);
     }
 
     /** Starts what follows it on these cores alone. */

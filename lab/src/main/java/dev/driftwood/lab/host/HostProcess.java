@@ -8,6 +8,8 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
 
@@ -88,6 +90,27 @@ public record HostProcess(long pid, long startTick, String boot) {
         return figure("status", "Threads:");
     }
 
+    /** Of each thread that it has now, by the thread's id. */
+    public Map<Long, ThreadUsage> threadUsage() {
+        var usage = new HashMap<Long, ThreadUsage>();
+        String[] ids = Path.of("/proc", Long.toString(pid), "task").toFile().list();
+        for (String id : ids == null ? new String[0] : ids) {
+            Optional<String> name = readProc(pid, "task/" + id + "/comm");
+            readProc(pid, "task/" + id + "/schedstat")
+                    .map(line -> line.strip().split(" "))
+                    .filter(field -> field.length == 3 && name.isPresent())
+                    .map(field -> new ThreadUsage(
+                            name.orElseThrow().strip(), Long.parseLong(field[0]), Long.parseLong(field[2])))
+                    .ifPresent(thread -> usage.put(Long.valueOf(id), thread));
+        }
+        return usage;
+    }
+
+    /** Minor and major; zero once the process has ended. */
+    public long pageFaults() {
+        return stat().map(Stat::pageFaults).orElse(0L);
+    }
+
     public long openDescriptors() {
         String[] descriptors =
                 Path.of("/proc", Long.toString(pid), "fd").toFile().list();
@@ -163,7 +186,7 @@ public record HostProcess(long pid, long startTick, String boot) {
     }
 
     /** Fields of /proc/PID/stat, as proc(5) numbers them. */
-    private record Stat(char state, long session, long cpuTicks, long threads, long startTick) {
+    private record Stat(char state, long session, long pageFaults, long cpuTicks, long threads, long startTick) {
         static Optional<Stat> of(long pid) {
             return readProc(pid, "stat").filter(line -> !line.isEmpty()).map(line -> {
                 // Field 2 is the program's name in parentheses, and may hold anything.
@@ -171,6 +194,7 @@ public record HostProcess(long pid, long startTick, String boot) {
                 return new Stat(
                         field[3].charAt(0),
                         Long.parseLong(field[6]),
+                        Long.parseLong(field[10]) + Long.parseLong(field[12]),
                         Long.parseLong(field[14]) + Long.parseLong(field[15]),
                         Long.parseLong(field[20]),
                         Long.parseLong(field[22]));

@@ -24,8 +24,12 @@ public final class NativeRun {
 
     /** Runs it now, on the files under {@code objects}, and leaves them as they were. */
     public static NativeRun of(Job job, Path objects) {
+        return of(job, objects, Checkout.root());
+    }
+
+    static NativeRun of(Job job, Path objects, Path checkout) {
         Request request = job.to("native-" + UUID.randomUUID() + "/output", 0);
-        Path program = Checkout.root().resolve("build/native").resolve(job.function());
+        Path program = checkout.resolve("build/native").resolve(job.function());
         String printed = ExternalCommand.of(
                         "env", "DRIFTWOOD_OBJECTS=" + objects, program.toString(), Json.compact(request.arguments()))
                 .run();

@@ -1,10 +1,15 @@
 package dev.driftwood.lab.media;
 
+import dev.driftwood.base.Deadline;
 import dev.driftwood.lab.Parallel;
+import dev.driftwood.tooling.Checkout;
 import java.nio.ByteBuffer;
+import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
@@ -17,13 +22,23 @@ import java.util.concurrent.ConcurrentHashMap;
  * that is needed once for a job, and later outputs are compared with the bytes that passed.
  */
 public final class References {
+    private static final int MOST_TIMINGS = 5;
+
     private record Sound(Job job, ByteBuffer encoded) {}
 
     private final Corpus corpus;
+    private final Path checkout;
     private final Map<Job, NativeRun> runs = new ConcurrentHashMap<>();
+    private final Map<Job, Duration> medianCpu = new ConcurrentHashMap<>();
     private final Map<Sound, Optional<String>> verdicts = new ConcurrentHashMap<>();
 
     public References(Corpus corpus) {
+        this(corpus, Checkout.root());
+    }
+
+    /** @param checkout whose native build is run */
+    public References(Corpus corpus, Path checkout) {
+        this.checkout = checkout;
         this.corpus = corpus;
     }
 
@@ -33,8 +48,29 @@ public final class References {
         return this;
     }
 
+    /** Like {@link #prepare}, but runs them all again until the deadline, a few times at most. A job's time is then its median. */
+    public References timeRepeatedly(Collection<Job> jobs, Deadline deadline) {
+        prepare(jobs);
+        List<Job> inOrder = List.copyOf(jobs);
+        List<List<Duration>> rounds = new ArrayList<>();
+        rounds.add(inOrder.stream().map(this::nativeCpu).toList());
+        while (rounds.size() < MOST_TIMINGS && !deadline.hasPassed()) {
+            rounds.add(Parallel.map(
+                    inOrder,
+                    Runtime.getRuntime().availableProcessors(),
+                    job -> NativeRun.of(job, corpus.folder(), checkout).cpu()));
+        }
+        for (int i = 0; i < inOrder.size(); i++) {
+            int job = i;
+            List<Duration> times =
+                    rounds.stream().map(round -> round.get(job)).sorted().toList();
+            medianCpu.put(inOrder.get(job), times.get((times.size() - 1) / 2));
+        }
+        return this;
+    }
+
     public Duration nativeCpu(Job job) {
-        return run(job).cpu();
+        return medianCpu.getOrDefault(job, run(job).cpu());
     }
 
     /** The mean over the mix's requests. One core does the inverse of it natively. */
@@ -71,7 +107,7 @@ public final class References {
         if (known != null) {
             return known;
         }
-        NativeRun made = NativeRun.of(job, corpus.folder());
+        NativeRun made = NativeRun.of(job, corpus.folder(), checkout);
         NativeRun rival = runs.putIfAbsent(job, made);
         return rival == null ? made : rival;
     }

@@ -51,7 +51,15 @@ class BenchmarkTrialsTest {
                     URI.create("http://127.0.0.1:" + server.getAddress().getPort()), "token");
             var timing = new BenchmarkPlan.Timing(RUN, 1, RUN, RUN);
             var plan = new BenchmarkPlan(
-                    CorpusSpec.smallest(1), MixSpec.REFERENCE, true, 0, timing, folder, null, _ -> {});
+                    CorpusSpec.smallest(1),
+                    MixSpec.REFERENCE,
+                    true,
+                    0,
+                    timing,
+                    folder,
+                    null,
+                    Optional.empty(),
+                    _ -> {});
 
             var trials = new BenchmarkTrials(plan, 1, Optional::empty);
             var traffic = new Traffic(List.of(node), _ -> new Slow("slow", "{}"));

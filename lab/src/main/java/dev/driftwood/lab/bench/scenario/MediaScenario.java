@@ -5,6 +5,7 @@ import dev.driftwood.lab.bench.BenchmarkConditions;
 import dev.driftwood.lab.bench.BenchmarkTrials;
 import dev.driftwood.lab.bench.LoadRun;
 import dev.driftwood.lab.bench.Traffic;
+import dev.driftwood.lab.bench.report.CallCost;
 import dev.driftwood.lab.bench.report.Finding;
 import dev.driftwood.lab.bench.report.MediaReport;
 import dev.driftwood.lab.bench.report.Totals;
@@ -13,6 +14,7 @@ import dev.driftwood.lab.load.Tally;
 import dev.driftwood.tooling.CommandException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalDouble;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -28,6 +30,7 @@ public final class MediaScenario {
     public enum Row {
         GUEST,
         OUTSIDE,
+        PLATFORM,
         QUIET,
         GOODPUT,
         SUSTAINED,
@@ -42,6 +45,8 @@ public final class MediaScenario {
     private final double nativeLimit;
     private final List<Finding> findings = new ArrayList<>();
     private @Nullable LoadRun saturated;
+    private @Nullable CallCost cost;
+    private @Nullable LoadRun held;
     private double goodput = Double.NaN;
 
     private MediaScenario(BenchmarkCluster rig) {
@@ -52,23 +57,31 @@ public final class MediaScenario {
         nativeLimit = rig.conditions().cores() * 1000 / nativeCpuMs;
     }
 
-    /** @param knownCapacity the goodput of the mix, which the kill needs and otherwise searches for */
-    public static MediaReport run(BenchmarkCluster rig, Set<Row> rows, OptionalDouble knownCapacity) {
-        return new MediaScenario(rig).run(rows, knownCapacity);
+    /**
+     * @param knownCapacity the goodput of the mix, which the kill needs and otherwise searches for
+     * @param costRate at which a call's cost is measured, if not at saturation
+     */
+    public static MediaReport run(
+            BenchmarkCluster rig, Set<Row> rows, OptionalDouble knownCapacity, OptionalDouble costRate) {
+        return new MediaScenario(rig).run(rows, knownCapacity, new PlatformCost(rig, costRate));
     }
 
-    private MediaReport run(Set<Row> rows, OptionalDouble knownCapacity) {
+    private MediaReport run(Set<Row> rows, OptionalDouble knownCapacity, PlatformCost platform) {
         rig.warmUp(traffic);
         for (Row row : rows) {
             findings.addAll(
                     switch (row) {
                         case GUEST -> List.of(guestOverNative());
-                        case OUTSIDE -> List.of(outsideGuests());
+                        case OUTSIDE -> {
+                            cost = platform.count();
+                            yield PlatformCost.describe(cost);
+                        }
+                        case PLATFORM -> List.of(platform.sample());
                         case QUIET -> atLowLoad();
                         case GOODPUT ->
                             List.of(Finding.atLeast(
                                     "goodput", "% of the native limit", 100 * goodput() / nativeLimit, 72));
-                        case SUSTAINED -> List.of(new SustainedGoodput(rig, nativeLimit).run());
+                        case SUSTAINED -> List.of(sustained());
                         case FIRST -> new FirstCalls(rig).run();
                         case KILL -> new KilledHolder(rig, knownCapacity.orElseGet(this::goodput)).run();
                     });
@@ -78,13 +91,18 @@ public final class MediaScenario {
             throw new CommandException("this cluster shared work between calls; goodput is measured with reuse = off");
         }
         List<BenchmarkConditions> conditions = List.of(rig.conditions());
+        LoadRun headline = held == null ? runs.getLast() : held;
+        int cores = conditions.getFirst().cores();
         return new MediaReport(
                 goodput,
+                goodput / cores,
+                headline.stolenCores() / cores,
                 nativeLimit,
                 goodput / nativeLimit,
                 saturated == null ? Double.NaN : saturated.correctPerSecond(),
                 nativeCpuMs,
-                pageCacheIn(saturated == null ? runs.getLast() : saturated),
+                pageCacheIn(headline),
+                cost,
                 findings,
                 Totals.of(runs),
                 conditions,
@@ -101,18 +119,17 @@ public final class MediaScenario {
         return Finding.atMost("guest", what, thumbnails.guestCpuMs() / thumbnails.nativeCpuMs(), 1.35);
     }
 
-    private Finding outsideGuests() {
-        LoadRun run = saturated();
-        double outsideMs = run.cpuMs() - run.all().guestCpuMs();
-        String what = "%% of CPU outside guest code at saturation (%.1f of %.1f ms a call; cores %.0f%% busy)"
-                .formatted(
-                        outsideMs,
-                        run.cpuMs(),
-                        run.cpuMs()
-                                * run.correctPerSecond()
-                                / 10
-                                / rig.conditions().cores());
-        return Finding.atMost("outside", what, 100 * outsideMs / run.cpuMs(), 20);
+    /** Its figure is the report's goodput, in place of a shorter run's. */
+    private Finding sustained() {
+        var sustained = new SustainedGoodput(rig, nativeLimit);
+        Optional<LoadRun> found = sustained.search(saturated().correctPerSecond());
+        setGoodput(found);
+        return sustained.describe(found);
+    }
+
+    private void setGoodput(Optional<LoadRun> found) {
+        held = found.orElse(null);
+        goodput = found.map(LoadRun::correctPerSecond).orElse(0.0);
     }
 
     private List<Finding> atLowLoad() {
@@ -162,9 +179,7 @@ public final class MediaScenario {
 
     private double goodput() {
         if (Double.isNaN(goodput)) {
-            goodput = trials.goodput("", traffic, saturated().correctPerSecond())
-                    .map(LoadRun::correctPerSecond)
-                    .orElse(0.0);
+            setGoodput(trials.goodput("", traffic, saturated().correctPerSecond()));
         }
         return goodput;
     }
