@@ -56,6 +56,23 @@ class LaterMapTest {
         }
     }
 
+    /** The map gives the parent the lower half. If it split that, it would drop the upper half, which no other shard has. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 3})
+    void aParentKeepsTheKeysOfAChildThatOnlyTheMapHasWhenItIsAskedToSplit(int size) throws Exception {
+        try (var cluster = new TestCluster(folder, size)) {
+            Change splitAgain = () -> {
+                try {
+                    split(cluster);
+                } catch (NotApplied refusal) {
+                    assertThat(refusal).hasMessageContaining("revive");
+                }
+            };
+            assertThat(countAfterUndoing(() -> split(cluster), splitAgain, cluster, size))
+                    .hasValue("1");
+        }
+    }
+
     private static void split(TestCluster cluster) throws GroupFailure {
         Node first = cluster.node(0);
         first.groups().split(SHARD, Deadline.after(PATIENCE));
@@ -63,8 +80,13 @@ class LaterMapTest {
         cluster.hearOf(first.replica().orElseThrow().splits().getFirst());
     }
 
-    /** The key's count is 1 in the backup. */
     private Optional<String> countAfterUndoing(Change change, TestCluster cluster, int size) throws Exception {
+        return countAfterUndoing(change, () -> {}, cluster, size);
+    }
+
+    /** The key's count is 1 in the backup. */
+    private Optional<String> countAfterUndoing(Change change, Change beforeRevival, TestCluster cluster, int size)
+            throws Exception {
         List<Node> nodes = IntStream.range(0, size).mapToObj(cluster::node).toList();
         Node first = nodes.getFirst();
         cluster.settle();
@@ -91,6 +113,7 @@ class LaterMapTest {
         assertThat(countAt(nodes.getLast(), SEVERAL_ELECTIONS))
                 .as("before the revival")
                 .isNotEqualTo(Optional.of("0"));
+        beforeRevival.make();
         assertThat(first.revive()).contains(SHARD);
         // A real map hears of the heir from the heir itself.
         cluster.runUntil(() -> nodes.stream().anyMatch(Node::leads));

@@ -4,21 +4,21 @@ import dev.driftwood.base.Deadline;
 import dev.driftwood.base.PeriodicTask;
 import dev.driftwood.cluster.balance.SplitPolicy;
 import dev.driftwood.net.identity.NodeId;
-import dev.driftwood.replication.ApplyContext;
 import dev.driftwood.replication.GroupFailure;
+import dev.driftwood.replication.NotApplied;
 import dev.driftwood.replication.Replica;
 import dev.driftwood.replication.map.ClusterMap;
-import dev.driftwood.replication.map.GroupPlacement;
-import dev.driftwood.replication.map.HashRange;
-import dev.driftwood.replication.map.KeyHash;
 import dev.driftwood.replication.map.ShardId;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.Predicate;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Splits the shards that this node leads when the cluster has outgrown them: the widest first, and one at a time. */
 final class ShardSplitter implements AutoCloseable {
+    private static final Logger log = LoggerFactory.getLogger(ShardSplitter.class);
     private static final Duration INTERVAL = Duration.ofSeconds(2);
 
     private final MapClient mapLog;
@@ -39,25 +39,10 @@ final class ShardSplitter implements AutoCloseable {
         task.close();
     }
 
-    /**
-     * A shard that has never split takes the map's word for its range. If its disks were restored from before a split that
-     * the map has, it would drop that child's keys, which a revival needs.
-     */
-    static boolean hasForgottenASplit(ApplyContext state, ClusterMap map) {
-        return state.range().equals(HashRange.ALL)
-                && state.group() instanceof ShardId shard
-                && map.rangeOf(shard)
-                        .filter(range -> range.last() < Long.MAX_VALUE)
-                        .flatMap(range -> map.group(map.shardFor(new KeyHash(range.last() + 1))))
-                        .filter(GroupPlacement::isChild)
-                        .isPresent();
-    }
-
     private void splitOne() throws GroupFailure {
         ClusterMap map = mapLog.maps().current();
         List<ShardId> due = mapLog.groups().replicas().stream()
                 .filter(Replica::isLeader)
-                .filter(replica -> !hasForgottenASplit(replica.context(), map))
                 .map(Replica::group)
                 .filter(ShardId.class::isInstance)
                 .map(ShardId.class::cast)
@@ -65,8 +50,14 @@ final class ShardSplitter implements AutoCloseable {
                 .sorted(Comparator.comparingLong(
                         shard -> map.rangeOf(shard).orElseThrow().parts()))
                 .toList();
-        if (!due.isEmpty()) {
-            mapLog.groups().split(due.getFirst(), Deadline.after(MapClient.PATIENCE));
+        for (ShardId shard : due) {
+            try {
+                mapLog.groups().split(shard, Deadline.after(MapClient.PATIENCE));
+                return;
+            } catch (NotApplied refusal) {
+                // A shard that cannot split must not hold up the others.
+                log.debug("{} is not split yet: {}", shard, refusal.getMessage());
+            }
         }
     }
 }

@@ -126,6 +126,20 @@ public final class ClusterMap {
                 .map(shard -> rangeAround(new KeyHash(shard.firstHash())));
     }
 
+    /** The hashes that a shard had when the cluster was founded, on which all of its maps agree. A child had none. */
+    public Optional<HashRange> foundingRangeOf(GroupId id) {
+        long last = Long.MAX_VALUE;
+        for (Shard shard : shards.reversed()) {
+            if (group(shard.id()).filter(GroupPlacement::isChild).isEmpty()) {
+                if (shard.id().equals(id)) {
+                    return Optional.of(new HashRange(shard.firstHash(), last));
+                }
+                last = shard.firstHash() - 1;
+            }
+        }
+        return Optional.empty();
+    }
+
     private int placeOf(KeyHash hash) {
         int found = Arrays.binarySearch(firstHashes, hash.value());
         return found >= 0 ? found : -found - 2;

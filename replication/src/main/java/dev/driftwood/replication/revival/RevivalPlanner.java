@@ -76,12 +76,8 @@ final class RevivalPlanner {
                 revive(id, survey.copiesOf(id), Family.getDefaultInstance(), FIRST_ROUND);
             }
         }
-        long last = Long.MAX_VALUE;
         for (Shard shard : map.shards().reversed()) {
-            if (!map.group(shard.id()).orElseThrow().isChild()) {
-                visit(List.of(shard.id()), new HashRange(shard.firstHash(), last));
-                last = shard.firstHash() - 1;
-            }
+            map.foundingRangeOf(shard.id()).ifPresent(range -> visit(List.of(shard.id()), range));
         }
     }
 

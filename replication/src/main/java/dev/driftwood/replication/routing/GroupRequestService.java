@@ -82,6 +82,11 @@ public record GroupRequestService(ReplicaHost host, LocalReplicas replicas) {
             return notApplied(
                     "the leader has no machine " + request.getCommand().getMachine());
         }
+        if (replica.lineage()
+                .wouldDropKeys(
+                        request.getCommand(), replica.group(), host.maps().current())) {
+            return notApplied("it lacks a split that the map has, as after a restore: run `driftwood revive` first");
+        }
         if (!replica.hasRoomFor(request.getCommand())) {
             // Half of the time is left for the refusal, which would otherwise reach its sender as a doubt.
             if (replica.learnsNewsOfDisks(Deadline.after(deadline.remaining().dividedBy(2)))

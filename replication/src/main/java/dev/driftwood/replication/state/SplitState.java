@@ -5,6 +5,7 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import dev.driftwood.net.identity.NodeId;
 import dev.driftwood.replication.CommittedMembers;
 import dev.driftwood.replication.CompletedSplit;
+import dev.driftwood.replication.map.ClusterMap;
 import dev.driftwood.replication.map.GroupId;
 import dev.driftwood.replication.map.HashRange;
 import dev.driftwood.replication.map.KeyHash;
@@ -151,7 +152,19 @@ public record SplitState(Family family) {
         return ends ? new SplitState(family.toBuilder().clearSeed().build()) : this;
     }
 
-    /** A shard that has never split takes the map's word for its range, on which all maps agree. */
+    /**
+     * Whether the command would split only a part of what this shard holds, and so drop the rest. A shard that has never split
+     * does not know its range, so its leader must ask this before it proposes.
+     */
+    public boolean wouldDropKeys(Command command, GroupId group, ClusterMap map) {
+        return !family.hasRange()
+                && begunBy(command)
+                        .map(SplitState::decode)
+                        .filter(range -> !map.foundingRangeOf(group).equals(Optional.of(range)))
+                        .isPresent();
+    }
+
+    /** A shard that has never split takes its leader's word for its range: see {@link #wouldDropKeys}. */
     private boolean mayBegin(HashRange range, Applied at) {
         return !isFrozen()
                 && (!family.hasRange() || range.equals(range()))

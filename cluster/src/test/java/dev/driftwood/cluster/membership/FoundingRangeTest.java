@@ -4,8 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.driftwood.cluster.balance.InitialLayout;
 import dev.driftwood.net.identity.NodeId;
-import dev.driftwood.replication.ApplyContext;
-import dev.driftwood.replication.CommittedMembers;
 import dev.driftwood.replication.map.ClusterMap;
 import dev.driftwood.replication.map.GroupPlacement;
 import dev.driftwood.replication.map.HashRange;
@@ -15,24 +13,22 @@ import dev.driftwood.replication.map.ShardId;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
-class ShardSplitterTest {
+class FoundingRangeTest {
     @Test
     void aShardThatHasNeverSplitTellsItsChildFromItsNeighbourInAClusterOfAnySize() {
         for (int size = 1; size <= 100; size++) {
             ClusterMap first = InitialLayout.of(1, List.of(Members.storage(0, 1)), size);
             for (Shard shard : first.shards()) {
-                var restored = new ApplyContext(shard.id(), 1, CommittedMembers.UNKNOWN, HashRange.ALL);
                 HashRange range = first.rangeOf(shard.id()).orElseThrow();
                 var child = new ShardId(shard.id().value() + size);
                 List<NodeId> voters = first.holders(shard.id());
                 ClusterMap later = first.with(
                         new Shard(child, range.upperHalf().first()),
                         new GroupPlacement(child, true, voters, 0, List.of(), voters, voters.getFirst()));
-                var current = new ApplyContext(shard.id(), 2, CommittedMembers.UNKNOWN, range.lowerHalf());
 
-                assertThat(ShardSplitter.hasForgottenASplit(restored, first)).isFalse();
-                assertThat(ShardSplitter.hasForgottenASplit(restored, later)).isTrue();
-                assertThat(ShardSplitter.hasForgottenASplit(current, later)).isFalse();
+                assertThat(first.foundingRangeOf(shard.id())).hasValue(range);
+                assertThat(later.foundingRangeOf(shard.id())).hasValue(range);
+                assertThat(later.foundingRangeOf(child)).isEmpty();
             }
         }
     }
