@@ -51,7 +51,7 @@ public final class LookUps {
             wait.accept((Deadline) arguments[1]);
             return method.getName().equals("open")
                     ? Optional.empty()
-                    : new KeyState(Optional.empty(), new KeyStamp(0, false), 1);
+                    : new KeyState(Optional.empty(), new KeyStamp(0, false, 1));
         });
     }
 }

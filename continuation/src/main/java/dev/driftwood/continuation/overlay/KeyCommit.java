@@ -12,7 +12,10 @@ import java.util.Optional;
  * @param version the number that the function was told for it, or zero
  */
 public record KeyCommit(String key, Optional<StoredKey> expected, Optional<Content> content, long version) {
+    /** A key that was written, deleted and forgotten again differs only in its next version. */
     public boolean isOutdatedBy(StoredKey now) {
-        return expected.isPresent() && now.getVersion() != expected.get().getVersion();
+        return expected.filter(
+                        then -> now.getVersion() != then.getVersion() || now.getNextVersion() != then.getNextVersion())
+                .isPresent();
     }
 }

@@ -170,7 +170,7 @@ final class AttemptKeyTurns {
                 .setVersion(place.stamp().version())
                 .setExists(place.stamp().exists())
                 .setSize(place.size())
-                .setNextVersion(place.nextVersion())
+                .setNextVersion(place.stamp().nextVersion())
                 .build();
     }
 

@@ -43,7 +43,7 @@ final class ChangeSetBuilder {
     }
 
     private static KeyStamp stampOf(StoredKey found) {
-        return new KeyStamp(found.getVersion(), found.getExists());
+        return new KeyStamp(found.getVersion(), found.getExists(), found.getNextVersion());
     }
 
     private static KeyEdit editOf(ObjectName name, Content content) {

@@ -50,15 +50,14 @@ class OverlaidEffectsTest {
                         }
                         asked.add(method.getName() + " " + arguments[0]);
                         if (method.getName().equals("joinAppends")) {
-                            return Optional.of(new AppendPlace(new KeyStamp(6, true), 60, 7, true));
+                            return Optional.of(new AppendPlace(new KeyStamp(6, true, 7), 60, true));
                         }
                         return method.getName().equals("upload")
                                 ? new ContentPiece.Uploaded(
                                         ByteString.copyFromUtf8("ticket"), ((ByteString) arguments[1]).size())
                                 : new KeyState(
                                         Optional.empty(),
-                                        new KeyStamp(0, false),
-                                        1,
+                                        new KeyStamp(0, false, 1),
                                         arguments[1] instanceof KeyTurn turn
                                                 && turn.maxWait().toSeconds() == 0
                                                 && arguments[0].toString().endsWith("busy"));

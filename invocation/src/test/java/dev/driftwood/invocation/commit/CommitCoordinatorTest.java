@@ -25,6 +25,7 @@ import dev.driftwood.store.ObjectCalls;
 import dev.driftwood.store.commit.Change;
 import dev.driftwood.store.commit.ChangeSet;
 import dev.driftwood.store.commit.KeyEdit;
+import dev.driftwood.store.commit.KeyStamp;
 import dev.driftwood.store.object.Metadata;
 import dev.driftwood.store.object.ObjectName;
 import dev.driftwood.store.object.StoreException;
@@ -265,7 +266,7 @@ class CommitCoordinatorTest {
 
     @Test
     void neitherACheckNorALockThatCameAndWentIsListed() throws Exception {
-        var absent = Optional.of(new dev.driftwood.store.commit.KeyStamp(0, false));
+        var absent = Optional.of(new KeyStamp(0, false, 1));
 
         new Run("id")
                 .commit(List.of(
@@ -474,7 +475,7 @@ class CommitCoordinatorTest {
     private static List<Change> withFirstChecked(int keys, long version) {
         List<Change> changes = new ArrayList<>(appends(keys));
         Change first = changes.getFirst();
-        var expected = new dev.driftwood.store.commit.KeyStamp(version, version > 0);
+        var expected = new KeyStamp(version, version > 0, version + 1);
         changes.set(0, new Change(first.name(), Optional.of(expected), first.edit(), 0));
         return changes;
     }

@@ -50,15 +50,15 @@ final class SimulatedTurns {
         }
         Located key = look.get();
         AppendPlace predicted = predictions.remove(name);
-        if (predicted != null && predicted.nextVersion() > key.getNextNumber()) {
+        if (predicted != null && predicted.stamp().nextVersion() > key.getNextNumber()) {
             return Optional.of(predicted);
         }
         long size = key.getVersion().getSize();
         predictions.put(
                 name,
-                new AppendPlace(new KeyStamp(key.getNextNumber(), true), size + length, key.getNextNumber() + 1, true));
+                new AppendPlace(new KeyStamp(key.getNextNumber(), true, key.getNextNumber() + 1), size + length, true));
         return Optional.of(
-                new AppendPlace(new KeyStamp(key.getLastNumber(), key.hasVersion()), size, key.getNextNumber(), false));
+                new AppendPlace(new KeyStamp(key.getLastNumber(), key.hasVersion(), key.getNextNumber()), size, false));
     }
 
     void end(ObjectName name, long holder) {

@@ -5,4 +5,4 @@ package dev.driftwood.store.commit;
  *
  * @param isPredicted whether that rests on appends which have yet to commit. Such a state cannot be read
  */
-public record AppendPlace(KeyStamp stamp, long size, long nextVersion, boolean isPredicted) {}
+public record AppendPlace(KeyStamp stamp, long size, boolean isPredicted) {}

@@ -53,8 +53,9 @@ public final class Committer implements Commits {
             inputs.noteIn(encoded.write().setTurnHolder(set.turnHolder()));
             set.inLine()
                     .filter(append -> append.name().equals(change.name()))
-                    .ifPresent(append ->
-                            append.predictedSize().ifPresent(encoded.write().getExpectedBuilder()::setSize));
+                    .ifPresent(append -> append.predictedSize()
+                            .ifPresent(
+                                    size -> encoded.write().getExpectedBuilder().setSize(size)));
             return new ChangeSender.Pending(change.name(), change.name().hash(), encoded);
         });
         return new ChangeSender(changes, set.inLine().map(ChangeSet.InLine::name), inputs, shards, rows, this, lines);

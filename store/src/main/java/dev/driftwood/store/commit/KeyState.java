@@ -7,19 +7,22 @@ import dev.driftwood.store.wire.Located;
 import java.util.Optional;
 
 /**
- * @param nextVersion what a write would make now. A {@link Change} may ask for it, or for a later one
  * @param isOutOfTurn whether a {@link KeyTurn} was asked for, and another still had it when the wait was over
  */
-public record KeyState(Optional<ObjectVersion> current, KeyStamp stamp, long nextVersion, boolean isOutOfTurn) {
-    public KeyState(Optional<ObjectVersion> current, KeyStamp stamp, long nextVersion) {
-        this(current, stamp, nextVersion, false);
+public record KeyState(Optional<ObjectVersion> current, KeyStamp stamp, boolean isOutOfTurn) {
+    public KeyState(Optional<ObjectVersion> current, KeyStamp stamp) {
+        this(current, stamp, false);
+    }
+
+    /** What a write would make now. A {@link Change} may ask for it, or for a later one. */
+    public long nextVersion() {
+        return stamp.nextVersion();
     }
 
     public static KeyState of(ObjectName name, Located key) {
         return new KeyState(
                 key.hasVersion() ? Optional.of(VersionCodec.decode(name, key.getVersion())) : Optional.empty(),
                 KeyStamp.of(key),
-                key.getNextNumber(),
                 key.getIsOutOfTurn());
     }
 }

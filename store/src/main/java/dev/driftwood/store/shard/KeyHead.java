@@ -43,13 +43,18 @@ record KeyHead(Optional<Version> head, Optional<Version> tombstone, Version prev
         return Math.max(previous.getNumber() + 1, KeyChange.firstNumberIn(era));
     }
 
-    /** A key that was absent may have been forgotten since. Any write in between would still be remembered. */
+    /**
+     * A key that was absent may have been written, deleted and forgotten since. That deletion had at least the stamp's next number,
+     * and raised the floor to it as it went. So this needs no bound on how long a run takes.
+     */
     boolean matches(KeyStamp stamp) {
         if (stamp.hasSize()
                 && head.filter(version -> version.getSize() == stamp.getSize()).isEmpty()) {
             return false;
         }
-        return lastNumber() == stamp.getVersion() || (lastNumber() == 0 && !stamp.getExists());
+        return lastNumber() == 0
+                ? !stamp.getExists() && previous.getNumber() < stamp.getNextVersion()
+                : lastNumber() == stamp.getVersion();
     }
 
     /** Whether the last version may have been made from a later state of one of these inputs. */

@@ -62,8 +62,10 @@ public final class WriteCommands {
     public static Write.Builder change(Change change, List<Long> causes, Instant now) {
         Write.Builder write = to(change.name(), Condition.ALWAYS, now).setVersion(change.version());
         change.expected()
-                .ifPresent(stamp -> write.setExpected(
-                        KeyStamp.newBuilder().setVersion(stamp.version()).setExists(stamp.exists())));
+                .ifPresent(stamp -> write.setExpected(KeyStamp.newBuilder()
+                        .setVersion(stamp.version())
+                        .setExists(stamp.exists())
+                        .setNextVersion(stamp.nextVersion())));
         return switch (change.edit()) {
             case KeyEdit.None _ -> write.setCheck(true);
             case KeyEdit.Delete _ -> write.setDelete(true).mergeFrom(causedBy(causes));

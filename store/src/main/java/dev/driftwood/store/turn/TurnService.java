@@ -147,9 +147,8 @@ public final class TurnService {
         return queueAtLeader(name, turn, JOIN, each -> request.setTurn(each).build(), deadline)
                 .map(place -> new AppendPlace(
                         new KeyStamp(
-                                place.getStamp().getVersion(), place.getStamp().getExists()),
+                                place.getStamp().getVersion(), place.getStamp().getExists(), place.getNextVersion()),
                         place.getSize(),
-                        place.getNextVersion(),
                         place.getIsPredicted()));
     }
 

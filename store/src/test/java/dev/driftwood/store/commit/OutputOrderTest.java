@@ -93,7 +93,7 @@ class OutputOrderTest extends CommitScenario {
     /** Reads the source as it is now. */
     private PreparedChanges run(KeyEdit output, int otherInputs) {
         var inputs = new LinkedHashMap<ObjectName, KeyStamp>();
-        IntStream.range(0, otherInputs).forEach(i -> inputs.put(name("other" + i), new KeyStamp(0, false)));
+        IntStream.range(0, otherInputs).forEach(i -> inputs.put(name("other" + i), new KeyStamp(0, false, 1)));
         inputs.put(SOURCE, lookUp(SOURCE).stamp());
         return commits.prepare(new ChangeSet(List.of(blind(OUTPUT, output)), inputs, List.of(), 0), deadline());
     }

@@ -122,6 +122,18 @@ class StagedRowsTest extends CommitScenario {
     }
 
     @Test
+    void anAbsentKeyThatWasWrittenDeletedAndForgottenHasChanged() {
+        Change check = checked(LOW, new KeyEdit.None());
+        Change lock = checked(LOW, DELETE);
+        write(LOW, putting("brief"));
+        write(LOW, DELETE);
+        shards.collect();
+
+        assertThat(stage(homes.open(), check)).isEqualTo(new CommitResult.Conflict(LOW));
+        assertThat(commitOne(lock)).isEqualTo(new CommitResult.Conflict(LOW));
+    }
+
+    @Test
     void aPromisedVersionIsMadeEvenIfTheFloorRisesAfterItWasStaged() {
         KeyState key = lookUp(LOW);
         Round round = committed(new Change(LOW, Optional.of(key.stamp()), appending("two"), key.nextVersion() + 1));

@@ -16,6 +16,7 @@ import dev.driftwood.store.commit.Change;
 import dev.driftwood.store.commit.ChangeSet;
 import dev.driftwood.store.commit.Commits;
 import dev.driftwood.store.commit.KeyEdit;
+import dev.driftwood.store.commit.KeyStamp;
 import dev.driftwood.store.commit.Round;
 import dev.driftwood.store.object.ObjectName;
 import dev.driftwood.store.object.WriteResult;
@@ -59,8 +60,8 @@ public record V37Closing(HomeClient homes, Commits commits, MonotonicClock clock
         Round write = number.round(closing.getV37Intents() - 1, closing.getRequest());
         Deadline deadline = Deadline.after(clock, InvocationDeadline.CALL_PATIENCE);
         if (closing.getV37ReleasesCount() > 0) {
-            var held = new dev.driftwood.store.commit.KeyStamp(
-                    closing.getV37ReleasesList().getLast().getVersion(), true);
+            long version = closing.getV37ReleasesList().getLast().getVersion();
+            var held = new KeyStamp(version, true, version + 1);
             var release = new Change(name, Optional.of(held), new KeyEdit.Delete(), 0);
             var _ = commits.prepare(new ChangeSet(List.of(release), Map.of(), List.of(), 0), deadline)
                     .commitOne(write, 0, deadline);
