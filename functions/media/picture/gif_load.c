@@ -143,7 +143,7 @@ static void erase_frame(const GifImageDesc *frame, picture *canvas) {
 
 void gif_load(reader *source, decoding *decoding) {
   picture_header header = gif_probe(source);
-  decoding_start(decoding, &header, MAX_FULLY_DECODED_PIXELS);
+  decoding_start(decoding, &header, MAX_HELD_PIXELS);
   size_t bytes = (size_t)header.width * header.height * RGBA;
   picture canvas = {header.width, header.height, RGBA, dw_alloc(bytes)};
   gif self = gif_open(source);

@@ -281,7 +281,7 @@ picture_header heif_probe(reader *source) {
 
 // A grid's data is  version (1) | flags (1) | rows - 1 (1) | columns - 1 (1) | its size, which we have from "ispe".
 heif_grid heif_grid_of(heif_file *self, const heif_item *item) {
-  require_decodable_size(self->source, item->width, item->height, MAX_FULLY_DECODED_PIXELS);
+  require_decodable_size(self->source, item->width, item->height, MAX_STREAMED_PIXELS);
   heif_grid grid = {1, 1, NULL};
   bool is_grid = strcmp(item->type, "grid") == 0;
   if (is_grid) {
@@ -310,8 +310,8 @@ heif_grid heif_grid_of(heif_file *self, const heif_item *item) {
       height * grid.rows < item->height || height * (grid.rows - 1) >= item->height) {
     heif_fail(self->source, "its tiles do not make up its size");
   }
-  require_decodable_size(self->source, width, height, MAX_FULLY_DECODED_PIXELS);
-  require_decodable_size(self->source, width * grid.columns, height * grid.rows,
-                         MAX_FULLY_DECODED_PIXELS + MAX_FULLY_DECODED_PIXELS / 8);
+  require_decodable_size(self->source, item->width, height < item->height ? height : item->height, MAX_HELD_PIXELS);
+  require_decodable_size(self->source, width, height, MAX_HELD_PIXELS);
+  require_decodable_size(self->source, width * grid.columns, height * grid.rows, MAX_STREAMED_PIXELS + MAX_STREAMED_PIXELS / 8);
   return grid;
 }

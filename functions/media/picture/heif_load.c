@@ -213,7 +213,7 @@ static void push_frame(band *band, decoding *decoding) {
 void heif_load(reader *source, decoding *decoding) {
   heif_file file = heif_open(source);
   picture_header header = heif_header(&file);
-  decoding_start(decoding, &header, MAX_FULLY_DECODED_PIXELS);
+  decoding_start(decoding, &header, header.has_alpha ? MAX_HELD_PIXELS : MAX_STREAMED_PIXELS);
   demand wanted = decoding_demand(decoding, 0);
   bool shrinks_much = header.frames <= 1 && fmax(wanted.x_scale, wanted.y_scale) <= SCALE_THAT_HIDES_BLOCKS;
   picture alpha = {0};

@@ -124,7 +124,7 @@ void jpeg_load(reader *source, decoding *decoding) {
   jpeg_file file = {0};
   j_decompress_ptr jpeg = &file.jpeg;
   picture_header header = jpeg_open(&file, source, true);
-  decoding_start(decoding, &header, MAX_JPEG_PIXELS);
+  decoding_start(decoding, &header, MAX_STREAMED_PIXELS);
   decoding_set_colours(decoding, transform_of(jpeg, source));
   if (!jpeg_is_plain_sequential(jpeg) && !jpeg_is_plain_progressive(jpeg)) {
     decode_rare(jpeg, source, decoding);

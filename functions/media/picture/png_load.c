@@ -158,6 +158,9 @@ static colour_transform *transform_of(spng_ctx *png, const struct spng_ihdr *sto
   return colour_transform_from_profile((uint8_t *)iccp.profile, iccp.profile_len, is_grey(stored) ? GREY_MODEL : RGB_MODEL);
 }
 
+// An interlaced picture spreads each row over seven passes.
+static bool can_stream(const struct spng_ihdr *stored) { return stored->interlace_method == SPNG_INTERLACE_NONE; }
+
 // The rows of one coded picture, from the top.
 typedef struct {
   const reader *source;
@@ -176,8 +179,7 @@ static png_rows rows_open(const reader *source, spng_ctx *png, layout layout, co
   png_rows self = {source, png, layout, deep_colours, .width = stored.width};
   bool is_deep = deep_colours != NULL;
   int format = is_deep ? SPNG_FMT_RGBA16 : layout == RGBA ? SPNG_FMT_RGBA8 : layout == RGB ? SPNG_FMT_RGB8 : SPNG_FMT_G8;
-  // An interlaced picture spreads each row over seven passes, so only a plain one can stream.
-  self.streams = stored.interlace_method == SPNG_INTERLACE_NONE;
+  self.streams = can_stream(&stored);
   self.stride = (size_t)stored.width * layout * (is_deep ? 2 : 1);
   size_t count = self.streams ? 1 : stored.height;
   self.held = allocate(count, self.stride);
@@ -247,7 +249,7 @@ void png_load(reader *source, decoding *decoding) {
   picture_header header;
   png_input input;
   spng_ctx *png = open_png(source, &input, &stored, &header);
-  decoding_start(decoding, &header, MAX_FULLY_DECODED_PIXELS);
+  decoding_start(decoding, &header, can_stream(&stored) && header.frames == 0 ? MAX_STREAMED_PIXELS : MAX_HELD_PIXELS);
   colour_transform *colours = transform_of(png, &stored, &input);
   colour_transform *deep_colours = stored.bit_depth > 8 && colour_transform_needs_depth(colours) ? colours : NULL;
   if (deep_colours == NULL) decoding_set_colours(decoding, colours);

@@ -152,7 +152,7 @@ void tiff_load(reader *source, decoding *decoding) {
   tiff self = {.source = source};
   picture_header header = tiff_open(&self);
   require_full_picture(&self);
-  decoding_start(decoding, &header, MAX_FULLY_DECODED_PIXELS);
+  decoding_start(decoding, &header, MAX_STREAMED_PIXELS);
   const char *flaw = tiff_samples_flaw(&self.samples, self.file);
   if (flaw != NULL) refuse(&self, flaw);
   // Planes may lie far apart in the file, and each strip needs all of them.
@@ -167,7 +167,9 @@ void tiff_load(reader *source, decoding *decoding) {
 
   uint32_t rows = 0;
   TIFFGetFieldDefaulted(self.file, TIFFIsTiled(self.file) ? TIFFTAG_TILELENGTH : TIFFTAG_ROWSPERSTRIP, &rows);
-  picture band = picture_new(header.width, rows == 0 || rows > header.height ? header.height : rows, RGBA);
+  if (rows == 0 || rows > header.height) rows = header.height;
+  require_decodable_size(source, header.width, rows, MAX_HELD_PIXELS);
+  picture band = picture_new(header.width, rows, RGBA);
   decoding_expect_rows(decoding, RGBA, whole_grid(header.width, header.height));
   if (is_ours) {
     push_samples(&self, is_early ? colours : NULL, &band, header.height, decoding);

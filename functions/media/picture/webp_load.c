@@ -205,7 +205,7 @@ static void load_animation(reader *source, decoding *decoding, const picture_hea
 void webp_load(reader *source, decoding *decoding) {
   details details = {0};
   picture_header header = read_header(source, &details);
-  decoding_start(decoding, &header, MAX_FULLY_DECODED_PIXELS);
+  decoding_start(decoding, &header, MAX_HELD_PIXELS);
   decoding_set_colours(decoding, colour_transform_from_profile(details.profile.bytes, details.profile.length, RGB_MODEL));
   buffer_free(&details.profile);
   require_true_end(source, header.frames > 0 ? details.last_picture : 0);

@@ -358,6 +358,8 @@ class PictureFormatsTest {
 
     @Test
     void aPictureThatClaimsTooManyPixelsFailsOnItsHeader() {
+        bench.derive("tile-0.heic", "wide.heic", heic -> overwrite(heic, "ispe", 8, 16_400, 16_400));
+        attempt("wide.heic", "never").assertFailedWithoutWriting("too_large", "268 megapixels");
         var many = new TiledHeic(Collections.nCopies(65 * 65, bench.read("tile-0.heic")), 128);
         bench.write("bomb.heic", many.write(65, 65 * 128, 65 * 128));
         bench.shell("avifenc -s 9 photo.png s.avif; convert photo.png s.tif; convert photo.png s.gif");
