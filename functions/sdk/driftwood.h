@@ -425,17 +425,28 @@ static inline bool dw_json_value_(dw_json_cursor *in, dw_json *value, int depth)
   return dw_json_take_(in, close);
 }
 
-static inline dw_json *dw_json_parse_(const void *text, size_t length, bool is_outline) {
-  dw_json_cursor in = {(const char *)text, (const char *)text + length};
+/* Editors on Windows put these three bytes before UTF-8. It is 0 if the text does not start with them. */
+static inline size_t dw_byte_order_mark_length(const void *text, size_t length) {
+  return length >= 3 && memcmp(text, "\xEF\xBB\xBF", 3) == 0 ? 3 : 0;
+}
+
+static inline dw_json *dw_json_parse_(const void *text, size_t length, bool is_outline, size_t *stop) {
+  dw_json_cursor in = {(const char *)text + dw_byte_order_mark_length(text, length), (const char *)text + length};
   dw_json *value = (dw_json *)dw_alloc(sizeof *value);
   value->is_outline = is_outline;
   if (dw_json_value_(&in, value, 0) && dw_json_take_(&in, "") && in.at == in.end) return value;
+  if (stop) *stop = (size_t)(in.at - (const char *)text);
   dw_json_free(value);
   return NULL;
 }
 
 /* NULL if the text, which need not end with a NUL, is not JSON. Give the result to dw_json_free(). */
-static inline dw_json *dw_json_parse(const void *text, size_t length) { return dw_json_parse_(text, length, false); }
+static inline dw_json *dw_json_parse(const void *text, size_t length) { return dw_json_parse_(text, length, false, NULL); }
+
+/* The same. If the text is not JSON, `stop` is set to the offset at which that became clear. */
+static inline dw_json *dw_json_parse_or_locate(const void *text, size_t length, size_t *stop) {
+  return dw_json_parse_(text, length, false, stop);
+}
 
 /* An object's member. NULL if it is absent or null. */
 static inline const dw_json *dw_json_member(const dw_json *object, const char *name) {
@@ -497,7 +508,7 @@ static inline char *dw_ask_(dw_look_kind kind, const dw_json *part) {
 
 static inline dw_json *dw_ask_json_(dw_look_kind kind, const dw_json *part) {
   char *text = dw_ask_(kind, part);
-  dw_json *value = text ? dw_json_parse_(text, strlen(text), kind == DW_LOOK_OUTLINE) : NULL;
+  dw_json *value = text ? dw_json_parse_(text, strlen(text), kind == DW_LOOK_OUTLINE, NULL) : NULL;
   free(text);
   if (!value || (!part && value->type != DW_OBJECT)) dw_fail("bad_arguments", "the arguments must be a JSON object");
   return value;

@@ -6,8 +6,8 @@
 #include <driftwood.h>
 
 #include "io/arguments.h"
+#include "io/json_file.h"
 #include "io/output.h"
-#include "io/reader.h"
 #include "picture/encoding.h"
 #include "picture/grid.h"
 
@@ -15,21 +15,19 @@ enum { MAX_PHOTOS = MAX_TILES, MAX_LIST_BYTES = 128 << 10 };
 
 static const picture_encoder *const ENCODERS[] = {&JPEG_ENCODER, &WEBP_ENCODER, &PNG_ENCODER, NULL};
 
-static bool is_list_of_names(const dw_json *list) {
-  if (list == NULL || list->type != DW_ARRAY || list->count < 1 || list->count > MAX_PHOTOS) return false;
-  for (const dw_json *item = list->first; item != NULL; item = item->next) {
-    if (item->type != DW_STRING || !dw_is_object_name(item->string)) return false;
-  }
-  return true;
-}
-
 static dw_json *read_list(const char *key) {
-  reader source = reader_open(key, MAX_LIST_BYTES);
-  const uint8_t *text = NULL;
-  size_t length = reader_borrow(&source, &text, MAX_LIST_BYTES);
-  dw_json *list = length > 0 && source.size <= MAX_LIST_BYTES ? dw_json_parse(text, length) : NULL;
-  if (!is_list_of_names(list)) dw_fail("bad_media", "%s is not a JSON list of 1 to %d photos' names", key, MAX_PHOTOS);
-  reader_close(&source);
+  static const char EXPECTED[] = "a JSON list of photos' names";
+  dw_json *list = json_file_read(key, MAX_LIST_BYTES, EXPECTED);
+  if (list->type != DW_ARRAY) dw_fail("bad_media", "%s is not %s: it does not start with [", key, EXPECTED);
+  if (list->count < 1 || list->count > MAX_PHOTOS) {
+    dw_fail("bad_media", "%s is a JSON list of %zu photos, and a sheet has 1 to %d", key, list->count, MAX_PHOTOS);
+  }
+  int number = 1;
+  for (const dw_json *item = list->first; item != NULL; item = item->next, number++) {
+    if (item->type != DW_STRING || !dw_is_object_name(item->string)) {
+      dw_fail("bad_media", "%s is not %s: item %d is not a string of the form BUCKET/KEY", key, EXPECTED, number);
+    }
+  }
   return list;
 }
 

@@ -13,7 +13,7 @@ static const char OPUS[] = "opus", MP3[] = "mp3";
 
 static const char *choose_format(void) {
   const char *named = dw_arg_string_or("format", NULL);
-  const char *format = named ?: promised_format(dw_arg_extension_in(dw_outline(), "output")) ?: OPUS;
+  const char *format = promised_format(named ?: dw_arg_extension_in(dw_outline(), "output")) ?: named ?: OPUS;
   if (strcmp(format, OPUS) == 0) return OPUS;
   if (strcmp(format, MP3) == 0) return MP3;
   if (named != NULL) dw_fail("bad_arguments", "the argument \"format\" must be \"opus\" or \"mp3\"");

@@ -25,7 +25,7 @@ const picture_encoder *encoder_for(const char *output, const picture_encoder *co
 const picture_encoder *encoder_named(const char *argument, const char *format, const picture_encoder *const offered[]) {
   if (format == NULL) return NULL;
   char names[64] = "";
-  const picture_encoder *encoder = choose(format, offered, names);
+  const picture_encoder *encoder = choose(promised_format(format) ?: format, offered, names);
   if (encoder == NULL) dw_fail("bad_arguments", "the argument \"%s\" must be %s", argument, names);
   return encoder;
 }

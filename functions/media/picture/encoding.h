@@ -18,7 +18,7 @@ extern const picture_encoder JPEG_ENCODER, WEBP_ENCODER, PNG_ENCODER, AVIF_ENCOD
 // format gets the first. It fails with "bad_arguments" rather than put one format under the name of another.
 const picture_encoder *encoder_for(const char *output, const picture_encoder *const offered[]);
 
-// The one that `format` names, which is the value of this argument. It is NULL if `format` is.
+// The one that `format` names, by any of its extensions. That is the value of this argument. It is NULL if `format` is.
 const picture_encoder *encoder_named(const char *argument, const char *format, const picture_encoder *const offered[]);
 
 // The one that `format` names, or if that is NULL, the one for the argument "output" in `options`. Of that name it looks

@@ -28,7 +28,7 @@ import picocli.CommandLine.Parameters;
             "",
             "Example:",
             "  ./driftwood trigger put thumbs photos/ thumbnail \\",
-            "      '{\"source\": \"{object}\", \"output\": \"thumbs/{key}\", \"max_side\": 320}'"
+            "      '{\"source\": \"{object}\", \"output\": \"thumbs/{key}.jpg\", \"max_side\": 320}'"
         })
 public final class TriggerCommand {
     /** What the subcommands for one trigger share. */

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.driftwood.continuation.Effect;
 import dev.driftwood.lab.media.synthesis.Photos;
 import dev.driftwood.tooling.Json;
+import java.nio.charset.Charset;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.Arrays;
@@ -13,6 +14,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class ContactSheetTest {
@@ -90,5 +92,36 @@ class ContactSheetTest {
     void whatIsNoListOfNamesFails(String text) {
         bench.write("list", text.getBytes(StandardCharsets.UTF_8));
         attempt().assertFailedWithoutWriting("bad_media", "b/list", "JSON list");
+    }
+
+    @Test
+    void aListAsWindowsSavesItIsRead() {
+        Photos.writeForViewing(bench.file("good.jpg"), 0, 300);
+        bench.write("list", "\uFEFF[\r\n  \"b/good.jpg\"\r\n]\r\n".getBytes(StandardCharsets.UTF_8));
+        assertThat(attempt().result().path("photos").asInt()).isEqualTo(1);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            windows-1252 | line 2, column 7
+            UTF-16       | line 1, column 1
+            UTF-16LE     | line 1, column 2
+            """)
+    void aListInAnotherEncodingIsToldSo(String encoding, String place) {
+        bench.write("list", "[\n\"b/café.jpg\"]".getBytes(Charset.forName(encoding)));
+        attempt().assertFailedWithoutWriting("bad_media", "b/list", "not UTF-8", place);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            ["b/é" "b/c"]   | line 1, column 8, it stops being JSON
+            ["b/a",~“b/c”]  | line 2, column 1, it stops being JSON
+            ["b/a",~"b/c",] | line 2, column 7, it stops being JSON
+            ["b/a"          | line 1, column 7, it ends too soon
+            ["b/a", "c"]    | item 2
+            """)
+    void aFaultInAListIsLocated(String text, String message) {
+        bench.write("list", text.replace('~', '\n').getBytes(StandardCharsets.UTF_8));
+        attempt().assertFailedWithoutWriting("bad_media", message);
     }
 }

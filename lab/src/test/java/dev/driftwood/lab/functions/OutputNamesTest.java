@@ -53,6 +53,19 @@ class OutputNamesTest {
     }
 
     @ParameterizedTest
+    @CsvSource({
+        "thumbnail, jpg, image/jpeg",
+        "preview, JPG, image/jpeg",
+        "contact_sheet, jpg, image/jpeg",
+        "transcode, MP3, audio/mpeg",
+        "transcode, ogg, audio/ogg"
+    })
+    void aFormatMayBeNamedByAnyOfItsExtensions(String function, String format, String type) {
+        assertThat(run(function, "out", ", 'format': '" + format + "'").contentTypes())
+                .containsExactly(type);
+    }
+
+    @ParameterizedTest
     @ValueSource(strings = {"thumbnail", "preview", "contact_sheet"})
     void aFormatThatIsNamedWins(String function) {
         assertThat(run(function, "out.HEIC", ", 'format': 'png'").contentTypes())
