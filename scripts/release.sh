@@ -11,7 +11,7 @@ cp -r "$root/release" "$staging/$name"
 mkdir "$staging/$name"/{lib,functions}
 cp -t "$staging/$name/lib" "$jars"/*.jar "$root/jvm.options" "$root/scripts/size_node.sh"
 cp -rt "$staging/$name/functions" "$build"/functions/*.{wasm,copyright} "$root"/functions/{sdk,examples}
-cp -t "$staging/$name/functions/sdk" "$build"/sdk/libdriftwood_picture.{a,copyright} "$build"/sdk/javascript*
+cp -rt "$staging/$name/functions/sdk" "$build"/sdk/libdriftwood_picture.{a,copyright} "$build"/sdk/javascript*
 cp -rt "$staging/$name" "$root"/{LICENSE,NOTICE,CHANGELOG.md,SECURITY.md,docs,journal}
 mkdir "$staging/$name/clients"
 cp -rt "$staging/$name/clients" "$root/client/node" "$jars"/driftwood-client-*.jar

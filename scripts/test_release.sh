@@ -21,6 +21,9 @@ mkdir -p local/books && printf 'one\ntwo\n' >local/books/short && echo /books/sh
 bin/driftwood build functions/examples/count.c -o count.wasm
 bin/driftwood run count.wasm --objects local '{"argv": ["count", "/books/index", "/books/total"]}' >/dev/null
 [ -s local/books/total ]
+echo 'console.log(new URL("b", "https://a").href)' >url.js
+bin/driftwood build url.js -o url.wasm
+bin/driftwood run url.wasm --objects local '{}' | grep -x https://a/b >/dev/null
 bin/driftwood build functions/examples/count.js -o script.wasm
 bin/driftwood run script.wasm --objects local '{"prefix": "books/index"}' | grep '"lines":' >/dev/null
 bin/driftwood build functions/examples/banner.c -o banner.wasm

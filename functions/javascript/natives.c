@@ -147,6 +147,18 @@ NATIVE(random_fraction) {
   return JS_NewFloat64(js, ((word ^ word >> 31) >> 11) * 0x1p-53);
 }
 
+// fillRandomly(bytes)
+NATIVE(fill_randomly) {
+  enum { MOST_BYTES_AT_ONCE = 256 };
+  prepare_for_first_look(js, "randomness");
+  dw_bytes target = bytes_of(js, given[0]);
+  for (size_t at = 0; at < target.length; at += MOST_BYTES_AT_ONCE) {
+    size_t left = target.length - at;
+    getentropy(target.bytes + at, left < MOST_BYTES_AT_ONCE ? left : MOST_BYTES_AT_ONCE);
+  }
+  return JS_UNDEFINED;
+}
+
 // sleep(milliseconds) only moves the invocation's clock.
 NATIVE(sleep_for) {
   int64_t nanos = number_of(js, given[0]) * 1e6;
@@ -176,6 +188,7 @@ const native PROCESS_NATIVES[] = {
     {"encodeUtf8", encode_utf8, 1},
     {"decodeUtf8", decode_utf8, 2},
     {"random", random_fraction, 0},
+    {"fillRandomly", fill_randomly, 1},
     {"sleep", sleep_for, 1},
     {"serialize", serialize, 1},
     {"deserialize", deserialize, 1},

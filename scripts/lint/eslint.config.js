@@ -8,7 +8,7 @@ const PAGES = ["build/lint/console.js", "examples/site/public/**"];
 export default [
   js.configs.recommended,
   { linterOptions: { reportUnusedDisableDirectives: "error" } },
-  { files: GUESTS, languageOptions: { globals: { ...globals["shared-node-browser"], driftwood: "readonly" } } },
+  { files: GUESTS, languageOptions: { globals: { ...globals["shared-node-browser"], driftwood: "readonly", Buffer: "readonly" } } },
   { files: PAGES, languageOptions: { globals: globals.browser } },
   { ignores: [...GUESTS, ...PAGES], languageOptions: { globals: globals.node } },
 ];

@@ -30,13 +30,18 @@ function incompleteTail(bytes) {
   return 0;
 }
 
+// globals/TextDecoder.js replaces this.
+host.newDecoder = (label) => {
+  throw new RangeError(`the encoding "${label}" is only for scripts that name TextDecoder`);
+};
+
 export class TextDecoder {
   encoding = "utf-8";
   #pending = new Uint8Array();
   #isAtStart = true;
 
   constructor(label = "utf-8", { fatal = false, ignoreBOM = false } = {}) {
-    if (!/^\s*utf-?8\s*$/i.test(label)) throw new RangeError(`the encoding "${label}" is not supported; only UTF-8 is`);
+    if (!/^\s*utf-?8\s*$/i.test(label)) return host.newDecoder(label, { fatal, ignoreBOM });
     this.fatal = fatal;
     this.ignoreBOM = ignoreBOM;
   }

@@ -226,6 +226,8 @@ class JavaScriptTest {
             driftwood.args.a.b;                                       | exception | TypeError: cannot read property 'b' of undefined;    at script.js:3:
             function f() { throw new RangeError('no'); }¶¶f();        | exception | RangeError: no;    at f (script.js:3:;    at script.js:5:
             driftwood.read('b/missing');                              | not_found | there is no object b/missing;    at script.js:3:
+            await crypto.subtle.encrypt();                            | exception | crypto.subtle has no encrypt;    at script.js:3:
+            import c from 'node:crypto';¶c.createCipheriv();           | exception | crypto has no createCipheriv;    at script.js:4:
             driftwood.read(5);                                        | exception | name must be a string;    at script.js:3:
             (function f() { f(); })();                                | exception | stack overflow;    at f (script.js:3:
             Promise.resolve().then(() => {¶missing(); });             | exception | ReferenceError;script.js:4:
@@ -326,6 +328,43 @@ class JavaScriptTest {
             Result result = LocalRunner.moving(libraries, objects).run(arguments);
             assertThat(stdout(result)).as(library).isEqualTo(new String(expected, UTF_8));
         }
+    }
+
+    @Test
+    void theGlobalsThatAScriptNamesWorkAsOnNode() throws IOException {
+        Path script = Scripts.SOURCES.resolve("globals.js");
+        Files.createSymbolicLink(folder.resolve("node_modules"), Scripts.LIBRARIES);
+        String onNode = Files.copy(script, folder.resolve("globals.mjs")).toString();
+        byte[] expected = Guests.output(new byte[0], "env", "TZ=UTC", "LC_ALL=C.UTF-8", "node", onNode);
+
+        Result result = LocalRunner.inPlace(Scripts.load(script).each().getLast(), Runs.objects())
+                .run("{}");
+
+        assertThat(stdout(result)).isEqualTo(new String(expected, UTF_8));
+    }
+
+    @Test
+    void aScriptGetsNoGlobalThatItDoesNotName() {
+        BothEngines script = Scripts.load(
+                folder, "console.log(['LRU', 'ltnI'].map((n) => [...n].reverse().join('') in self), typeof Intl);");
+
+        assertThat(stdout(bothWays(script, inputs("{}")))).isEqualTo("[false,true] object\n");
+    }
+
+    @Test
+    void globalsAreLoadedInTheStartUpAndSecretsAreDrawnAfterIt() {
+        BothEngines script = Scripts.load(folder, """
+                        console.log([Buffer, URL, structuredClone, TextDecoder].map((each) => typeof each).length);
+                        console.log(crypto.randomUUID(), driftwood.read("b/one", 0, 1).length);
+                        """).deployed(Limits.DEFAULT);
+
+        List<Result> results = IntStream.range(0, 3)
+                .mapToObj(seed -> LocalRunner.moving(script, Runs.objects())
+                        .run(new RunInputs("{}", seed, Instant.EPOCH), Limits.DEFAULT))
+                .toList();
+
+        assertThat(results).map(Runs::stdout).doesNotHaveDuplicates();
+        assertThat(results.getFirst().continuationBytes()).isNotEmpty().allMatch(bytes -> bytes < 192 << 10);
     }
 
     private static String printed(String name) {

@@ -1,0 +1,5 @@
+/* global require */
+
+import { loadCoreJs } from "../core-js.js";
+
+loadCoreJs(() => require("core-js/stable/url"));

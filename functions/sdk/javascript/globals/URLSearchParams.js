@@ -1,0 +1,1 @@
+import "./URL.js";
