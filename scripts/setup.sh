@@ -53,7 +53,14 @@ download_promtool() {
   "${download[@]}" promtool 2>/dev/null || "${download[@]}" prometheus
 }
 
-# need_npm_packages FOLDER NAME: installs what that folder's package.json lists into build/NAME, for the tests.
+# Debian 12's Go is too old for WASI. Without micromamba, its one test is skipped.
+need_go() {
+  if [ ! -x "$root/build/tools/go/bin/go" ] && present micromamba; then
+    micromamba create --quiet --yes --prefix "$root/build/tools/go" --channel conda-forge go-nocgo >&2
+  fi
+}
+
+# need_npm_packages FOLDER NAME: installs what that folder's package.json lists into build/NAME.
 need_npm_packages() {
   local source=$root/$1 installed=$root/build/$2
   ! cmp -s "$source/package-lock.json" "$installed/node_modules/installed-lock.json" || return 0
