@@ -11,7 +11,7 @@ reports=$root/build/test-reports
 
 # What a class needs is told by the fixtures that it names.
 readonly NEEDS_PROCESSES='\b(ClusterFixture|LocalCluster|Campaign|Terminal|Workbench|Corpus|lab\.invocation)\b'
-readonly NEEDS_CLUSTER_OR_CODEC='\b(TestCluster|StoreRig|StoreScenario|Scripts|(Trigger)?Simulation|RealCodecTest)\b|build/(examples|functions|tools)'
+readonly NEEDS_CLUSTER_OR_CODEC='\b(TestCluster|StoreRig|StoreScenario|Scripts|[A-Za-z]*Simulation(Test)?|RealCodecTest)\b|build/(examples|functions|tools)'
 # It measures its JVM, which other classes would disturb.
 readonly NEEDS_OWN_JVM='\b(Heap|ManagementFactory|System\.gc|totalMemory|/proc/self|FifoVirtualThreadScheduler|SpareCarriers|Logging)\b'
 
