@@ -8,17 +8,22 @@ import com.google.protobuf.ByteString;
 import dev.driftwood.wasm.binary.BinaryModule;
 import dev.driftwood.wasm.binary.DecodedFunction;
 import dev.driftwood.wasm.binary.FunctionEncoder;
+import dev.driftwood.wasm.binary.LaneType;
 import dev.driftwood.wasm.binary.ModuleDeclarations;
 import dev.driftwood.wasm.binary.Opcodes;
 import dev.driftwood.wasm.binary.TypedInstruction;
 import dev.driftwood.wasm.binary.ValueType;
+import dev.driftwood.wasm.binary.VectorOpcode;
+import dev.driftwood.wasm.binary.VectorOpcodes;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.EnumMap;
+import java.util.HashMap;
 import java.util.List;
-import java.util.Set;
-import java.util.stream.Collectors;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Function;
 import run.endive.wasm.types.OpCode;
 
 /**
@@ -27,12 +32,25 @@ import run.endive.wasm.types.OpCode;
  * <p>WebAssembly lets arithmetic give a NaN of any sign and payload, and processors and compilers use that freedom. Here the
  * function behaves as if every such result were the positive quiet NaN without a payload. Instructions that only move bits,
  * such as loads, {@code neg} and {@code copysign}, keep them. A result is left as it is where it goes only to more arithmetic
- * or to a comparison, directly or through a local, since those treat all NaNs alike.
+ * or to a comparison, directly or through a local, since those treat all NaNs alike. The same holds for each lane of a
+ * vector, as long as those instructions divide it into the same lanes.
  */
 final class DeterminismRewrite {
-    private static final Set<Integer> ARITHMETIC =
-            opcodes("F(32|64)_(ADD|SUB|MUL|DIV|MIN|MAX|SQRT|CEIL|FLOOR|TRUNC|NEAREST|DEMOTE_F64|PROMOTE_F32)");
-    private static final Set<Integer> TESTS = opcodes("F(32|64)_(EQ|NE|LT|GT|LE|GE)|I(32|64)_TRUNC_.*|DROP");
+    private static final String SCALAR_ARITHMETIC =
+            "F(32|64)_(ADD|SUB|MUL|DIV|MIN|MAX|SQRT|CEIL|FLOOR|TRUNC|NEAREST|DEMOTE_F64|PROMOTE_F32)";
+    private static final String VECTOR_ARITHMETIC =
+            "ADD|SUB|MUL|DIV|FMIN|FMAX|SQRT|CEIL|FLOOR|TRUNC|NEAREST|DEMOTE_ZERO|PROMOTE_LOW|RELAXED_N?MADD";
+
+    /** The format of the floats that each of these instructions makes. */
+    private static final Map<Integer, ValueType> ARITHMETIC =
+            formats(SCALAR_ARITHMETIC, shape -> shape.results().getFirst(), VectorOpcode::lanes, VECTOR_ARITHMETIC);
+
+    /** The format of the floats that each of these reads, without telling one NaN from another. */
+    private static final Map<Integer, ValueType> ARITHMETIC_AND_TESTS = formats(
+            SCALAR_ARITHMETIC + "|F(32|64)_(EQ|NE|LT|GT|LE|GE)|I(32|64)_TRUNC_.*",
+            shape -> shape.parameters().getFirst(),
+            VectorOpcode::operandLanes,
+            VECTOR_ARITHMETIC + "|EQ|NE|LT|GT|LE|GE|.*TRUNC.*");
 
     private static final int UNKNOWN = -1;
 
@@ -42,18 +60,21 @@ final class DeterminismRewrite {
     /** For each instruction, the only one that takes its result, if that is known. */
     private final int[] consumers;
 
-    /** The locals that are read by something that could tell two NaNs apart. */
-    private final BitSet exposedLocals = new BitSet();
+    /** The locals that are read by something that could tell two NaNs apart, by the format of the NaNs. */
+    private final Map<ValueType, BitSet> exposedLocals =
+            Map.of(ValueType.F32, new BitSet(), ValueType.F64, new BitSet());
 
     private DeterminismRewrite(DecodedFunction function) {
         this.function = function;
         this.instructions = function.instructions();
         this.consumers = consumersIn(instructions);
-        for (int at = 0; at < instructions.size(); at++) {
-            if (instructions.get(at).opcode() == LOCAL_GET && !goesToArithmeticOrTest(at)) {
-                exposedLocals.set(instructions.get(at).index());
+        exposedLocals.forEach((format, locals) -> {
+            for (int at = 0; at < instructions.size(); at++) {
+                if (instructions.get(at).opcode() == LOCAL_GET && !goesToArithmeticOrTest(at, format)) {
+                    locals.set(instructions.get(at).index());
+                }
             }
-        }
+        });
     }
 
     /** The module must not use exceptions. */
@@ -63,7 +84,7 @@ final class DeterminismRewrite {
         for (int body = 0; body < bodies.size(); body++) {
             var function = DecodedFunction.of(declarations, declarations.importCount() + body, bodies.get(body));
             if (function.hasDeadCode()
-                    || function.instructions().stream().anyMatch(each -> ARITHMETIC.contains(each.opcode()))) {
+                    || function.instructions().stream().anyMatch(each -> ARITHMETIC.containsKey(each.opcode()))) {
                 bodies.set(body, new DeterminismRewrite(function).encode());
             }
         }
@@ -76,37 +97,44 @@ final class DeterminismRewrite {
         for (int at = 0; at < instructions.size() - 1; at++) {
             TypedInstruction instruction = instructions.get(at);
             out.copy(instruction);
-            if (ARITHMETIC.contains(instruction.opcode()) && isExposed(at)) {
+            ValueType format = ARITHMETIC.get(instruction.opcode());
+            if (format != null && isExposed(at, format)) {
                 ValueType type = instruction.results().getFirst();
                 int result = scratch.computeIfAbsent(type, out::addLocal);
-                out.op(LOCAL_TEE, result).canonicalNan(type);
+                out.op(LOCAL_TEE, result).canonicalNan(type, format);
                 out.op(LOCAL_GET, result).op(LOCAL_GET, result);
-                out.op((type == ValueType.F32 ? OpCode.F32_EQ : OpCode.F64_EQ).opcode());
-                out.op(Opcodes.SELECT);
+                if (type == ValueType.V128) {
+                    out.vectorOp(format == ValueType.F32 ? "f32x4.eq" : "f64x2.eq")
+                            .vectorOp("v128.bitselect");
+                } else {
+                    out.op((format == ValueType.F32 ? OpCode.F32_EQ : OpCode.F64_EQ).opcode())
+                            .op(Opcodes.SELECT);
+                }
             }
         }
         return out.finish();
     }
 
     /** Whether the function might see the bits of this instruction's result. */
-    private boolean isExposed(int producer) {
+    private boolean isExposed(int producer, ValueType format) {
         if (consumers[producer] == UNKNOWN) {
             return true;
         }
         TypedInstruction consumer = instructions.get(consumers[producer]);
+        BitSet exposed = Objects.requireNonNull(exposedLocals.get(format));
         return switch (consumer.opcode()) {
-            case LOCAL_SET -> exposedLocals.get(consumer.index());
-            case LOCAL_TEE -> exposedLocals.get(consumer.index()) || !goesToArithmeticOrTest(consumers[producer]);
-            default -> !goesToArithmeticOrTest(producer);
+            case LOCAL_SET -> exposed.get(consumer.index());
+            case LOCAL_TEE -> exposed.get(consumer.index()) || !goesToArithmeticOrTest(consumers[producer], format);
+            default -> !goesToArithmeticOrTest(producer, format);
         };
     }
 
-    private boolean goesToArithmeticOrTest(int producer) {
+    private boolean goesToArithmeticOrTest(int producer, ValueType format) {
         if (consumers[producer] == UNKNOWN) {
             return false;
         }
         int opcode = instructions.get(consumers[producer]).opcode();
-        return ARITHMETIC.contains(opcode) || TESTS.contains(opcode);
+        return opcode == Opcodes.DROP || ARITHMETIC_AND_TESTS.get(opcode) == format;
     }
 
     /** A value that a branch may carry, or that is a block's result, has no known consumer. */
@@ -140,10 +168,19 @@ final class DeterminismRewrite {
         return consumers;
     }
 
-    private static Set<Integer> opcodes(String names) {
-        return Arrays.stream(OpCode.values())
-                .filter(opcode -> opcode.name().matches(names))
-                .map(OpCode::opcode)
-                .collect(Collectors.toUnmodifiableSet());
+    private static Map<Integer, ValueType> formats(
+            String scalarNames,
+            Function<Opcodes.Shape, ValueType> formatOf,
+            Function<VectorOpcode, LaneType> lanesOf,
+            String vectorOperations) {
+        var formats = new HashMap<Integer, ValueType>();
+        Arrays.stream(OpCode.values())
+                .filter(each -> each.name().matches(scalarNames))
+                .forEach(each -> formats.put(each.opcode(), formatOf.apply(Opcodes.shapeOf(each.opcode()))));
+        VectorOpcodes.ALL.stream()
+                .filter(each ->
+                        lanesOf.apply(each).isFloat() && each.operation().matches(vectorOperations))
+                .forEach(each -> formats.put(each.opcode(), lanesOf.apply(each).scalar));
+        return formats;
     }
 }

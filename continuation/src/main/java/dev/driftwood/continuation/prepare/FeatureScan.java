@@ -8,7 +8,6 @@ import static dev.driftwood.continuation.prepare.UnsupportedFeature.MEMORY_64;
 import static dev.driftwood.continuation.prepare.UnsupportedFeature.PASSIVE_DATA;
 import static dev.driftwood.continuation.prepare.UnsupportedFeature.REFERENCES;
 import static dev.driftwood.continuation.prepare.UnsupportedFeature.SEVERAL_MEMORIES;
-import static dev.driftwood.continuation.prepare.UnsupportedFeature.SIMD;
 import static dev.driftwood.continuation.prepare.UnsupportedFeature.TAIL_CALLS;
 import static dev.driftwood.continuation.prepare.UnsupportedFeature.THREADS;
 import static java.util.stream.Collectors.joining;
@@ -99,7 +98,7 @@ final class FeatureScan {
     }
 
     private static ValueType valueType(int code) {
-        refuseIf(code <= V128, code == V128 ? SIMD : code == EXNREF ? EXCEPTION_REFERENCES : REFERENCES);
+        refuseIf(code < V128, code == EXNREF ? EXCEPTION_REFERENCES : REFERENCES);
         return ValueType.ofCode(code);
     }
 
@@ -161,7 +160,6 @@ final class FeatureScan {
             case 0x12, 0x13, 0x15 -> throw new Found(TAIL_CALLS);
             case 0x14, 0x25, 0x26, 0xD0, 0xD1, 0xD2, 0xD4, 0xD5, 0xD6 -> throw new Found(REFERENCES);
             case 0xD3, 0xFB -> throw new Found(GARBAGE_COLLECTION);
-            case 0xFD -> throw new Found(SIMD);
             case 0xFE -> throw new Found(THREADS);
             default -> {}
         }

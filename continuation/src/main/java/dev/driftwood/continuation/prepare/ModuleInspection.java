@@ -11,6 +11,7 @@ import dev.driftwood.wasm.binary.DecodedFunction;
 import dev.driftwood.wasm.binary.ModuleDeclarations;
 import dev.driftwood.wasm.engine.Guest;
 import dev.driftwood.wasm.engine.GuestImports;
+import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Supplier;
@@ -48,7 +49,8 @@ final class ModuleInspection {
     /** The limit that browsers have agreed on. */
     private static final int MAX_FUNCTION_BYTES = 7_654_321;
 
-    private static final List<ValType> NUMBERS = List.of(ValType.I32, ValType.I64, ValType.F32, ValType.F64);
+    private static final List<ValType> NUMBERS =
+            List.of(ValType.I32, ValType.I64, ValType.F32, ValType.F64, ValType.V128);
 
     private static final String EMSCRIPTEN_ADVICE = ". Either it was built to run inside JavaScript, as by Emscripten,"
             + " or it was linked with symbols left undefined. Build it for wasm32-wasi, as `driftwood build` does";
@@ -190,6 +192,7 @@ final class ModuleInspection {
         require(module.globalSection().globalCount() <= MAX_GLOBALS, "it has more than " + MAX_GLOBALS + " globals");
         for (var global : module.globalSection().globals()) {
             requireNumbers(List.of(global.valueType()));
+            require(!global.valueType().equals(ValType.V128), "a global is a vector");
             require(isConstant(global.initInstructions()), "a global does not start as a plain constant");
         }
     }
@@ -201,11 +204,18 @@ final class ModuleInspection {
 
     private static void checkTypes(WasmModule module) throws InvalidModuleException {
         for (FunctionType type : module.typeSection().types()) {
-            require(type.params().size() <= MAX_PARAMETERS, "a function has over " + MAX_PARAMETERS + " parameters");
-            require(type.returns().size() <= MAX_PARAMETERS, "a function has over " + MAX_PARAMETERS + " results");
+            requireFew(type.params(), "parameters");
+            requireFew(type.returns(), "results");
             requireNumbers(type.params());
             requireNumbers(type.returns());
         }
+    }
+
+    /** The JVM engine passes them to one method, with each vector in halves. */
+    private static void requireFew(List<ValType> values, String kind) throws InvalidModuleException {
+        require(
+                values.size() + Collections.frequency(values, ValType.V128) <= MAX_PARAMETERS,
+                "a function has over " + MAX_PARAMETERS + " " + kind + ", where a vector counts as two");
     }
 
     private static String signatureOf(FunctionType type) {
@@ -214,14 +224,12 @@ final class ModuleInspection {
 
     private static String letters(List<ValType> types) {
         return types.stream()
-                .map(type -> String.valueOf("?iIfF".charAt(NUMBERS.indexOf(type) + 1)))
+                .map(type -> String.valueOf("?iIfFv".charAt(NUMBERS.indexOf(type) + 1)))
                 .collect(Collectors.joining());
     }
 
     private static void requireNumbers(List<ValType> types) throws InvalidModuleException {
-        require(
-                NUMBERS.containsAll(types),
-                "it has vector or reference values; build it without SIMD, and with -mno-reference-types");
+        require(NUMBERS.containsAll(types), "it has reference values; build it with -mno-reference-types");
     }
 
     private static void require(boolean condition, String otherwise) throws InvalidModuleException {

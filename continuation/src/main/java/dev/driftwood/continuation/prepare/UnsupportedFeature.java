@@ -2,7 +2,6 @@ package dev.driftwood.continuation.prepare;
 
 /** A part of WebAssembly that a function cannot use, and how its author can do without it. */
 enum UnsupportedFeature {
-    SIMD("SIMD", "build it without SIMD, by leaving out -msimd128, or +simd128 in Rust"),
     THREADS("threads", "build it without threads, by leaving out -pthread, -matomics and --shared-memory"),
     PASSIVE_DATA("passive data segments", "build it without threads, for which linkers make them"),
     TAIL_CALLS("tail calls", "leave out -mtail-call, or +tail-call in Rust"),

@@ -42,6 +42,12 @@ class DifferentialTest {
         compareWithV8(RandomControlFlow.of(seed));
     }
 
+    @ParameterizedTest
+    @MethodSource("seeds")
+    void vectorsThatAreLiveAcrossBranchesAndMovesKeepTheirValues(long seed) {
+        compareWithV8(RandomControlFlow.withVectors(seed));
+    }
+
     private static void compareWithV8(RandomPrograms.Program program) {
         byte[] wasm = Guests.assemble(program.text());
         List<String> expected = new String(Guests.output(wasm, "node", ORACLE, "" + program.choices()), UTF_8)

@@ -51,7 +51,7 @@ class ModulePreparationTest {
             (table 1000000 funcref)                                           | table has more than
             (table 1 funcref) (func $f) (elem (i32.const 1) $f)               | outside its table
             (table 1 funcref) (func (table.set 0 (i32.const 0) (table.get 0 (i32.const 0)))) | instructions on tables
-            (func (drop (v128.const i64x2 0 0)))                              | without SIMD
+            (func (drop (i64x2.extract_lane 2 (v128.const i64x2 0 0))))       | a lane that does not exist
             (global (mut externref) (ref.null extern))                        | reference values
             (func (result i32) (i64.const 0))                                 | not valid WebAssembly
             (func (i32.const 1) (loop (param i32) (drop)))                    | takes parameters
@@ -95,11 +95,11 @@ class ModulePreparationTest {
     @Test
     void everyFeatureThatAModuleMayNotUseIsNamedAtOnce() {
         byte[] wasm = Guests.assemble(
-                "(module (memory 1 1 shared) (func $f (return_call $f)) (func (local v128))" + START + ")");
+                "(module (memory 1 1 shared) (func $f (return_call $f)) (tag (param f64))" + START + ")");
 
         assertThatExceptionOfType(InvalidModuleException.class)
                 .isThrownBy(() -> runtime.prepare(wasm))
-                .withMessageContainingAll("-msimd128", "-pthread", "-mtail-call");
+                .withMessageContainingAll("throw a pointer", "-pthread", "-mtail-call");
     }
 
     @Test

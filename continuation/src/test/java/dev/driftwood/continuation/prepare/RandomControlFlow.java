@@ -52,6 +52,20 @@ final class RandomControlFlow {
         return RandomPrograms.choosing(calls, SHARED + "(table funcref (elem" + table + "))" + functions, "");
     }
 
+    /** The same program, with a vector in place of each {@code f64}. */
+    static RandomPrograms.Program withVectors(long seed) {
+        RandomPrograms.Program program = of(seed);
+        String text = program.text()
+                .replace(
+                        "(i64.reinterpret_f64 (local.get 0))",
+                        "(i64x2.extract_lane 0 (local.get 0))) (call $log-i64 (i64x2.extract_lane 1 (local.get 0))")
+                .replaceAll("f64\\.const (\\d+)", "v128.const i32x4 $1 -$1 7$1 1")
+                .replace("f64.add", "i16x8.add")
+                .replace("f64.sub", "i32x4.sub")
+                .replace("f64", "v128");
+        return new RandomPrograms.Program(text, program.choices());
+    }
+
     private static String typeOf(int function) {
         return TYPES.get(function % TYPES.size());
     }

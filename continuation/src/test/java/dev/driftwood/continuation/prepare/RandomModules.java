@@ -56,6 +56,28 @@ final class RandomModules {
         };
     }
 
+    /** Any number after the prefix of vectors, mostly on vectors, with any of the kinds of immediates. */
+    byte[] nextWithVectors() {
+        var code = new StringBuilder();
+        for (int operands = 1 + random.nextInt(5) / 2; operands > 0; operands--) {
+            code.append("200").append(mostlyVector());
+        }
+        int number = random.nextInt(0x118);
+        code.append("fd%02x%02x".formatted((number & 0x7F) | 0x80, number >> 7));
+        boolean isOfLane = number >= 0x54 && number <= 0x5B;
+        if (number <= 0x0B || isOfLane || number == 0x5C || number == 0x5D) {
+            code.append("0" + random.nextInt(6) + "00");
+        }
+        int lanes = number == 0x0C || number == 0x0D ? 16 : isOfLane || (number >= 0x15 && number <= 0x22) ? 1 : 0;
+        random.ints(lanes, 0, (2 << random.nextInt(5)) + 1).forEach(lane -> code.append("%02x".formatted(lane)));
+        code.append(random.nextInt(8) == 0 ? "" : "210" + mostlyVector());
+        return withBody(ByteString.copyFrom(HexFormat.of().parseHex("04017e017d017c017b" + code + "20000b")));
+    }
+
+    private int mostlyVector() {
+        return random.nextInt(5) > 0 ? 4 : random.nextBoolean() ? 0 : random.nextInt(4);
+    }
+
     private static byte[] withBody(ByteString body) {
         var module = BinaryModule.of(BASE);
         var bodies = new ArrayList<>(module.bodies());

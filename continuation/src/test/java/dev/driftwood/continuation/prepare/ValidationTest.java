@@ -30,10 +30,13 @@ class ValidationTest {
     private static final int MODULES = Integer.getInteger("driftwood.validation.modules", 12_000);
 
     /** A valid module may still be no function, as when it imports what there is not, but it is then told that. */
-    @Test
-    void whateverV8RefusesIsRefusedAndWhatItAcceptsIsNeverCalledInvalid() throws IOException {
-        List<byte[]> modules =
-                Stream.generate(new RandomModules(SEED)::next).limit(MODULES).toList();
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void whateverV8RefusesIsRefusedAndWhatItAcceptsIsNeverCalledInvalid(boolean hasVectors) throws IOException {
+        var writer = new RandomModules(SEED);
+        List<byte[]> modules = Stream.generate(() -> hasVectors ? writer.nextWithVectors() : writer.next())
+                .limit(MODULES)
+                .toList();
         String lines = modules.stream().map(HexFormat.of()::formatHex).collect(joining("\n"));
         List<String> verdicts = new String(Guests.output(lines.getBytes(UTF_8), "node", ORACLE), UTF_8)
                 .lines()

@@ -8,7 +8,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.driftwood.continuation.Guests;
 import dev.driftwood.wasm.InvalidModuleException;
-import dev.driftwood.wasm.engine.jvm.JvmEngine;
 import dev.driftwood.wasm.mapped.MappedBytes;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
@@ -22,7 +21,6 @@ import java.util.function.IntSupplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.ValueSource;
 import run.endive.runtime.Instance;
 import run.endive.wasm.Parser;
 
@@ -44,6 +42,14 @@ class EngineTest {
             "(block (result i32) (drop (br_if 0 (i32.const 7) X)) (i32.const 8))",
             "(block (result i32) (drop (br_if 0 (i32.const 7) (i32.eqz X))) (i32.const 8))",
             "(select (i32.const 7) (i32.const 8) X)");
+
+    private static final Map<String, Integer> VECTOR_ACCESSES = Map.of(
+            "load8_splat load8_lane store8_lane", 1,
+            "load16_splat load16_lane store16_lane", 2,
+            "load32_splat load32_lane store32_lane load32_zero", 4,
+            "load64_splat load64_lane store64_lane load64_zero", 8,
+            "load8x8_s load8x8_u load16x4_s load16x4_u load32x2_s load32x2_u", 8,
+            "load store", 16);
 
     private final MemorySegment memory = Arena.ofAuto().allocate(2L * MEMORY_BYTES, 8);
 
@@ -86,6 +92,13 @@ class EngineTest {
                         accesses.add(new Access(
                                 "(" + store + at + " (" + load.substring(0, 3) + ".const 1))", bytes, offset));
                     });
+            VECTOR_ACCESSES.forEach((names, bytes) -> List.of(names.split(" ")).forEach(name -> {
+                String lane = name.endsWith("lane") ? " 1" : "";
+                String vector = name.matches("store|.*lane") ? "(v128.const i64x2 -1 -1)" : "";
+                String code =
+                        "(v128.%s offset=%d%s (i32.load (i32.const 20)) %s)".formatted(name, offset, lane, vector);
+                accesses.add(new Access(code + (name.startsWith("load") ? "(drop)" : ""), bytes, offset));
+            }));
         }
         var chosen = new StringBuilder();
         for (int i = 0; i < accesses.size(); i++) {
@@ -110,10 +123,10 @@ class EngineTest {
 
     /** The JVM engine checks each access as it happens, and the native one checks whole loops beforehand. */
     @ParameterizedTest
-    @ValueSource(longs = {1, 2, 3})
-    void loopsTrapAndComputeAlikeOnBothEngines(long seed) throws InvalidModuleException {
+    @CsvSource({"1, false", "2, false", "3, false", "4, true", "5, true"})
+    void loopsTrapAndComputeAlikeOnBothEngines(long seed, boolean hasVectors) throws InvalidModuleException {
         var random = new Random(seed);
-        var writer = new RandomLoops(random);
+        var writer = new RandomLoops(random, hasVectors);
         var loops = new ArrayList<RandomLoops.Loop>();
         var chosen = new StringBuilder();
         for (int i = 0; i < 200; i++) {
@@ -223,28 +236,6 @@ class EngineTest {
     }
 
     private Guest instantiate(String name, byte[] wasm) throws InvalidModuleException {
-        Engine engine = name.equals("jvm") ? new JvmEngine() : Guests.NATIVE;
-        Guest guest = engine.load(engine.compile(MappedBytes.of(wasm), _ -> {}))
-                .instantiate(memory, new GuestImports() {
-                    @Override
-                    public long call(int importIndex, long[] arguments) {
-                        throw new AssertionError("it has no imports");
-                    }
-
-                    @Override
-                    public int memoryPages() {
-                        return MEMORY_BYTES / WASM_PAGE_BYTES;
-                    }
-
-                    @Override
-                    public int growMemory(int pages) {
-                        return -1;
-                    }
-
-                    @Override
-                    public void reserveFrames(long bytes) {}
-                });
-        guest.setAccessibleBytes(MEMORY_BYTES);
-        return guest;
+        return BareGuests.instantiate(name, wasm, memory, MEMORY_BYTES);
     }
 }

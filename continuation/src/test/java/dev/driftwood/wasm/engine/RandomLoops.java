@@ -10,7 +10,7 @@ import java.util.stream.IntStream;
  * address 0: two pointers, a stride, a counter, its limit, and a total. Each turn reads memory further on, so that a
  * loop which misses its limit ends too.
  */
-record RandomLoops(RandomGenerator random) {
+record RandomLoops(RandomGenerator random, boolean hasVectors) {
     static final List<String> VARIABLES = List.of("$p", "$q", "$stride", "$i", "$limit", "$total");
 
     /** A function, and what its counter's limit is to be measured in. */
@@ -53,6 +53,15 @@ record RandomLoops(RandomGenerator random) {
     private String statement(int depth) {
         String offset = " offset=" + pick(0, 0, 0, 1, 4, 8, 40) + " ";
         String isOdd = "(i32.and (local.get $total) (i32.const 1))";
+        if (hasVectors && random.nextInt(3) == 0) {
+            String vector = "(i32x4.splat (local.get $total))";
+            String load = pick("load", "load", "load8x8_u", "load16_splat", "load32_zero") + offset + address();
+            return pick(
+                    add("$total", "(i8x16.bitmask (v128." + load + "))"),
+                    add("$total", "(i8x16.bitmask (v128.load32_lane" + offset + "1 " + address() + vector + "))"),
+                    "(v128.store" + offset + address() + vector + ")",
+                    "(v128.store" + pick(8, 64) + "_lane" + offset + "1 " + address() + vector + ")");
+        }
         return switch (random.nextInt(depth == 0 ? 11 : 15)) {
             case 0, 1, 2 -> add("$total", "(i32." + pick("load", "load8_s", "load16_u") + offset + address() + ")");
             case 3 -> add("$total", "(i32.wrap_i64 (i64." + pick("load", "load32_s") + offset + address() + "))");

@@ -22,4 +22,11 @@ public record DecodedFunction(
     public static DecodedFunction of(ModuleDeclarations module, int function, ByteString code) {
         return new FunctionDecoder(module, module.signatureOf(function), code).decode();
     }
+
+    public boolean hasVectors() {
+        return locals.contains(ValueType.V128)
+                || instructions.stream()
+                        .anyMatch(each -> each.results().contains(ValueType.V128)
+                                || each.block().results().contains(ValueType.V128));
+    }
 }

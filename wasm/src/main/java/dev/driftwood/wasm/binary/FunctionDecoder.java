@@ -163,6 +163,12 @@ final class FunctionDecoder {
                 ValueType type = ValueType.ofCode(in.u8());
                 plain(0, List.of(type, type, ValueType.I32), List.of(type));
             }
+            case Opcodes.VECTOR_PREFIX -> {
+                VectorOpcode vector = VectorOpcodes.numbered(in.u32());
+                require(!vector.accessesMemory() || module.hasMemory(), "it uses a memory that does not exist");
+                opcode = vector.opcode();
+                plain(vector.readImmediate(in), vector.parameters(), vector.results());
+            }
             default -> {
                 Opcodes.Shape shape = Opcodes.readShape(opcode, in);
                 require(!shape.needsMemory() || module.hasMemory(), "it uses a memory that does not exist");

@@ -6,6 +6,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import run.endive.wasm.types.OpCode;
 
 /** Writes a new body for a function, from its own instructions and from others. */
 public final class FunctionEncoder {
@@ -46,7 +47,12 @@ public final class FunctionEncoder {
     }
 
     public FunctionEncoder open(int opcode, ControlBlock block) {
-        code.bytes(opcode).s32(block.encodedType);
+        return open(opcode, block, block.encodedType);
+    }
+
+    /** Gives the block another type, by its index. */
+    public FunctionEncoder open(int opcode, ControlBlock block, int type) {
+        code.bytes(opcode).s32(type);
         enter(block);
         return this;
     }
@@ -94,20 +100,45 @@ public final class FunctionEncoder {
         return this;
     }
 
-    /** Pushes the positive quiet NaN without a payload. */
-    public FunctionEncoder canonicalNan(ValueType type) {
-        code.bytes(Opcodes.I32_CONST + type.index).bytes(new int[type.bytes() - 2]);
-        code.bytes(type == ValueType.F32 ? 0xC0 : 0xF8, 0x7F);
+    public FunctionEncoder longConstant(long value) {
+        code.opcode(OpCode.I64_CONST).s64(value);
+        return this;
+    }
+
+    /** Encoded instructions that open no block and name none. */
+    public FunctionEncoder instructions(ByteString encoded) {
+        code.bytes(encoded);
+        return this;
+    }
+
+    public FunctionEncoder vectorOp(String name, int... lanes) {
+        code.opcode(VectorOpcodes.named(name)).bytes(lanes);
+        return this;
+    }
+
+    /** Pushes the positive quiet NaN of a format without a payload, or a vector of them. */
+    public FunctionEncoder canonicalNan(ValueType type, ValueType format) {
+        code.bytes(type.beginConstant().build());
+        for (int lane = 0; lane < type.bytes() / format.bytes(); lane++) {
+            code.bytes(new int[format.bytes() - 2]).bytes(format == ValueType.F32 ? 0xC0 : 0xF8, 0x7F);
+        }
         return this;
     }
 
     public FunctionEncoder load(ValueType type, int offset) {
-        code.bytes(Opcodes.I32_LOAD + type.index, 0).u32(offset);
-        return this;
+        return (type == ValueType.V128 ? vectorOp("v128.load") : op(Opcodes.I32_LOAD + type.index)).offset(offset);
     }
 
     public FunctionEncoder store(ValueType type, int offset) {
-        code.bytes(Opcodes.I32_STORE + type.index, 0).u32(offset);
+        return (type == ValueType.V128 ? vectorOp("v128.store") : op(Opcodes.I32_STORE + type.index)).offset(offset);
+    }
+
+    public FunctionEncoder access(OpCode loadOrStore, long offset) {
+        return op(loadOrStore.opcode()).offset((int) offset);
+    }
+
+    private FunctionEncoder offset(int unsigned) {
+        code.bytes(0).u32(unsigned);
         return this;
     }
 

@@ -56,6 +56,9 @@ public final class Opcodes {
     /** The first byte of the saturating conversions, and of the instructions on ranges of memory. */
     public static final int PREFIX = 0xFC;
 
+    /** The first byte of every {@link VectorOpcode}. */
+    public static final int VECTOR_PREFIX = 0xFD;
+
     /** The numeric and memory instructions that a function may have, without the prefix and with it. */
     private static final int LAST_PLAIN = 0xC4;
 
@@ -84,8 +87,7 @@ public final class Opcodes {
         /** Reads all that follows, and returns the bits of a constant or the offset of an access. */
         public long readImmediate(WasmDecoder in) {
             if (accessesMemory()) {
-                require(in.u32() <= Integer.numberOfTrailingZeros(accessBytes), "an access's alignment is too large");
-                return in.fullU32();
+                return readOffset(in, accessBytes);
             }
             return switch (opcode) {
                 case I32_CONST -> in.s32();
@@ -123,6 +125,12 @@ public final class Opcodes {
         return prefixedShape(in.u32());
     }
 
+    /** Reads the alignment and the offset of an access. */
+    static long readOffset(WasmDecoder in, int accessBytes) {
+        require(in.u32() <= Integer.numberOfTrailingZeros(accessBytes), "an access's alignment is too large");
+        return in.fullU32();
+    }
+
     public static Shape prefixedShape(int second) {
         require(PREFIXED.contains(second), "it has an unknown instruction");
         return shapeOf(PREFIX << 8 | second);
@@ -148,6 +156,7 @@ public final class Opcodes {
             case TRY, CATCH, THROW, RETHROW, DELEGATE -> skipNumbers(in, 1);
             case CALL_INDIRECT, SELECT_TYPED -> skipNumbers(in, 2);
             case BR_TABLE -> skipNumbers(in, in.u32() + 1);
+            case VECTOR_PREFIX -> VectorOpcodes.numbered(in.u32()).readImmediate(in);
             default -> readRest(first, in);
         }
     }

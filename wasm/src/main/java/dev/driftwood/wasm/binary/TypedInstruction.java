@@ -29,6 +29,19 @@ public record TypedInstruction(
         return (int) immediate;
     }
 
+    public boolean isVector() {
+        return opcode >= VectorOpcodes.FIRST_OPCODE;
+    }
+
+    public VectorOpcode vectorOpcode() {
+        return VectorOpcodes.numbered(opcode - VectorOpcodes.FIRST_OPCODE);
+    }
+
+    /** The constant of a vector instruction, or the indices of the lanes that it names. */
+    public ByteString literal() {
+        return bytes.substring(bytes.size() - vectorOpcode().literalBytes());
+    }
+
     public boolean isCall() {
         return opcode == Opcodes.CALL || opcode == Opcodes.CALL_INDIRECT;
     }

@@ -9,10 +9,13 @@ public enum ValueType {
     I32(0, 1),
     I64(1, 1),
     F32(2, Float.BYTES),
-    F64(3, Double.BYTES);
+    F64(3, Double.BYTES),
+    V128(4, 16);
 
-    /** In the order in which the binary format numbers both the types and their constants. */
-    public static final List<ValueType> ALL = List.of(values());
+    /** In the order in which the binary format numbers these types, and their constants, loads and stores. */
+    public static final List<ValueType> NUMBERS = List.of(I32, I64, F32, F64);
+
+    private static final List<ValueType> ALL = List.of(values());
 
     private static final int CODE_OF_I32 = 0x7F;
 
@@ -42,14 +45,17 @@ public enum ValueType {
     }
 
     public int bytes() {
-        return this == I32 || this == F32 ? Integer.BYTES : Long.BYTES;
+        return this == V128 ? 2 * Long.BYTES : this == I32 || this == F32 ? Integer.BYTES : Long.BYTES;
     }
 
     /** The instruction that pushes a zero. */
     public ByteString zero() {
-        return new WasmEncoder()
-                .bytes(Opcodes.I32_CONST + index)
-                .bytes(new int[bytesOfZero])
-                .build();
+        return beginConstant().bytes(new int[bytesOfZero]).build();
+    }
+
+    /** The opcode of a constant, which its value must follow. */
+    WasmEncoder beginConstant() {
+        var out = new WasmEncoder();
+        return this == V128 ? out.opcode(VectorOpcodes.named("v128.const")) : out.bytes(Opcodes.I32_CONST + index);
     }
 }

@@ -2,6 +2,7 @@ package dev.driftwood.wasm.binary;
 
 import com.google.protobuf.ByteString;
 import java.util.List;
+import run.endive.wasm.types.OpCode;
 
 /** Writes the values of WebAssembly's binary format, one after another. */
 public final class WasmEncoder {
@@ -30,11 +31,26 @@ public final class WasmEncoder {
 
     /** A signed number, in LEB128. */
     public WasmEncoder s32(int value) {
-        int rest = value;
+        return s64(value);
+    }
+
+    public WasmEncoder s64(long value) {
+        long rest = value;
         for (; rest < -0x40 || rest >= 0x40; rest >>= 7) {
-            out.write((rest & 0x7F) | 0x80);
+            out.write(((int) rest & 0x7F) | 0x80);
         }
-        return bytes(rest & 0x7F);
+        return bytes((int) rest & 0x7F);
+    }
+
+    public WasmEncoder opcode(OpCode instruction) {
+        int opcode = instruction.opcode();
+        return opcode >> Byte.SIZE == 0
+                ? bytes(opcode)
+                : bytes(opcode >> Byte.SIZE).u32(opcode & 0xFF);
+    }
+
+    public WasmEncoder opcode(VectorOpcode instruction) {
+        return bytes(Opcodes.VECTOR_PREFIX).u32(instruction.number());
     }
 
     /** A length, and then that many bytes. */

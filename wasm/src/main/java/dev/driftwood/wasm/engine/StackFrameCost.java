@@ -10,7 +10,7 @@ import dev.driftwood.wasm.binary.TypedInstruction;
 public final class StackFrameCost {
     private StackFrameCost() {}
 
-    /** Its locals and operands. Zero if it calls nothing, since only one such frame can be on the stack. */
+    /** Its locals and operands, twice if any is a vector. Zero if it calls nothing, since only one such frame can be on the stack. */
     public static int of(DecodedFunction function) {
         if (function.instructions().stream().noneMatch(TypedInstruction::isCall)) {
             return 0;
@@ -19,6 +19,6 @@ public final class StackFrameCost {
                 .mapToInt(instruction -> instruction.stack().height())
                 .max()
                 .orElse(0);
-        return Math.max(1, function.locals().size() + operands);
+        return Math.max(1, (function.hasVectors() ? 2 : 1) * (function.locals().size() + operands));
     }
 }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.driftwood.continuation.Guests;
 import java.io.IOException;
 import java.io.InputStream;
+import java.util.List;
 import java.util.Objects;
 import java.util.zip.CRC32;
 import org.junit.jupiter.api.Test;
@@ -14,12 +15,14 @@ class EngineNameTest {
     @Test
     void theNameChangesWithTheBindingThatEveryLibraryContains() throws IOException {
         var binding = new CRC32();
-        try (InputStream header = Objects.requireNonNull(NativeEngine.class.getResourceAsStream("binding.h"))) {
-            binding.update(header.readAllBytes());
+        for (String name : List.of("vectors.h", "binding.h")) {
+            try (InputStream header = Objects.requireNonNull(NativeEngine.class.getResourceAsStream(name))) {
+                binding.update(header.readAllBytes());
+            }
         }
 
         assertThat(Guests.NATIVE.name() + " has " + Long.toHexString(binding.getValue()))
-                .as("if binding.h now compiles to other code, raise the number in the engine's name")
-                .isEqualTo("native-11-" + ClangToolchain.PROCESSOR + " has bb48f801");
+                .as("if a header now compiles to other code, raise the number in the engine's name")
+                .isEqualTo("native-11-" + ClangToolchain.PROCESSOR + " has e78f0862");
     }
 }

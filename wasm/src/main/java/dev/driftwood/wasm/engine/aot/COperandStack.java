@@ -34,6 +34,7 @@ final class COperandStack {
             case I64 -> "u64";
             case F32 -> "f32";
             case F64 -> "f64";
+            case V128 -> "v128";
         };
     }
 
@@ -65,7 +66,7 @@ final class COperandStack {
     }
 
     String slot(int height, ValueType type) {
-        return variable("ijfd".charAt(type.index) + "_" + height, type);
+        return variable("ijfdv".charAt(type.index) + "_" + height, type);
     }
 
     /** Pushes a constant or a local. */

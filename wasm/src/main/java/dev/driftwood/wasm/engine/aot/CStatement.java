@@ -23,7 +23,7 @@ sealed interface CStatement {
     /**
      * A load into the variable {@code value}, or a store of it, with a check of its own.
      *
-     * @param kind the first letter of the type in memory, which is {@code u}, {@code s} or {@code f}
+     * @param kind the first letter of the type in memory, which is {@code u}, {@code s}, {@code f} or {@code v}
      */
     record Access(boolean isLoad, String value, char kind, int bits, String address, long offset)
             implements CStatement {

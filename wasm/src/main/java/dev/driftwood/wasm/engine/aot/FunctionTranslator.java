@@ -64,7 +64,7 @@ final class FunctionTranslator {
         var c = new StringBuilder(prototypes.headOf(index)).append(" {\n");
         IntStream.range(0, function.signature().parameters().size())
                 .forEach(parameter -> stack.variables().remove(local(parameter)));
-        stack.variables().forEach((name, type) -> c.append(COperandStack.cType(type) + " " + name + " = 0; "));
+        stack.variables().forEach((name, type) -> c.append(COperandStack.cType(type) + " " + name + " = {0}; "));
         c.append("DW_ENTER" + kind + "(" + index + ", " + weight + ");\n");
         statements.forEach(statement -> c.append(statement.c()).append('\n'));
         return c.append("}\n").toString();
@@ -200,7 +200,13 @@ final class FunctionTranslator {
                 String slot = stack.pushSlot(instruction.results().getFirst());
                 statements.add(Assignment.of(slot, of.get(2) + " ? " + of.get(0) + " : " + of.get(1)));
             }
-            default -> translateShaped(instruction, Opcodes.shapeOf(instruction.opcode()));
+            default -> {
+                if (instruction.isVector()) {
+                    statements.addAll(CVectorOperators.apply(instruction, stack));
+                } else {
+                    translateShaped(instruction, Opcodes.shapeOf(instruction.opcode()));
+                }
+            }
         }
     }
 

@@ -61,7 +61,9 @@ final class ModuleTranslator {
 
     /** The last slice also gets everything that is not a function's body. */
     private void translate(List<ByteString> bodies, int slice, int slices) throws InvalidModuleException, IOException {
-        Files.writeString(folder.resolve(HEADER), constants() + binding() + prototypes.structures());
+        Files.writeString(
+                folder.resolve(HEADER),
+                constants() + header("vectors.h") + header("binding.h") + prototypes.structures());
         var part = new StringBuilder();
         int partBytes = 0;
         long totalBytes = bodies.stream().mapToLong(ByteString::size).sum();
@@ -161,8 +163,8 @@ final class ModuleTranslator {
         return c.append("};\n").toString();
     }
 
-    private static String binding() throws IOException {
-        try (InputStream text = Objects.requireNonNull(ModuleTranslator.class.getResourceAsStream("binding.h"))) {
+    private static String header(String name) throws IOException {
+        try (InputStream text = Objects.requireNonNull(ModuleTranslator.class.getResourceAsStream(name))) {
             return new String(text.readAllBytes(), StandardCharsets.UTF_8);
         }
     }

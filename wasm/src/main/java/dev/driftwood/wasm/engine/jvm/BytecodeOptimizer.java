@@ -100,9 +100,12 @@ final class BytecodeOptimizer {
         this.result = new MethodNode(function.access, function.name, function.desc, null, null);
         this.code = new InstructionAdapter(result);
         this.inLine = inLine;
-        this.makesCalls = original.stream()
-                .anyMatch(instruction -> instruction instanceof MethodInsnNode call
-                        && (call.name.startsWith("func_") || call.name.startsWith("call_indirect_")));
+        // A function of no weight calls only the routines of its vectors, or else its pieces.
+        this.makesCalls =
+                (weight > 0 || index >= split.firstPiece() || split.frameSlots().containsKey(index))
+                        && original.stream()
+                                .anyMatch(instruction -> instruction instanceof MethodInsnNode call
+                                        && (call.name.startsWith("func_") || call.name.startsWith("call_indirect_")));
         // Every function's last two parameters are the memory and the instance.
         this.state = Arrays.stream(Type.getArgumentTypes(function.desc))
                         .mapToInt(Type::getSize)

@@ -43,7 +43,7 @@ final class ClassCompiler {
 
     private final IntConsumer progress;
 
-    /** Of each function as it was before any was split. */
+    /** Of each function as it was before its vectors were lowered, and before any was split. */
     private final int[] weights;
 
     private final ExcerptLinker groups = new ExcerptLinker();
@@ -59,7 +59,11 @@ final class ClassCompiler {
 
     /** Returns the deflated class files by name. The progress is the percentage of the functions that are done. */
     static Map<String, ByteString> compile(
-            BinaryModule module, WasmModule declarations, MethodSizeLimits thresholds, IntConsumer progress)
+            BinaryModule module,
+            WasmModule declarations,
+            int[] weights,
+            MethodSizeLimits thresholds,
+            IntConsumer progress)
             throws InvalidModuleException {
         int imports = declarations.importSection().importCount();
         // The pieces of functions that are split later come later, so those of the others keep their indices.
@@ -70,7 +74,7 @@ final class ClassCompiler {
                 toSplit.add(imports + body);
             }
         }
-        var compiler = new ClassCompiler(weightsOf(module), progress);
+        var compiler = new ClassCompiler(weights, progress);
         while (true) {
             var split = SplitModule.of(module, declarations, toSplit, thresholds);
             SortedSet<Integer> tooLong = compiler.compileWhatIsLeft(split, imports);
@@ -86,7 +90,8 @@ final class ClassCompiler {
         }
     }
 
-    private static int[] weightsOf(BinaryModule module) throws InvalidModuleException {
+    /** This also validates every function. */
+    static int[] weightsOf(BinaryModule module) throws InvalidModuleException {
         var declarations = ModuleDeclarations.of(module);
         int[] weights = new int[declarations.functionCount()];
         int function = declarations.importCount();

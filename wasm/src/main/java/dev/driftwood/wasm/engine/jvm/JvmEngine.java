@@ -10,6 +10,7 @@ import dev.driftwood.wasm.engine.Engine;
 import dev.driftwood.wasm.engine.Guest;
 import dev.driftwood.wasm.engine.GuestImports;
 import dev.driftwood.wasm.engine.jvm.split.MethodSizeLimits;
+import dev.driftwood.wasm.engine.jvm.vector.VectorLowering;
 import dev.driftwood.wasm.mapped.InPlaceProtobufFields;
 import dev.driftwood.wasm.mapped.MappedBytes;
 import dev.driftwood.wasm.wire.JvmCode;
@@ -96,11 +97,13 @@ public final class JvmEngine implements Engine {
 
     @Override
     public MappedBytes compile(MappedBytes wasm, IntConsumer progress) throws InvalidModuleException {
-        var module = BinaryModule.of(wasm.toByteString());
+        var original = BinaryModule.of(wasm.toByteString());
+        int[] weights = ClassCompiler.weightsOf(original);
+        BinaryModule module = VectorLowering.apply(original);
         byte[] skeleton = module.skeleton().bytes();
         var code = JvmCode.newBuilder()
                 .setSkeleton(withPlainTable(module.skeleton()).encode())
-                .putAllClasses(ClassCompiler.compile(module, parseValidated(skeleton), thresholds, progress));
+                .putAllClasses(ClassCompiler.compile(module, parseValidated(skeleton), weights, thresholds, progress));
         code.putClasses(MemoryAccess.OUT_OF_LINE_CLASS, GuestClassLoader.pack(MemoryAccess.outOfLineClass()));
         code.setClassBytes(code.getClassesMap().values().stream()
                 .mapToLong(GuestClassLoader::unpackedSize)

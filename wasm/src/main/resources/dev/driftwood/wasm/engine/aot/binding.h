@@ -4,7 +4,7 @@
  */
 typedef __UINT8_TYPE__ u8; typedef __UINT16_TYPE__ u16; typedef __UINT32_TYPE__ u32; typedef __UINT64_TYPE__ u64;
 typedef __INT8_TYPE__ s8; typedef __INT16_TYPE__ s16; typedef __INT32_TYPE__ s32; typedef __INT64_TYPE__ s64;
-typedef float f32; typedef double f64;
+typedef float f32; typedef double f64; typedef dw_u64x2 v128;
 #ifdef DW_ENTRY_POINT
 #include <setjmp.h>
 #endif
@@ -34,6 +34,13 @@ __attribute__((cold, noinline, preserve_most)) void dw_lower_floor(dw_instance *
 
 /* For the bits of a NaN. clang takes one NaN for as good as another, and would drop a choice between two. */
 #define DW_OPAQUE(number) ({ __auto_type dw_bits = (number); __asm__("" : "+r"(dw_bits)); dw_bits; })
+/* The same for an operand of a comparison of vectors, so that clang cannot tell that a choice is one between NaNs. */
+#ifdef __x86_64__
+#define DW_VECTOR_REGISTER "+x"
+#else
+#define DW_VECTOR_REGISTER "+w"
+#endif
+#define DW_OPAQUE_VECTOR(vector) ({ __auto_type dw_bits = (vector); __asm__("" : DW_VECTOR_REGISTER(dw_bits)); dw_bits; })
 #define DW_LIKELY(condition) __builtin_expect(!!(condition), 1)
 #define DW_TRAP(cause) goto dw_##cause
 #define DW_REQUIRE(condition, cause) if (!DW_LIKELY(condition)) DW_TRAP(cause)
@@ -47,7 +54,7 @@ __attribute__((cold, noinline, preserve_most)) void dw_lower_floor(dw_instance *
 #define DW_MEMORY u8 *const dw_base = instance->base; u64 dw_size = instance->size
 #define DW_AFTER_CALL dw_size = instance->size
 typedef union __attribute__((packed)) {
-  u8 as_u8; s8 as_s8; u16 as_u16; s16 as_s16; u32 as_u32; s32 as_s32; u64 as_u64; f32 as_f32; f64 as_f64;
+  u8 as_u8; s8 as_s8; u16 as_u16; s16 as_s16; u32 as_u32; s32 as_s32; u64 as_u64; f32 as_f32; f64 as_f64; v128 as_v128;
 } dw_cell;
 #define DW_AT(address) (*(dw_cell *)(dw_base + (address)))
 

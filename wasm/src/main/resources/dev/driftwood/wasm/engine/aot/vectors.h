@@ -75,7 +75,7 @@ typedef DW_VECTOR(double, 2) dw_f64x2;
 #define DW_V_EXTEND_HIGH(R, a) DW_PICK(R, a, DW_LANES(a) / 2, 1)
 #define DW_V_EXTMUL_LOW(R, a, b) (DW_V_EXTEND_LOW(R, a) * DW_V_EXTEND_LOW(R, b))
 #define DW_V_EXTMUL_HIGH(R, a, b) (DW_V_EXTEND_HIGH(R, a) * DW_V_EXTEND_HIGH(R, b))
-#define DW_V_EXTADD_PAIRWISE(R, a) (((R)(a) << DW_LANE_BITS(a) >> DW_LANE_BITS(a)) + ((R)(a) >> DW_LANE_BITS(a)))
+#define DW_ADD_PAIRS(R, a) (((R)(a) << DW_LANE_BITS(a) >> DW_LANE_BITS(a)) + ((R)(a) >> DW_LANE_BITS(a)))
 #define DW_V_SWIZZLE(R, a, b) DW_V_RELAXED_SWIZZLE(R, a, DW_V_ADD_SAT(R, (dw_u8x16)(b), (dw_u8x16){0} + 0x70))
 #define DW_V_Q15MULR_SAT(R, a, b) ({ R dw_wrapped = DW_V_RELAXED_Q15MULR(R, a, b); dw_wrapped ^ (dw_wrapped == -32768); })
 #define DW_V_RELAXED_DOT_ADD(R, a, b, c) \
@@ -93,8 +93,6 @@ typedef DW_VECTOR(double, 2) dw_f64x2;
 #define DW_UNORDERED(a, b) ((dw_u64x2)(((a) != (a)) | ((b) != (b))))
 #define DW_V_FMIN(R, a, b) ((dw_u64x2)DW_V_PMIN(R, a, b) | (dw_u64x2)DW_V_PMIN(R, b, a))
 #define DW_V_FMAX(R, a, b) (((dw_u64x2)DW_V_PMAX(R, a, b) & (dw_u64x2)DW_V_PMAX(R, b, a)) | DW_UNORDERED(a, b))
-#define DW_V_PMIN(R, a, b) DW_V_BITSELECT(R, b, a, (b) < (a))
-#define DW_V_PMAX(R, a, b) DW_V_BITSELECT(R, b, a, (a) < (b))
 
 #define DW_V_CONVERT(R, a) __builtin_convertvector(a, R)
 #define DW_V_CONVERT_LOW DW_V_EXTEND_LOW
@@ -131,7 +129,17 @@ typedef DW_VECTOR(double, 2) dw_f64x2;
   (DW_LANES(a) == 16  ? __builtin_ia32_pmovmskb128(DW_BYTES(a))                                      \
    : DW_LANES(a) == 8 ? __builtin_ia32_pmovmskb128(DW_BYTES(DW_PACK(ss, a, (dw_s16x8){0})))          \
    : DW_LANES(a) == 4 ? __builtin_ia32_movmskps((dw_f32x4)(a)) : __builtin_ia32_movmskpd((dw_f64x2)(a)))
+#define DW_CHOOSE(which, a, b) __builtin_choose_expr(DW_LANES(a) == 4, \
+  __builtin_ia32_##which##ps((dw_f32x4)(b), (dw_f32x4)(a)), __builtin_ia32_##which##pd((dw_f64x2)(b), (dw_f64x2)(a)))
+#define DW_V_PMIN(R, a, b) DW_CHOOSE(min, a, b)
+#define DW_V_PMAX(R, a, b) DW_CHOOSE(max, a, b)
+#define DW_V_EXTADD_PAIRWISE(R, a)                                                              \
+  (DW_LANES(a) == 16 ? (R)(DW_IS_SIGNED(R) ? DW_V_RELAXED_DOT(R, a, DW_ALL(a, 1)) : DW_V_RELAXED_DOT(R, DW_ALL(a, 1), a)) \
+   : DW_IS_SIGNED(R) ? (R)DW_V_DOT(R, (dw_s16x8)(a), (dw_s16x8){0} + 1) : DW_ADD_PAIRS(R, a))
 #else
+#define DW_V_EXTADD_PAIRWISE DW_ADD_PAIRS
+#define DW_V_PMIN(R, a, b) DW_V_BITSELECT(R, b, a, (b) < (a))
+#define DW_V_PMAX(R, a, b) DW_V_BITSELECT(R, b, a, (a) < (b))
 #define DW_V_RELAXED_SWIZZLE(R, a, b) (DW_EACH(dw_u8x16, (a)[(b)[dw_i] & 15]) & (dw_u8x16)((dw_s8x16)(b) >= 0))
 #define DW_V_RELAXED_DOT(R, a, b) DW_V_ADD_SAT(R, \
   DW_PICK(R, a, 0, 2) * DW_PICK(R, (dw_u8x16)(b), 0, 2), DW_PICK(R, a, 1, 2) * DW_PICK(R, (dw_u8x16)(b), 1, 2))

@@ -68,6 +68,6 @@ final class SplitFunctionFrame {
     /** The inverse of {@link SplitModule#slotOf}. */
     private InstructionTree access(int opcode, int slot, ValueType type) {
         return InstructionTree.of(
-                new WasmEncoder().bytes(opcode).u32(firstGlobal + slot * ValueType.ALL.size() + type.index));
+                new WasmEncoder().bytes(opcode).u32(firstGlobal + slot * ValueType.NUMBERS.size() + type.index));
     }
 }

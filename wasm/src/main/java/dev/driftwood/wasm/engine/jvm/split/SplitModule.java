@@ -2,6 +2,7 @@ package dev.driftwood.wasm.engine.jvm.split;
 
 import com.google.protobuf.ByteString;
 import dev.driftwood.wasm.binary.BinaryModule;
+import dev.driftwood.wasm.binary.Signature;
 import dev.driftwood.wasm.binary.ValueType;
 import dev.driftwood.wasm.binary.WasmEncoder;
 import java.util.ArrayList;
@@ -30,8 +31,6 @@ import run.endive.wasm.types.SectionId;
  * @param frameSlots the size of each split function's frame, by the function's index
  */
 public record SplitModule(BinaryModule module, int firstPiece, int firstFrameGlobal, Map<Integer, Integer> frameSlots) {
-    private static final int FUNCTION_TYPE = 0x60;
-
     /** Splitting recurses, and a function nests a block for each case of a switch and for each call that may pause. */
     private static final long STACK_BYTES = 64 << 20;
 
@@ -69,9 +68,7 @@ public record SplitModule(BinaryModule module, int firstPiece, int firstFrameGlo
             bodies.set(function - imports, remainder);
             frameSlots.put(function, splitter.frameSlots());
         }
-        ByteString pieceType = new WasmEncoder()
-                .bytes(FUNCTION_TYPE, 0, 1, ValueType.I32.code())
-                .build();
+        ByteString pieceType = new Signature(List.of(), List.of(ValueType.I32)).encode();
         ByteString pieceDeclaration =
                 new WasmEncoder().u32(declarations.typeSection().typeCount()).build();
         BinaryModule split = module.withMore(SectionId.TYPE, List.of(pieceType))
@@ -84,12 +81,12 @@ public record SplitModule(BinaryModule module, int firstPiece, int firstFrameGlo
 
     /** The slot of the frame that a global stands for, or a negative number if it is one of the module's own. */
     public int slotOf(int global) {
-        return Math.floorDiv(global - firstFrameGlobal, ValueType.ALL.size());
+        return Math.floorDiv(global - firstFrameGlobal, ValueType.NUMBERS.size());
     }
 
     /** A global has a type and a slot does not, so each slot gets one global of every type. */
     private static List<ValueType> frameGlobals(int slots) {
-        return Collections.nCopies(slots, ValueType.ALL).stream()
+        return Collections.nCopies(slots, ValueType.NUMBERS).stream()
                 .flatMap(List::stream)
                 .toList();
     }
