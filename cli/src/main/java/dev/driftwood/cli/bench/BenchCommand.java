@@ -20,6 +20,7 @@ import picocli.CommandLine.Command;
             OverloadBenchCommand.class,
             SoakBenchCommand.class,
             StoreBenchCommand.class,
+            AgeBenchCommand.class,
             ScaleBenchCommand.class,
             ShareBenchCommand.class,
             PlotCommand.class

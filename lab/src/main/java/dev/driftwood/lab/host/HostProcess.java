@@ -127,6 +127,11 @@ public record HostProcess(long pid, long startTick, String boot) {
         return figure("io", "read_bytes:");
     }
 
+    /** What it has written that reaches the disk; zero once the process has ended. */
+    public long diskWrittenBytes() {
+        return figure("io", "write_bytes:") - figure("io", "cancelled_write_bytes:");
+    }
+
     private long figure(String file, String label) {
         return readProc(pid, file).filter(_ -> alive()).stream()
                 .flatMap(String::lines)

@@ -14,7 +14,12 @@ public record Finding(String row, String what, double value, String reach, boole
         return new Finding(row, what, value, "<= " + Plot.number(most), value <= most);
     }
 
-    String line() {
+    /** One that has no aim of its own. */
+    public static Finding of(String row, String what, double value) {
+        return new Finding(row, what, value, "any", true);
+    }
+
+    public String line() {
         return "%-6s %-8s %7s (%s) %s%n".formatted(met ? "met" : "MISSED", row, Plot.number(value), reach, what);
     }
 }

@@ -11,7 +11,7 @@ public record IdleCpu(double worstPercent, List<Double> percent) {
     private static final Duration SETTLING = Duration.ofSeconds(20);
     private static final Duration WINDOW = Duration.ofSeconds(20);
 
-    static IdleCpu measure(LocalCluster cluster) {
+    public static IdleCpu measure(LocalCluster cluster) {
         StoreBenchmark.sleep(SETTLING);
         List<Duration> before = cpuTimes(cluster);
         StoreBenchmark.sleep(WINDOW);

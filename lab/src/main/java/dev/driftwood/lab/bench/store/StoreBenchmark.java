@@ -19,7 +19,7 @@ public record StoreBenchmark(ClusterSpec spec, Path dir, long seed) {
     /** With three storage nodes, each holds every object. */
     public static final ClusterSpec USUAL_CLUSTER = ClusterSpec.of(3, 0).withCores(2);
 
-    static final String BUCKET = "bench";
+    public static final String BUCKET = "bench";
 
     private static final ByteSize SMALL_MEMORY = ByteSize.parse("1g");
 
@@ -51,7 +51,7 @@ public record StoreBenchmark(ClusterSpec spec, Path dir, long seed) {
         return on(spec, IdleCpu::measure);
     }
 
-    static void sleep(Duration length) {
+    public static void sleep(Duration length) {
         try {
             Thread.sleep(length);
         } catch (InterruptedException e) {
@@ -64,7 +64,7 @@ public record StoreBenchmark(ClusterSpec spec, Path dir, long seed) {
     }
 
     /** After a failure the folder stays, for its logs. */
-    private <T> T on(ClusterSpec clusterSpec, Function<LocalCluster, T> measurement) {
+    public <T> T on(ClusterSpec clusterSpec, Function<LocalCluster, T> measurement) {
         T figure;
         try (LocalCluster cluster = LocalCluster.create(dir.resolve("cluster"), clusterSpec)) {
             cluster.start();
