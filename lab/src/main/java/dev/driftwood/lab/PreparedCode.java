@@ -27,12 +27,15 @@ public final class PreparedCode {
 
     /** A shipped function on this engine, for running without a cluster. It is compiled once for the checkout. */
     public static LoadedFunction loadShipped(String name, Engine engine) {
-        LoadedCode code =
-                loadCode(Objects.requireNonNull(Checkout.shippedFunctions().get(name)), engine);
+        return load(Objects.requireNonNull(Checkout.shippedFunctions().get(name)), engine);
+    }
+
+    public static LoadedFunction load(Path module, Engine engine) {
+        LoadedCode code = loadCode(module, engine);
         try {
             return code.withImage(code.ownImage());
         } catch (InvalidModuleException e) {
-            throw new CommandException("cannot load " + name + ": " + e.getMessage(), e);
+            throw new CommandException("cannot load " + module + ": " + e.getMessage(), e);
         }
     }
 

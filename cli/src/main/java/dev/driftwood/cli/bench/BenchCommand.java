@@ -10,6 +10,7 @@ import picocli.CommandLine.Command;
         commandListHeading = "Scenarios:%n",
         subcommands = {
             CaptureBenchCommand.class,
+            CodecsBenchCommand.class,
             FramesBenchCommand.class,
             MediaBenchCommand.class,
             PeersBenchCommand.class,

@@ -5,8 +5,8 @@ import dev.driftwood.continuation.Outcome;
 import dev.driftwood.continuation.local.LocalObjects;
 import dev.driftwood.continuation.local.LocalRunner;
 import dev.driftwood.lab.PreparedCode;
+import dev.driftwood.lab.bench.peer.CommandTimer;
 import dev.driftwood.lab.bench.peer.Psnr;
-import dev.driftwood.lab.host.ExternalCommand;
 import dev.driftwood.lab.media.Job;
 import dev.driftwood.lab.media.NativeRun;
 import dev.driftwood.lab.media.Request;
@@ -16,12 +16,8 @@ import dev.driftwood.tooling.Json;
 import dev.driftwood.wasm.engine.Engine;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.List;
 import java.util.Map;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 
 /**
  * The CPU time of {@code preview} over that of ffmpeg on one thread, for the same frame of the same clip. ffmpeg's time
@@ -30,8 +26,6 @@ import java.util.regex.Pattern;
 public final class FrameBenchmark {
     private static final int SIDE = 640;
     private static final Duration WARM_UP = Duration.ofSeconds(1);
-    private static final Pattern FFMPEG_TIMES = Pattern.compile("bench: utime=([\\d.]+)s stime=([\\d.]+)s");
-    private static final String FFMPEG = "ffmpeg -nostdin -nostats -y -benchmark -threads 1 -filter_threads 1";
 
     private final LoadedFunction preview;
     private final Path folder;
@@ -78,21 +72,12 @@ public final class FrameBenchmark {
         throw new CommandException("the preview failed: " + run.outcome());
     }
 
-    /** ffmpeg gives the first frame from a time on, so it is asked for a moment before ours appears. */
     private double ffmpegMillis(Path clip, long frameMs, byte[] ours) {
         Path output = folder.resolve("ffmpeg.jpg");
-        String scale = "scale=%1$d:%1$d:force_original_aspect_ratio=decrease:out_color_matrix=bt601".formatted(SIDE);
-        var command = new ArrayList<>(List.of(FFMPEG.split(" ")));
-        command.addAll(List.of("-ss", Math.max(0, frameMs - 2) + "ms", "-i", clip.toString()));
-        command.addAll(List.of("-an", "-frames:v", "1", "-vf", scale, "-threads", "1", "-q:v", "3", output.toString()));
-        String report = new ExternalCommand(command).run();
+        double millis = CommandTimer.ffmpegFrame(clip, frameMs, output, SIDE);
         if (Psnr.between(ours, Folders.readBytes(output)) < Psnr.SAME_PICTURE_DB) {
             throw new CommandException("wrong answer: the preview of " + clip + " does not look like ffmpeg's");
         }
-        Matcher times = FFMPEG_TIMES.matcher(report);
-        if (!times.find()) {
-            throw new CommandException("ffmpeg did not report its CPU time: " + report);
-        }
-        return 1000 * (Double.parseDouble(times.group(1)) + Double.parseDouble(times.group(2)));
+        return millis;
     }
 }

@@ -15,6 +15,8 @@ public final class Psnr {
     /** Two thumbnails of one photo score more than this, and those of two photos less. */
     public static final double SAME_PICTURE_DB = 25;
 
+    public record Quality(double psnrDb, double ssim) {}
+
     private Psnr() {}
 
     /** It is 0 if either is no picture, or if their sizes differ by more than rounding. */
@@ -28,6 +30,11 @@ public final class Psnr {
 
     /** Against a lossless thumbnail of the same size, which ffmpeg makes from all of the original's pixels. */
     public static double toOriginal(byte[] thumbnail, Path original) {
+        return quality(thumbnail, original).psnrDb();
+    }
+
+    /** The same, with the structural similarity. */
+    public static Quality quality(byte[] thumbnail, Path original) {
         Path ideal = original.resolveSibling(UUID.randomUUID() + ".png");
         try {
             BufferedImage made = decode(thumbnail);
@@ -35,7 +42,8 @@ public final class Psnr {
                     "format=rgb24,scale=%d:%d:flags=lanczos+accurate_rnd".formatted(made.getWidth(), made.getHeight());
             ExternalCommand.of("ffmpeg", "-v", "error", "-i", original.toString(), "-vf", scale, ideal.toString())
                     .run();
-            return between(made, decode(Folders.readBytes(ideal)));
+            BufferedImage lossless = decode(Folders.readBytes(ideal));
+            return new Quality(between(made, lossless), Ssim.between(made, lossless));
         } catch (IOException e) {
             throw new CommandException("cannot compare a thumbnail with " + original + ": " + e.getMessage(), e);
         } finally {

@@ -5,9 +5,9 @@ import dev.driftwood.continuation.local.LocalObjects;
 import dev.driftwood.continuation.local.LocalRunner;
 import dev.driftwood.lab.PreparedCode;
 import dev.driftwood.lab.bench.capture.Ratio;
+import dev.driftwood.lab.bench.peer.CommandTimer;
 import dev.driftwood.lab.bench.peer.Psnr;
 import dev.driftwood.lab.bench.peer.SharpTimer;
-import dev.driftwood.lab.host.ExternalCommand;
 import dev.driftwood.tooling.CommandException;
 import dev.driftwood.tooling.Folders;
 import dev.driftwood.tooling.Json;
@@ -16,7 +16,6 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.Comparator;
-import java.util.List;
 import java.util.Map;
 import java.util.function.DoubleSupplier;
 import java.util.stream.DoubleStream;
@@ -69,8 +68,7 @@ public final class PicturesBenchmark implements AutoCloseable {
     /** What vips takes to start is not counted against it. */
     public Comparison againstVips(Path heic, int side) {
         Path theirs = folder.resolve("vips.jpg");
-        DoubleSupplier vips = () ->
-                vipsMillis("thumbnail", heic.toString(), theirs + "[Q=85]", "" + side) - vipsMillis("--vips-version");
+        DoubleSupplier vips = () -> CommandTimer.vipsThumbnail(heic, theirs + "[Q=85]", side);
         return new Comparison(nameOf(heic), side, compare(heic, side, vips, theirs), Double.NaN);
     }
 
@@ -124,19 +122,6 @@ public final class PicturesBenchmark implements AutoCloseable {
 
     private byte[] made() {
         return objects.get(OUTPUT).orElseThrow();
-    }
-
-    private static double vipsMillis(String... arguments) {
-        String timed = "TIMEFORMAT='%U %S'; time VIPS_CONCURRENCY=1 \"$@\"";
-        List<String> lines = ExternalCommand.of("vips", arguments)
-                .inside(ExternalCommand.of("env", "LC_ALL=C", "bash", "-c", timed, "timed"))
-                .run()
-                .lines()
-                .toList();
-        return 1000
-                * Arrays.stream(lines.getLast().split(" "))
-                        .mapToDouble(Double::parseDouble)
-                        .sum();
     }
 
     private static String nameOf(Path photo) {

@@ -7,13 +7,22 @@ import sharp from 'sharp';
 sharp.concurrency(1);
 sharp.cache(false);
 
+/** @type {Record<string, object>} The settings that match ours, by the output's extension. */
+const SETTINGS = {
+  jpg: {quality: 85, optimiseCoding: false},
+  png: {},
+  webp: {quality: 85, effort: 2},
+  avif: {quality: 65, effort: 1, chromaSubsampling: '4:2:0'},
+};
+
 for await (const line of readline.createInterface({input: process.stdin})) {
   const [source, output, side] = JSON.parse(line);
   const original = fs.readFileSync(source);
+  const format = output.split('.').pop();
   const start = process.cpuUsage();
   const result = await sharp(original, {autoOrient: true})
     .resize(side, side, {fit: 'inside', withoutEnlargement: true})
-    .jpeg({quality: 85, optimiseCoding: false})
+    .toFormat(format, SETTINGS[format])
     .toBuffer();
   const {user, system} = process.cpuUsage(start);
   fs.writeFileSync(output, result);
