@@ -154,5 +154,5 @@ typedef DW_VECTOR(double, 2) dw_f64x2;
   const __auto_type dw_low = DW_CLAMP(a, dw_least, dw_least + dw_values - 1);                      \
   const __auto_type dw_high = DW_CLAMP(b, dw_least, dw_least + dw_values - 1);                     \
   DW_EACH(R, (dw_i < DW_LANES(a) ? dw_low : dw_high)[dw_i % DW_LANES(a)]); })
-#define DW_V_BITMASK(R, a) __builtin_reduce_or(DW_AS_INTS((a) < 0) & DW_EACH(DW_VECTOR(int, DW_LANES(a)), 1 << dw_i))
+#define DW_V_BITMASK(R, a) __builtin_reduce_or((DW_AS_INTS((a) < 0) != 0) & DW_EACH(DW_VECTOR(int, DW_LANES(a)), 1 << dw_i))
 #endif
