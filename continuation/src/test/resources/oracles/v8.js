@@ -2,6 +2,7 @@
 // Prints a line for each run: what the module wrote, and then "ended" or "trapped".
 //
 //   node v8.js COUNT < MODULE.wasm
+if (parseInt(process.versions.node) < 21) require('v8').setFlagsFromString('--experimental-wasm-extended-const');
 const compiled = new WebAssembly.Module(require('fs').readFileSync(0));
 const NO_ENTRY = 44;
 

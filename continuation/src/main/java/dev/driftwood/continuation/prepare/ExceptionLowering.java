@@ -98,13 +98,13 @@ final class ExceptionLowering {
     }
 
     private ByteString encodeUnchanged() {
-        function.instructions().subList(0, function.instructions().size() - 1).forEach(out::copy);
+        function.beforeItsEnd().forEach(out::copy);
         return out.finish();
     }
 
     private ByteString encode(boolean isOutermost) {
         openHandlerFor(function.body());
-        function.instructions().subList(0, function.instructions().size() - 1).forEach(this::lower);
+        function.beforeItsEnd().forEach(this::lower);
         out.op(RETURN).end();
         return (isOutermost
                         ? out.op(UNREACHABLE)

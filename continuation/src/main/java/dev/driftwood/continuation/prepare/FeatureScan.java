@@ -1,15 +1,13 @@
 package dev.driftwood.continuation.prepare;
 
-import static dev.driftwood.continuation.prepare.UnsupportedFeature.BLOCK_PARAMETERS;
 import static dev.driftwood.continuation.prepare.UnsupportedFeature.EXCEPTION_REFERENCES;
 import static dev.driftwood.continuation.prepare.UnsupportedFeature.EXCEPTION_VALUES;
 import static dev.driftwood.continuation.prepare.UnsupportedFeature.GARBAGE_COLLECTION;
 import static dev.driftwood.continuation.prepare.UnsupportedFeature.MEMORY_64;
-import static dev.driftwood.continuation.prepare.UnsupportedFeature.PASSIVE_DATA;
-import static dev.driftwood.continuation.prepare.UnsupportedFeature.REFERENCES;
 import static dev.driftwood.continuation.prepare.UnsupportedFeature.SEVERAL_MEMORIES;
 import static dev.driftwood.continuation.prepare.UnsupportedFeature.TAIL_CALLS;
 import static dev.driftwood.continuation.prepare.UnsupportedFeature.THREADS;
+import static dev.driftwood.continuation.prepare.UnsupportedFeature.TYPED_REFERENCES;
 import static java.util.stream.Collectors.joining;
 
 import com.google.protobuf.ByteString;
@@ -32,7 +30,8 @@ import run.endive.wasm.types.SectionId;
  */
 final class FeatureScan {
     private static final int FUNCTION_TYPE = 0x60;
-    private static final int V128 = 0x7B;
+    private static final int TYPED_REFERENCE = 0x64;
+    private static final int NULLABLE_TYPED_REFERENCE = 0x63;
     private static final int EXNREF = 0x69;
     private static final int SHARED_FLAG = 2;
     private static final int WIDE_FLAG = 4;
@@ -50,6 +49,8 @@ final class FeatureScan {
     private final Set<UnsupportedFeature> unsupported = EnumSet.noneOf(UnsupportedFeature.class);
     private final List<List<ValueType>> parametersOfTypes = new ArrayList<>();
     private boolean usesExceptions;
+    private boolean usesBlockParameters;
+    private boolean usesReferencesOrSegments;
 
     private FeatureScan() {}
 
@@ -73,6 +74,15 @@ final class FeatureScan {
         return usesExceptions;
     }
 
+    boolean usesBlockParameters() {
+        return usesBlockParameters;
+    }
+
+    /** In its code or its types. */
+    boolean usesReferencesOrSegments() {
+        return usesReferencesOrSegments;
+    }
+
     private void read(ByteString bytes, Consumer<WasmDecoder> reader) {
         try {
             reader.accept(new WasmDecoder(bytes));
@@ -89,7 +99,7 @@ final class FeatureScan {
         }
     }
 
-    private static List<ValueType> readValueTypes(WasmDecoder in) {
+    private List<ValueType> readValueTypes(WasmDecoder in) {
         var types = new ArrayList<ValueType>();
         for (int left = in.u32(); left > 0; left--) {
             types.add(valueType(in.u8()));
@@ -97,8 +107,11 @@ final class FeatureScan {
         return types;
     }
 
-    private static ValueType valueType(int code) {
-        refuseIf(code < V128, code == EXNREF ? EXCEPTION_REFERENCES : REFERENCES);
+    private ValueType valueType(int code) {
+        refuseIf(code == EXNREF, EXCEPTION_REFERENCES);
+        refuseIf(code == TYPED_REFERENCE || code == NULLABLE_TYPED_REFERENCE, TYPED_REFERENCES);
+        refuseIf(code < ValueType.V128.code() && !ValueType.isCode(code), GARBAGE_COLLECTION);
+        usesReferencesOrSegments |= ValueType.ofCode(code).isReference();
         return ValueType.ofCode(code);
     }
 
@@ -129,11 +142,10 @@ final class FeatureScan {
             usesExceptions |= opcode == Opcodes.TRY;
             if (Opcodes.opensBlock(opcode)) {
                 readBlockType((int) in.s64());
-            } else if (opcode == Opcodes.PREFIX) {
-                readPrefixed(in);
             } else {
                 refuseIfForeign(opcode);
-                Opcodes.skipRest(opcode, in);
+                usesReferencesOrSegments |= Opcodes.isOnTableOrSegment(Opcodes.skipRest(opcode, in))
+                        || (opcode >= Opcodes.REF_NULL && opcode <= Opcodes.REF_FUNC);
             }
         }
     }
@@ -141,24 +153,17 @@ final class FeatureScan {
     /** A type's index, or else one byte that reads as a negative number. */
     private void readBlockType(int type) {
         if (type >= 0) {
-            refuseIf(!parametersOf(type).isEmpty(), BLOCK_PARAMETERS);
+            usesBlockParameters |= !parametersOf(type).isEmpty();
         } else if ((type & 0x7F) != Opcodes.NO_RESULT) {
             valueType(type & 0x7F);
         }
-    }
-
-    private static void readPrefixed(WasmDecoder in) {
-        int second = in.u32();
-        refuseIf(second == 8 || second == 9, PASSIVE_DATA);
-        refuseIf(second >= 12 && second <= 17, REFERENCES);
-        Opcodes.prefixedShape(second).readImmediate(in);
     }
 
     private static void refuseIfForeign(int opcode) {
         switch (opcode) {
             case 0x0A, 0x1F -> throw new Found(EXCEPTION_REFERENCES);
             case 0x12, 0x13, 0x15 -> throw new Found(TAIL_CALLS);
-            case 0x14, 0x25, 0x26, 0xD0, 0xD1, 0xD2, 0xD4, 0xD5, 0xD6 -> throw new Found(REFERENCES);
+            case 0x14, 0xD4, 0xD5, 0xD6 -> throw new Found(TYPED_REFERENCES);
             case 0xD3, 0xFB -> throw new Found(GARBAGE_COLLECTION);
             case 0xFE -> throw new Found(THREADS);
             default -> {}

@@ -8,6 +8,7 @@ import dev.driftwood.wasm.InvalidModuleException;
 import dev.driftwood.wasm.binary.BinaryModule;
 import dev.driftwood.wasm.binary.DeclarationValidator;
 import dev.driftwood.wasm.binary.DecodedFunction;
+import dev.driftwood.wasm.binary.InitialState;
 import dev.driftwood.wasm.binary.ModuleDeclarations;
 import dev.driftwood.wasm.engine.Guest;
 import dev.driftwood.wasm.engine.GuestImports;
@@ -18,26 +19,23 @@ import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import run.endive.wasm.Parser;
 import run.endive.wasm.WasmModule;
-import run.endive.wasm.types.ActiveElement;
-import run.endive.wasm.types.Element;
 import run.endive.wasm.types.Export;
 import run.endive.wasm.types.ExternalType;
 import run.endive.wasm.types.FunctionImport;
 import run.endive.wasm.types.FunctionType;
 import run.endive.wasm.types.Import;
-import run.endive.wasm.types.Instruction;
 import run.endive.wasm.types.MemoryLimits;
-import run.endive.wasm.types.OpCode;
 import run.endive.wasm.types.SectionId;
 import run.endive.wasm.types.ValType;
 
 /**
- * Decides whether a module can be a function. Beyond being valid, it must keep all its state where a continuation
- * finds it: in one memory, in numeric globals and on the call stack.
+ * Decides whether a module can be a function. Beyond being valid, it must import only what the host offers, and
+ * keep within the limits here.
  */
 final class ModuleInspection {
+    private static final int MAX_TABLES = 100;
     private static final int MAX_TABLE_ENTRIES = 100_000;
-    private static final int MAX_GLOBALS = 10_000;
+    static final int MAX_GLOBALS = 10_000;
     private static final int MAX_PARAMETERS = 100;
 
     /** A node parses types and imports before it knows what they cost, to fifty times their size. The shipped codecs have 2 KiB of types. */
@@ -49,8 +47,7 @@ final class ModuleInspection {
     /** The limit that browsers have agreed on. */
     private static final int MAX_FUNCTION_BYTES = 7_654_321;
 
-    private static final List<ValType> NUMBERS =
-            List.of(ValType.I32, ValType.I64, ValType.F32, ValType.F64, ValType.V128);
+    private static final List<ValType> NUMBERS = List.of(ValType.I32, ValType.I64, ValType.F32, ValType.F64);
 
     private static final String EMSCRIPTEN_ADVICE = ". Either it was built to run inside JavaScript, as by Emscripten,"
             + " or it was linked with symbols left undefined. Build it for wasm32-wasi, as `driftwood build` does";
@@ -77,14 +74,17 @@ final class ModuleInspection {
         checkImports(declarations);
         checkStart(declarations);
         checkMemory(declarations);
-        checkState(declarations);
+        require(
+                declarations.globalSection().globalCount() <= MAX_GLOBALS,
+                "it needs more than " + MAX_GLOBALS + " globals");
         checkTypes(declarations);
         return declarations;
     }
 
     /** Throws {@link IllegalArgumentException} unless it is valid. Each function is decoded, and then dropped. */
-    static void validate(BinaryModule module) throws InvalidModuleException {
-        DeclarationValidator.check(module);
+    static InitialState validate(BinaryModule module) throws InvalidModuleException {
+        InitialState initial = DeclarationValidator.check(module);
+        checkTables(initial);
         var declarations = ModuleDeclarations.of(module);
         int function = declarations.importCount();
         for (ByteString body : module.bodies()) {
@@ -93,6 +93,7 @@ final class ModuleInspection {
                     "one of its functions has over " + MAX_FUNCTION_BYTES + " bytes");
             DecodedFunction.of(declarations, function++, body);
         }
+        return initial;
     }
 
     static int functionCount(WasmModule module) {
@@ -115,13 +116,6 @@ final class ModuleInspection {
 
     static String nameOf(Import wanted) {
         return wanted.module() + "." + wanted.name();
-    }
-
-    private static int constant(List<Instruction> expression) throws InvalidModuleException {
-        require(
-                expression.size() == 1 && expression.getFirst().opcode() == OpCode.I32_CONST,
-                "a segment's position is not a constant");
-        return (int) expression.getFirst().operand(0);
     }
 
     private static void checkImports(WasmModule module) throws InvalidModuleException {
@@ -169,45 +163,25 @@ final class ModuleInspection {
                         + (Limits.MAX_MEMORY_BYTES >> 20));
     }
 
-    private static void checkState(WasmModule module) throws InvalidModuleException {
-        require(module.tableSection().tableCount() <= 1, "it has more than one table");
-        long entries = module.tableSection().tableCount() == 0
-                ? 0
-                : module.tableSection().getTable(0).limits().min();
+    private static void checkTables(InitialState initial) throws InvalidModuleException {
+        require(initial.tables().size() <= MAX_TABLES, "it has more than " + MAX_TABLES + " tables");
         require(
-                entries == 0
-                        || module.tableSection().getTable(0).initialize().stream()
-                                .allMatch(first -> first.opcode() != OpCode.REF_FUNC),
-                "its table does not start empty");
-        require(entries <= MAX_TABLE_ENTRIES, "its table has more than " + MAX_TABLE_ENTRIES + " entries");
-        for (Element element : module.elementSection().elements()) {
-            if (element instanceof ActiveElement active) {
-                long end = Integer.toUnsignedLong(constant(active.offset())) + active.elementCount();
-                require(end <= entries, "an element segment lies outside its table");
-                require(
-                        active.initializers().stream().allMatch(ModuleInspection::isConstant),
-                        "an entry of its table is not a constant");
-            }
+                initial.tables().stream().mapToLong(InitialState.Table::size).sum() <= MAX_TABLE_ENTRIES,
+                "its table has more than " + MAX_TABLE_ENTRIES + " entries, with those of any others");
+        for (InitialState.Elements segment : initial.segments()) {
+            require(
+                    segment.place().stream()
+                            .allMatch(place -> place.position()
+                                            + segment.functions().size()
+                                    <= initial.tables().get(place.table()).size()),
+                    "an element segment lies outside its table");
         }
-        require(module.globalSection().globalCount() <= MAX_GLOBALS, "it has more than " + MAX_GLOBALS + " globals");
-        for (var global : module.globalSection().globals()) {
-            requireNumbers(List.of(global.valueType()));
-            require(!global.valueType().equals(ValType.V128), "a global is a vector");
-            require(isConstant(global.initInstructions()), "a global does not start as a plain constant");
-        }
-    }
-
-    private static boolean isConstant(List<Instruction> expression) {
-        return expression.stream().filter(each -> each.opcode() != OpCode.END).count() == 1
-                && expression.getFirst().opcode() != OpCode.GLOBAL_GET;
     }
 
     private static void checkTypes(WasmModule module) throws InvalidModuleException {
         for (FunctionType type : module.typeSection().types()) {
             requireFew(type.params(), "parameters");
             requireFew(type.returns(), "results");
-            requireNumbers(type.params());
-            requireNumbers(type.returns());
         }
     }
 
@@ -224,12 +198,8 @@ final class ModuleInspection {
 
     private static String letters(List<ValType> types) {
         return types.stream()
-                .map(type -> String.valueOf("?iIfFv".charAt(NUMBERS.indexOf(type) + 1)))
+                .map(type -> String.valueOf("?iIfF".charAt(NUMBERS.indexOf(type) + 1)))
                 .collect(Collectors.joining());
-    }
-
-    private static void requireNumbers(List<ValType> types) throws InvalidModuleException {
-        require(NUMBERS.containsAll(types), "it has reference values; build it with -mno-reference-types");
     }
 
     private static void require(boolean condition, String otherwise) throws InvalidModuleException {

@@ -8,7 +8,9 @@ import dev.driftwood.continuation.wire.ProgramImage;
 import dev.driftwood.continuation.wire.Resource;
 import dev.driftwood.wasm.InvalidModuleException;
 import dev.driftwood.wasm.binary.BinaryModule;
+import dev.driftwood.wasm.binary.ConstantExpression;
 import dev.driftwood.wasm.binary.WasmDecoder;
+import dev.driftwood.wasm.binary.WasmEncoder;
 import dev.driftwood.wasm.engine.GuestImports;
 import dev.driftwood.wasm.mapped.InPlaceProtobufFields;
 import dev.driftwood.wasm.mapped.MappedBytes;
@@ -29,7 +31,7 @@ import run.endive.wasm.types.SectionId;
  * A module taken apart into its code and its image. Preparing and compiling take up to minutes and depend only on the code,
  * so modules that differ only in their data or their resources, as two scripts on one interpreter do, share that work.
  *
- * <p>This reads untrusted modules inside a node. It takes linear time, and keeps neither part on the heap.
+ * <p>This reads untrusted modules inside a node. It takes linear time, and keeps only passive data on the heap.
  */
 public final class ModuleParts {
     private static final ByteString RESOURCE_PREFIX = ByteString.copyFromUtf8("driftwood.resource.");
@@ -44,14 +46,22 @@ public final class ModuleParts {
 
     private static final int ACTIVE_SEGMENT = 0;
     private static final int PASSIVE_SEGMENT = 1;
-    private static final int I32_CONST = 0x41;
-    private static final int END = 0x0B;
+
+    /** Passive data becomes code of several times its size. Linkers make it only for threads. */
+    private static final int MAX_PASSIVE_BYTES = 1 << 20;
+
+    private static final int MAX_POSITION_BYTES = 256;
 
     private final MappedBytes image;
     private final MappedBytes code;
     private long initialMemoryBytes = -1;
     private final Set<ByteString> resourceNames = new HashSet<>();
     private int segments;
+    private long passiveBytes;
+
+    /** Every data segment as a passive one, with what is left of it once the program has started. */
+    private final WasmEncoder segmentsForCode = new WasmEncoder();
+
     private long dataBytes;
     private int lastRank = -1;
     private OptionalInt declaredSegments = OptionalInt.empty();
@@ -76,6 +86,14 @@ public final class ModuleParts {
             for (MappedBytes section : kept) {
                 section.writeTo(out);
             }
+            // Code may name a segment only if the module declares their count.
+            if (declaredSegments.isPresent()) {
+                ByteString data = new WasmEncoder()
+                        .u32(segments)
+                        .bytes(segmentsForCode.build())
+                        .build();
+                new WasmEncoder().bytes(SectionId.DATA).sized(data).build().writeTo(out);
+            }
         });
     }
 
@@ -99,7 +117,7 @@ public final class ModuleParts {
         }
     }
 
-    /** The module without its data and its resources. It has not been validated. */
+    /** The module without its active data and its resources. It has not been validated. */
     public MappedBytes code() {
         return code;
     }
@@ -138,6 +156,7 @@ public final class ModuleParts {
             case SectionId.DATA_COUNT -> {
                 declaredSegments = OptionalInt.of(section.u32());
                 WasmDecoder.require(!section.hasMore(), "its count of data segments is malformed");
+                return false;
             }
             case SectionId.CUSTOM -> {
                 return readResource(section, out);
@@ -183,7 +202,15 @@ public final class ModuleParts {
         require(segments <= MAX_DATA_SEGMENTS, "it has more than " + MAX_DATA_SEGMENTS + " data segments");
         var pagesWithData = new BitSet();
         for (int i = 0; i < segments; i++) {
-            long address = readAddress(section);
+            int kind = section.u32();
+            segmentsForCode
+                    .bytes(PASSIVE_SEGMENT)
+                    .sized(kind == PASSIVE_SEGMENT ? readPassive(section) : ByteString.EMPTY);
+            if (kind == PASSIVE_SEGMENT) {
+                continue;
+            }
+            require(kind == ACTIVE_SEGMENT || (kind == 2 && section.u32() == 0), "it has data for a second memory");
+            long address = section.read(MAX_POSITION_BYTES, ConstantExpression::readPosition);
             MappedBytes data = section.sized();
             long end = address + data.size();
             require(
@@ -201,14 +228,13 @@ public final class ModuleParts {
                 "its data is scattered over more than " + (MAX_DATA_PAGE_BYTES >> 20) + " MiB of pages");
     }
 
-    private static long readAddress(MappedDecoder section) throws IOException {
-        int kind = section.u32();
-        require(kind != PASSIVE_SEGMENT, "it has passive data segments; build it without threads");
-        require(kind == ACTIVE_SEGMENT || (kind == 2 && section.u32() == 0), "it has data for a second memory");
-        require(section.u8() == I32_CONST, "a segment's position is not a constant");
-        long address = Integer.toUnsignedLong(section.s32());
-        require(section.u8() == END, "a segment's position is not a constant");
-        return address;
+    private ByteString readPassive(MappedDecoder section) throws IOException {
+        MappedBytes data = section.sized();
+        passiveBytes += data.size();
+        require(
+                passiveBytes <= MAX_PASSIVE_BYTES,
+                "it has over " + (MAX_PASSIVE_BYTES >> 20) + " MiB of passive data; build it without threads");
+        return data.toByteString();
     }
 
     private static void require(boolean condition, String otherwise) throws IOException {

@@ -4,6 +4,8 @@ import com.google.protobuf.ByteString;
 import dev.driftwood.continuation.wire.PreparedModule;
 import dev.driftwood.wasm.InvalidModuleException;
 import dev.driftwood.wasm.binary.BinaryModule;
+import dev.driftwood.wasm.binary.InitialState;
+import dev.driftwood.wasm.binary.ModuleDeclarations;
 import dev.driftwood.wasm.engine.Engine;
 import dev.driftwood.wasm.engine.jvm.JvmEngine;
 import dev.driftwood.wasm.job.ChildJvm;
@@ -147,16 +149,25 @@ public final class ModulePreparation {
 
     private static BinaryModule rewrite(BinaryModule original, ProgressFile progress) throws InvalidModuleException {
         BinaryModule module = original.without(SectionId.CUSTOM);
-        boolean usesExceptions;
+        FeatureScan features;
+        InitialState initial;
         try {
-            usesExceptions = FeatureScan.requireSupported(module).usesExceptions();
+            features = FeatureScan.requireSupported(module);
             ModuleInspection.checkDeclarations(module);
-            ModuleInspection.validate(module);
+            initial = ModuleInspection.validate(module);
         } catch (RuntimeException e) {
             throw ModuleInspection.notValid(e);
         }
         progress.advanceTo(PERCENT_FOR_REWRITING / 2);
-        if (usesExceptions) {
+        if (features.usesBlockParameters()) {
+            module = BlockParameterLowering.apply(module);
+        }
+        if (features.usesReferencesOrSegments()
+                || !ModuleDeclarations.of(module).hasPlainState()) {
+            module = StateLowering.apply(module, initial);
+        }
+        module = module.without(SectionId.DATA, SectionId.DATA_COUNT);
+        if (features.usesExceptions()) {
             module = ExceptionLowering.apply(EntryPoint.isolate(module, true));
         }
         return UnwindTransform.apply(

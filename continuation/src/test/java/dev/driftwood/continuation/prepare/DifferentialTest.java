@@ -48,6 +48,12 @@ class DifferentialTest {
         compareWithV8(RandomControlFlow.withVectors(seed));
     }
 
+    @ParameterizedTest
+    @MethodSource("seeds")
+    void tablesSegmentsGlobalsAndParametersOfBlocksDoWhatTheyDoOnV8(long seed) {
+        compareWithV8(RandomState.of(seed));
+    }
+
     private static void compareWithV8(RandomPrograms.Program program) {
         byte[] wasm = Guests.assemble(program.text());
         List<String> expected = new String(Guests.output(wasm, "node", ORACLE, "" + program.choices()), UTF_8)

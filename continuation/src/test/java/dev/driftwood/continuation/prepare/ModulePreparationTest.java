@@ -46,16 +46,16 @@ class ModulePreparationTest {
             (import "driftwood" "open" (func (param i64)))                    | as I: instead of ii:i
             (memory 8193)                                                     | the most is 512
             (memory 1 1 shared)                                               | without threads
-            (memory 1) (data "passive")                                       | passive data
+            (memory 1) (data "passive") (func (data.drop 1))                  | a data segment that it has not declared
             (memory 1) (data (i32.const 65535) "ab")                          | outside its memory
             (table 1000000 funcref)                                           | table has more than
             (table 1 funcref) (func $f) (elem (i32.const 1) $f)               | outside its table
-            (table 1 funcref) (func (table.set 0 (i32.const 0) (table.get 0 (i32.const 0)))) | instructions on tables
+            (table 20000 funcref) (func (table.set 0 (i32.const 0) (ref.null func))) | tables that it changes
             (func (drop (i64x2.extract_lane 2 (v128.const i64x2 0 0))))       | a lane that does not exist
-            (global (mut externref) (ref.null extern))                        | reference values
+            (global (mut externref) (ref.null func))                          | not valid WebAssembly
             (func (result i32) (i64.const 0))                                 | not valid WebAssembly
-            (func (i32.const 1) (loop (param i32) (drop)))                    | takes parameters
-            (func (i32.const 1) (block (param i32) (drop)))                   | takes parameters
+            (func (i32.const 1) (loop (param i32) (drop) (br 0)))             | lacks an operand
+            (func (i64.const 1) (block (param i32) (drop)))                   | the wrong type
             (func $f (return_call $f))                                        | leave out -mtail-call
             (memory 1) (func (drop (i32.atomic.load (i32.const 0))))          | leaving out -pthread
             (memory i64 1)                                                    | build it for wasm32
@@ -63,7 +63,7 @@ class ModulePreparationTest {
             (tag (param f64))                                                 | anything but one i32
             (tag $t) (func (try (do (i64.const 0)) (catch $t)))               | not valid WebAssembly
             (tag $t) (func (block (rethrow 0)))                               | not valid WebAssembly
-            (global i32 (i32.add (i32.const 1) (i32.const 2)))                | plain constant
+            (global i32 (i32.and (i32.const 1) (i32.const 2)))                | not valid WebAssembly
             (import "env" "emscripten_memcpy_js" (func))                      | as by Emscripten
             """)
     void aModuleThatCannotBeAFunctionIsRejectedWithTheReason(String fields, String reason) {

@@ -29,14 +29,18 @@ public final class BareGuests {
     /** @param engineName {@code native}, {@code jvm}, or {@code split} for the JVM engine with every function in pieces */
     public static Guest instantiate(String engineName, byte[] wasm, MemorySegment memory, int accessibleBytes)
             throws InvalidModuleException {
+        Guest guest = load(engineName, wasm)
+                .instantiate(memory, new NoImports(accessibleBytes / GuestImports.WASM_PAGE_BYTES));
+        guest.setAccessibleBytes(accessibleBytes);
+        return guest;
+    }
+
+    public static Engine.Code load(String engineName, byte[] wasm) throws InvalidModuleException {
         Engine engine = switch (engineName) {
             case "jvm" -> new JvmEngine();
             case "split" -> new JvmEngine(new MethodSizeLimits(0, 400));
             default -> Guests.NATIVE;
         };
-        Guest guest = engine.load(engine.compile(MappedBytes.of(wasm), _ -> {}))
-                .instantiate(memory, new NoImports(accessibleBytes / GuestImports.WASM_PAGE_BYTES));
-        guest.setAccessibleBytes(accessibleBytes);
-        return guest;
+        return engine.load(engine.compile(MappedBytes.of(wasm), _ -> {}));
     }
 }

@@ -135,13 +135,16 @@ public final class BinaryModule {
     public BinaryModule withMoreGlobals(List<ValueType> types) {
         return withMore(
                 SectionId.GLOBAL,
-                types.stream()
-                        .map(type -> new WasmEncoder()
-                                .bytes(type.code(), MUTABLE)
-                                .bytes(type.zero())
-                                .bytes(Opcodes.END)
-                                .build())
-                        .toList());
+                types.stream().map(type -> mutableGlobal(type, type.zero())).toList());
+    }
+
+    /** An item of the section of globals. */
+    public static ByteString mutableGlobal(ValueType type, ByteString constant) {
+        return new WasmEncoder()
+                .bytes(type.code(), MUTABLE)
+                .bytes(constant)
+                .bytes(Opcodes.END)
+                .build();
     }
 
     public BinaryModule withBodies(List<ByteString> bodies) {

@@ -6,20 +6,17 @@ import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import run.endive.wasm.types.SectionId;
 
 /**
  * Holds everything in a module but its functions' bodies and its data to the specification's rules, byte by byte. It
- * knows only what a function may have: imports that are functions, numbers for values, and one memory and one table.
+ * knows only what a function may have: imports that are functions, and one memory.
  */
 public final class DeclarationValidator {
     private static final int FUNCTION_TYPE = 0x60;
-    private static final int FUNCREF = 0x70;
-    private static final int EXTERNREF = 0x6F;
-    private static final int REF_NULL = 0xD0;
-    private static final int REF_FUNC = 0xD2;
 
     /** The bits of an element segment's kind. The second makes one that is not active a mere declaration. */
     private static final int NOT_ACTIVE = 1;
@@ -33,37 +30,42 @@ public final class DeclarationValidator {
     private static final int MAX_IMPORTS_OR_EXPORTS = 100_000;
     private static final int MAX_ITEMS = 1_000_000;
 
+    private record Limits(long least, long most) {}
+
     private final BinaryModule module;
     private final List<Signature> types = new ArrayList<>();
     private final List<Signature> functions = new ArrayList<>();
     private final Set<ByteString> exported = new HashSet<>();
-    private int tableType;
+    private final List<ConstantExpression> globals = new ArrayList<>();
+    private final List<InitialState.Table> tables = new ArrayList<>();
+    private final List<InitialState.Elements> segments = new ArrayList<>();
 
     private DeclarationValidator(BinaryModule module) {
         this.module = module;
     }
 
     /** Throws {@link IllegalArgumentException} with the reason. The order of the sections is not checked. */
-    public static void check(BinaryModule module) {
-        new DeclarationValidator(module).checkSections();
+    public static InitialState check(BinaryModule module) {
+        return new DeclarationValidator(module).checkSections();
     }
 
-    private void checkSections() {
+    private InitialState checkSections() {
         readEach(SectionId.TYPE, MAX_ITEMS, this::readType);
         readEach(SectionId.IMPORT, MAX_IMPORTS_OR_EXPORTS, this::readImport);
         int defined = readEach(SectionId.FUNCTION, MAX_ITEMS, in -> functions.add(readIndexOf(types, in)));
         require(defined == module.bodies().size(), "it has not one body for each function");
-        int tables = readEach(SectionId.TABLE, 1, in -> {
-            tableType = readReferenceType(in);
-            readLimits(in, Long.MAX_VALUE);
+        readEach(SectionId.TABLE, MAX_ITEMS, in -> {
+            ValueType type = ValueType.ofReference(in.u8());
+            Limits limits = readLimits(in, Long.MAX_VALUE);
+            tables.add(new InitialState.Table(type, limits.least, limits.most));
         });
         int memories = readEach(SectionId.MEMORY, 1, in -> readLimits(in, MAX_PAGES));
         int tags = readEach(
                 SectionId.TAG,
                 MAX_ITEMS,
                 in -> require(in.u8() == 0 && readIndexOf(types, in).results().isEmpty(), "a tag is malformed"));
-        int globals = readEach(SectionId.GLOBAL, MAX_ITEMS, DeclarationValidator::readGlobal);
-        List<Integer> countsByKind = List.of(functions.size(), tables, memories, globals, tags);
+        readEach(SectionId.GLOBAL, MAX_ITEMS, this::readGlobal);
+        List<Integer> countsByKind = List.of(functions.size(), tables.size(), memories, globals.size(), tags);
         readEach(SectionId.EXPORT, MAX_IMPORTS_OR_EXPORTS, in -> readExport(in, countsByKind));
         module.section(SectionId.START).map(WasmDecoder::new).ifPresent(in -> {
             require(
@@ -72,6 +74,7 @@ public final class DeclarationValidator {
             requireEnd(in);
         });
         readEach(SectionId.ELEMENT, MAX_ITEMS, this::readElements);
+        return new InitialState(globals, tables, segments);
     }
 
     /** Returns the number of items. */
@@ -107,25 +110,32 @@ public final class DeclarationValidator {
         functions.add(readIndexOf(types, in));
     }
 
-    private static void readLimits(WasmDecoder in, long most) {
+    private static Limits readLimits(WasmDecoder in, long most) {
         int hasMaximum = in.u8();
         require(hasMaximum <= 1, "the limits of a memory or a table are malformed");
         long least = in.fullU32();
         long maximum = hasMaximum == 1 ? in.fullU32() : most;
         require(least <= maximum && maximum <= most, "the limits of a memory or a table are impossible");
+        return new Limits(least, maximum);
     }
 
-    private static void readGlobal(WasmDecoder in) {
+    private void readGlobal(WasmDecoder in) {
         ValueType type = ValueType.ofCode(in.u8());
         require(in.u8() <= 1, "a global is neither mutable nor constant");
-        readConstant(in, type);
+        globals.add(readConstant(in, type));
     }
 
-    private static void readConstant(WasmDecoder in, ValueType type) {
-        int opcode = in.u8();
-        require(opcode == Opcodes.I32_CONST + type.index, "a constant has the wrong type");
-        Opcodes.readRest(opcode, in);
-        require(in.u8() == Opcodes.END, "a constant has no end");
+    private ConstantExpression readConstant(WasmDecoder in, ValueType type) {
+        var constant = ConstantExpression.read(in, type);
+        if (type.isReference()) {
+            existing((int) constant.bits());
+        }
+        return constant;
+    }
+
+    private int existing(int function) {
+        require(function < functions.size(), "it names a function that does not exist");
+        return function;
     }
 
     private void readExport(WasmDecoder in, List<Integer> countsByKind) {
@@ -139,42 +149,22 @@ public final class DeclarationValidator {
         require(kind <= (NOT_ACTIVE | NAMES_ITS_TABLE | HAS_EXPRESSIONS), "an element segment is of no known kind");
         boolean isActive = (kind & NOT_ACTIVE) == 0;
         boolean hasExpressions = (kind & HAS_EXPRESSIONS) != 0;
-        if (isActive) {
-            require((kind & NAMES_ITS_TABLE) == 0 || in.u32() == 0, "an element segment is for a second table");
-            readConstant(in, ValueType.I32);
-        }
-        int type = FUNCREF;
-        if ((kind & (NOT_ACTIVE | NAMES_ITS_TABLE)) != 0) {
-            if (hasExpressions) {
-                type = readReferenceType(in);
-            } else {
-                require(in.u8() == 0, "an element segment is of no known kind");
-            }
-        }
-        require(!isActive || type == tableType, "an element segment has no table of its type");
+        Optional<InitialState.Place> place = isActive
+                ? Optional.of(new InitialState.Place(
+                        (kind & NAMES_ITS_TABLE) == 0 ? 0 : in.u32(), ConstantExpression.readPosition(in)))
+                : Optional.empty();
+        boolean namesItsType = (kind & (NOT_ACTIVE | NAMES_ITS_TABLE)) != 0;
+        ValueType type = namesItsType && hasExpressions ? ValueType.ofReference(in.u8()) : ValueType.FUNCREF;
+        require(!namesItsType || hasExpressions || in.u8() == 0, "an element segment is of no known kind");
+        place.ifPresent(at -> require(
+                at.table() < tables.size() && tables.get(at.table()).type() == type,
+                "an element segment has no table of its type"));
+        var elements = new ArrayList<Integer>();
         for (int left = in.u32(); left > 0; left--) {
-            if (hasExpressions) {
-                readReference(in, type);
-            } else {
-                readIndexOf(functions, in);
-            }
+            elements.add(hasExpressions ? (int) readConstant(in, type).bits() : existing(in.u32()));
         }
-    }
-
-    private void readReference(WasmDecoder in, int type) {
-        int opcode = in.u8();
-        if (opcode == REF_FUNC && type == FUNCREF) {
-            readIndexOf(functions, in);
-        } else {
-            require(opcode == REF_NULL && in.u8() == type, "an element has the wrong type");
-        }
-        require(in.u8() == Opcodes.END, "a constant has no end");
-    }
-
-    private static int readReferenceType(WasmDecoder in) {
-        int type = in.u8();
-        require(type == FUNCREF || type == EXTERNREF, "a table or an element segment is of no known type");
-        return type;
+        boolean onlyDeclares = !isActive && (kind & NAMES_ITS_TABLE) != 0;
+        segments.add(new InitialState.Elements(onlyDeclares ? List.of() : elements, place));
     }
 
     private static Signature readIndexOf(List<Signature> known, WasmDecoder in) {

@@ -23,6 +23,28 @@ public record DecodedFunction(
         return new FunctionDecoder(module, module.signatureOf(function), code).decode();
     }
 
+    /** All its instructions but the last, which a {@link FunctionEncoder} writes by itself. */
+    public List<TypedInstruction> beforeItsEnd() {
+        return instructions.subList(0, instructions.size() - 1);
+    }
+
+    /** As {@link #of}, for an engine. It also refuses whatever preparing takes out of a function. */
+    public static DecodedFunction ofPrepared(ModuleDeclarations module, int function, ByteString code) {
+        DecodedFunction decoded = of(module, function, code);
+        for (TypedInstruction each : decoded.instructions) {
+            boolean namesGlobal = each.opcode() == Opcodes.GLOBAL_GET || each.opcode() == Opcodes.GLOBAL_SET;
+            WasmDecoder.require(
+                    each.block().parameters().isEmpty()
+                            && !Opcodes.isOnTableOrSegment(each.opcode())
+                            && (each.opcode() != Opcodes.CALL_INDIRECT || each.secondIndex() == 0)
+                            && (!namesGlobal || ValueType.NUMBERS.contains(module.typeOfGlobal(each.index())))
+                            && !each.results().contains(ValueType.FUNCREF)
+                            && !each.results().contains(ValueType.EXTERNREF),
+                    "it has not been prepared");
+        }
+        return decoded;
+    }
+
     public boolean hasVectors() {
         return locals.contains(ValueType.V128)
                 || instructions.stream()

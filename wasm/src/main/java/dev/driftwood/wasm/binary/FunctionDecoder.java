@@ -34,6 +34,7 @@ import com.google.protobuf.UnsafeByteOperations;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import run.endive.wasm.types.OpCode;
 
 /**
  * Validates one function, and makes its {@link DecodedFunction}. It does not recurse, since a {@code switch} nests a block
@@ -71,7 +72,8 @@ final class FunctionDecoder {
         this.signature = signature;
         this.in = new WasmDecoder(UnsafeByteOperations.unsafeWrap(code.toByteArray()));
         this.locals = new ArrayList<>(signature.parameters());
-        this.body = new ControlBlock(BLOCK, ControlBlock.NO_RESULT, signature.results(), OperandStack.EMPTY, null);
+        this.body = new ControlBlock(
+                BLOCK, ControlBlock.NO_RESULT, Signature.giving(signature.results()), OperandStack.EMPTY, null);
         this.types = new TypeChecker(body);
     }
 
@@ -133,10 +135,14 @@ final class FunctionDecoder {
             }
             case CALL_INDIRECT -> {
                 int type = in.u32();
-                require(in.u32() == 0 && module.hasTableOfFunctions(), "a call names no table of functions");
+                int table = in.u32();
+                require(module.typeOfTable(table) == ValueType.FUNCREF, "a call names no table of functions");
                 var taken = new ArrayList<>(module.type(type).parameters());
                 taken.add(ValueType.I32);
-                plain(type, taken, module.type(type).results());
+                plain(
+                        TypedInstruction.indices(type, table),
+                        taken,
+                        module.type(type).results());
             }
             case LOCAL_GET, LOCAL_SET, LOCAL_TEE -> {
                 int index = in.u32();
@@ -169,12 +175,25 @@ final class FunctionDecoder {
                 opcode = vector.opcode();
                 plain(vector.readImmediate(in), vector.parameters(), vector.results());
             }
-            default -> {
-                Opcodes.Shape shape = Opcodes.readShape(opcode, in);
-                require(!shape.needsMemory() || module.hasMemory(), "it uses a memory that does not exist");
-                opcode = shape.opcode().opcode();
-                plain(shape.readImmediate(in), shape.parameters(), shape.results());
+            case Opcodes.REF_IS_NULL -> {
+                ValueType type = types.popAny();
+                require(type == null || type.isReference(), "an operand has the wrong type");
+                types.push(ONE_I32);
+                add(0, List.of(), 1, ONE_I32);
             }
+            default -> readShaped();
+        }
+    }
+
+    private void readShaped() {
+        opcode = Opcodes.readOpcode(opcode, in);
+        if (opcode == Opcodes.REF_NULL || opcode == Opcodes.REF_FUNC || Opcodes.isOnTableOrSegment(opcode)) {
+            var instruction = ReferenceInstruction.read(OpCode.byOpCode(opcode), in, module);
+            plain(instruction.indices(), instruction.parameters(), instruction.results());
+        } else {
+            Opcodes.Shape shape = Opcodes.shapeOf(opcode);
+            require(!shape.needsMemory() || module.hasMemory(), "it uses a memory that does not exist");
+            plain(shape.readImmediate(in), shape.parameters(), shape.results());
         }
     }
 
@@ -188,6 +207,7 @@ final class FunctionDecoder {
             types.pushUnknown();
             hasDeadCode = true;
         } else {
+            require(!type.isReference(), "a select of references names no type");
             types.push(List.of(type));
             add(0, List.of(), 3, List.of(type));
         }
@@ -196,16 +216,14 @@ final class FunctionDecoder {
     private void open() {
         boolean isShort = in.peek() == Opcodes.NO_RESULT || ValueType.isCode(in.peek());
         int type = isShort ? in.u8() - 0x80 : in.s32();
-        List<ValueType> results;
-        if (isShort) {
-            results = type == ControlBlock.NO_RESULT ? NONE : List.of(ValueType.ofCode(type + 0x80));
-        } else {
-            require(module.type(type).parameters().isEmpty(), "a block takes parameters");
-            results = module.type(type).results();
-        }
+        Signature blockType = !isShort
+                ? module.type(type)
+                : Signature.giving(type == ControlBlock.NO_RESULT ? NONE : List.of(ValueType.ofCode(type + 0x80)));
         List<ValueType> taken = opcode == IF ? ONE_I32 : NONE;
         types.pop(taken);
-        types.open(opcode, new ControlBlock(opcode, type, results, types.stack(), types.blockAt(0)));
+        types.pop(blockType.parameters());
+        types.open(opcode, new ControlBlock(opcode, type, blockType, types.stack(), types.blockAt(0)));
+        types.push(blockType.parameters());
         add(0, List.of(), taken.size(), NONE);
     }
 
@@ -217,12 +235,15 @@ final class FunctionDecoder {
         types.blockAt(0).hasElse |= opcode == ELSE;
         addBoundary(tag, List.of(), caught);
         types.divide(opcode);
-        types.push(caught);
+        types.push(opcode == ELSE ? types.blockAt(0).parameters() : caught);
     }
 
     private void close() {
         require(opcode == END || types.partAt(0) == TRY, "a delegate is out of place");
-        require(types.partAt(0) != IF || types.blockAt(0).results().isEmpty(), "an if with a result has no else");
+        require(
+                types.partAt(0) != IF
+                        || types.blockAt(0).results().equals(types.blockAt(0).parameters()),
+                "an if with a result has no else");
         addBoundary(0, opcode == END ? List.of() : List.of(types.blockAt(Math.incrementExact(in.u32()))), NONE);
         types.close();
     }

@@ -35,12 +35,18 @@ public final class FunctionEncoder {
         return locals.get(local);
     }
 
-    /** Writes the instruction as it was, but for the depths of its targets. It must have no part in exceptions. */
+    /** Writes the instruction as it was, but for the depths of its targets. */
     public FunctionEncoder copy(TypedInstruction instruction) {
         switch (instruction.opcode()) {
-            case Opcodes.BLOCK, Opcodes.LOOP, Opcodes.IF -> open(instruction.opcode(), instruction.block());
+            case Opcodes.BLOCK, Opcodes.LOOP, Opcodes.IF, Opcodes.TRY ->
+                open(instruction.opcode(), instruction.block());
             case Opcodes.END -> end();
-            case Opcodes.BR, Opcodes.BR_IF, Opcodes.BR_TABLE -> branch(instruction.opcode(), instruction.targets());
+            case Opcodes.BR, Opcodes.BR_IF, Opcodes.BR_TABLE, Opcodes.RETHROW ->
+                branch(instruction.opcode(), instruction.targets());
+            case Opcodes.DELEGATE -> {
+                depths.remove(blocks.removeLast());
+                branch(Opcodes.DELEGATE, instruction.targets());
+            }
             default -> code.bytes(instruction.bytes());
         }
         return this;

@@ -3,13 +3,14 @@ package dev.driftwood.wasm.binary;
 import static dev.driftwood.wasm.binary.ValueType.I32;
 import static dev.driftwood.wasm.binary.WasmDecoder.require;
 
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import run.endive.wasm.types.OpCode;
 
 /** The instructions that a function can have: the numbers of the structural ones, and the shapes of the rest. */
@@ -49,6 +50,9 @@ public final class Opcodes {
     public static final int I32_LT_U = 0x49;
     public static final int I32_ADD = 0x6A;
     public static final int I32_SUB = 0x6B;
+    public static final int REF_NULL = 0xD0;
+    public static final int REF_IS_NULL = 0xD1;
+    public static final int REF_FUNC = 0xD2;
 
     /** In place of a block's type. */
     public static final int NO_RESULT = 0x40;
@@ -59,10 +63,15 @@ public final class Opcodes {
     /** The first byte of every {@link VectorOpcode}. */
     public static final int VECTOR_PREFIX = 0xFD;
 
-    /** The numeric and memory instructions that a function may have, without the prefix and with it. */
+    /** The last of the numeric instructions and those on memory and tables, without the prefix and with it. */
     private static final int LAST_PLAIN = 0xC4;
 
-    private static final Set<Integer> PREFIXED = Set.of(0, 1, 2, 3, 4, 5, 6, 7, 10, 11);
+    private static final int LAST_PREFIXED = 17;
+
+    private static final String UNKNOWN = "it has an unknown instruction";
+
+    private static final BitSet ON_TABLES_AND_SEGMENTS = named("TABLE_.*|MEMORY_INIT|(DATA|ELEM)_DROP");
+    private static final BitSet WITH_TWO_INDICES = named("TABLE_COPY|(TABLE|MEMORY)_INIT");
 
     private static final Pattern ACCESS = Pattern.compile("(LOAD|STORE)(\\d*)(_[SU])?");
     private static final Pattern CONVERSION = Pattern.compile(".*_([IF](32|64))(_[SU])?");
@@ -116,13 +125,20 @@ public final class Opcodes {
 
     private Opcodes() {}
 
+    /** Reads the rest of an opcode whose first byte has been read, and is not that of vectors. */
+    public static int readOpcode(int first, WasmDecoder in) {
+        int second = first == PREFIX ? in.u32() : 0;
+        require(second <= LAST_PREFIXED, UNKNOWN);
+        return first == PREFIX ? PREFIX << Byte.SIZE | second : first;
+    }
+
     /** Reads the rest of the opcode of a numeric or memory instruction, whose first byte has been read. */
-    public static Shape readShape(int first, WasmDecoder in) {
-        if (first != PREFIX) {
-            require(first >= I32_LOAD && first <= LAST_PLAIN, "it has an unknown instruction");
-            return shapeOf(first);
-        }
-        return prefixedShape(in.u32());
+    static Shape readShape(int first, WasmDecoder in) {
+        return shapeOf(readOpcode(first, in));
+    }
+
+    public static boolean isOnTableOrSegment(int opcode) {
+        return ON_TABLES_AND_SEGMENTS.get(opcode);
     }
 
     /** Reads the alignment and the offset of an access. */
@@ -131,12 +147,9 @@ public final class Opcodes {
         return in.fullU32();
     }
 
-    public static Shape prefixedShape(int second) {
-        require(PREFIXED.contains(second), "it has an unknown instruction");
-        return shapeOf(PREFIX << 8 | second);
-    }
-
     public static Shape shapeOf(int opcode) {
+        boolean isPlain = opcode >= I32_LOAD && opcode <= LAST_PLAIN;
+        require(isPlain || (opcode >> Byte.SIZE == PREFIX && !isOnTableOrSegment(opcode)), UNKNOWN);
         return SHAPES.computeIfAbsent(OpCode.byOpCode(opcode), Opcodes::deriveShape);
     }
 
@@ -147,18 +160,26 @@ public final class Opcodes {
         return shape;
     }
 
-    /** Reads the rest of any instruction, whose first byte has been read. */
-    public static void skipRest(int first, WasmDecoder in) {
-        switch (first) {
-            case UNREACHABLE, NOP, ELSE, CATCH_ALL, END, RETURN, DROP, SELECT -> {}
+    /** Reads the rest of any instruction, whose first byte has been read. Returns its opcode, or the prefix of vectors. */
+    public static int skipRest(int first, WasmDecoder in) {
+        int opcode = readOpcode(first, in);
+        switch (opcode) {
+            case UNREACHABLE, NOP, ELSE, CATCH_ALL, END, RETURN, DROP, SELECT, REF_IS_NULL -> {}
             case BLOCK, LOOP, IF, BR, BR_IF, CALL, LOCAL_GET, LOCAL_SET, LOCAL_TEE, GLOBAL_GET, GLOBAL_SET ->
                 skipNumbers(in, 1);
-            case TRY, CATCH, THROW, RETHROW, DELEGATE -> skipNumbers(in, 1);
+            case TRY, CATCH, THROW, RETHROW, DELEGATE, REF_NULL, REF_FUNC -> skipNumbers(in, 1);
             case CALL_INDIRECT, SELECT_TYPED -> skipNumbers(in, 2);
             case BR_TABLE -> skipNumbers(in, in.u32() + 1);
             case VECTOR_PREFIX -> VectorOpcodes.numbered(in.u32()).readImmediate(in);
-            default -> readRest(first, in);
+            default -> {
+                if (isOnTableOrSegment(opcode)) {
+                    skipNumbers(in, WITH_TWO_INDICES.get(opcode) ? 2 : 1);
+                } else {
+                    shapeOf(opcode).readImmediate(in);
+                }
+            }
         }
+        return opcode;
     }
 
     /** Skips the declarations with which a function's body begins. */
@@ -184,6 +205,14 @@ public final class Opcodes {
 
     public static boolean opensBlock(int opcode) {
         return opcode == BLOCK || opcode == LOOP || opcode == IF || opcode == TRY;
+    }
+
+    private static BitSet named(String pattern) {
+        var opcodes = new BitSet();
+        Stream.of(OpCode.values())
+                .filter(each -> each.name().matches(pattern))
+                .forEach(each -> opcodes.set(each.opcode()));
+        return opcodes;
     }
 
     private static void skipNumbers(WasmDecoder in, int count) {

@@ -8,6 +8,10 @@ import run.endive.wasm.types.FunctionType;
 public record Signature(List<ValueType> parameters, List<ValueType> results) {
     private static final int FUNCTION_TYPE = 0x60;
 
+    public static Signature giving(List<ValueType> results) {
+        return new Signature(List.of(), results);
+    }
+
     public ByteString encode() {
         var out = new WasmEncoder().bytes(FUNCTION_TYPE);
         for (List<ValueType> types : List.of(parameters, results)) {

@@ -7,7 +7,7 @@ import java.util.List;
  * One instruction of a {@link DecodedFunction}, with what it does to the operand stack.
  *
  * @param opcode its first byte, followed by its second number if the first is a prefix
- * @param immediate the index that it names, the offset of an access, or the bits of a constant
+ * @param immediate the indices that it names, the offset of an access, or the bits of a constant
  * @param block the block that it opens, divides or closes, or else the innermost one around it
  * @param targets the blocks that it names. The default of a {@code br_table} is the last
  * @param stack the operand stack just before it
@@ -27,6 +27,15 @@ public record TypedInstruction(
 
     public int index() {
         return (int) immediate;
+    }
+
+    /** Such as the table of an indirect call. */
+    public int secondIndex() {
+        return (int) (immediate >> Integer.SIZE);
+    }
+
+    static long indices(int first, int second) {
+        return (long) second << Integer.SIZE | first;
     }
 
     public boolean isVector() {

@@ -42,6 +42,21 @@ public final class WasmEncoder {
         return bytes((int) rest & 0x7F);
     }
 
+    /**
+     * Instructions, written as the names of their {@link OpCode} and as numbers, with spaces between. Each number is encoded as a
+     * signed one, which also reads as an unsigned one. So -64 is the type of a block without results.
+     */
+    public WasmEncoder assemble(String code) {
+        for (String word : code.strip().split("\\s+", -1)) {
+            if (Character.isLetter(word.charAt(0))) {
+                opcode(OpCode.valueOf(word));
+            } else {
+                s64(Long.parseLong(word));
+            }
+        }
+        return this;
+    }
+
     public WasmEncoder opcode(OpCode instruction) {
         int opcode = instruction.opcode();
         return opcode >> Byte.SIZE == 0

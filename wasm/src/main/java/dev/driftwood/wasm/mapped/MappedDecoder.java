@@ -1,7 +1,7 @@
 package dev.driftwood.wasm.mapped;
 
 import dev.driftwood.wasm.binary.WasmDecoder;
-import java.util.function.ToIntFunction;
+import java.util.function.Function;
 
 /** A {@link WasmDecoder} for bytes that stay in their file. */
 public final class MappedDecoder {
@@ -23,15 +23,11 @@ public final class MappedDecoder {
     }
 
     public int u8() {
-        return read(WasmDecoder::u8);
+        return read(MAX_NUMBER_BYTES, WasmDecoder::u8);
     }
 
     public int u32() {
-        return read(WasmDecoder::u32);
-    }
-
-    public int s32() {
-        return read(WasmDecoder::s32);
+        return read(MAX_NUMBER_BYTES, WasmDecoder::u32);
     }
 
     public MappedBytes bytes(int length) {
@@ -48,10 +44,11 @@ public final class MappedDecoder {
         return bytes(input.size() - position);
     }
 
-    private int read(ToIntFunction<WasmDecoder> number) {
-        var next = new WasmDecoder(input.slice(position, Math.min(MAX_NUMBER_BYTES, input.size() - position))
+    /** Reads something that takes at most so many bytes. */
+    public <T> T read(int mostBytes, Function<WasmDecoder, T> reader) {
+        var next = new WasmDecoder(input.slice(position, Math.min(mostBytes, input.size() - position))
                 .toByteString());
-        int value = number.applyAsInt(next);
+        T value = reader.apply(next);
         position += next.position();
         return value;
     }

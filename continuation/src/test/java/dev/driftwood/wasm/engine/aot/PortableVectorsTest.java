@@ -20,7 +20,8 @@ class PortableVectorsTest {
         Guests.output(
                 new byte[0],
                 "clang-19",
-                "-O2", "-funsigned-char",
+                "-O2",
+                "-funsigned-char",
                 headers,
                 Guests.source("intrinsics").toString(),
                 "-o",

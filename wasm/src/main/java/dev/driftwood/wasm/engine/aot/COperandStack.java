@@ -35,6 +35,7 @@ final class COperandStack {
             case F32 -> "f32";
             case F64 -> "f64";
             case V128 -> "v128";
+            case FUNCREF, EXTERNREF -> throw new IllegalArgumentException("no prepared module has a reference");
         };
     }
 

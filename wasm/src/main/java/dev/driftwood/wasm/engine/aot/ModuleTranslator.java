@@ -99,7 +99,7 @@ final class ModuleTranslator {
 
     private DecodedFunction decode(int function, ByteString body) throws InvalidModuleException {
         try {
-            return DecodedFunction.of(module, function, body);
+            return DecodedFunction.ofPrepared(module, function, body);
         } catch (IllegalArgumentException e) {
             throw new InvalidModuleException("it is not valid WebAssembly: " + e.getMessage(), e);
         }

@@ -97,7 +97,7 @@ final class ClassCompiler {
         int function = declarations.importCount();
         try {
             for (ByteString body : module.bodies()) {
-                weights[function] = StackFrameCost.of(DecodedFunction.of(declarations, function, body));
+                weights[function] = StackFrameCost.of(DecodedFunction.ofPrepared(declarations, function, body));
                 function++;
             }
         } catch (IllegalArgumentException e) {

@@ -68,7 +68,7 @@ public record SplitModule(BinaryModule module, int firstPiece, int firstFrameGlo
             bodies.set(function - imports, remainder);
             frameSlots.put(function, splitter.frameSlots());
         }
-        ByteString pieceType = new Signature(List.of(), List.of(ValueType.I32)).encode();
+        ByteString pieceType = Signature.giving(List.of(ValueType.I32)).encode();
         ByteString pieceDeclaration =
                 new WasmEncoder().u32(declarations.typeSection().typeCount()).build();
         BinaryModule split = module.withMore(SectionId.TYPE, List.of(pieceType))

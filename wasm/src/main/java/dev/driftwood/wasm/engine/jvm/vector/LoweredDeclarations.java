@@ -86,7 +86,7 @@ final class LoweredDeclarations {
     }
 
     int typeOfBlock(List<ValueType> results) {
-        return additions.type(new Signature(List.of(), inHalves(results)));
+        return additions.type(Signature.giving(inHalves(results)));
     }
 
     Routine routine(VectorOpcode opcode, Signature operation, ByteString lanes, int half) {

@@ -81,7 +81,7 @@ public final class VectorLowering {
     }
 
     private ByteString encode() {
-        function.instructions().subList(0, function.instructions().size() - 1).forEach(this::lower);
+        function.beforeItsEnd().forEach(this::lower);
         return out.finish();
     }
 
