@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.ToIntFunction;
 
 /** A map being revised: its groups as now planned, and what that adds up to on each host. */
 final class DraftMap {
@@ -66,11 +67,26 @@ final class DraftMap {
 
     /** The answering host with room that best joins {@code companions}: on a rack of its own if possible, and then the emptiest. */
     Optional<ReplicaCandidate> bestCompanion(GroupId group, List<NodeId> companions) {
+        return companion(group, companions, ReplicaCandidate::replicas);
+    }
+
+    /** The same for a group that lacks a copy. An empty host would otherwise fetch all that was lost, while the others sat idle. */
+    Optional<ReplicaCandidate> leastBusyCompanion(GroupId group, List<NodeId> companions) {
+        return companion(group, companions, host -> host.incoming);
+    }
+
+    boolean isLost(NodeId node) {
+        return base.member(node).filter(Member::lost).isPresent();
+    }
+
+    private Optional<ReplicaCandidate> companion(
+            GroupId group, List<NodeId> companions, ToIntFunction<ReplicaCandidate> cost) {
         List<ReplicaCandidate> others = hostsAmong(companions);
         return hosts.values().stream()
                 .filter(host -> host.mayReceive() && !others.contains(host))
                 .min(Comparator.<ReplicaCandidate, Boolean>comparing(host -> host.stalled)
                         .thenComparingInt(host -> rackMates(host, others))
+                        .thenComparingInt(cost)
                         .thenComparingInt(ReplicaCandidate::replicas)
                         .thenComparingInt(host -> host.incoming)
                         .thenComparingLong(host -> host.lot(group)));
@@ -123,7 +139,10 @@ final class DraftMap {
             } else {
                 host.shards.remove(group.id());
             }
-            host.incoming += group.voters().contains(host.id) ? 0 : sign;
+            if (!group.voters().contains(host.id)) {
+                host.incoming += sign;
+                host.restoring += group.voters().stream().anyMatch(this::isLost) ? sign : 0;
+            }
         }
         if (group.isMoving()) {
             hostsAmong(group.hosts()).forEach(host -> host.moves += sign);

@@ -87,7 +87,10 @@ public final class RebalancePlanner {
         }
         List<NodeId> staying = unfit.map(node -> without(voters, node)).orElse(voters);
         Optional<ReplicaCandidate> heir = unfit.flatMap(node -> heirOf(node, staying));
-        Optional<ReplicaCandidate> receiver = heir.or(() -> draft.bestCompanion(group.id(), staying));
+        Optional<ReplicaCandidate> receiver =
+                heir.or(() -> unfit.filter(draft::isLost).isPresent()
+                        ? draft.leastBusyCompanion(group.id(), staying)
+                        : draft.bestCompanion(group.id(), staying));
         if (receiver.isEmpty()) {
             // There is nowhere to go, so the group keeps its place for the absent voter, which may yet return.
             draft.want(group, voters);
@@ -98,10 +101,13 @@ public final class RebalancePlanner {
         }
     }
 
-    /** A new disk under a lost node's name takes over all its shards at once: it has the room, and often the files. */
+    /** A new member on a lost one's disk takes over all its shards at once, since it has most of their files. */
     private Optional<ReplicaCandidate> heirOf(NodeId lost, List<NodeId> staying) {
         return draft.hosts().stream()
-                .filter(host -> host.id.name().equals(lost.name()) && host.receivesWell() && !staying.contains(host.id))
+                .filter(host -> host.id.name().equals(lost.name())
+                        && host.hasOldFiles
+                        && host.receivesWell()
+                        && !staying.contains(host.id))
                 .findFirst();
     }
 
@@ -138,7 +144,7 @@ public final class RebalancePlanner {
                     break;
                 }
                 // Rather than settle for the next best pair, wait for the best: it saves moving a replica twice.
-                if (receiver.moves >= MAX_MOVES_PER_NODE) {
+                if (receiver.moves >= MAX_MOVES_PER_NODE || receiver.restoring > 0) {
                     return false;
                 }
                 if (handOver(donor, receiver)) {

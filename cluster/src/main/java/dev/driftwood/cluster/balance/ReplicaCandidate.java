@@ -13,6 +13,7 @@ final class ReplicaCandidate {
     final boolean silent;
     final boolean shortOfRoom;
     final boolean stalled;
+    final boolean hasOldFiles;
 
     /** The shards that want it. */
     final Set<GroupId> shards = new LinkedHashSet<>();
@@ -23,6 +24,9 @@ final class ReplicaCandidate {
     /** Replicas that it has yet to receive. */
     int incoming;
 
+    /** Those of them that replace a lost copy, and so get its disk and its link to themselves. */
+    int restoring;
+
     /** Moves that it takes part in, as the receiver or as a possible source. */
     int moves;
 
@@ -30,6 +34,7 @@ final class ReplicaCandidate {
         this.id = member.id();
         this.rack = member.rack();
         this.silent = silent;
+        this.hasOldFiles = member.hasOldFiles();
         this.shortOfRoom = placementExclusions.shortOfRoom().contains(id);
         this.stalled = placementExclusions.stalled().contains(id);
     }

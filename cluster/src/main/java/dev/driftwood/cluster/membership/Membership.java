@@ -22,6 +22,8 @@ import dev.driftwood.replication.map.Role;
 import dev.driftwood.replication.witness.WitnessAdmin;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
@@ -78,7 +80,8 @@ public final class Membership implements AutoCloseable {
             MapCache maps,
             Groups groups,
             MeterRegistry metrics) {
-        var self = new Member(identity.id(), settings.role(), settings.rack(), transport.address());
+        var self = new Member(identity.id(), settings.role(), settings.rack(), transport.address())
+                .withOldFiles(hasRetiredBefore(identity));
         this.transport = transport;
         this.maps = maps;
         this.mapLog = new MapClient(groups, maps);
@@ -236,5 +239,13 @@ public final class Membership implements AutoCloseable {
                                 .count())
                 .description("Groups whose replicas are being moved")
                 .register(metrics);
+    }
+
+    private static boolean hasRetiredBefore(Identity identity) {
+        try {
+            return !identity.retiredFolders().isEmpty();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 }

@@ -3,6 +3,7 @@ package dev.driftwood.cluster.membership;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.driftwood.cluster.balance.InitialLayout;
+import dev.driftwood.cluster.balance.RebalancePlanner;
 import dev.driftwood.net.identity.NodeId;
 import dev.driftwood.replication.map.ClusterMap;
 import dev.driftwood.replication.map.GroupId;
@@ -101,9 +102,25 @@ class BalancingTest {
     }
 
     @Test
-    void aNewDiskTakesExactlyItsPredecessorsPlace() {
+    void anEmptyDiskGetsNoMoreOfTheRepairThanAnyOtherNodeAndIsFilledAfterwards() {
         var cluster = new SimulatedCluster(LARGE, 0);
-        Member successor = Members.withNewDisk(Members.storage(7, RACKS));
+        cluster.join(Members.withNewDisk(Members.storage(7, RACKS)));
+
+        var receivers = RebalancePlanner.plan(cluster.map(), Set.of()).stream()
+                .filter(group -> group.id() instanceof ShardId)
+                .flatMap(group -> group.joining().stream());
+
+        assertThat(receivers).hasSize(shardsOn(LARGE, victim)).doesNotHaveDuplicates();
+        report("an empty disk", cluster.settle());
+        assertThat(cluster.copies).hasSizeLessThan(2 * shardsOn(LARGE, victim));
+        assertWholeAndSpread(cluster.map());
+        assertEven(cluster);
+    }
+
+    @Test
+    void aNewMemberThatHasTheFilesTakesExactlyItsPredecessorsPlace() {
+        var cluster = new SimulatedCluster(LARGE, 0);
+        Member successor = Members.withNewDisk(Members.storage(7, RACKS)).withOldFiles(true);
 
         cluster.join(successor);
         report("a new disk", cluster.settle());

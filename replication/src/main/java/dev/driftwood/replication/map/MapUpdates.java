@@ -108,12 +108,14 @@ public final class MapUpdates {
                 .setStorage(member.role() == Role.STORAGE)
                 .setRack(member.rack())
                 .setAddress(member.address().toString())
+                .setHasOldFiles(member.hasOldFiles())
                 .build();
     }
 
     public static Member memberOf(NodeId id, Profile profile) {
         Role role = profile.getStorage() ? Role.STORAGE : Role.COMPUTE;
-        return new Member(id, role, profile.getRack(), Address.parse(profile.getAddress()));
+        return new Member(id, role, profile.getRack(), Address.parse(profile.getAddress()))
+                .withOldFiles(profile.getHasOldFiles());
     }
 
     /** Numbers nodes in the order of their first mention. */

@@ -9,10 +9,12 @@ import dev.driftwood.net.transport.Address;
  * @param draining an operator asked for its replicas to be moved away
  * @param lost it was silent for too long, or another disk took its name. It stays in the map while any group names it,
  *     and is revived if it answers before then
+ * @param hasOldFiles its data folder is that of a member which has retired, whose objects it can use
  */
-public record Member(NodeId id, Role role, String rack, Address address, boolean draining, boolean lost) {
+public record Member(
+        NodeId id, Role role, String rack, Address address, boolean draining, boolean lost, boolean hasOldFiles) {
     public Member(NodeId id, Role role, String rack, Address address) {
-        this(id, role, rack, address, false, false);
+        this(id, role, rack, address, false, false, false);
     }
 
     public String name() {
@@ -25,10 +27,14 @@ public record Member(NodeId id, Role role, String rack, Address address, boolean
     }
 
     public Member withDraining(boolean draining) {
-        return new Member(id, role, rack, address, draining, lost);
+        return new Member(id, role, rack, address, draining, lost, hasOldFiles);
+    }
+
+    public Member withOldFiles(boolean hasOldFiles) {
+        return new Member(id, role, rack, address, draining, lost, hasOldFiles);
     }
 
     public Member withLost(boolean lost) {
-        return new Member(id, role, rack, address, draining, lost);
+        return new Member(id, role, rack, address, draining, lost, hasOldFiles);
     }
 }
