@@ -18,6 +18,7 @@ import dev.driftwood.replication.state.OutOfSpaceException;
 import dev.driftwood.replication.state.SplitState;
 import dev.driftwood.replication.wire.DiskLevel;
 import dev.driftwood.replication.wire.Headroom;
+import dev.driftwood.replication.wire.SnapshotFile;
 import dev.driftwood.replication.wire.SnapshotPage;
 import java.io.FileOutputStream;
 import java.io.IOException;
@@ -293,13 +294,13 @@ class OutOfRoomTest {
                     })
                     .isInstanceOf(CallFailed.class);
 
-            assertThat(find(cramped.folder, "incoming"))
+            assertThat(find(cramped.folder, "received"))
                     .as("states that are arriving")
                     .hasSize(1);
             assertThatThrownBy(() -> begin(leader, cramped, replicas.getLast())).hasMessageContaining("room");
             sendNext(leader, cramped, small);
             Gates.discardSnapshotIfIdleFor(replicas.getFirst(), Duration.ZERO);
-            assertThat(find(cramped.folder, "incoming")).isEmpty();
+            assertThat(find(cramped.folder, "received")).isEmpty();
             sendNext(leader, cramped, begin(leader, cramped, replicas.getLast()));
         }
     }
@@ -326,7 +327,7 @@ class OutOfRoomTest {
                         }
                     })
                     .hasMessageContaining("room");
-            assertThat(find(cramped.folder, "incoming")).isEmpty();
+            assertThat(find(cramped.folder, "received")).isEmpty();
         }
     }
 
@@ -346,10 +347,11 @@ class OutOfRoomTest {
         ThreadLocalRandom.current().nextBytes(value);
         page.setNumber(page.getNumber() + 1)
                 .setLeaderTerm(page.getLeaderTerm() + 1000)
-                .clearKeys()
-                .addKeys(ByteString.copyFromUtf8("key" + page.getNumber()))
-                .clearValues()
-                .addValues(ByteString.copyFrom(value));
+                .setFile(SnapshotFile.newBuilder()
+                        .setName("1.sst")
+                        .setSize(Long.MAX_VALUE)
+                        .setSha256(ByteString.copyFromUtf8("any")))
+                .setBytes(ByteString.copyFrom(value));
         from.call(to, RaftReplica.SNAPSHOT, page.build());
     }
 

@@ -168,6 +168,7 @@ class RatisGroupsTest {
             leader.append("first");
             cluster.runUntil(() -> away.localItems().size() == 1);
             away.stop();
+            cluster.declareLost(away, true);
             int written = 1;
             while (hasFirstSegment(leader) || hasFirstSegment(cluster.node(1))) {
                 assertThat(written)
@@ -177,6 +178,7 @@ class RatisGroupsTest {
             }
 
             away.start();
+            cluster.declareLost(away, false);
             List<String> items = leader.items();
             cluster.runUntil(() -> away.localItems().equals(items));
             assertThat(hasFirstSegment(away)).isFalse();

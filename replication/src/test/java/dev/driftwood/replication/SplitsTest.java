@@ -428,11 +428,13 @@ class SplitsTest {
     }
 
     private void outgrowTheLog() throws GroupFailure {
+        cluster.declareLost(c, true);
         String padding = " ".repeat(Groups.MAX_COMMAND_BYTES - 100);
         for (int i = 0; i < 40; i++) {
             a.append(padding);
         }
-        until(() -> !TestCluster.hasFirstSegment(b));
+        until(() -> !TestCluster.hasFirstSegment(a) && !TestCluster.hasFirstSegment(b));
+        cluster.declareLost(c, false);
     }
 
     private static String keyIn(HashRange range) {

@@ -120,6 +120,12 @@ final class TestCluster implements AutoCloseable {
         return node.start();
     }
 
+    /** No log is kept for a node that has been declared lost. */
+    void declareLost(Node node, boolean isLost) {
+        node.isDeclaredLost = isLost;
+        publish();
+    }
+
     /** Stops a node for good, and takes it out of the map. Later nodes' numbers fall by one. */
     void forget(Node node) {
         node.stop();

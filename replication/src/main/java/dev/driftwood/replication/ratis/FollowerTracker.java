@@ -3,6 +3,8 @@ package dev.driftwood.replication.ratis;
 import dev.driftwood.base.Deadline;
 import dev.driftwood.base.MonotonicClock;
 import dev.driftwood.net.identity.NodeId;
+import dev.driftwood.replication.map.ClusterMap;
+import dev.driftwood.replication.map.Member;
 import dev.driftwood.replication.ratis.patches.AppenderScheduler;
 import dev.driftwood.replication.ratis.patches.DuplicateAppenderPatch;
 import dev.driftwood.replication.ratis.patches.FollowerProgressPatch;
@@ -218,10 +220,16 @@ final class FollowerTracker {
                 .toList();
     }
 
-    long lastUnneededAfterSnapshots() {
-        return followers.values().stream()
-                .mapToLong(FollowerProgressPatch::lastUnneededAfterSnapshot)
-                .reduce(Long.MAX_VALUE, Math::min);
+    /** See {@link RaftReplica#firstNeededByPeers}. */
+    long firstNeeded(boolean countsSilent) {
+        ClusterMap map = host.maps().current();
+        long first = Long.MAX_VALUE;
+        for (var each : followers.entrySet()) {
+            if (map.member(each.getKey()).filter(Member::lost).isEmpty()) {
+                first = Math.min(first, each.getValue().firstNeeded(countsSilent));
+            }
+        }
+        return first;
     }
 
     /** Whether the peer has synced that entry, or would have if it were not the spare. */

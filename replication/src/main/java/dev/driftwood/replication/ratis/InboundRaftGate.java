@@ -90,14 +90,16 @@ final class InboundRaftGate {
         voteGuard.receivedFrom(sender, request);
         voteGuard.checkNotOutlived(request.getProgress().getLastIndex());
         var body = request.getBody().asReadOnlyByteBuffer();
-        return voteGuard.enclose(
-                request.getKind(),
-                switch (request.getKind()) {
-                    case APPEND -> append(takeable(AppendEntriesRequestProto.parseFrom(body)), deadline);
-                    case VOTE -> vote(RequestVoteRequestProto.parseFrom(body), deadline);
-                    case TAKE_OVER -> takeOver(StartLeaderElectionRequestProto.parseFrom(body));
-                    case UNRECOGNIZED -> throw new Refused("an unknown kind of message");
-                });
+        return voteGuard
+                .enclose(
+                        request.getKind(),
+                        switch (request.getKind()) {
+                            case APPEND -> append(takeable(AppendEntriesRequestProto.parseFrom(body)), deadline);
+                            case VOTE -> vote(RequestVoteRequestProto.parseFrom(body), deadline);
+                            case TAKE_OVER -> takeOver(StartLeaderElectionRequestProto.parseFrom(body));
+                            case UNRECOGNIZED -> throw new Refused("an unknown kind of message");
+                        })
+                .build();
     }
 
     /** Delivers the heartbeat by which {@code leader} would say that it leads, and has committed that entry. */

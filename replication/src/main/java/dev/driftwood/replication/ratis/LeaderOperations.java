@@ -146,9 +146,8 @@ public final class LeaderOperations {
         return division.getInfo().isLeader() ? followers.votersBehind() : List.of();
     }
 
-    /** The last entry that the peers which this leader has sent its state, or is sending it, can all do without. */
-    public long lastUnneededAfterSnapshots() {
-        return division.getInfo().isLeader() ? followers.lastUnneededAfterSnapshots() : Long.MAX_VALUE;
+    long firstNeeded(boolean countsSilent) {
+        return followers.firstNeeded(countsSilent);
     }
 
     boolean hasOverdueAppend() {

@@ -15,6 +15,7 @@ import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
@@ -50,12 +51,14 @@ final class OutboundRaftRpc implements RaftServerRpc, ServerFactory {
 
     private final ReplicaHost host;
     private final ReplicaDatabase state;
+    private final Path checkpoints;
     private final FollowerTracker followers;
 
     /** Ratis may start an election before its constructor has returned. */
     private final CompletableFuture<VoteGuard> standing = new CompletableFuture<>();
 
-    OutboundRaftRpc(ReplicaHost host, ReplicaDatabase state, FollowerTracker followers) {
+    OutboundRaftRpc(ReplicaHost host, ReplicaDatabase state, Path checkpoints, FollowerTracker followers) {
+        this.checkpoints = checkpoints;
         this.host = host;
         this.state = state;
         this.followers = followers;
@@ -222,8 +225,7 @@ final class OutboundRaftRpc implements RaftServerRpc, ServerFactory {
     private SnapshotReceipt bringUpTo(LogPosition entry, NodeId node, long term) throws IOException {
         FollowerProgressPatch follower = follower(node);
         try {
-            return new SnapshotSender(
-                            host, state, standing(), node, term, page -> follower.tookPage(page, entry.index()))
+            return new SnapshotSender(host, state, checkpoints, standing(), node, term, follower::tookPage)
                     .bringUpTo(entry);
         } catch (CallFailed | NotApplied e) {
             // Ratis would try again at once.
@@ -244,7 +246,9 @@ final class OutboundRaftRpc implements RaftServerRpc, ServerFactory {
             throw new Undelivered("this disk has not been cleared");
         }
         try {
-            Envelope request = own.enclose(kind, message);
+            Envelope request = own.enclose(kind, message)
+                    .setFirstNeeded(followers.firstNeeded(true))
+                    .build();
             Envelope reply = host.transport().call(peer, RaftReplica.MESSAGE, request, deadline);
             own.receivedFrom(peer, reply);
             followers.noteDisk(peer, reply.getDisk(), reply.getHeadroom());

@@ -181,6 +181,11 @@ public record RaftLogFolder(GroupId group, Path root) {
         }
     }
 
+    /** Where a leader keeps the states that it is sending. */
+    public Path checkpoints() {
+        return root.resolve("outgoing");
+    }
+
     Path voteFile() {
         return current().resolve("raft-meta");
     }

@@ -69,6 +69,9 @@ public final class RaftReplica implements AutoCloseable {
     /** Asked for on every request and several times a second, and too dear to parse each time. */
     private volatile @Nullable Named lastLeader;
 
+    /** What a leader last said. Until one has, any entry may be needed. */
+    private volatile long firstNeededByMembers;
+
     private record Named(RaftPeerId peer, NodeId node) {}
 
     /**
@@ -91,7 +94,7 @@ public final class RaftReplica implements AutoCloseable {
         forks = new ForkDetector(state);
         applier = new RatisStateMachine(host, state, segments, votes, forks, onApplied);
         var followers = new FollowerTracker(host, state);
-        var outbound = new OutboundRaftRpc(host, state, followers);
+        var outbound = new OutboundRaftRpc(host, state, folder.checkpoints(), followers);
         server = RaftServer.newBuilder()
                 .setServerId(RatisConversions.peerId(host.self()))
                 .setGroup(RaftGroup.valueOf(groupId, RatisConversions.peers(founders, FOLLOWER)))
@@ -256,6 +259,7 @@ public final class RaftReplica implements AutoCloseable {
     public Envelope receive(NodeId sender, Envelope request, Deadline deadline) throws CallFailed, IOException {
         if (request.getKind() == Envelope.Kind.APPEND) {
             forks.hear(sender, request.getApplied(), request.getHistory());
+            firstNeededByMembers = request.getFirstNeeded();
         }
         return inbound.receive(sender, request, deadline);
     }
@@ -296,6 +300,18 @@ public final class RaftReplica implements AutoCloseable {
     /** Starts an election as if {@code leader} had asked for it, unless the replica has left that term. */
     public void standAtOnce(NodeId leader, long term) throws CallFailed {
         inbound.standAtOnce(leader, term);
+    }
+
+    /**
+     * The first entry that a peer may ask this replica for, now or once it leads.
+     *
+     * @param countsSilent whether to allow for members that are away, and have not been declared lost
+     */
+    public long firstNeededByPeers(boolean countsSilent) {
+        if (info.isLeader()) {
+            return leadership.firstNeeded(countsSilent);
+        }
+        return countsSilent ? firstNeededByMembers : Long.MAX_VALUE;
     }
 
     /** Notes that the state is synced up to there. */

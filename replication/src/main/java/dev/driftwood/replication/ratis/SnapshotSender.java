@@ -1,13 +1,19 @@
 package dev.driftwood.replication.ratis;
 
+import com.google.protobuf.UnsafeByteOperations;
 import dev.driftwood.base.Deadline;
 import dev.driftwood.net.identity.NodeId;
 import dev.driftwood.net.transport.CallFailed;
 import dev.driftwood.replication.NotApplied;
+import dev.driftwood.replication.state.OutOfSpaceException;
 import dev.driftwood.replication.state.ReplicaDatabase;
+import dev.driftwood.replication.state.StateCheckpoint;
 import dev.driftwood.replication.wire.SnapshotPage;
 import dev.driftwood.replication.wire.SnapshotReceipt;
 import dev.driftwood.replication.witness.LogPosition;
+import java.io.IOException;
+import java.io.RandomAccessFile;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.IntConsumer;
@@ -15,12 +21,13 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Streams a leader's state to a peer that its log no longer reaches. It sends keys rather than files, so no checkpoint
- * takes up the disk, every block is checked as it is read, and one page is in memory at a time.
+ * Sends a leader's state to a peer that its log no longer reaches, as the files of a checkpoint. The peer says how much it
+ * has of each, by its hash, so a transfer that was cut short goes on where it stopped. One page is in memory at a time.
  */
 record SnapshotSender(
         ReplicaHost host,
         ReplicaDatabase state,
+        Path checkpoints,
         VoteGuard standing,
         NodeId peer,
         long leaderTerm,
@@ -46,23 +53,39 @@ record SnapshotSender(
             return receipt;
         }
         page.setOpening(receipt.getOpening());
-        try (ReplicaDatabase.Export export = state.export()) {
-            if (export.applied().getIndex() < 0) {
-                throw new NotApplied("this replica has yet to apply anything");
-            }
-            log.info("Sending {} the state of {}", peer, state.context().group());
-            page.setTerm(export.applied().getTerm()).setIndex(export.applied().getIndex());
-            do {
-                page.clearKeys().clearValues().setNumber(page.getNumber() + 1);
-                for (int bytes = 0; bytes < PAGE_BYTES && export.hasNext(); ) {
-                    var next = export.next();
-                    page.addKeys(next.key()).addValues(next.value());
-                    bytes += next.key().size() + next.value().size();
+        if (state.applied().getIndex() < 0 || host.reserve().isExhausted()) {
+            throw new NotApplied("this replica has yet to apply anything, or has no room for a checkpoint");
+        }
+        log.info("Sending {} the state of {}", peer, state.context().group());
+        try (var checkpoint = new StateCheckpoint(state, checkpoints.resolve(Long.toHexString(page.getTransfer())))) {
+            for (Path file : checkpoint.create(host.memory())) {
+                receipt = sendFile(file, page.setFile(checkpoint.describe(file)));
+                if (isFinal(receipt)) {
+                    return receipt;
                 }
-                receipt = send(page.setLast(!export.hasNext()));
-            } while (!page.getLast() && !isFinal(receipt));
+            }
+        } catch (IOException | OutOfSpaceException e) {
+            throw new NotApplied("cannot make or read a checkpoint: " + e);
+        }
+        return sendNext(page.clearFile().clearBytes().setLast(true));
+    }
+
+    private SnapshotReceipt sendFile(Path path, SnapshotPage.Builder page) throws CallFailed, IOException {
+        long size = page.getFile().getSize();
+        SnapshotReceipt receipt = sendNext(page.clearBytes());
+        try (var file = new RandomAccessFile(path.toFile(), "r")) {
+            while (!isFinal(receipt) && receipt.getFileBytes() < size) {
+                byte[] bytes = new byte[(int) Math.min(PAGE_BYTES, size - receipt.getFileBytes())];
+                file.seek(receipt.getFileBytes());
+                file.readFully(bytes);
+                receipt = sendNext(page.setBytes(UnsafeByteOperations.unsafeWrap(bytes)));
+            }
         }
         return receipt;
+    }
+
+    private SnapshotReceipt sendNext(SnapshotPage.Builder page) throws CallFailed {
+        return send(page.setNumber(page.getNumber() + 1));
     }
 
     private boolean isFinal(SnapshotReceipt receipt) {

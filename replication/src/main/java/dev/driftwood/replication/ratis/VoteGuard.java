@@ -211,7 +211,7 @@ public final class VoteGuard {
         return Optional.of(progress()).filter(promise -> promise.getTerm() == term && promise.getVoted());
     }
 
-    Envelope enclose(Envelope.Kind kind, MessageLite message) throws Refused {
+    Envelope.Builder enclose(Envelope.Kind kind, MessageLite message) throws Refused {
         checkAllIsSaved();
         Applied applied = state.applied();
         return Envelope.newBuilder()
@@ -224,8 +224,7 @@ public final class VoteGuard {
                 .setHeadroom(host.reserve().headroom())
                 .setLacksState(needsSnapshot())
                 .setApplied(applied.getIndex())
-                .setHistory(applied.getHistory())
-                .build();
+                .setHistory(applied.getHistory());
     }
 
     void receivedFrom(NodeId peer, Envelope envelope) throws Refused {

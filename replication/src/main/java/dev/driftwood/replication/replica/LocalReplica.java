@@ -2,6 +2,7 @@ package dev.driftwood.replication.replica;
 
 import com.google.protobuf.ByteString;
 import dev.driftwood.base.Deadline;
+import dev.driftwood.base.MonotonicClock;
 import dev.driftwood.net.identity.NodeId;
 import dev.driftwood.net.transport.ParallelPeerQuery;
 import dev.driftwood.net.transport.Rpc;
@@ -100,7 +101,7 @@ public final class LocalReplica implements Replica {
         barrier = new ReadBarrier(host, folder.group(), raft);
         rehearsal = new LeaderTransferPrecheck(host, folder.group());
         compaction = new LogCompaction(state, raft, host.reserve());
-        snapshots = new SnapshotReceiver(host, folder);
+        snapshots = new SnapshotReceiver(host, folder, MonotonicClock.SYSTEM);
         commits = Timer.builder("driftwood.consensus.commit")
                 .description("From appending an entry at its leader to having applied it")
                 .register(host.metrics());

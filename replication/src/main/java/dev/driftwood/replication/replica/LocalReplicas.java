@@ -3,6 +3,7 @@ package dev.driftwood.replication.replica;
 import dev.driftwood.base.ChecksummedFile;
 import dev.driftwood.base.Deadline;
 import dev.driftwood.base.FatalError;
+import dev.driftwood.base.FileTree;
 import dev.driftwood.net.identity.NodeId;
 import dev.driftwood.replication.CompletedSplit;
 import dev.driftwood.replication.NotApplied;
@@ -232,6 +233,7 @@ public final class LocalReplicas implements AutoCloseable {
                     replica.folder().noteDiscardedUpTo(leadersEnd);
                 }
                 replica.folder().adoptIncoming();
+                FileTree.delete(replica.folder().received());
                 onApplied.accept(open(replica.folder()));
             } else {
                 replica.snapshots().discard();

@@ -19,8 +19,8 @@ import java.util.concurrent.Future;
 
 /**
  * Keeps a log short. Once the state is synced, the entries behind it are needed only by peers that were away, so a
- * bounded tail is kept for them. A peer that is sent the state needs all that is written meanwhile, or it would have to
- * be sent the state again, so a longer tail is kept for that one. While the disk is short of room it also gives back what it can: the part of that tail
+ * bounded tail is kept for them. A longer one is kept while a member that has not been declared lost lacks part of it, so that
+ * one which is away, or is being sent the state, then needs only what it has missed. While the disk is short of room it also gives back what it can: the part of that tail
  * which no peer is likely to need, and the space of deleted rows. One thread owns it.
  */
 final class LogCompaction {
@@ -29,9 +29,9 @@ final class LogCompaction {
 
     private static final long KEPT_BYTES = 16 << 20;
 
-    private static final int ENTRIES_KEPT_AFTER_A_SNAPSHOT = 16 * KEPT_ENTRIES;
+    private static final int ENTRIES_KEPT_FOR_A_PEER = 16 * KEPT_ENTRIES;
     /** Or twice the state, if that is more. A peer that falls further behind takes data more slowly than it is written. */
-    private static final long BYTES_KEPT_AFTER_A_SNAPSHOT = 16 * KEPT_BYTES;
+    private static final long BYTES_KEPT_FOR_A_PEER = 16 * KEPT_BYTES;
 
     private static final int FLUSH_AFTER_ENTRIES = KEPT_ENTRIES / 2;
     private static final long FLUSH_AFTER_BYTES = KEPT_BYTES / 4;
@@ -134,18 +134,17 @@ final class LogCompaction {
     }
 
     private void trim() throws NotApplied {
-        long unneeded = raft.leadership().lastUnneededAfterSnapshots();
-        keepsLongerTail = unneeded < expendable && mayKeepAllAfter(unneeded);
-        long last = keepsLongerTail ? unneeded : expendable;
+        long unneeded = raft.firstNeededByPeers(!reserve.isNear()) - 1;
+        keepsLongerTail = unneeded < expendable && reserve.level() == DiskLevel.ROOMY;
+        long last = keepsLongerTail ? Math.min(expendable, Math.max(unneeded, lastBeforeLongestTail())) : expendable;
         while (flushes.size() > 1 && flushes.getFirst().index < last) {
             flushes.removeFirst();
         }
         raft.dropLogUpTo(Math.min(last, flushes.getLast().index));
     }
 
-    private boolean mayKeepAllAfter(long index) throws NotApplied {
-        long bytes = Math.max(BYTES_KEPT_AFTER_A_SNAPSHOT, 2 * state.bytesOnDisk());
-        return reserve.level() == DiskLevel.ROOMY && index >= lastBeforeTailOf(ENTRIES_KEPT_AFTER_A_SNAPSHOT, bytes);
+    private long lastBeforeLongestTail() throws NotApplied {
+        return lastBeforeTailOf(ENTRIES_KEPT_FOR_A_PEER, Math.max(BYTES_KEPT_FOR_A_PEER, 2 * state.bytesOnDisk()));
     }
 
     /** The last entry that must go if no more than this is to be kept behind the last flush. */

@@ -25,6 +25,8 @@ import java.util.Optional;
  * groups/7/UUID/...    the log, term and vote: see LogFolder
  * groups/7/state/      the database
  * groups/7/incoming/   a leader's state, or a splitting parent's, while it arrives
+ * groups/7/received/   the files of a leader's state by their hashes, which outlast a restart: see ReceivedFiles
+ * groups/7/outgoing/   checkpoints that are being sent
  * groups/7/arrived/    a leader's whole state, which is to replace the log and the database
  * groups/7/removed     there is no replica: the log and the database are rubbish
  * groups/7/past        the Progress at which a replica was last removed or discarded: see Predecessor
@@ -89,6 +91,10 @@ record ReplicaFolder(GroupId group, Path path) {
 
     Path incoming() {
         return path.resolve("incoming");
+    }
+
+    Path received() {
+        return path.resolve("received");
     }
 
     boolean hasState() {
@@ -211,6 +217,10 @@ record ReplicaFolder(GroupId group, Path path) {
             ChecksummedFile.syncFolder(path);
         }
         FileTree.delete(incoming());
+        if (isRemoved()) {
+            FileTree.delete(received());
+        }
+        FileTree.delete(log().checkpoints());
         // Where RocksDB builds a checkpoint.
         FileTree.delete(path.resolve("incoming.tmp"));
         FileTree.delete(keeping());

@@ -226,7 +226,7 @@ public final class ReplicaMaintenance implements AutoCloseable {
                 replicas.reopen(replica);
                 continue;
             }
-            replica.snapshots().discardIfIdleFor(SnapshotReceiver.ABANDONED_AFTER);
+            replica.snapshots().discardIfAbandoned();
             if (replica.state().isDamaged()) {
                 replica.leader()
                         .filter(leader -> !leader.equals(host.self()))

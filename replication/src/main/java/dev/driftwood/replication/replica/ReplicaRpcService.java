@@ -6,7 +6,6 @@ import dev.driftwood.net.transport.CallFailed;
 import dev.driftwood.net.transport.CallFailed.Refused;
 import dev.driftwood.net.transport.RpcCaller;
 import dev.driftwood.replication.CommittedMembers;
-import dev.driftwood.replication.NotApplied;
 import dev.driftwood.replication.Replica;
 import dev.driftwood.replication.map.GroupId;
 import dev.driftwood.replication.map.GroupPlacement;
@@ -69,7 +68,7 @@ public record ReplicaRpcService(
         });
     }
 
-    private SnapshotReceipt snapshot(SnapshotPage page, RpcCaller caller) throws CallFailed, IOException, NotApplied {
+    private SnapshotReceipt snapshot(SnapshotPage page, RpcCaller caller) throws CallFailed, IOException {
         upkeep.calledFor(GroupId.of(page.getGroup()), caller.node());
         LocalReplica replica = replica(page.getGroup());
         RaftReplica raft = replica.raft();
@@ -92,9 +91,11 @@ public record ReplicaRpcService(
         }
         var leadersEnd = new LogPosition(page.getLastTerm(), page.getLastIndex());
         try {
-            boolean isWhole = replica.snapshots().add(page, isAlone);
+            SnapshotReceiver.Taken taken = replica.snapshots().add(page, isAlone);
             replicas.headway().note(0);
-            return receipt.setHolds(isWhole && replicas.install(replica, entry, leadersEnd))
+            return receipt.setFileBytes(taken.fileBytes())
+                    .setHolds(taken.whole().isPresent()
+                            && replicas.install(replica, taken.whole().get(), leadersEnd))
                     .build();
         } catch (OutOfSpaceException _) {
             throw new Refused("the disk is full");

@@ -1,33 +1,41 @@
 package dev.driftwood.replication.replica;
 
+import dev.driftwood.base.ChecksummedFile;
 import dev.driftwood.base.Deadline;
 import dev.driftwood.base.FileTree;
+import dev.driftwood.base.MonotonicClock;
 import dev.driftwood.net.transport.CallFailed.Refused;
 import dev.driftwood.replication.NotApplied;
 import dev.driftwood.replication.map.ShardId;
 import dev.driftwood.replication.ratis.ReplicaHost;
+import dev.driftwood.replication.state.DamagedReplicaException;
 import dev.driftwood.replication.state.OutOfSpaceException;
 import dev.driftwood.replication.state.ReplicaDatabase;
+import dev.driftwood.replication.state.RocksMemoryBudget;
 import dev.driftwood.replication.wire.Applied;
 import dev.driftwood.replication.wire.SnapshotPage;
 import dev.driftwood.replication.witness.LogPosition;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.ThreadLocalRandom;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Builds a leader's state beside the replica's own, which carries on meanwhile. A new transfer replaces the last.
+ * Builds a leader's state beside the replica's own, which carries on meanwhile. A new transfer replaces the last, and
+ * uses the {@link ReceivedFiles} of earlier ones.
  *
  * <p>Nothing but its end frees the room that a transfer takes. So one that is about to fill the disk is dropped, and begins
  * again only when no other is under way. States that do not fit together therefore arrive one after another.
  */
 final class SnapshotReceiver implements AutoCloseable {
     /** Its sender has given up on the last page by then. */
-    static final Duration ABANDONED_AFTER = Duration.ofSeconds(30);
+    private static final Duration ABANDONED_AFTER = Duration.ofSeconds(30);
+
+    /** How long a disk with room keeps the files of an abandoned transfer, for a sender that has crashed. */
+    private static final Duration RESUMABLE_FOR = Duration.ofMinutes(10);
 
     /** After a state has not fitted even by itself. It may shrink, or the disk may get room. */
     private static final Duration REST = Duration.ofSeconds(30);
@@ -37,7 +45,8 @@ final class SnapshotReceiver implements AutoCloseable {
     private final ReplicaHost host;
     private final ReplicaFolder folder;
     private final long opening = ThreadLocalRandom.current().nextLong();
-    private volatile @Nullable ReplicaDatabase incoming;
+    private final MonotonicClock clock;
+    private volatile boolean hasFiles;
     private volatile long lastPageAtNanos;
     private volatile boolean isLoading;
     private boolean hasLackedRoom;
@@ -48,9 +57,12 @@ final class SnapshotReceiver implements AutoCloseable {
     private boolean complete;
     private boolean closed;
 
-    SnapshotReceiver(ReplicaHost host, ReplicaFolder folder) {
+    SnapshotReceiver(ReplicaHost host, ReplicaFolder folder, MonotonicClock clock) {
         this.host = host;
         this.folder = folder;
+        this.clock = clock;
+        hasFiles = Files.exists(folder.received());
+        lastPageAtNanos = clock.nanos();
     }
 
     /** What each page must carry. A page says where the leader's log ends, which must cover all that was promised here. */
@@ -60,18 +72,24 @@ final class SnapshotReceiver implements AutoCloseable {
 
     /** It never waits. */
     boolean isUnderWay() {
-        return incoming != null;
+        return hasFiles;
     }
 
     /** @param isAlone whether no other replica on this node is being sent its state */
     synchronized void checkMayBegin(boolean isAlone) throws Refused {
-        if (hasLackedRoom && !(isAlone && restEnd.hasPassed())) {
+        if (host.reserve().isFull() || (hasLackedRoom && !(isAlone && restEnd.hasPassed()))) {
             throw new Refused("this replica waits for room for a snapshot");
         }
     }
 
-    /** Returns whether the state is now whole and synced. It then takes no more pages, so that it stays so. */
-    synchronized boolean add(SnapshotPage page, boolean isAlone) throws Refused, IOException, NotApplied {
+    /**
+     * @param fileBytes how much of the page's file is here
+     * @param whole the entry that the state stands at, once all of it is here and synced
+     */
+    record Taken(long fileBytes, Optional<LogPosition> whole) {}
+
+    /** A state that is whole takes no more pages, so that it stays so. */
+    synchronized Taken add(SnapshotPage page, boolean isAlone) throws Refused, IOException {
         if (closed || complete) {
             throw new Refused("this replica cannot take a snapshot now");
         }
@@ -83,10 +101,13 @@ final class SnapshotReceiver implements AutoCloseable {
             if (!host.reserve().isFull() && (page.getNumber() == 1 || hasRoomFor(page, isAlone))) {
                 return load(page);
             }
-        } catch (OutOfSpaceException _) {
-            // The disk has filled since that look.
+        } catch (IOException | OutOfSpaceException e) {
+            // The disk may have filled since that look.
+            if (!OutOfSpaceException.isShownBy(e)) {
+                throw e;
+            }
         } finally {
-            lastPageAtNanos = System.nanoTime();
+            lastPageAtNanos = clock.nanos();
             isLoading = false;
         }
         if (isUnderWay()) {
@@ -100,33 +121,50 @@ final class SnapshotReceiver implements AutoCloseable {
         throw new Refused("the disk has no room for a snapshot");
     }
 
-    /** The last of the room is only for one small state. All of it may be unwritten yet, and then be compacted. */
+    /** The last of the room is only for one small state. All of it may be compacted once it is opened. */
     private boolean hasRoomFor(SnapshotPage page, boolean isAlone) {
         return host.reserve().hasRoomFor(0)
                 || (isAlone && !host.reserve().wouldFill(2 * (loadedBytes + page.getSerializedSize())));
     }
 
-    private boolean load(SnapshotPage page) throws Refused, IOException, NotApplied {
+    private Taken load(SnapshotPage page) throws Refused, IOException {
         if (page.getNumber() == 1) {
-            discard();
-            incoming = new ReplicaDatabase(folder.group(), folder.incoming(), host.memory());
+            hasFiles = true;
+            FileTree.delete(folder.incoming());
+            Files.createDirectory(folder.incoming());
             transfer = page.getTransfer();
             lastPage = 0;
             loadedBytes = 0;
         }
-        ReplicaDatabase state = incoming;
-        if (state == null || page.getTransfer() != transfer || page.getNumber() != lastPage + 1) {
+        if (!hasFiles || page.getTransfer() != transfer || page.getNumber() != lastPage + 1) {
             throw new Refused("that page is not the next of the transfer under way");
         }
-        state.load(page.getKeysList(), page.getValuesList());
+        if (page.getLast()) {
+            return new Taken(0, Optional.of(finish()));
+        }
+        long fileBytes = new ReceivedFiles(folder).add(page.getFile(), page.getBytes());
         lastPage++;
         loadedBytes += page.getSerializedSize();
-        if (page.getLast()) {
-            state.flush();
-            closeIncoming();
+        return new Taken(fileBytes, Optional.empty());
+    }
+
+    /** A state that cannot be opened must not replace the replica's own. */
+    private LogPosition finish() throws Refused, IOException {
+        ChecksummedFile.syncFolder(folder.incoming());
+        try (var state = new ReplicaDatabase(folder.group(), folder.incoming(), host.memory())) {
             complete = true;
+            return new LogPosition(state.applied().getTerm(), state.applied().getIndex());
+        } catch (DamagedReplicaException e) {
+            discard();
+            throw new Refused("those files are no state: " + e.getMessage());
         }
-        return complete;
+    }
+
+    void discardIfAbandoned() throws IOException {
+        boolean hasRoom = hasFiles
+                && !host.reserve().isNear()
+                && host.reserve().hasRoomFor(RocksMemoryBudget.LARGEST_COMPACTION_BYTES);
+        discardIfIdleFor(hasRoom ? RESUMABLE_FOR : ABANDONED_AFTER);
     }
 
     /** It does not wait for a page that is being written. */
@@ -141,7 +179,7 @@ final class SnapshotReceiver implements AutoCloseable {
     }
 
     private boolean isIdleFor(Duration time) {
-        return isUnderWay() && !isLoading && System.nanoTime() - lastPageAtNanos >= time.toNanos();
+        return isUnderWay() && !isLoading && clock.nanos() - lastPageAtNanos >= time.toNanos();
     }
 
     /** Takes the state from the frozen parent on this node instead. Returns its entry, if it is now whole and synced. */
@@ -161,8 +199,9 @@ final class SnapshotReceiver implements AutoCloseable {
     /** Forgets the transfer, whole or not. */
     synchronized void discard() throws IOException {
         if (!closed) {
-            closeIncoming();
+            hasFiles = false;
             complete = false;
+            FileTree.delete(folder.received());
             FileTree.delete(folder.incoming());
         }
     }
@@ -171,14 +210,5 @@ final class SnapshotReceiver implements AutoCloseable {
     @Override
     public synchronized void close() {
         closed = true;
-        closeIncoming();
-    }
-
-    private void closeIncoming() {
-        ReplicaDatabase state = incoming;
-        if (state != null) {
-            state.close();
-            incoming = null;
-        }
     }
 }

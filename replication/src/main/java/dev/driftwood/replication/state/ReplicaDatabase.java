@@ -23,6 +23,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
@@ -37,7 +38,6 @@ import org.rocksdb.RocksDBException;
 import org.rocksdb.RocksIterator;
 import org.rocksdb.Snapshot;
 import org.rocksdb.Status;
-import org.rocksdb.WriteBatch;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -288,21 +288,13 @@ public final class ReplicaDatabase implements AutoCloseable {
         }
     }
 
-    /** Every key of one consistent state, to be sent to another replica. It keeps this one from closing meanwhile. */
+    /** Every row of one consistent state. It keeps this one from closing meanwhile. */
     public Export export() throws NotApplied {
         return new Export(new Still());
     }
 
-    /** Adds keys from another replica's {@link #export} to a state that is not in use yet. */
-    public void load(List<ByteString> keys, List<ByteString> values) {
-        try (var batch = new WriteBatch()) {
-            for (int i = 0; i < keys.size(); i++) {
-                batch.put(keys.get(i).toByteArray(), values.get(i).toByteArray());
-            }
-            db.write(memory.unlogged(), batch);
-        } catch (RocksDBException e) {
-            throw failedWrite(e);
-        }
+    Lock lockAgainstClosing() {
+        return handle.readLock();
     }
 
     /** Syncs the state, and returns an entry that it is sure to include after a power cut. */

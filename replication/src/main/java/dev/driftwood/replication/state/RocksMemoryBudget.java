@@ -98,6 +98,10 @@ public final class RocksMemoryBudget implements AutoCloseable {
         return RocksDB.open(options, folder.toString());
     }
 
+    RocksDB openReadOnly(Path folder) throws RocksDBException {
+        return RocksDB.openReadOnly(options, folder.toString());
+    }
+
     WriteOptions unlogged() {
         return unlogged;
     }

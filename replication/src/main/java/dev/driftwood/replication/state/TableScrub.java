@@ -2,6 +2,7 @@ package dev.driftwood.replication.state;
 
 import dev.driftwood.replication.NotApplied;
 import dev.driftwood.replication.Replica.TableFile;
+import java.nio.file.Path;
 import java.util.Comparator;
 import java.util.Optional;
 import org.rocksdb.BlockBasedTableConfig;
@@ -29,20 +30,33 @@ public final class TableScrub {
     }
 
     private static void check(LiveFileMetaData file, ReplicaDatabase database) throws NotApplied {
-        String path = file.path() + file.fileName();
-        try (var options = new Options().setTableFormatConfig(new BlockBasedTableConfig().setNoBlockCache(true));
-                var reader = new SstFileReader(options)) {
-            reader.open(path);
-            reader.verifyChecksum();
+        Path path = Path.of(file.path(), file.fileName());
+        try {
+            verify(path);
         } catch (RocksDBException failure) {
             if (database.tableFiles().stream().noneMatch(live -> numberOf(live) == numberOf(file))) {
                 // A compaction has replaced it meanwhile.
                 return;
             }
-            throw DamagedReplicaException.isProvedBy(failure)
-                    ? database.condemn(DamagedReplicaException.shownBy(failure, path + " fails its check"))
-                    : new NotApplied("cannot check " + path + ": " + failure.getMessage());
+            throw failureOfCheck(path, failure, database);
         }
+    }
+
+    /** Reads one of a database's files against its checksums. Opening the database checks those that hold no rows. */
+    static void verify(Path file) throws RocksDBException {
+        if (file.toString().endsWith(".sst")) {
+            try (var options = new Options().setTableFormatConfig(new BlockBasedTableConfig().setNoBlockCache(true));
+                    var reader = new SstFileReader(options)) {
+                reader.open(file.toString());
+                reader.verifyChecksum();
+            }
+        }
+    }
+
+    static NotApplied failureOfCheck(Path path, RocksDBException failure, ReplicaDatabase database) {
+        return DamagedReplicaException.isProvedBy(failure)
+                ? database.condemn(DamagedReplicaException.shownBy(failure, path + " fails its check"))
+                : new NotApplied("cannot check " + path + ": " + failure.getMessage());
     }
 
     /** RocksDB names a file "/000012.sst". */

@@ -16,7 +16,6 @@ import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.concurrent.atomic.AtomicLong;
 import org.apache.ratis.proto.RaftProtos.RaftPeerRole;
 import org.apache.ratis.server.RaftConfiguration;
 import org.apache.ratis.server.RaftServer;
@@ -34,12 +33,10 @@ public record FollowerProgressPatch(
         FollowerPace pace,
         AppendInFlight inFlight,
         AppendSizeLimit credit,
-        AtomicInteger furthestPage,
-        AtomicLong snapshotIndex) {
+        AtomicInteger furthestPage) {
     private static final Method CATCH_UP = method(inner("FollowerInfoImpl"), "catchUp");
     private static final Duration HEARTBEAT_INTERVAL = RatisSettings.SHORTEST_ELECTION_TIMEOUT.dividedBy(2);
     private static final Duration JUST_NOW = HEARTBEAT_INTERVAL.dividedBy(4);
-    private static final long NO_SNAPSHOT = Long.MAX_VALUE;
 
     /** A message names the entry before its own, and Ratis steps back by one more for each heartbeat that does not fit. */
     private static final int STEPS_BACK = 16;
@@ -72,8 +69,7 @@ public record FollowerProgressPatch(
                 new FollowerPace(division.getRaftLog().getNextIndex() - 1),
                 new AppendInFlight(clock),
                 new AppendSizeLimit(),
-                new AtomicInteger(-1),
-                new AtomicLong(NO_SNAPSHOT));
+                new AtomicInteger(-1));
     }
 
     public FollowerInfo info() {
@@ -150,21 +146,17 @@ public record FollowerProgressPatch(
     }
 
     /** A newcomer that only takes the same pages again makes no progress, and must not keep its change of members open. */
-    public void tookPage(int number, long ofIndex) {
-        if (number > 0) {
-            snapshotIndex.set(ofIndex);
-        }
+    public void tookPage(int number) {
         if (furthestPage.getAndAccumulate(number, Math::max) < number || isMember()) {
             answered();
         }
     }
 
-    /** Ratis goes on from the entry that the snapshot stood for, although the state that was sent is later. */
-    public long lastUnneededAfterSnapshot() {
-        long snapshot = snapshotIndex.get();
-        return snapshot == NO_SNAPSHOT || isSilentFor(LOG_KEPT_IN_SILENCE)
-                ? Long.MAX_VALUE
-                : Math.max(snapshot, info().getMatchIndex()) - STEPS_BACK;
+    /** A peer that has confirmed nothing to this leader may need any entry. */
+    public long firstNeeded(boolean countsSilent) {
+        return (countsSilent && isMember()) || !isSilentFor(LOG_KEPT_IN_SILENCE)
+                ? info().getMatchIndex() - STEPS_BACK
+                : Long.MAX_VALUE;
     }
 
     /** Whether the group could not count on it at once. In an idle group only its silence shows that. */
