@@ -7,13 +7,13 @@ import dev.driftwood.replication.wire.Ledger;
 import dev.driftwood.replication.wire.Progress;
 import dev.driftwood.replication.wire.Testimony;
 import dev.driftwood.replication.wire.Witnessed;
+import dev.driftwood.replication.witness.OwnPromises.Promise;
 import dev.driftwood.replication.witness.WitnessRoundSender.Announcement;
 import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Collection;
 import java.util.Deque;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -23,8 +23,6 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -48,11 +46,12 @@ final class WitnessReporter {
 
     private final WitnessEnvironment node;
     private final BootRecord boot;
-    private final Supplier<Set<NodeId>> goneForGood;
+    private final WitnessMembership members;
+    private final DiskLease lease;
     private final BooleanSupplier isNeeded;
     private final WitnessRoundSender sender;
     private final Deque<Round> unconfirmed = new ArrayDeque<>();
-    private final Map<Integer, Promise> promises = new TreeMap<>();
+    private final OwnPromises promises = new OwnPromises();
     private final NavigableMap<Long, Long> stamps = new TreeMap<>();
     private final Ledger found;
 
@@ -67,29 +66,17 @@ final class WitnessReporter {
     private volatile long lastRound;
     private volatile long confirmedRound;
     private volatile CompletableFuture<Void> nextConfirmation = new CompletableFuture<>();
-    private volatile long leaseEnd;
+
     private volatile boolean hasNews;
 
-    /** What the next round that writes the ledger will write. */
-    private WitnessConfiguration configuration;
-
-    private WitnessConfiguration syncedConfiguration;
-
-    /** The candidates that it may do without, until it has witnesses again. */
-    private Set<NodeId> dispensable = Set.of();
-
-    private @Nullable WitnessSelector selector;
     private @Nullable Announcement latest;
     private boolean isStarted;
     private boolean isCleared;
     private boolean isPreparing;
     private boolean isWritingLedger;
     private boolean isWatchingForOverdue;
-    private boolean isWatchingLease;
-    private volatile boolean isLedgerRefused;
 
-    /** No renewal extends the lease beyond this, so that a disk which has stalled falls silent. */
-    private long stalledAt;
+    private volatile boolean isLedgerRefused;
 
     private long wantedRound;
     private long announcedAt;
@@ -97,9 +84,6 @@ final class WitnessReporter {
     private @Nullable Long nextLedgerAt;
 
     private record Round(long number, long beganAt, WitnessConfiguration configuration) {}
-
-    /** @param round the first that tells of it */
-    private record Promise(Progress progress, long round) {}
 
     WitnessReporter(
             WitnessEnvironment node,
@@ -110,22 +94,20 @@ final class WitnessReporter {
             BooleanSupplier isNeeded) {
         this.node = node;
         this.boot = boot;
-        this.goneForGood = goneForGood;
+
         this.isNeeded = isNeeded;
         this.sender = new WitnessRoundSender(node, peers, this::onReply);
         found = saved;
         syncedCounter = saved.getCounter();
         generation = saved.getGeneration();
-        configuration = WitnessConfiguration.decode(saved);
-        syncedConfiguration = configuration;
+        members = new WitnessMembership(node, saved, sender, goneForGood);
         template = Testimony.newBuilder()
                 .setSubject(node.self().toString())
                 .setProcess(node.nanoTime())
                 .setStartedFrom(syncedCounter)
                 .build();
-        leaseEnd = node.nanoTime();
-        stalledAt = leaseEnd;
-        lastLedgerAt = leaseEnd - IDLE_INTERVAL.toNanos();
+        lease = new DiskLease(node, this, this::attemptRenewal);
+        lastLedgerAt = node.nanoTime() - IDLE_INTERVAL.toNanos();
     }
 
     static Ledger readLedger(WitnessEnvironment node) {
@@ -170,19 +152,16 @@ final class WitnessReporter {
     }
 
     synchronized WitnessQuorum witnesses() {
-        return configuration.current();
+        return members.next().current();
     }
 
     synchronized List<NodeId> confirmedWitnesses() {
-        return configuration.outgoing().isEmpty() ? configuration.current().present() : List.of();
+        return members.next().outgoing().isEmpty() ? members.next().current().present() : List.of();
     }
 
     /** Returns the round that must be confirmed before anybody may rely on it. */
     synchronized long promise(Progress synced) {
-        Promise known =
-                promises.getOrDefault(synced.getGroup(), new Promise(PromiseVerifier.none(synced.getGroup()), 0));
-        long round = PromiseVerifier.goesBeyond(synced, known.progress()) ? lastRound + 1 : known.round();
-        promises.put(synced.getGroup(), new Promise(PromiseVerifier.strongest(known.progress(), synced), round));
+        long round = promises.add(synced, lastRound + 1);
         wantedRound = Math.max(wantedRound, round);
         beginWantedRound();
         return round;
@@ -197,20 +176,15 @@ final class WitnessReporter {
     }
 
     boolean isVouchedFor() {
-        return leaseEnd - node.nanoTime() > 0;
+        return lease.nanosLeft() > 0;
     }
 
     synchronized boolean isWriteQuorum(Set<NodeId> nodes) {
-        return configuration.isWriteQuorum(nodes::contains, excused());
+        return members.next().isWriteQuorum(nodes::contains, members.excused());
     }
 
     synchronized Optional<WitnessWait> waitingFor() {
-        if (isVouchedFor() || configuration.isWriteQuorum(this::isReachable, excused())) {
-            return Optional.empty();
-        }
-        List<NodeId> silent = configuration.audience(node.map()).keySet().stream()
-                .filter(witness -> !isReachable(witness))
-                .toList();
+        List<NodeId> silent = isVouchedFor() ? List.of() : members.missed(lastRound);
         return silent.isEmpty() ? Optional.empty() : Optional.of(new WitnessWait(false, silent));
     }
 
@@ -223,25 +197,18 @@ final class WitnessReporter {
 
     /** Gives up on the present witnesses, on an operator's word. */
     synchronized void abandonWitnesses() {
-        configuration = configuration.abandoned();
+        members.abandon();
         unconfirmed.clear();
         scheduleLedgerRound();
     }
 
     /** Lets a disk that has given up on its witnesses go without any, until one of its present candidates answers. */
     synchronized void dispenseWithCandidates() {
-        dispensable = Set.copyOf(new WitnessSelector(node.self(), node.map()).candidates());
-    }
-
-    private Set<NodeId> excused() {
-        return dispensable.isEmpty() || !configuration.current().isEmpty()
-                ? goneForGood.get()
-                : Stream.concat(dispensable.stream(), goneForGood.get().stream())
-                        .collect(Collectors.toSet());
+        members.dispenseWithCandidates();
     }
 
     private synchronized byte[] ledger(long ofGeneration, long counter) {
-        return marked(configuration.encode(ofGeneration, counter), found.getBirthmark());
+        return marked(members.next().encode(ofGeneration, counter), found.getBirthmark());
     }
 
     private byte[] marked(Ledger ledger, long birthmark) {
@@ -260,7 +227,7 @@ final class WitnessReporter {
         boolean isFree = unconfirmed.isEmpty() || isLatestOverdue();
         if (wantedRound > lastRound && lastRound > 0 && isFree && !isPreparing && !isLedgerRoundDue()) {
             isPreparing = true;
-            var round = new Round(lastRound + 1, isWritingLedger ? lastLedgerAt : node.nanoTime(), syncedConfiguration);
+            var round = new Round(lastRound + 1, isWritingLedger ? lastLedgerAt : node.nanoTime(), members.synced());
             long wait = announcedAt + node.gapBetweenRounds().toNanos() - node.nanoTime();
             node.schedule(Duration.ofNanos(Math.max(0, wait)), () -> announce(round));
         }
@@ -275,7 +242,7 @@ final class WitnessReporter {
             return;
         }
         long now = node.nanoTime();
-        long wait = (hasNews || isLeaseShort()) && isNeeded.getAsBoolean()
+        long wait = (hasNews || lease.isShort()) && isNeeded.getAsBoolean()
                 ? 0
                 : node.untilNextMultipleOf(IDLE_INTERVAL).toNanos();
         long due = now + Math.max(wait, lastLedgerAt + BUSY_INTERVAL.toNanos() - now);
@@ -307,11 +274,11 @@ final class WitnessReporter {
             hasNews = false;
             writesLedger = isCleared;
             if (writesLedger) {
-                reconsiderWitnesses();
+                members.reconsider(isVouchedFor());
             }
-            round = new Round(lastRound + 1, lastLedgerAt, configuration);
+            round = new Round(lastRound + 1, lastLedgerAt, members.next());
             // While the disk may name either of two sets of witnesses, no round must go to just one of them.
-            holdsRounds = !writesLedger || !configuration.equals(syncedConfiguration);
+            holdsRounds = !writesLedger || !members.next().equals(members.synced());
             isPreparing = holdsRounds;
             isWritingLedger = writesLedger;
             beginWantedRound();
@@ -338,7 +305,7 @@ final class WitnessReporter {
         isWritingLedger = false;
         syncedCounter = counter;
 
-        left.forEach(promises::remove);
+        promises.forget(left);
         if (isPreparing && !heldRounds) {
             wantedRound = Math.max(wantedRound, lastRound + 1);
             return Optional.empty();
@@ -364,34 +331,7 @@ final class WitnessReporter {
     }
 
     private synchronized Map<Integer, Promise> promisesOfGroupsThatHaveLeft(List<Progress> running) {
-        var left = new HashMap<>(promises);
-        running.forEach(replica -> left.remove(replica.getGroup()));
-        node.map().groupsOn(node.self()).forEach(group -> left.remove(group.id().value()));
-        left.values().removeIf(promise -> promise.round() > confirmedRound);
-        return left;
-    }
-
-    /** A candidate is present once it answers, and remains so until it has been silent for long. */
-    private void reconsiderWitnesses() {
-        if (selector == null || selector.epoch() != node.map().epoch()) {
-            selector = new WitnessSelector(node.self(), node.map());
-            configuration = configuration.withCandidates(selector.candidates());
-        }
-        if (!isVouchedFor()) {
-            sender.excuseAbsences();
-        }
-        // With no lease, a change would only add to the witnesses that must answer.
-        if (isVouchedFor() || configuration.current().isEmpty()) {
-            Stream<NodeId> absent = selector.candidates().stream()
-                    .filter(each -> isPresent(each) ? sender.link(each).isAbsent(node.nanoTime()) : !isAnswering(each));
-            WitnessQuorum next = selector.without(
-                    Stream.concat(absent, goneForGood.get().stream()).collect(Collectors.toSet()));
-            configuration = configuration.switchedTo(next, this::isAnswering);
-        }
-        if (!configuration.current().isEmpty()) {
-            dispensable = Set.of();
-        }
-        sender.forgetAllBut(configuration.audience(node.map()).keySet());
+        return promises.ofGroupsThatHaveLeft(running, node.map().groupsOn(node.self()), confirmedRound);
     }
 
     private void announce(Round round) {
@@ -415,13 +355,13 @@ final class WitnessReporter {
                 .setGeneration(generation)
                 .setCounter(syncedCounter)
                 .setIsComplete(syncedCounter > template.getStartedFrom());
-        promises.values().forEach(promise -> testimony.addReplicas(promise.progress()));
+        promises.addTo(testimony);
         return testimony.build();
     }
 
     private synchronized void send(Round round, Testimony testimony) {
         isPreparing = false;
-        syncedConfiguration = round.configuration();
+        members.noteSynced(round.configuration());
         boolean isForAll =
                 !unconfirmed.isEmpty() || !round.configuration().outgoing().isEmpty();
         latest = new Announcement(
@@ -468,9 +408,9 @@ final class WitnessReporter {
     }
 
     private void sendLatest() {
-        boolean hasCalled = latest != null && sender.send(latest, excused());
+        boolean hasCalled = latest != null && sender.send(latest, members.excused());
         // A lease that is running out cannot wait for the next round to notice that a call was dropped.
-        if (hasCalled && leaseEnd - node.nanoTime() < USUAL_LEASE_LEFT.toNanos()) {
+        if (hasCalled && lease.nanosLeft() < USUAL_LEASE_LEFT.toNanos()) {
             node.schedule(WitnessLink.SLOW_AFTER.plusMillis(1), this::resendIfUnconfirmed);
         }
     }
@@ -478,25 +418,17 @@ final class WitnessReporter {
     private void extendLease() {
         for (Round round : unconfirmed.reversed()) {
             if (round.configuration()
-                    .isWriteQuorum(witness -> sender.link(witness).confirmed >= round.number(), excused())) {
-                stalledAt += Math.max(0, round.beganAt() + WitnessProtocol.LONGEST_ROUND.toNanos() - stalledAt);
-                extendLeaseTo(round.beganAt() + WitnessProtocol.LEASE.toNanos());
-                configuration = configuration.afterConfirmationOf(round.configuration());
-                syncedConfiguration = syncedConfiguration.afterConfirmationOf(round.configuration());
+                    .isWriteQuorum(witness -> sender.link(witness).confirmed >= round.number(), members.excused())) {
+                lease.extendByRound(round.beganAt());
+                members.noteConfirmed(round.configuration());
                 unconfirmed.removeIf(each -> each.number() <= round.number());
                 confirmedRound = round.number();
                 stamps.headMap(confirmedRound, true).clear();
                 wakeWaiters();
-                watchLease();
+                lease.watch();
                 beginWantedRound();
                 return;
             }
-        }
-    }
-
-    private void extendLeaseTo(long end) {
-        if (end - leaseEnd > 0) {
-            leaseEnd = end;
         }
     }
 
@@ -506,31 +438,11 @@ final class WitnessReporter {
         waiting.complete(null);
     }
 
-    /** While rounds are on time, the timer finds the lease extended, and no renewal is sent. */
-    private void watchLease() {
-        if (!isWatchingLease && stalledAt - node.nanoTime() > 0) {
-            isWatchingLease = true;
-            long untilHalfIsLeft = leaseEnd - WitnessProtocol.LEASE.toNanos() / 2 - node.nanoTime();
-            node.schedule(Duration.ofNanos(Math.max(0, untilHalfIsLeft)), this::renewLeaseIfShort);
+    private void attemptRenewal() {
+        if (latest != null && !isLedgerRefused && isNeeded.getAsBoolean()) {
+            DiskLeaseRenewal.attempt(
+                    node, latest.testimony(), latest.configuration().audience(node.map()), this::onRenewal);
         }
-    }
-
-    private synchronized void renewLeaseIfShort() {
-        long now = node.nanoTime();
-        if (latest != null && isLeaseShort() && stalledAt - now > 0) {
-            if (!isLedgerRefused && isNeeded.getAsBoolean()) {
-                DiskLeaseRenewal.attempt(
-                        node, latest.testimony(), latest.configuration().audience(node.map()), this::onRenewal);
-            }
-            node.schedule(DiskLeaseRenewal.INTERVAL, this::renewLeaseIfShort);
-        } else {
-            isWatchingLease = false;
-            watchLease();
-        }
-    }
-
-    private boolean isLeaseShort() {
-        return leaseEnd - node.nanoTime() <= WitnessProtocol.LEASE.toNanos() / 2;
     }
 
     private void onRenewal(Witnessed answer, Set<NodeId> inTouch, long beganAt) {
@@ -542,8 +454,8 @@ final class WitnessReporter {
     /** The ledger names one configuration or the other, and a copy of it would ask those witnesses. */
     private synchronized void renewLease(Set<NodeId> inTouch, long beganAt) {
 
-        if (isWriteQuorum(inTouch) && syncedConfiguration.isWriteQuorum(inTouch::contains, excused())) {
-            extendLeaseTo(beganAt + Math.min(WitnessProtocol.LEASE.toNanos(), stalledAt - beganAt));
+        if (isWriteQuorum(inTouch) && members.synced().isWriteQuorum(inTouch::contains, members.excused())) {
+            lease.extendByRenewal(beganAt);
             wakeWaiters();
         }
     }
@@ -571,33 +483,19 @@ final class WitnessReporter {
     }
 
     private synchronized void finish(NodeId witness, WitnessLink.Route route, long round, Optional<Witnessed> answer) {
-        boolean wasAnswering = isAnswering(witness);
+        boolean wasAnswering = members.isAnswering(witness);
         route.finish(round, answer.isPresent(), node.nanoTime());
         // A witness that had heard of a later round could not compare this one with it.
         if (answer.isPresent() && answer.get().getRound() <= round) {
             sender.link(witness).noteConfirmation(round, node.nanoTime());
             sender.link(witness).isStarved = answer.get().getStarved();
             extendLease();
-            if (!wasAnswering && !isPresent(witness)) {
+            if (!wasAnswering && !members.isPresent(witness)) {
                 reportSoon();
             }
         }
         if (!unconfirmed.isEmpty() && (answer.isEmpty() || round < lastRound)) {
             sendLatest();
         }
-    }
-
-    private boolean isPresent(NodeId candidate) {
-        return configuration.current().members().contains(candidate)
-                && !configuration.current().absent().contains(candidate);
-    }
-
-    private boolean isAnswering(NodeId witness) {
-        return sender.link(witness).isAnsweringByEitherRoute(node.nanoTime());
-    }
-
-    private boolean isReachable(NodeId witness) {
-        WitnessLink link = sender.link(witness);
-        return link.direct.isWorking(node.nanoTime()) || link.confirmed >= Math.max(1, lastRound - 1);
     }
 }
