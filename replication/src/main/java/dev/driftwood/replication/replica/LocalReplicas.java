@@ -3,30 +3,21 @@ package dev.driftwood.replication.replica;
 import dev.driftwood.base.ChecksummedFile;
 import dev.driftwood.base.Deadline;
 import dev.driftwood.base.FatalError;
-import dev.driftwood.base.FileTree;
 import dev.driftwood.net.identity.NodeId;
 import dev.driftwood.replication.CompletedSplit;
 import dev.driftwood.replication.NotApplied;
-import dev.driftwood.replication.RecoveryEpoch;
 import dev.driftwood.replication.Replica;
 import dev.driftwood.replication.map.ClusterMap;
 import dev.driftwood.replication.map.GroupId;
-import dev.driftwood.replication.map.KeyHash;
 import dev.driftwood.replication.map.ShardId;
 import dev.driftwood.replication.ratis.PriorIncarnation;
-import dev.driftwood.replication.ratis.RaftReplica;
 import dev.driftwood.replication.ratis.ReplicaHost;
 import dev.driftwood.replication.state.DamagedReplicaException;
-import dev.driftwood.replication.state.OutOfSpaceException;
-import dev.driftwood.replication.state.ReplicaDatabase;
-import dev.driftwood.replication.state.SplitState;
-import dev.driftwood.replication.wire.Applied;
 import dev.driftwood.replication.wire.Progress;
 import dev.driftwood.replication.witness.LogPosition;
 import dev.driftwood.replication.witness.PromiseVerifier;
 import java.io.IOException;
 import java.nio.file.Files;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -40,7 +31,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Opens, reopens and removes this node's replicas, one change at a time. Look-ups never wait for a change.
+ * Opens, reopens and closes this node's replicas, one change at a time. Look-ups never wait for a change.
  *
  * <p>Why an empty replica is safe: one is made only on a disk that witnesses vouch for. If the disk has no folder for
  * the group, this member has never promised it anything. If it has, the term and the vote are still there, and the new
@@ -123,7 +114,9 @@ public final class LocalReplicas implements AutoCloseable {
         LocalReplica early = running.get(child);
         if (early != null && early.applied().getIndex() < 0) {
             // The child's leader has called for it already.
-            early.snapshots().seedFrom(parent.state(), child).ifPresent(seed -> install(early, seed, seed));
+            early.snapshots()
+                    .seedFrom(parent.state(), child)
+                    .ifPresent(seed -> replacer().install(early, seed, seed));
         } else if (mayCreate(child)) {
             folder.prepare();
             // One that has a state was closed for want of room.
@@ -134,7 +127,7 @@ public final class LocalReplicas implements AutoCloseable {
                 folder.adoptIncoming();
             }
             log.info("Starting a replica of {} from {}", child, parent.group());
-            onApplied.accept(open(folder));
+            openWithNewState(folder);
         }
     }
 
@@ -191,61 +184,12 @@ public final class LocalReplicas implements AutoCloseable {
         return !waitsForRoomUntil.hasPassed();
     }
 
+    ReplicaReplacer replacer() {
+        return new ReplicaReplacer(host, this);
+    }
+
     public CatchUpProgress headway() {
         return headway;
-    }
-
-    /** Empties a replica whose state is damaged, if it still follows the leader of that term. */
-    synchronized void discard(LocalReplica replica, long term) throws IOException {
-        RaftReplica raft = replica.raft();
-        if (isCurrent(replica) && raft.shutOutPeersIf(() -> raft.term() == term)) {
-            LogPosition end = raft.end();
-            boolean coversAll = raft.hasCaughtUp() && raft.isRunning();
-            close(replica);
-            // In a later term it may have led meanwhile, and so have added to its log.
-            boolean isFinal = coversAll && raft.term() == term;
-            startOver(replica.folder(), isFinal ? end : PriorIncarnation.UNKNOWN_END, "its state is damaged");
-        }
-    }
-
-    /**
-     * Replaces a replica's log and state with the snapshot that it has received, unless it holds that much already.
-     *
-     * @param leadersEnd where the sender's log ended
-     */
-    synchronized boolean install(LocalReplica replica, LogPosition snapshot, LogPosition leadersEnd) {
-        if (!isCurrent(replica)) {
-            return false;
-        }
-        try {
-            if (replica.raft().shutOutPeersIf(() -> !replica.raft().holds(snapshot))) {
-                log.info("Replacing {} with a snapshot of entry {}", replica.group(), snapshot.index());
-                // One whose files have vanished is no better off than one that has discarded them.
-                boolean hasLostAll =
-                        replica.raft().end().index() < 0 && !host.witnesses().maySupport(replica.group(), snapshot);
-                boolean isNeeded = replica.raft().end().index() >= 0
-                        && holdsAMissedChild(replica, splitsOfSnapshot(replica.folder()));
-                close(replica);
-                if (isNeeded) {
-                    replica.folder().keep();
-                }
-                if (hasLostAll || replica.folder().predecessor().endIsUnknown()) {
-                    replica.folder().noteDiscardedUpTo(leadersEnd);
-                }
-                replica.folder().adoptIncoming();
-                FileTree.delete(replica.folder().received());
-                onApplied.accept(open(replica.folder()));
-            } else {
-                replica.snapshots().discard();
-            }
-            return true;
-        } catch (IOException | OutOfSpaceException e) {
-            if (OutOfSpaceException.isShownBy(e)) {
-                noteOutOfRoom(e);
-                return false;
-            }
-            throw FatalError.stop("cannot install a snapshot of " + replica.group(), e);
-        }
     }
 
     /** Whether {@link #openSaved} has succeeded. */
@@ -265,112 +209,8 @@ public final class LocalReplicas implements AutoCloseable {
         return Optional.ofNullable(running.get(group));
     }
 
-    /**
-     * Sets the replica aside, if there is one, and leaves the promise to support only a candidate from that epoch or a later
-     * one. To the rest of this node that is a removal, with the epoch's first entry as the proof.
-     */
-    synchronized void fence(GroupId group, RecoveryEpoch epoch) throws IOException, NotApplied {
-        checkIsOpen();
-        ReplicaFolder folder = folder(group);
-        LocalReplica replica = running.get(group);
-        Progress last = folder.past().orElse(PromiseVerifier.none(group.value()));
-        if (replica != null) {
-            replica.raft().shutOutPeersIf(() -> true);
-            boolean isDamaged = replica.isDamaged();
-            boolean isEmpty = replica.raft().end().index() < 0;
-            last = lastProgressOf(replica);
-            close(replica);
-            if (isDamaged && !isEmpty) {
-                folder.discard(PriorIncarnation.UNKNOWN_END);
-            } else if (!isEmpty) {
-                folder.keep();
-            }
-        } else if (!Files.exists(folder.path())) {
-            if (host.maps().current().groupsOn(host.self()).stream()
-                    .noneMatch(hosted -> hosted.id().equals(group))) {
-                return;
-            }
-            folder.prepare();
-        }
-        folder.remove(removedAt(new LogPosition(0, epoch.firstIndex()), last));
-    }
-
-    @FunctionalInterface
-    interface FirstState {
-        void makeIn(Path folder) throws IOException, NotApplied;
-    }
-
-    /** Starts a group that has been {@linkplain #fence fenced}. Its state appears in one step, and is by then in the new epoch. */
-    synchronized void restart(GroupId group, FirstState state) throws IOException, NotApplied {
-        checkIsOpen();
-        LocalReplica empty = running.get(group);
-        if (empty != null) {
-            if (!empty.raft().shutOutPeersIf(() -> empty.raft().end().index() < 0)) {
-                throw new NotApplied(group + " has a state here by now");
-            }
-            close(empty);
-        }
-        ReplicaFolder folder = folder(group);
-        folder.prepare();
-        state.makeIn(folder.incoming());
-        folder.adoptIncoming();
-        onApplied.accept(open(folder));
-    }
-
-    /** Whether the replica has the rows of a child that was split off by then, and that this node has nothing else of. */
-    private boolean holdsAMissedChild(LocalReplica replica, SplitState later) {
-        return !replica.isDamaged()
-                && replica.raft().end().index() >= 0
-                && later.splits().stream()
-                        .anyMatch(split -> replica.lineage()
-                                        .hasRowsOf(new KeyHash(split.range().first()))
-                                && lacks(split.child()));
-    }
-
-    private boolean lacks(ShardId child) {
+    boolean lacks(ShardId child) {
         return opened(child).filter(own -> own.applied().getIndex() >= 0).isEmpty();
-    }
-
-    private SplitState splitsOfSnapshot(ReplicaFolder folder) {
-        try (var snapshot = new ReplicaDatabase(folder.group(), folder.incoming(), host.memory())) {
-            return snapshot.lineage();
-        }
-    }
-
-    /**
-     * Deletes a replica that {@code proof}, a committed state of its group, does not name. A log that goes beyond the
-     * proof is kept, since the member may have been asked back, or have revived the group.
-     */
-    synchronized void remove(LocalReplica replica, Applied proof) throws IOException {
-        var proven = new LogPosition(proof.getTerm(), proof.getIndex());
-        if (isCurrent(replica)
-                && replica.raft()
-                        .shutOutPeersIf(() -> LogPosition.BY_AGE.compare(
-                                        proven, replica.raft().end())
-                                >= 0)) {
-            log.info("Deleting the replica of {}, which has moved away", replica.group());
-            Progress last = lastProgressOf(replica);
-            boolean isNeeded = holdsAMissedChild(replica, new SplitState(proof.getFamily()));
-            close(replica);
-            if (isNeeded) {
-                replica.folder().keep();
-            }
-            replica.folder().remove(removedAt(proven, last));
-        }
-    }
-
-    private static Progress lastProgressOf(LocalReplica replica) throws IOException {
-        return replica.folder().predecessor().endIsUnknown() ? replica.raft().progress() : extent(replica);
-    }
-
-    private static Progress removedAt(LogPosition proof, Progress last) {
-        return last.toBuilder()
-                .clearVoters()
-                .clearIsCatchingUp()
-                .setLastTerm(proof.term())
-                .setCommitted(proof.index())
-                .setLastIndex(Math.max(last.getLastIndex(), proof.index()))
-                .build();
     }
 
     @Override
@@ -401,12 +241,12 @@ public final class LocalReplicas implements AutoCloseable {
                         : host.reserve().isFull());
     }
 
-    private boolean isCurrent(LocalReplica replica) {
+    boolean isCurrent(LocalReplica replica) {
         return !closed && replica.equals(running.get(replica.group()));
     }
 
     /** @throws DamagedReplicaException if it cannot be opened even without its log and its state */
-    private LocalReplica open(ReplicaFolder folder) throws IOException {
+    LocalReplica open(ReplicaFolder folder) throws IOException {
         LocalReplica opened;
         try {
             opened = openAsItIs(folder);
@@ -426,7 +266,11 @@ public final class LocalReplicas implements AutoCloseable {
         return opened;
     }
 
-    private LocalReplica startOver(ReplicaFolder folder, LogPosition end, String why) throws IOException {
+    void openWithNewState(ReplicaFolder folder) throws IOException {
+        onApplied.accept(open(folder));
+    }
+
+    LocalReplica startOver(ReplicaFolder folder, LogPosition end, String why) throws IOException {
         log.warn("Discarding the replica of {}, which its leader will send again: {}", folder.group(), why);
         folder.discard(end);
         return openAsItIs(folder);
@@ -438,7 +282,7 @@ public final class LocalReplicas implements AutoCloseable {
         return replica;
     }
 
-    private void close(LocalReplica replica) {
+    void close(LocalReplica replica) {
         running.remove(replica.group());
         try {
             replica.close();
@@ -448,7 +292,7 @@ public final class LocalReplicas implements AutoCloseable {
     }
 
     /** A replica's progress, allowing for the entries that an earlier one promised and then rightly deleted. */
-    private static Progress extent(LocalReplica replica) throws IOException {
+    static Progress extent(LocalReplica replica) throws IOException {
         Progress progress = replica.raft().progressAsPeer();
         long deleted = replica.folder().past().map(Progress::getLastIndex).orElse(-1L);
         return progress.toBuilder()
@@ -456,7 +300,7 @@ public final class LocalReplicas implements AutoCloseable {
                 .build();
     }
 
-    private ReplicaFolder folder(GroupId group) {
+    ReplicaFolder folder(GroupId group) {
         return ReplicaFolder.in(host.identity().stateDir(), group);
     }
 }

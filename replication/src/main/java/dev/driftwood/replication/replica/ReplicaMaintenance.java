@@ -317,7 +317,7 @@ public final class ReplicaMaintenance implements AutoCloseable {
     private void removeIfGroupAgrees(LocalReplica replica) throws NotApplied, IOException {
         Applied proof = inquiry.stateOf(replica.group(), Deadline.after(INQUIRY_TIMEOUT));
         if (!ReplicaDatabase.rosterOf(proof).names(host.self())) {
-            replicas.remove(replica, proof);
+            replicas.replacer().remove(replica, proof);
         }
     }
 

@@ -23,7 +23,7 @@ record ReplicaRebuild(ReplicaHost host, LocalReplicas replicas, LocalReplica rep
             Status status = host.transport().call(leader, LocalReplica.STATUS, request, Deadline.after(STATUS_TIMEOUT));
             boolean hasCommitted = status.getLeader().equals(leader.toString());
             if (hasCommitted && status.getSound()) {
-                replicas.discard(replica, status.getTerm());
+                replicas.replacer().discard(replica, status.getTerm());
             }
         } catch (CallFailed _) {
             // The next turn asks again.

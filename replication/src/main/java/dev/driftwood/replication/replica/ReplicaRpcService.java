@@ -95,7 +95,8 @@ public record ReplicaRpcService(
             replicas.headway().note(0);
             return receipt.setFileBytes(taken.fileBytes())
                     .setHolds(taken.whole().isPresent()
-                            && replicas.install(replica, taken.whole().get(), leadersEnd))
+                            && replicas.replacer()
+                                    .install(replica, taken.whole().get(), leadersEnd))
                     .build();
         } catch (OutOfSpaceException _) {
             throw new Refused("the disk is full");

@@ -146,7 +146,7 @@ public final class RevivalService {
             }
             for (int number : order.getGroupsList()) {
                 checkIsLatest(revival);
-                replicas.fence(GroupId.of(number), new RecoveryEpoch(revival.getEpoch()));
+                replicas.replacer().fence(GroupId.of(number), new RecoveryEpoch(revival.getEpoch()));
             }
             if (order.getExcusesWitnesses()) {
                 host.witnesses().giveUpOn(bannedBy(revival));
@@ -170,7 +170,7 @@ public final class RevivalService {
                     "Reviving {} from {}, at an operator's word. Any later write is lost",
                     group,
                     order.hasSource() ? order.getSource().getFolder() : "nothing");
-            replicas.restart(group, folder -> copies.makeFirstState(order, folder));
+            replicas.replacer().restart(group, folder -> copies.makeFirstState(order, folder));
         }
         return Empty.getDefaultInstance();
     }

@@ -68,7 +68,7 @@ public final class Gates {
             throws ReflectiveOperationException, IOException {
         Field replicas = RatisGroups.class.getDeclaredField("replicas");
         replicas.setAccessible(true);
-        ((LocalReplicas) replicas.get(node)).remove((LocalReplica) replica, proof);
+        ((LocalReplicas) replicas.get(node)).replacer().remove((LocalReplica) replica, proof);
     }
 
     public static boolean handOver(Replica leader, NodeId successor) {
