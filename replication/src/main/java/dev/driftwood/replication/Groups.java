@@ -8,6 +8,7 @@ import dev.driftwood.replication.revival.Revival;
 import dev.driftwood.replication.revival.RevivalPlan;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -72,4 +73,7 @@ public interface Groups extends GroupCalls {
     default boolean isWaitingForWitnesses() {
         return false;
     }
+
+    /** The members that a revival has given up for good, as far as this node knows. */
+    Set<NodeId> banned();
 }

@@ -254,6 +254,11 @@ public final class RatisGroups implements Groups, AutoCloseable {
     }
 
     @Override
+    public Set<NodeId> banned() {
+        return revivals.banned();
+    }
+
+    @Override
     public Optional<NodeId> askForLeader(GroupId group, Deadline deadline) {
         return router.askForLeader(group, deadline);
     }

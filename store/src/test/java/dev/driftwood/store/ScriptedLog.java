@@ -34,6 +34,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
@@ -277,6 +278,11 @@ final class ScriptedLog {
                 throws NotApplied {
             interceptor.before(to, id, false);
             return id.equals(CatalogMachine.ID) ? queryCatalog(to, query) : ScriptedLog.this.query(to, query);
+        }
+
+        @Override
+        public Set<NodeId> banned() {
+            return Set.of();
         }
 
         @Override

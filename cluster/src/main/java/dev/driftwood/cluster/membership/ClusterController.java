@@ -39,7 +39,7 @@ final class ClusterController implements AutoCloseable {
     private static final Logger log = LoggerFactory.getLogger(ClusterController.class);
 
     /** What a revision is a function of. Planning is skipped until it changes, so that an idle leader is idle. */
-    private record Grounds(long epoch, Attendance attendance) {}
+    private record Grounds(long epoch, Attendance attendance, Set<NodeId> banned) {}
 
     private final MapClient mapLog;
     private final MapGossip gossip;
@@ -121,7 +121,7 @@ final class ClusterController implements AutoCloseable {
         ClusterMap map = mapLog.maps().current();
         long leastEpoch = RecoveryEpoch.versionAt(
                 RecoveryEpoch.of(replica.context().index()).firstIndex());
-        var grounds = new Grounds(map.epoch(), attendance);
+        var grounds = new Grounds(map.epoch(), attendance, mapLog.groups().banned());
         if (replica.read(MapMachine.ID, (state, _) -> MapMachine.epochIn(state)) < map.epoch()) {
             // The founding map came before the group that holds it, and a revived group may have lost the latest.
             commit(MapUpdates.whole(map));
@@ -130,7 +130,7 @@ final class ClusterController implements AutoCloseable {
             var later = new ClusterMap(map.cluster(), leastEpoch, map.members(), map.shards(), map.groups());
             commit(MapUpdates.between(map, later));
         } else if (!grounds.equals(contentWith)) {
-            Optional<ClusterMap> next = MapRevision.of(map, grounds.attendance());
+            Optional<ClusterMap> next = MapRevision.of(map, grounds.attendance(), grounds.banned());
             if (next.isEmpty()) {
                 contentWith = grounds;
             } else if (commit(MapUpdates.between(map, next.get()))) {

@@ -9,21 +9,22 @@ import dev.driftwood.replication.map.Member;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 
 /** The next map that the controller wants, as a pure function of this one and of who answers. */
 final class MapRevision {
     private MapRevision() {}
 
     /** Empty if nothing should change. Members are put right before any move is planned. */
-    static Optional<ClusterMap> of(ClusterMap map, Attendance attendance) {
+    static Optional<ClusterMap> of(ClusterMap map, Attendance attendance, Set<NodeId> banned) {
         var changed = new ArrayList<Member>();
         var forgotten = new ArrayList<NodeId>();
         for (Member member : map.members()) {
             if (!member.lost()) {
-                if (attendance.overdue().contains(member.id())) {
+                if (attendance.overdue().contains(member.id()) || banned.contains(member.id())) {
                     changed.add(member.withLost(true));
                 }
-            } else if (mayRevive(map, member, attendance)) {
+            } else if (!banned.contains(member.id()) && mayRevive(map, member, attendance)) {
                 changed.add(member.withLost(false));
                 rivalOf(map, member).ifPresent(rival -> changed.add(rival.withLost(true)));
             } else if (map.groupsOn(member.id()).isEmpty()) {

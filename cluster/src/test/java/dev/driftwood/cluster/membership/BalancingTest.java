@@ -131,6 +131,17 @@ class BalancingTest {
     }
 
     @Test
+    void aBannedNodeIsReplacedAtOnceEvenIfItAnswers() {
+        var cluster = new SimulatedCluster(LARGE, 0);
+        cluster.banned.add(victim);
+        cluster.round();
+        cluster.bringBack(victim);
+
+        assertThat(cluster.map().member(victim)).get().matches(Member::lost);
+        assertThat(cluster.settle().map().groupsOn(victim)).isEmpty();
+    }
+
+    @Test
     void aSilentNodeMovesNothing() {
         var cluster = new SimulatedCluster(LARGE, 0);
 

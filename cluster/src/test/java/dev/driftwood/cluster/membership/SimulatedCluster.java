@@ -50,6 +50,8 @@ final class SimulatedCluster {
     /** Nodes that answer, but have been starved of CPU for as long as it takes to be declared lost. */
     final Set<NodeId> starved = new HashSet<>();
 
+    final Set<NodeId> banned = new HashSet<>();
+
     /** No move to these ever ends. */
     final Set<NodeId> stuck = new HashSet<>();
 
@@ -207,7 +209,7 @@ final class SimulatedCluster {
     private boolean revise(Set<NodeId> returned) {
         var attendance = new Attendance(
                 silent, overdue, returned, withStarved(silent), withStarved(overdue), placementExclusions);
-        Optional<ClusterMap> next = MapRevision.of(map, attendance);
+        Optional<ClusterMap> next = MapRevision.of(map, attendance, banned);
         next.ifPresent(revised -> apply(MapCommand.newBuilder().setRevise(MapUpdates.between(map, revised))));
         return next.isPresent();
     }

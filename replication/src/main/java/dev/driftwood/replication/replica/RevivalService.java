@@ -67,6 +67,10 @@ public final class RevivalService {
         host.transport().refuseCallsFrom(this::turnsAway);
     }
 
+    public Set<NodeId> banned() {
+        return banned;
+    }
+
     public void serve() {
         host.transport().serve(Revival.ROLL_CALL, (call, _) -> answer(call));
         host.transport().serve(Revival.INVENTORY, (_, caller) -> {
