@@ -50,11 +50,24 @@ record BucketEntries(Catalog catalog) implements BucketIds {
         return sightIn(snapshot, bucket);
     }
 
+    @Override
+    public BucketSighting sightOrLastKnown(String bucket, Deadline deadline) {
+        catalog.renewIfQuick(deadline);
+        return sightIn(catalog.lastKnown(), bucket);
+    }
+
+    @Override
+    public long lastKnownId(String bucket) {
+        return idIn(catalog.lastKnown(), bucket);
+    }
+
+    private static long idIn(CatalogSnapshot snapshot, String bucket) {
+        return liveIn(snapshot, bucket).map(entry -> entry.value().getId()).orElse(0L);
+    }
+
     static BucketSighting sightIn(CatalogSnapshot snapshot, String bucket) {
         return BucketSighting.newBuilder()
-                .setId(liveIn(snapshot, bucket)
-                        .map(entry -> entry.value().getId())
-                        .orElse(0L))
+                .setId(idIn(snapshot, bucket))
                 .setSeenIn(revisionFor(bucket, snapshot))
                 .build();
     }

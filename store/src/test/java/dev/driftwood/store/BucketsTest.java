@@ -397,6 +397,25 @@ class BucketsTest extends StoreScenario {
     }
 
     @Test
+    void aBucketThatIsMadeAgainAtOnceShowsNothingOfItsLostNamesakeInAShardThatWasNotRevived() {
+        var log = ObjectName.of("accounts", "folder/log");
+        writeToABucketWhoseCreationIsLost(log);
+        assertThat(b.store().createBucket(log.bucket(), deadline())).isTrue();
+
+        assertThat(c.store().open(log, deadline()))
+                .as("on a node that has seen neither bucket")
+                .isEmpty();
+        assertThat(b.store().open(log, deadline())).isEmpty();
+        for (Node node : List.of(a, b)) {
+            assertThat(node.store().list(new Listing.Request(log.bucket(), "", "/", "", 10), deadline()))
+                    .isEqualTo(new Listing(List.of(), List.of(), Optional.empty()));
+        }
+        var line = ByteString.copyFromUtf8("line");
+        b.store().write(new Mutation.Append(log, line), deadline());
+        assertThat(c.read(log)).isEqualTo(line.toByteArray());
+    }
+
+    @Test
     void aBucketThatV37MadeAgainAfterARevivalLostItsCreationKeepsItsObjectsThroughTheNext() {
         var log = ObjectName.of("accounts", "log");
         writeToABucketWhoseCreationIsLost(log);

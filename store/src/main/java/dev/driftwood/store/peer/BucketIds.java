@@ -8,6 +8,12 @@ public interface BucketIds {
     /** The one that has it now, as a reader may believe under a lease on the catalog. */
     BucketSighting sight(String bucket, Deadline deadline);
 
+    /** The same if the catalog answers soon, and otherwise what this node has seen. */
+    BucketSighting sightOrLastKnown(String bucket, Deadline deadline);
+
+    /** The id in this node's copy of the catalog, which may be of any age, or else 0. It never blocks. */
+    long lastKnownId(String bucket);
+
     /** @param name {@code BUCKET/KEY}, or any prefix of that which has the slash */
     static String bucketOf(String name) {
         return name.substring(0, name.indexOf('/'));

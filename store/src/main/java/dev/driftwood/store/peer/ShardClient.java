@@ -24,6 +24,7 @@ import dev.driftwood.replication.map.KeyHash;
 import dev.driftwood.replication.map.MapCache;
 import dev.driftwood.replication.map.ShardId;
 import dev.driftwood.store.object.MultipartId;
+import dev.driftwood.store.object.ObjectName;
 import dev.driftwood.store.object.StoreException;
 import dev.driftwood.store.object.WriteResult;
 import dev.driftwood.store.shard.ObjectMachine;
@@ -32,7 +33,6 @@ import dev.driftwood.store.shard.ShardView;
 import dev.driftwood.store.shard.WriteCommands;
 import dev.driftwood.store.shard.WriteResultCodec;
 import dev.driftwood.store.wire.Applied;
-import dev.driftwood.store.wire.BucketSighting;
 import dev.driftwood.store.wire.Command;
 import dev.driftwood.store.wire.Locate;
 import dev.driftwood.store.wire.Located;
@@ -43,6 +43,7 @@ import dev.driftwood.store.wire.SegmentRevision;
 import dev.driftwood.store.wire.ShardStatus;
 import dev.driftwood.store.wire.StoredFile;
 import dev.driftwood.store.wire.Ticket;
+import dev.driftwood.store.wire.Version;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -146,19 +147,34 @@ public final class ShardClient {
 
     private Located locate(KeyHash key, QueryTarget by, Locate locate, Deadline deadline) {
         Located located = query(key, by, Query.newBuilder().setLocate(locate), Located.parser(), deadline);
+        Version version = located.getVersion();
+        if (locate.getVersion() != 0 || version.getBucketId() == 0) {
+            return located;
+        }
+        String bucket = BucketIds.bucketOf(locate.getName());
         boolean isOrphan = located.getMayBeOrphan()
-                && OrphanedObjects.isHidden(
-                        located.getVersion(), buckets.sight(BucketIds.bucketOf(locate.getName()), deadline));
+                ? OrphanedObjects.isHidden(version, buckets.sight(bucket, deadline))
+                : OrphanedObjects.isOfAnotherBucket(version, presumedId(bucket, deadline))
+                        && OrphanedObjects.isOfALostBucket(version, buckets.sightOrLastKnown(bucket, deadline));
         return isOrphan ? located.toBuilder().clearVersion().clearExtents().build() : located;
     }
 
+    /** Once the catalog has been revived, an old copy of it may still have a bucket that was lost. */
+    private long presumedId(String bucket, Deadline deadline) {
+        return epochOfCatalog().number() == 0 || bucket.equals(ObjectName.SYSTEM_BUCKET)
+                ? buckets.lastKnownId(bucket)
+                : buckets.sightOrLastKnown(bucket, deadline).getId();
+    }
+
     public Scanned scan(KeyHash key, Scan scan, Deadline deadline) {
-        Scanned scanned = query(key, Query.newBuilder().setScan(scan), Scanned.parser(), deadline);
+        String bucket = BucketIds.bucketOf(scan.getPrefix());
+        Scan.Builder request = scan.toBuilder().setPresumedBucketId(presumedId(bucket, deadline));
+        Scanned scanned = query(key, Query.newBuilder().setScan(request), Scanned.parser(), deadline);
         if (!scanned.getNeedsBucket()) {
             return scanned;
         }
-        BucketSighting bucket = buckets.sight(BucketIds.bucketOf(scan.getPrefix()), deadline);
-        return scan(key, scan.toBuilder().setBucket(bucket).build(), deadline);
+        request.setBucket(buckets.sight(bucket, deadline));
+        return query(key, Query.newBuilder().setScan(request), Scanned.parser(), deadline);
     }
 
     /** Empty unless a version that is still kept reads from this file. */

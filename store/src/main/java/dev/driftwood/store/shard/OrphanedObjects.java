@@ -9,9 +9,10 @@ import java.util.stream.Stream;
 /**
  * An orphan is an object whose bucket no longer has its name. It is treated as absent until it is collected.
  *
- * <p><b>Why none is shown.</b> An object belongs to the id of its bucket. A bucket is deleted only when it is empty, so an object
- * outlives it only if a revival loses the object's delete. Such a version is from an earlier era than its shard, as its number shows,
- * and is checked against the catalog. No other version needs that check, so no other read needs the catalog.
+ * <p><b>Why none is shown.</b> An object belongs to the id of its bucket. It outlives that bucket only if a revival loses the
+ * object's delete, or the bucket's creation. The version is then from an earlier era than its shard, or than any state of the catalog
+ * that has given the name to another bucket. A reader compares every version's id with its own copy of the catalog, which costs no
+ * message, and asks for a current copy if they differ or if the shard has been revived.
  *
  * <p><b>Why no saved object is destroyed.</b> That the catalog lacks a bucket proves nothing, since a revival can lose its
  * creation. So the state that lacks it must also have been built on the one in which the version's writer found it. Then
@@ -25,7 +26,20 @@ public final class OrphanedObjects {
     }
 
     static boolean include(Version version, RecoveryEpoch shardsEra, BucketSighting bucket) {
-        return mayInclude(version, shardsEra) && isHidden(version, bucket);
+        return mayInclude(version, shardsEra) ? isHidden(version, bucket) : isOfALostBucket(version, bucket);
+    }
+
+    /** Without a revival in between, a state of the catalog that lacks the version's bucket is merely older than the version. */
+    public static boolean isOfALostBucket(Version version, BucketSighting bucket) {
+        SegmentRevision catalog = bucket.getSeenIn();
+        return isOfAnotherBucket(version, bucket.getId())
+                && catalog.getIsExclusive()
+                && RecoveryEpoch.of(version.getAdmittedAt()).number()
+                        < RecoveryEpoch.of(catalog.getRevision()).number();
+    }
+
+    public static boolean isOfAnotherBucket(Version version, long presumedId) {
+        return version.getBucketId() != 0 && version.getBucketId() != presumedId;
     }
 
     public static boolean isHidden(Version version, BucketSighting bucket) {

@@ -70,7 +70,9 @@ final class ShardScan {
                 continue;
             }
             Version version = RowDecoder.parse(row.value(), Version.parser());
-            if (!request.hasBucket() && OrphanedObjects.mayInclude(version, era)) {
+            if (!request.hasBucket()
+                    && (OrphanedObjects.mayInclude(version, era)
+                            || OrphanedObjects.isOfAnotherBucket(version, request.getPresumedBucketId()))) {
                 reply.clear().setNeedsBucket(true);
                 return end;
             }
