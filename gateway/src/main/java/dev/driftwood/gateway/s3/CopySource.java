@@ -19,6 +19,9 @@ final class CopySource {
 
     private static final Pattern FIRST_AND_LAST = Pattern.compile("bytes=(\\d{1,18})-(\\d{1,18})");
 
+    /** How version 2 of the AWS CLI names its command, in its later and its earlier releases. */
+    private static final Pattern MOVE_COMMAND = Pattern.compile("\\bcommand[#/]s3\\.mv\\b");
+
     private CopySource() {}
 
     static ObjectName nameIn(Request request) throws RequestFailure {
@@ -27,6 +30,15 @@ final class CopySource {
             throw ErrorCode.NOT_IMPLEMENTED.because("Only the current version of an object can be copied.");
         }
         return ObjectName.parse(PercentEncoding.decode(source).replaceFirst("^/", ""));
+    }
+
+    /** Nothing else tells a move's copy from a change of metadata, and the delete that follows it would lose the object. */
+    static void refuseAMoveOntoItself(Request request, ObjectName target) throws RequestFailure {
+        if (nameIn(request).equals(target)
+                && MOVE_COMMAND.matcher(request.header("User-Agent").orElse("")).find()) {
+            throw ErrorCode.INVALID_REQUEST.because(
+                    "A move onto itself would delete the object. To change its metadata, use `aws s3 cp`.");
+        }
     }
 
     /** The bytes that the request's headers select, pinned. */

@@ -92,6 +92,7 @@ final class MultipartUploads {
 
     Response copyPart(ObjectName name, Request request, Caller caller) throws IOException {
         Deadline deadline = Api.deadline();
+        CopySource.refuseAMoveOntoItself(request, name);
         ObjectName part = partName(name, request, caller);
         ObjectSlice source = CopySource.open(storage, request, deadline);
         var put = new PutRequest(part, SelfCopyInParts.notesOn(source, name), Condition.ALWAYS);
