@@ -94,6 +94,12 @@ class SelfCopyTest {
         assertThat(copy(header, value)).isEqualTo(400);
     }
 
+    @ParameterizedTest
+    @CsvSource({"md/command#s3.mv, 400", "command/s3.mv, 400", "md/command#s3.cp, 200"})
+    void oneWithNewMetadataIsRefusedIfItsClientSaysThatItMoves(String command, int status) throws IOException {
+        assertThat(copy("User-Agent", "aws-cli/2.9.19 " + command)).isEqualTo(status);
+    }
+
     private int copy(String header, String value) throws IOException {
         InvocationHandler calls = (_, method, arguments) -> switch (method.getName()) {
             case "open" -> current;
