@@ -1,0 +1,74 @@
+package dev.driftwood.invocation.host;
+
+import dev.driftwood.continuation.Step;
+import dev.driftwood.invocation.attempt.Attempt;
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** One stretch of guest code, from its arrival at the {@link WorkerPool} until its next effect. That pool's lock guards it. */
+final class GuestTurn {
+    private static final Duration FORECAST_SLACK = Duration.ofMillis(2);
+
+    static final Comparator<GuestTurn> BY_DUE = (a, b) -> Long.signum(a.dueAt - b.dueAt);
+    private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
+
+    final TurnLane lane;
+    final Attempt attempt;
+    final String code;
+    final long dueAt;
+    final long expectedNanos;
+    final Supplier<Step> guest;
+    final CompletableFuture<Step> next = new CompletableFuture<>();
+    long queuedAt;
+    boolean wasHeldBack;
+    boolean holdsNoMemory;
+
+    /** How many long calls of its function have ended here while it was held back. */
+    int endingsSeen;
+
+    long startedAt;
+    volatile long cpuBefore;
+    volatile @Nullable Thread thread;
+
+    GuestTurn(TurnLane lane, Attempt attempt, long dueAt, long expectedNanos, Supplier<Step> guest) {
+        this.lane = lane;
+        this.attempt = attempt;
+        code = attempt.journey().code();
+        this.dueAt = dueAt;
+        this.expectedNanos = expectedNanos;
+        this.guest = guest;
+    }
+
+    /** Whether it has outlasted its slice by computing, and not only because its thread had to wait. */
+    boolean overstays(long now) {
+        Thread runner = thread;
+        return now - startedAt >= WorkerPool.SLICE.toNanos()
+                && runner != null
+                && runner.getState() == Thread.State.RUNNABLE
+                && cpuNanos() > 2 * expectedNanos + FORECAST_SLACK.toNanos();
+    }
+
+    /** Runs it on this thread, and hands its step to whoever waits. Returns whether that ended the function. */
+    boolean run() {
+        cpuBefore = THREADS.getCurrentThreadCpuTime();
+        thread = Thread.currentThread();
+        try {
+            Step step = guest.get();
+            next.complete(step);
+            return step instanceof Step.Finished;
+        } catch (RuntimeException | Error e) {
+            next.completeExceptionally(e);
+            return false;
+        }
+    }
+
+    long cpuNanos() {
+        Thread runner = thread;
+        return runner == null ? 0 : THREADS.getThreadCpuTime(runner.threadId()) - cpuBefore;
+    }
+}
