@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.MessageLite;
 import dev.driftwood.base.Deadline;
+import dev.driftwood.base.TimeoutScheduler;
 import dev.driftwood.net.identity.NodeId;
 import dev.driftwood.net.transport.wire.Head;
 import io.netty.buffer.ByteBuf;
@@ -12,8 +13,12 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelOption;
 import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
@@ -48,9 +53,11 @@ final class ClientConnection extends PeerConnection {
     private volatile boolean hasHungUp;
     private int silentTicks;
 
-    /** Written by the event loop, and read by the caller once {@code ended} opens. */
+    /** Written by the event loop, and read by the caller once {@code ended} is complete. */
     private static final class Call {
-        final CountDownLatch ended = new CountDownLatch(1);
+        /** False if its time ran out. */
+        final CompletableFuture<Boolean> ended = new CompletableFuture<>();
+
         final Deadline patience;
         final Deadline deadline;
         Head head = Head.getDefaultInstance();
@@ -58,8 +65,6 @@ final class ClientConnection extends PeerConnection {
 
         @Nullable
         MessageAssembler reply;
-
-        boolean hasExpired;
 
         Call(Deadline patience, Deadline deadline) {
             this.patience = patience;
@@ -70,15 +75,16 @@ final class ClientConnection extends PeerConnection {
             return deadline.remainingNanos() < IMMINENT_NANOS;
         }
 
+        boolean isAnswered() {
+            return reply != null && reply.isWhole();
+        }
+
         boolean isArriving() {
             return reply != null && !reply.isWhole();
         }
 
         void expire() {
-            if (ended.getCount() > 0) {
-                hasExpired = true;
-                ended.countDown();
-            }
+            ended.complete(false);
         }
     }
 
@@ -109,37 +115,83 @@ final class ClientConnection extends PeerConnection {
 
     <Q extends MessageLite, R extends MessageLite> RpcPayload<R> call(
             Rpc<Q, R> rpc, RpcPayload<Q> request, Deadline patience, Deadline deadline) throws CallFailed {
-        long id = lastCall.incrementAndGet();
         var call = new Call(patience, deadline);
-        calls.put(id, call);
+        long id = register(rpc, call);
         try {
-            markAs(rpc.lane());
-            expectAnswer();
-            var head = Head.newBuilder().setRpc(rpc.name()).setTimeoutNanos(deadline.remainingNanos());
-            if (!send(id, head, request, patience)) {
-                throw new CallFailed.NotSent(describe(rpc, isOpen() ? "it is not reading" : "the connection closed"));
+            if (!send(id, headOf(rpc, deadline), request, patience)) {
+                throw notSent(rpc);
             }
-            if (!awaitEnd(call)) {
-                throw new CallFailed.NoReply(describe(rpc, "no reply in time"));
+            boolean isInTime = awaitEnd(call);
+            if (isInTime && call.isAnswered()) {
+                schedulingDelayMonitor.waitedHere(System.nanoTime() - call.repliedAt);
             }
-            return outcome(rpc, call);
+            return outcome(rpc, call, isInTime);
         } catch (InterruptedException _) {
             Thread.currentThread().interrupt();
             throw new CallFailed.NoReply(describe(rpc, "interrupted"));
-        } catch (InvalidProtocolBufferException _) {
-            throw new CallFailed.NoReply(describe(rpc, "the reply is malformed"));
         } finally {
             calls.remove(id);
         }
     }
 
+    /** Returns nothing, and has sent nothing, if sending would have to wait. */
+    <Q extends MessageLite, R extends MessageLite> Optional<CompletableFuture<R>> tryCall(
+            Rpc<Q, R> rpc, Q request, Deadline deadline) {
+        var call = new Call(deadline, deadline);
+        long id = register(rpc, call);
+        if (!trySend(id, headOf(rpc, deadline), request)) {
+            calls.remove(id);
+            return Optional.empty();
+        }
+        if (call.isImminent()) {
+            Future<?> alarm =
+                    TimeoutScheduler.schedule(() -> Thread.startVirtualThread(call::expire), deadline.remainingNanos());
+            var _ = call.ended.thenRun(() -> alarm.cancel(false));
+        }
+        var reply = new CompletableFuture<R>();
+        var _ = call.ended.thenAccept(isInTime -> {
+            calls.remove(id);
+            try {
+                reply.complete(outcome(rpc, call, isInTime).message());
+            } catch (CallFailed failure) {
+                reply.completeExceptionally(failure);
+            }
+        });
+        return Optional.of(reply);
+    }
+
+    <Q extends MessageLite> void tell(Rpc<Q, ?> rpc, Q request, Deadline deadline) throws CallFailed.NotSent {
+        markAs(rpc.lane());
+        // With no reply, the ticks ping, and so a dead connection is still found out.
+        expectAnswer();
+        if (!send(-lastCall.incrementAndGet(), headOf(rpc, deadline), RpcPayload.of(request), deadline)) {
+            throw notSent(rpc);
+        }
+    }
+
+    private long register(Rpc<?, ?> rpc, Call call) {
+        long id = lastCall.incrementAndGet();
+        calls.put(id, call);
+        markAs(rpc.lane());
+        expectAnswer();
+        return id;
+    }
+
+    private static Head.Builder headOf(Rpc<?, ?> rpc, Deadline deadline) {
+        return Head.newBuilder().setRpc(rpc.name()).setTimeoutNanos(deadline.remainingNanos());
+    }
+
+    private CallFailed.NotSent notSent(Rpc<?, ?> rpc) {
+        return new CallFailed.NotSent(describe(rpc, isOpen() ? "it is not reading" : "the connection closed"));
+    }
+
     /** Returns false if the deadline came first. */
     private static boolean awaitEnd(Call call) throws InterruptedException {
-        if (call.isImminent()) {
-            return call.ended.await(call.deadline.remainingNanos(), NANOSECONDS) && !call.hasExpired;
+        try {
+            return call.isImminent() ? call.ended.get(call.deadline.remainingNanos(), NANOSECONDS) : call.ended.get();
+        } catch (TimeoutException | ExecutionException _) {
+            return false;
         }
-        call.ended.await();
-        return !call.hasExpired;
     }
 
     /** Closes, without holding that against the peer. */
@@ -156,17 +208,27 @@ final class ClientConnection extends PeerConnection {
         }
     }
 
-    private <R extends MessageLite> RpcPayload<R> outcome(Rpc<?, R> rpc, Call call)
-            throws CallFailed, InvalidProtocolBufferException {
+    private <R extends MessageLite> RpcPayload<R> outcome(Rpc<?, R> rpc, Call call, boolean isInTime)
+            throws CallFailed {
+        if (!isInTime) {
+            throw new CallFailed.NoReply(describe(rpc, "no reply in time"));
+        }
         if (call.reply == null || !call.reply.isWhole()) {
             throw new CallFailed.NoReply(describe(rpc, "the connection or the reply broke off"));
         }
-        schedulingDelayMonitor.waitedHere(System.nanoTime() - call.repliedAt);
-        schedulingDelayMonitor.waitedAtPeer(call.head.getWaitedNanos());
+        if (call.head.getWaitedNanos() != ServerConnection.NO_WAIT_FOR_A_THREAD) {
+            schedulingDelayMonitor.waitedAtPeer(call.head.getWaitedNanos());
+        }
         schedulingDelayMonitor.heardOfPeer(call.head.getLagNanos(), call.head.getSwamped());
         peer.said(call.head, call.repliedAt);
         return switch (call.head.getStatus()) {
-            case ANSWERED -> call.reply.open(rpc.replies());
+            case ANSWERED -> {
+                try {
+                    yield call.reply.open(rpc.replies());
+                } catch (InvalidProtocolBufferException _) {
+                    throw new CallFailed.NoReply(describe(rpc, "the reply is malformed"));
+                }
+            }
             case REFUSED -> throw new CallFailed.Refused(call.head.getReason());
             case BUSY -> throw CallFailed.Refused.busy(call.head.getReason());
             case CRASHED, UNRECOGNIZED -> throw new CallFailed.NoReply(describe(rpc, call.head.getReason()));
@@ -193,7 +255,7 @@ final class ClientConnection extends PeerConnection {
             call.reply.add(payload);
             if (call.reply.isWhole()) {
                 call.repliedAt = System.nanoTime();
-                call.ended.countDown();
+                call.ended.complete(true);
             }
         }
     }
@@ -202,7 +264,7 @@ final class ClientConnection extends PeerConnection {
     void onAbandon(long id) {
         Call call = calls.get(id);
         if (call != null) {
-            call.ended.countDown();
+            call.ended.complete(true);
         }
     }
 
@@ -219,7 +281,7 @@ final class ClientConnection extends PeerConnection {
         if (!hasHungUp) {
             peer.suspect();
         }
-        calls.values().forEach(call -> call.ended.countDown());
+        calls.values().forEach(call -> call.ended.complete(true));
     }
 
     private void expectAnswer() {

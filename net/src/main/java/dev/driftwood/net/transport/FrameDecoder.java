@@ -17,7 +17,7 @@ import java.util.List;
  * </pre>
  *
  * A request or a reply is one HEAD and as many BODY frames as it takes. Frames of different calls interleave, so a large
- * attachment holds a small call up by a few frames at most.
+ * attachment holds a small call up by a few frames at most. A call with a negative number gets no reply.
  */
 final class FrameDecoder extends ByteToMessageDecoder {
     static final byte HANDSHAKE = 1;

@@ -85,6 +85,10 @@ final class Peer {
         }
     }
 
+    synchronized Optional<ClientConnection> openConnection(TrafficClass lane) {
+        return Optional.ofNullable(dials.get(lane)).flatMap(Dial::open);
+    }
+
     boolean refusesConnections(TrafficClass lane, Deadline deadline) throws InterruptedException {
         try {
             dial(lane).result().get(deadline.remainingNanos(), NANOSECONDS);
@@ -184,8 +188,7 @@ final class Peer {
      */
     synchronized boolean sweep() {
         for (TrafficClass lane : List.copyOf(idleSweeps.keySet())) {
-            Optional<ClientConnection> open =
-                    Optional.ofNullable(dials.get(lane)).flatMap(Dial::open);
+            Optional<ClientConnection> open = openConnection(lane);
             if (idleSweeps.merge(lane, 1, Integer::sum) > IDLE_SWEEPS
                     && open.filter(ClientConnection::isBusy).isEmpty()) {
                 open.ifPresent(ClientConnection::hangUp);

@@ -1,6 +1,7 @@
 package dev.driftwood.net.transport;
 
 import com.google.protobuf.MessageLite;
+import dev.driftwood.base.Budget;
 import dev.driftwood.base.Deadline;
 import dev.driftwood.net.transport.wire.Head;
 import io.netty.buffer.ByteBuf;
@@ -14,6 +15,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.IntFunction;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -73,6 +75,14 @@ abstract sealed class PeerConnection extends SimpleChannelInboundHandler<ByteBuf
      * @return false if the deadline or the connection's end came first, so that the peer will never have it whole
      */
     final boolean send(long call, Head.Builder draft, RpcPayload<? extends MessageLite> parcel, Deadline deadline) {
+        return send(call, draft, parcel, bytes -> socketWriter.awaitRoom(bytes, deadline));
+    }
+
+    private boolean send(
+            long call,
+            Head.Builder draft,
+            RpcPayload<? extends MessageLite> parcel,
+            IntFunction<Optional<Budget.Lease>> takeRoom) {
         var message = ByteBuffer.wrap(parcel.message().toByteArray());
         var attachment = parcel.attachment().slice();
         Head head = draft.setMessageBytes(message.remaining())
@@ -87,7 +97,7 @@ abstract sealed class PeerConnection extends SimpleChannelInboundHandler<ByteBuf
             int bytes = FrameDecoder.HEADER_BYTES
                     + payloadBytes
                     + (first ? FrameDecoder.HEADER_BYTES + head.getSerializedSize() : 0);
-            var room = socketWriter.awaitRoom(bytes, deadline);
+            var room = takeRoom.apply(bytes);
             if (room.isEmpty()) {
                 if (!first) {
                     signal(FrameDecoder.ABANDON, call);
@@ -105,6 +115,12 @@ abstract sealed class PeerConnection extends SimpleChannelInboundHandler<ByteBuf
             left -= payloadBytes;
         }
         return true;
+    }
+
+    /** Sends the message only if that takes no waiting: it fits in one frame, and the peer is reading. */
+    final boolean trySend(long call, Head.Builder draft, MessageLite message) {
+        return message.getSerializedSize() <= FrameDecoder.MAX_PAYLOAD_BYTES
+                && send(call, draft, RpcPayload.of(message), socketWriter::tryTakeRoom);
     }
 
     /** Sends a frame that has no payload, without waiting. */

@@ -1,6 +1,5 @@
 package dev.driftwood.net.transport;
 
-import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.MessageLite;
 import com.sun.management.OperatingSystemMXBean;
 import dev.driftwood.base.Budget;
@@ -24,12 +23,9 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** The handlers that this node offers, the threads that they run on, and the budgets that bound both. */
 final class RpcHandlerRegistry implements AutoCloseable {
-    private static final Logger log = LoggerFactory.getLogger(RpcHandlerRegistry.class);
 
     /** Charged for each call on top of its bytes, for its thread's stack. */
     private static final int CALL_OVERHEAD_BYTES = 4096;
@@ -38,7 +34,7 @@ final class RpcHandlerRegistry implements AutoCloseable {
 
     private static final Duration CLOSING_WAIT = Duration.ofSeconds(1);
 
-    private final Map<String, Service<?, ?>> services = new ConcurrentHashMap<>();
+    private final Map<String, RpcService<?, ?>> services = new ConcurrentHashMap<>();
     private final Map<TrafficClass, Budget> budgets = new EnumMap<>(TrafficClass.class);
     private final Map<String, DistributionSummary> arrivals = new ConcurrentHashMap<>();
     private final Budget largeReplies;
@@ -55,31 +51,6 @@ final class RpcHandlerRegistry implements AutoCloseable {
     private volatile Supplier<Optional<Duration>> backlog = Optional::empty;
     private volatile Predicate<NodeId> isRefused = _ -> false;
     private volatile Supplier<DiskLoad> diskLoad = () -> DiskLoad.IDLE;
-
-    record Service<Q extends MessageLite, R extends MessageLite>(
-            Rpc<Q, R> rpc, RpcHandler<RpcPayload<Q>, RpcPayload<R>> handler) {
-        RpcPayload<R> answer(MessageAssembler request, RpcCaller caller) throws CallFailed {
-            try {
-                return answer(request.open(rpc.requests()), caller);
-            } catch (InvalidProtocolBufferException _) {
-                throw new CallFailed.Refused("a malformed request for " + rpc.name());
-            }
-        }
-
-        RpcPayload<R> answer(RpcPayload<Q> request, RpcCaller caller) throws CallFailed {
-            try {
-                return handler.handle(request, caller);
-            } catch (CallFailed.Refused refusal) {
-                throw refusal;
-            } catch (RuntimeException | AssertionError bug) {
-                log.error("The handler of {} failed", rpc.name(), bug);
-                throw new CallFailed.NoReply("the handler failed: " + bug);
-            } catch (Exception e) {
-                log.debug("The handler of {} failed", rpc.name(), e);
-                throw new CallFailed.NoReply("the handler failed: " + e);
-            }
-        }
-    }
 
     RpcHandlerRegistry(long inboundBytes, MeterRegistry metrics) {
         this.metrics = metrics;
@@ -100,7 +71,7 @@ final class RpcHandlerRegistry implements AutoCloseable {
         largeReplies = control.part("large replies", control.capacityBytes() / 2);
     }
 
-    void add(Service<?, ?> service) {
+    void add(RpcService<?, ?> service) {
         if (services.putIfAbsent(service.rpc().name(), service) != null) {
             throw new IllegalStateException(service.rpc().name() + " is served twice");
         }
@@ -116,8 +87,8 @@ final class RpcHandlerRegistry implements AutoCloseable {
         }
     }
 
-    Service<?, ?> named(String rpc) throws CallFailed.Refused {
-        Service<?, ?> service = services.get(rpc);
+    RpcService<?, ?> named(String rpc) throws CallFailed.Refused {
+        RpcService<?, ?> service = services.get(rpc);
         if (service == null || threads.isShutdown()) {
             throw new CallFailed.Refused("this node does not serve " + rpc + " now");
         }
@@ -139,13 +110,17 @@ final class RpcHandlerRegistry implements AutoCloseable {
      * A small query can have a large reply, which waits for the caller to read it. It never waits, since the reply exists already.
      */
     Optional<Budget.Lease> admitReply(Rpc<?, ?> rpc, MessageLite reply) throws CallFailed.Refused {
-        if (!rpc.isQuery() || reply.getSerializedSize() <= UNCHARGED_REPLY_BYTES) {
+        if (!isCharged(rpc, reply)) {
             return Optional.empty();
         }
         // The message, and its encoding.
         long bytes = Math.min(2L * reply.getSerializedSize(), largeReplies.capacityBytes() / 2);
         return Optional.of(
                 largeReplies.tryTake(bytes).orElseThrow(() -> CallFailed.Refused.busy("no room for the reply")));
+    }
+
+    boolean isCharged(Rpc<?, ?> rpc, MessageLite reply) {
+        return rpc.isQuery() && reply.getSerializedSize() > UNCHARGED_REPLY_BYTES;
     }
 
     private DistributionSummary newSummary(String rpc) {
@@ -197,7 +172,7 @@ final class RpcHandlerRegistry implements AutoCloseable {
     @SuppressWarnings("unchecked") // An rpc's name stands for its types.
     <Q extends MessageLite, R extends MessageLite> RpcPayload<R> answerOwn(
             Rpc<Q, R> rpc, RpcPayload<Q> request, Handshake.Party self, Deadline deadline) throws CallFailed {
-        var service = (Service<Q, R>) named(rpc.name());
+        var service = (RpcService<Q, R>) named(rpc.name());
         RpcPayload<R> reply = service.answer(copyOf(request), new RpcCaller(self.node(), self.address(), deadline));
         try {
             return copyOf(reply);

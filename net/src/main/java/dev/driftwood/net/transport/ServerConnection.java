@@ -22,13 +22,19 @@ final class ServerConnection extends PeerConnection {
 
     private static final int MAX_REASON_LENGTH = 2000;
 
+    /** In place of a wait, for a request that needed no thread. A zero would make a busy node's mean wait look short. */
+    static final long NO_WAIT_FOR_A_THREAD = -1;
+
     private final Handshake.Party caller;
     private final RpcHandlerRegistry services;
     private final Map<Long, Request> arriving = new HashMap<>();
     private Deadline nextProgress = Deadline.after(PROGRESS_INTERVAL);
 
-    private record Request(
-            RpcHandlerRegistry.Service<?, ?> service, RpcCaller caller, MessageAssembler body, Budget.Lease room) {}
+    private interface Answer {
+        RpcPayload<? extends MessageLite> get() throws CallFailed;
+    }
+
+    private record Request(RpcService<?, ?> service, RpcCaller caller, MessageAssembler body, Budget.Lease room) {}
 
     ServerConnection(Channel channel, Handshake.Party caller, RpcHandlerRegistry services) {
         super(channel);
@@ -94,6 +100,10 @@ final class ServerConnection extends PeerConnection {
     }
 
     private void start(long call, Request request) {
+        if (request.service().onLoop().isPresent()) {
+            answerOnLoop(call, request);
+            return;
+        }
         long arrivedAt = System.nanoTime();
         services.run(request.service().rpc(), () -> answer(call, request, System.nanoTime() - arrivedAt), () -> {
             request.room().close();
@@ -101,24 +111,52 @@ final class ServerConnection extends PeerConnection {
         });
     }
 
-    private void answer(long call, Request request, long waitedNanos) {
-        services.lag().waitedHere(waitedNanos);
-        Deadline deadline = request.caller().deadline();
-        try (var _ = request.room()) {
-            // A node that did all the work whose callers have gone might never catch up. A late append still helps.
-            if (deadline.hasPassed() && request.service().rpc().lane() != TrafficClass.CONSENSUS) {
+    private void answerOnLoop(long call, Request request) {
+        var _ = request.service().answerOnLoop(request.body(), request.caller()).whenComplete((reply, failure) -> {
+            if (failure == null
+                    && !services.isCharged(request.service().rpc(), reply)
+                    && (call < 0 || trySend(call, withLag(Head.newBuilder(), NO_WAIT_FOR_A_THREAD), reply))) {
+                request.room().close();
                 return;
             }
-            RpcPayload<? extends MessageLite> reply = request.service().answer(request.body(), request.caller());
+            Thread.startVirtualThread(() -> reply(call, request, NO_WAIT_FOR_A_THREAD, () -> {
+                if (failure != null) {
+                    throw request.service().failureOf(failure);
+                }
+                return RpcPayload.of(reply);
+            }));
+        });
+    }
+
+    private void answer(long call, Request request, long waitedNanos) {
+        services.lag().waitedHere(waitedNanos);
+        // A node that did all the work whose callers have gone might never catch up. A late append still helps.
+        if (request.caller().deadline().hasPassed() && request.service().rpc().lane() != TrafficClass.CONSENSUS) {
+            request.room().close();
+        } else {
+            reply(call, request, waitedNanos, () -> request.service().answer(request.body(), request.caller()));
+        }
+    }
+
+    private void reply(long call, Request request, long waitedNanos, Answer answer) {
+        Deadline deadline = request.caller().deadline();
+        try (var _ = request.room()) {
+            RpcPayload<? extends MessageLite> reply = answer.get();
             try (var _ = services.admitReply(request.service().rpc(), reply.message())
                     .orElse(null)) {
-                send(call, withLag(Head.newBuilder(), waitedNanos), reply, deadline);
+                sendIfWanted(call, withLag(Head.newBuilder(), waitedNanos), reply, deadline);
             } finally {
                 reply.whenSent().run();
             }
         } catch (CallFailed failure) {
-            send(call, withLag(headOf(failure), waitedNanos), RpcPayload.of(Empty.getDefaultInstance()), deadline);
+            sendIfWanted(
+                    call, withLag(headOf(failure), waitedNanos), RpcPayload.of(Empty.getDefaultInstance()), deadline);
         }
+    }
+
+    private void sendIfWanted(
+            long call, Head.Builder head, RpcPayload<? extends MessageLite> reply, Deadline deadline) {
+        var _ = call < 0 || send(call, head, reply, deadline);
     }
 
     private Head.Builder withLag(Head.Builder head, long waitedNanos) {
@@ -139,7 +177,7 @@ final class ServerConnection extends PeerConnection {
 
     /** The event loop may not wait for room. A caller that is not reading goes without, and times out. */
     private void refuseAtOnce(long call, CallFailed.Refused refusal) {
-        if (channel.isWritable()) {
+        if (call >= 0 && channel.isWritable()) {
             signal(call, withLag(headOf(refusal), 0).build());
         }
     }

@@ -48,7 +48,14 @@ final class SocketWriter {
 
     /** Waits until the peer has read enough for so many more bytes. Empty if the deadline or the end comes first. */
     Optional<Budget.Lease> awaitRoom(int bytes, Deadline deadline) {
-        Optional<Budget.Lease> room = unsent.take(bytes, deadline);
+        return ifStillOpen(unsent.take(bytes, deadline));
+    }
+
+    Optional<Budget.Lease> tryTakeRoom(int bytes) {
+        return ifStillOpen(unsent.tryTake(bytes));
+    }
+
+    private Optional<Budget.Lease> ifStillOpen(Optional<Budget.Lease> room) {
         if (channel.isActive()) {
             return room;
         }

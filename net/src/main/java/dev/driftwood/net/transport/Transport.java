@@ -15,13 +15,15 @@ import java.time.Duration;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 
 /**
- * Blocking calls between nodes. Thread-safe, and meant for virtual threads.
+ * Calls between nodes. Thread-safe. Most block, and are meant for virtual threads.
  *
  * <ul>
  *   <li>A call runs at most once, and its failure says whether it may have run. Nothing here retries.
@@ -108,7 +110,41 @@ public final class Transport implements AutoCloseable {
 
     public <Q extends MessageLite, R extends MessageLite> void serveParcels(
             Rpc<Q, R> rpc, RpcHandler<RpcPayload<Q>, RpcPayload<R>> handler) {
-        services.add(new RpcHandlerRegistry.Service<>(rpc, handler));
+        services.add(new RpcService<>(rpc, handler, Optional.empty()));
+    }
+
+    public <Q extends MessageLite, R extends MessageLite> void serveAsync(
+            Rpc<Q, R> rpc, AsyncRpcHandler<Q, R> handler) {
+        services.add(RpcService.async(rpc, handler));
+    }
+
+    /**
+     * Never blocks. The future fails only with {@link CallFailed}. It usually completes on the event loop, so what follows it
+     * must not block.
+     */
+    public <Q extends MessageLite, R extends MessageLite> CompletableFuture<R> callAsync(
+            NodeId node, Rpc<Q, R> rpc, Q request, Deadline deadline) {
+        return routeTo(node)
+                .flatMap(route -> tryCallAlong(route, rpc, request, deadline))
+                .orElseGet(() -> onItsOwnThread(() -> call(node, rpc, request, deadline)));
+    }
+
+    public <Q extends MessageLite, R extends MessageLite> CompletableFuture<R> callAsync(
+            Address address, Rpc<Q, R> rpc, Q request, Deadline deadline) {
+        return tryCallAlong(routeTo(address), rpc, request, deadline)
+                .orElseGet(() -> onItsOwnThread(() -> call(address, rpc, request, deadline)));
+    }
+
+    /** Sends a request that gets no reply, and so may be lost or refused unnoticed. It waits only for the connection. */
+    public <Q extends MessageLite> void tell(NodeId node, Rpc<Q, ?> rpc, Q request, Deadline deadline)
+            throws CallFailed {
+        if (node.equals(self())) {
+            var _ = call(node, rpc, request, deadline);
+        } else {
+            peerAt(requireRouteTo(node), rpc.lane())
+                    .connection(rpc.lane(), deadline)
+                    .tell(rpc, request, deadline);
+        }
     }
 
     /** Refuses every call from the peers that {@code isRefused} picks. It runs on the event loop, and must not block. */
@@ -136,8 +172,7 @@ public final class Transport implements AutoCloseable {
         if (node.equals(self())) {
             return services.answerOwn(rpc, request, sockets.self(), deadline);
         }
-        Route route = routeTo(node).orElseThrow(() -> new CallFailed.NotSent("no address is known for " + node));
-        return callAlong(route, rpc, request, patience, deadline);
+        return callAlong(requireRouteTo(node), rpc, request, patience, deadline);
     }
 
     /**
@@ -274,6 +309,31 @@ public final class Transport implements AutoCloseable {
             throw new CallFailed.NotSent(closed ? "this node is closing" : "no time is left for " + rpc.name());
         }
         return peerAt(route, rpc.lane()).connection(rpc.lane(), patience).call(rpc, request, patience, deadline);
+    }
+
+    private <Q extends MessageLite, R extends MessageLite> Optional<CompletableFuture<R>> tryCallAlong(
+            Route route, Rpc<Q, R> rpc, Q request, Deadline deadline) {
+        return self().equals(route.node()) || deadline.hasPassed()
+                ? Optional.empty()
+                : peerAt(route, rpc.lane())
+                        .openConnection(rpc.lane())
+                        .flatMap(open -> open.tryCall(rpc, request, deadline));
+    }
+
+    private static <R> CompletableFuture<R> onItsOwnThread(Callable<R> call) {
+        var reply = new CompletableFuture<R>();
+        Thread.startVirtualThread(() -> {
+            try {
+                reply.complete(call.call());
+            } catch (Exception e) {
+                reply.completeExceptionally(e);
+            }
+        });
+        return reply;
+    }
+
+    private Route requireRouteTo(NodeId node) throws CallFailed.NotSent {
+        return routeTo(node).orElseThrow(() -> new CallFailed.NotSent("no address is known for " + node));
     }
 
     private Peer peerAt(Route route, TrafficClass lane) {

@@ -1,10 +1,10 @@
 package dev.driftwood.net.transport;
 
 import com.google.protobuf.MessageLite;
-import dev.driftwood.net.transport.RpcHandlerRegistry.Service;
 import java.lang.reflect.Field;
 import java.util.AbstractMap;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -20,22 +20,22 @@ public interface Tap<Q, R> {
             Transport transport, Rpc<Q, R> rpc, Tap<Q, R> tap) {
         try {
             Object services = field(Transport.class).get(transport);
-            var real =
-                    (Map<String, Service<Q, R>>) field(RpcHandlerRegistry.class).get(services);
-            field(RpcHandlerRegistry.class).set(services, new AbstractMap<String, Service<Q, R>>() {
+            var real = (Map<String, RpcService<Q, R>>)
+                    field(RpcHandlerRegistry.class).get(services);
+            field(RpcHandlerRegistry.class).set(services, new AbstractMap<String, RpcService<Q, R>>() {
                 @Override
-                public @Nullable Service<Q, R> get(Object name) {
-                    Service<Q, R> service = real.get(name);
+                public @Nullable RpcService<Q, R> get(Object name) {
+                    RpcService<Q, R> service = real.get(name);
                     return service != null && name.equals(rpc.name()) ? tapped(service, tap) : service;
                 }
 
                 @Override
-                public @Nullable Service<Q, R> put(String name, Service<Q, R> service) {
+                public @Nullable RpcService<Q, R> put(String name, RpcService<Q, R> service) {
                     return real.put(name, service);
                 }
 
                 @Override
-                public Set<Entry<String, Service<Q, R>>> entrySet() {
+                public Set<Entry<String, RpcService<Q, R>>> entrySet() {
                     return real.entrySet();
                 }
             });
@@ -44,12 +44,14 @@ public interface Tap<Q, R> {
         }
     }
 
-    private static <Q extends MessageLite, R extends MessageLite> Service<Q, R> tapped(
-            Service<Q, R> real, Tap<Q, R> tap) {
+    private static <Q extends MessageLite, R extends MessageLite> RpcService<Q, R> tapped(
+            RpcService<Q, R> real, Tap<Q, R> tap) {
         RpcHandler<Q, R> node = (request, caller) ->
                 real.handler().handle(RpcPayload.of(request), caller).message();
-        return new Service<>(
-                real.rpc(), (request, caller) -> RpcPayload.of(tap.handle(request.message(), caller, node)));
+        return new RpcService<>(
+                real.rpc(),
+                (request, caller) -> RpcPayload.of(tap.handle(request.message(), caller, node)),
+                Optional.empty());
     }
 
     private static Field field(Class<?> owner) throws NoSuchFieldException {

@@ -73,6 +73,55 @@ class TransportTest {
     }
 
     @Test
+    void asyncAndBlockingEndsAnswerEachOtherWithMessagesOfAnySize() throws Exception {
+        server.serveAsync(CUSTOM, (request, _) -> CompletableFuture.supplyAsync(() -> request));
+
+        for (StringValue message : List.of(HELLO, HELLO, StringValue.of("m".repeat(MIB)))) {
+            for (Transport caller : List.of(client, server)) {
+                assertThat(caller.callAsync(server.self(), CUSTOM, message, soon())
+                                .get())
+                        .isEqualTo(message);
+                assertThat(caller.callAsync(server.address(), BULK_ECHO, message, soon())
+                                .get())
+                        .isEqualTo(message);
+                assertThat(caller.call(server.self(), CUSTOM, message, soon())).isEqualTo(message);
+            }
+        }
+    }
+
+    @Test
+    void anAsyncCallTellsARefusalFromSilence() {
+        var never = new CompletableFuture<StringValue>();
+        server.serveAsync(
+                CUSTOM,
+                (request, _) -> request.equals(HELLO)
+                        ? never
+                        : CompletableFuture.<StringValue>failedFuture(new CallFailed.Refused("no"))
+                                .thenApply(reply -> reply));
+
+        assertThatThrownBy(client.callAsync(server.self(), CUSTOM, StringValue.of("?"), soon())::join)
+                .hasCauseInstanceOf(CallFailed.Refused.class);
+        assertThatThrownBy(client.callAsync(server.self(), CUSTOM, HELLO, Deadline.after(Duration.ofMillis(50)))::join)
+                .hasCauseInstanceOf(CallFailed.class);
+        var cutShort = client.callAsync(server.self(), CUSTOM, HELLO, soon());
+        server.close();
+        assertThatThrownBy(cutShort::join).hasCauseInstanceOf(CallFailed.NoReply.class);
+    }
+
+    @Test
+    void aRequestThatIsOnlyToldArrivesAndIsNotWaitedFor() throws Exception {
+        var arrived = new CompletableFuture<StringValue>();
+        server.serveAsync(CUSTOM, (request, _) -> {
+            arrived.complete(request);
+            return new CompletableFuture<>();
+        });
+
+        client.tell(server.self(), CUSTOM, HELLO, soon());
+
+        assertThat(arrived.get()).isEqualTo(HELLO);
+    }
+
+    @Test
     void interleavedAttachmentsArriveIntactAndEachGetsItsOwnReply() throws Exception {
         List<Future<?>> calls = IntStream.range(0, 40)
                 .<Future<?>>mapToObj(seed -> threads.submit(() -> {
