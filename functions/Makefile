@@ -4,7 +4,7 @@
 #   make sdk      BUILD/sdk/libdriftwood_picture.a, which sdk/cc links into users' functions. It is part of all
 #   make scripts  BUILD/sdk/javascript.wasm, the runtime that sdk/js attaches a script to, and javascript-pictures.wasm,
 #                 which also holds the picture library. They are part of all
-#   make tested   BUILD/examples/sql.wasm, lua.wasm and bzip2.wasm, from Debian's sources, which only the tests need
+#   make tested   BUILD/examples/sql.wasm, lua.wasm and bzip2.wasm, from Debian's sources, and BUILD/checks/. Only tests need them
 #   make native   BUILD/native/NAME: the same C, on Debian's own builds of those codecs, SIMD included
 #
 # WITHOUT="h264 hevc aac", or any part of that list, leaves out the decoders of formats that carry patents.
@@ -55,7 +55,7 @@ all: sdk scripts $(FUNCTIONS:%=$(BUILD)/functions/%.wasm) $(BUILD)/chaos/probe.w
 sdk: $(BUILD)/sdk/libdriftwood_picture.a
 scripts: $(BUILD)/sdk/javascript.wasm $(BUILD)/sdk/javascript-pictures.wasm
 native: $(FUNCTIONS:%=$(BUILD)/native/%)
-tested: $(BUILD)/examples/sql.wasm $(PROGRAMS:%=$(BUILD)/examples/%.wasm)
+tested: $(BUILD)/checks/hevc_still $(BUILD)/examples/sql.wasm $(PROGRAMS:%=$(BUILD)/examples/%.wasm)
 
 # Codecs are slow to build and rarely change, so checkouts share them, each under a hash of its recipe.
 
@@ -117,7 +117,7 @@ $(BUILD)/functions/%.wasm: shipped/%.c $(WASM)/libmedia.a $(RULES) | $$(call pre
 	$(if $|,cat $(patsubst %,%/copyright,$|) >$(@D)/$*.copyright)
 
 # The picture library of the SDK is one archive, which holds its codecs too.
-$(BUILD)/sdk/libdriftwood_picture.a: $(filter $(WASM)/media/io/% $(WASM)/media/picture/%,$(MEDIA:%=$(WASM)/%)) \
+$(BUILD)/sdk/libdriftwood_picture.a: $(filter $(addprefix $(WASM)/media/,hevc/% io/% picture/%),$(MEDIA:%=$(WASM)/%)) \
     | $(call prefixes,$(CODECS_thumbnail))
 	mkdir -p $(@D)
 	rm -f $@ && llvm-ar-19 qcsL $@ $^ $(patsubst %,%/lib/*.a,$|)
@@ -168,3 +168,8 @@ $(BUILD)/native/%: $(NATIVE)/shipped/%.o $(NATIVE)/native/host.o $(NATIVE)/libme
 	mkdir -p $(@D)
 	echo "  native  $*" >&2
 	clang-19 -Wl,--wrap=main $^ $(call libraries,$*) -lm -o $@
+
+$(BUILD)/checks/hevc_still: checks/hevc_still.c $(wildcard media/hevc/*.c) media/io/memory.c $(RULES) $(NATIVE_VECTORS)
+	mkdir -p $(@D)
+	clang-19 $(CFLAGS) $(NATIVE_PROCESSOR) -Inative -Isdk -g -fsanitize=address,undefined -fno-sanitize-recover=all \
+	  $(filter checks/%.c media/%.c,$^) $(LIBRARIES_ffmpeg:%=-l%) -o $@

@@ -10,8 +10,16 @@
 // Up to this scale, shrinking hides the edges of blocks as well as the codec's own filters would.
 static const double SCALE_THAT_HIDES_BLOCKS = 1 / 3.0;
 
+// A photo of 4,000 pixels that becomes one of 2,048 counts as halved. A larger result may be looked at closely.
+static const double SCALE_OF_HALVING = 0.52;
+enum { MAX_HALVED_SIDE = 2048 };
+
 enum { IDENTITY_MATRIX = 0, BT709_MATRIX = 1, SMPTE240_MATRIX = 7, YCGCO_MATRIX = 8, BT2020_MATRIX = 9 };
 enum { MATRIX_FROM_PRIMARIES = 12, NO_COLOUR = 128 };
+
+typedef struct {
+  int first, last;
+} tile_range;
 
 // One row of tiles, with samples of 8 bits. If those would be too few for its curve, or its planes cannot be premultiplied,
 // it is converted as it is decoded, and its only plane is of RGBA.
@@ -20,7 +28,8 @@ typedef struct {
   const heif_item *item;
   heif_grid grid;
   tile_decoder *decoder;
-  tile_format format;  // Of the first tile.
+  tile_range wanted_columns, wanted_rows;  // Only these tiles are decoded. No output shows what the others' places hold.
+  tile_format format;                      // Of the first of them.
   picture planes[RGB];
   colour_transform *colours;
   bool shrinks_much, is_deep, is_converted, is_premultiplied;
@@ -33,10 +42,19 @@ static int x_shift(const band *self, int plane) { return plane > 0 ? self->forma
 static int y_shift(const band *self, int plane) { return plane > 0 ? self->format.chroma_y_shift : 0; }
 static int shift_up(int length, int shift) { return (length + shift) >> shift; }
 
-static band band_open(heif_file *file, const picture *alpha, bool shrinks_much) {
+// The margin is for rounding, and for a sample of colour that the span covers in part.
+static tile_range tiles_under(span wanted, double offset, int side, int count) {
+  enum { MARGIN = 2 };
+  return (tile_range){fmin(count - 1, fmax(0, wanted.start + offset - MARGIN) / side),
+                      fmin(count - 1, fmax(0, wanted.end + offset + MARGIN) / side)};
+}
+
+static band band_open(heif_file *file, const picture *alpha, demand wanted, tile_shrinking shrinking) {
   const heif_item *item = file->primary;
   heif_grid grid = heif_grid_of(file, item);
-  return (band){file, item, grid, tile_decoder_new(file, shrinks_much), .shrinks_much = shrinks_much, .alpha = alpha,
+  return (band){file, item, grid, tile_decoder_new(file, shrinking), .shrinks_much = shrinking == SHRINKS_MUCH, .alpha = alpha,
+                .wanted_columns = tiles_under(wanted.x, item->left, grid.tiles[0]->width, grid.columns),
+                .wanted_rows = tiles_under(wanted.y, item->top, grid.tiles[0]->height, grid.rows),
                 .is_premultiplied = item->is_premultiplied || (item->alpha == NULL && grid.tiles[0]->is_premultiplied)};
 }
 
@@ -143,8 +161,9 @@ static bool band_next(band *self) {
   self->top += self->rows;
   self->rows = smaller(height, self->item->height - self->top);
   if (self->rows == 0) return false;
-  for (int column = 0; column < self->grid.columns; column++) {
-    tile tile = tile_decode(self->decoder, self->grid.tiles[self->top / height * self->grid.columns + column]);
+  int row = self->top / height;
+  for (int column = self->wanted_columns.first; row <= self->wanted_rows.last && column <= self->wanted_columns.last; column++) {
+    tile tile = tile_decode(self->decoder, self->grid.tiles[row * self->grid.columns + column]);
     if (self->format.planes == 0) band_take_format(self, tile.format);
     require_same_format(self, &tile.format);
     (self->is_converted ? band_draw_deep : band_draw)(self, &tile, column * width,
@@ -183,9 +202,15 @@ static void push_band(band *band, decoding *decoding, colour_standard standard, 
   }
 }
 
+// A resizer counts the rows above those that it wants, and does not look at them.
+static void push_rows_above(const band *band, decoding *decoding, int plane) {
+  for (int y = 0; y < band->top >> y_shift(band, plane); y++) decoding_push(decoding, plane, band->planes[plane].pixels);
+}
+
 static void push_planes(band *band, decoding *decoding, const picture *alpha) {
   colour_standard standard = standard_of(band);
   expect_planes(band, decoding, standard, alpha->pixels != NULL);
+  for (int plane = 0; plane < band->format.planes; plane++) push_rows_above(band, decoding, plane);
   do push_band(band, decoding, standard, alpha);
   while (band_next(band));
   for (int y = 0; y < alpha->height; y++) decoding_push(decoding, RGB, picture_row(alpha, y));
@@ -194,13 +219,15 @@ static void push_planes(band *band, decoding *decoding, const picture *alpha) {
 static void push_converted(band *band, decoding *decoding) {
   const heif_item *item = band->item;
   decoding_expect_rows(decoding, RGBA, (sample_grid){item->width, item->height, 1, 1, -item->left, -item->top});
+  push_rows_above(band, decoding, 0);
   do {
     for (int y = 0; y < band->rows; y++) decoding_push(decoding, 0, picture_row(&band->planes[0], y));
   } while (band_next(band));
 }
 
 static void push_frame(band *band, decoding *decoding) {
-  band->top = band->rows = 0;
+  band->top = band->wanted_rows.first * band->grid.tiles[0]->height;
+  band->rows = 0;
   band_next(band);
   if (!band->is_deep) decoding_set_colours(decoding, band->colours);
   if (band->is_converted) {
@@ -210,17 +237,23 @@ static void push_frame(band *band, decoding *decoding) {
   }
 }
 
+static tile_shrinking shrinking_for(demand wanted) {
+  double scale = fmax(wanted.x_scale, wanted.y_scale);
+  double side = fmax((wanted.x.end - wanted.x.start) * wanted.x_scale, (wanted.y.end - wanted.y.start) * wanted.y_scale);
+  if (scale <= SCALE_THAT_HIDES_BLOCKS) return SHRINKS_MUCH;
+  return scale <= SCALE_OF_HALVING && round(side) <= MAX_HALVED_SIDE ? SHRINKS_BY_HALF : SHRINKS_LITTLE;
+}
+
 void heif_load(reader *source, decoding *decoding) {
   heif_file file = heif_open(source);
   picture_header header = heif_header(&file);
   decoding_start(decoding, &header, header.has_alpha ? MAX_HELD_PIXELS : MAX_STREAMED_PIXELS);
   demand wanted = decoding_demand(decoding, 0);
-  bool shrinks_much = header.frames <= 1 && fmax(wanted.x_scale, wanted.y_scale) <= SCALE_THAT_HIDES_BLOCKS;
   picture alpha = {0};
-  band band = band_open(&file, &alpha, shrinks_much);
+  band band = band_open(&file, &alpha, wanted, header.frames > 1 ? SHRINKS_LITTLE : shrinking_for(wanted));
   if (header.has_alpha) alpha = picture_new(file.primary->width, file.primary->height, GREY);
 
-  tile_decoder *alpha_decoder = tile_decoder_new(&file, false);
+  tile_decoder *alpha_decoder = tile_decoder_new(&file, SHRINKS_LITTLE);
   int duration_ms = 0;
   for (int frame = 0;; frame++) {
     bool is_last = frame + 1 >= header.frames;

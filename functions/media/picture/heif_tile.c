@@ -4,6 +4,7 @@
 #include <libavutil/pixdesc.h>
 #include <zlib.h>
 
+#include "hevc/still.h"
 #include "io/bytes.h"
 #include "io/ffmpeg.h"
 #include "picture/frame_light.h"
@@ -17,9 +18,12 @@ enum { MAX_READS_OF_A_BYTE = 4, SPARE_BYTES = 1 << 20 };
 // The decoder of AV1 looks so far beyond the codes that it needs.
 enum { AV1_LOOKAHEAD_BYTES = 2 };
 
+// Halving hides the edges of blocks that are quantised no more coarsely than this (journal 1642).
+enum { QP_THAT_HALVING_HIDES = 30 };
+
 struct tile_decoder {
   heif_file *file;
-  bool shrinks_much;
+  tile_shrinking shrinking;
   buffer data;
   int64_t bytes_decoded;
   int next_sample;
@@ -32,15 +36,16 @@ struct tile_decoder {
   Dav1dPicture av1_picture;
 };
 
-tile_decoder *tile_decoder_new(heif_file *file, bool shrinks_much) {
+tile_decoder *tile_decoder_new(heif_file *file, tile_shrinking shrinking) {
   tile_decoder *self = dw_alloc(sizeof *self);
   self->file = file;
-  self->shrinks_much = shrinks_much;
+  self->shrinking = shrinking;
   return self;
 }
 
 void tile_decoder_free(tile_decoder *self) {
   if (self == NULL) return;
+  hevc_still_release();
   av_frame_free(&self->frame);
   avcodec_free_context(&self->hevc);
   if (self->av1 != NULL) {
@@ -62,7 +67,6 @@ static int64_t most_pixels(const heif_item *item) {
 
 static void open_hevc(tile_decoder *self, const heif_item *item) {
   const AVCodec *codec = hevc_decoder();
-  if (codec == NULL) heif_fail(self->file->source, "this build leaves out HEVC");
   av_log_set_level(AV_LOG_QUIET);
   avcodec_free_context(&self->hevc);
   if (self->frame == NULL) self->frame = av_frame_alloc();
@@ -75,13 +79,12 @@ static void open_hevc(tile_decoder *self, const heif_item *item) {
   hevc->thread_count = 1;
   hevc->max_pixels = most_pixels(item);
   hevc->err_recognition = AV_EF_EXPLODE;
-  hevc->skip_loop_filter = self->shrinks_much ? AVDISCARD_ALL : AVDISCARD_DEFAULT;
+  hevc->skip_loop_filter = self->shrinking == SHRINKS_MUCH ? AVDISCARD_ALL : AVDISCARD_DEFAULT;
   check(self, avcodec_open2(hevc, codec, NULL));
   self->hevc_configuration = item->configuration.at;
 }
 
-static tile decode_hevc(tile_decoder *self, const heif_item *item) {
-  if (item->configuration.at == NULL) heif_fail(self->file->source, "a tile has no configuration");
+static tile decode_with_ffmpeg(tile_decoder *self, const heif_item *item) {
   if (self->hevc_configuration != item->configuration.at) open_hevc(self, item);
   AVFrame *frame = self->frame;
   av_frame_unref(frame);
@@ -108,6 +111,26 @@ static tile decode_hevc(tile_decoder *self, const heif_item *item) {
   };
 }
 
+static tile decode_hevc(tile_decoder *self, const heif_item *item) {
+  if (hevc_decoder() == NULL) heif_fail(self->file->source, "this build leaves out HEVC");
+  if (item->configuration.at == NULL) heif_fail(self->file->source, "a tile has no configuration");
+  hevc_bytes configuration = {item->configuration.at, item->configuration.end - item->configuration.at};
+  hevc_bytes data = {self->data.bytes, self->data.length};
+  int max_qp = self->shrinking == SHRINKS_MUCH ? HEVC_MAX_QP : QP_THAT_HALVING_HIDES;
+  hevc_picture still;
+  if (self->shrinking == SHRINKS_LITTLE || !hevc_still_decode(configuration, data, most_pixels(item), max_qp, &still)) {
+    return decode_with_ffmpeg(self, item);
+  }
+  hevc_colours colours = still.colours;
+  return (tile){
+      .format = {RGB, 1, 1, 8, colours.primaries, colours.transfer, colours.matrix, .full_range = colours.full_range},
+      .width = still.width,
+      .height = still.height,
+      .planes = {still.planes[0], still.planes[1], still.planes[2]},
+      .strides = {still.strides[0], still.strides[1], still.strides[2]},
+  };
+}
+
 static void open_av1(tile_decoder *self, const heif_item *item) {
   Dav1dSettings settings;
   dav1d_default_settings(&settings);
@@ -115,8 +138,8 @@ static void open_av1(tile_decoder *self, const heif_item *item) {
   settings.all_layers = false;
   settings.frame_size_limit = most_pixels(item);
   settings.logger.callback = NULL;
-  settings.apply_grain = !self->shrinks_much;
-  settings.inloop_filters = self->shrinks_much ? DAV1D_INLOOPFILTER_NONE : DAV1D_INLOOPFILTER_ALL;
+  settings.apply_grain = self->shrinking != SHRINKS_MUCH;
+  settings.inloop_filters = self->shrinking == SHRINKS_MUCH ? DAV1D_INLOOPFILTER_NONE : DAV1D_INLOOPFILTER_ALL;
   check(self, dav1d_open(&self->av1, &settings));
 }
 

@@ -1,4 +1,4 @@
-// Decodes the coded pictures in a HEIC or AVIF file: HEVC with FFmpeg, and AV1 with dav1d.
+// Decodes the coded pictures in a HEIC or AVIF file: HEVC with our own decoder or else FFmpeg, and AV1 with dav1d.
 #pragma once
 
 #include "picture/heif_file.h"
@@ -28,10 +28,13 @@ void tile_narrow_row(const tile *self, int plane, int y, int count, uint8_t *to)
 
 typedef struct tile_decoder tile_decoder;
 
-// A picture that will shrink much is decoded without the filters that smooth the edges of its blocks.
-tile_decoder *tile_decoder_new(heif_file *file, bool shrinks_much);
+// A picture that will shrink much is decoded without the filters that smooth the edges of its blocks. One that will
+// shrink by half is too, if it is HEVC of a camera's quality.
+typedef enum { SHRINKS_LITTLE, SHRINKS_BY_HALF, SHRINKS_MUCH } tile_shrinking;
+
+tile_decoder *tile_decoder_new(heif_file *file, tile_shrinking shrinking);
 void tile_decoder_free(tile_decoder *self);
 
 // The result is at least as large as the item claims, and is valid until the next call. Of a sequence, each call gives
-// the next frame, and it must not be one that `shrinks_much`, since frames are predicted from filtered ones.
+// the next frame, and the decoder must be for SHRINKS_LITTLE, since frames are predicted from filtered ones.
 tile tile_decode(tile_decoder *self, const heif_item *item);

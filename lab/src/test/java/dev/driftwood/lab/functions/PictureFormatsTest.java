@@ -237,6 +237,29 @@ class PictureFormatsTest {
         assertThat(thumbnail("s.avif").likenessDb(halved("photo.png " + meant))).isGreaterThan(SAME_COLOURS_DB);
     }
 
+    /** Every tile but those that the crop touches is garbled, and would fail if it were decoded. */
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            0, 0, 0.75, 0.625     | 96x96+0+0     | 0
+            0.75, 0.625, 0, 0     | 96x96+288+160 | 5
+            0.5, 0.25, 0.25, 0.25 | 96x128+192+64 | 1245
+            """)
+    void aCropDecodesOnlyTheTilesThatItTouches(String crop, String region, String touched) {
+        List<byte[]> tiles = IntStream.range(0, 6)
+                .mapToObj(i -> {
+                    byte[] tile = bench.read("tile-" + i + ".heic");
+                    return touched.contains("" + i) ? tile : Forgery.zeroedFrom(tile, tile.length * 3 / 4);
+                })
+                .toList();
+        bench.write("s.heic", new TiledHeic(tiles, 128).write(3, 384, 256));
+        attempt("s.heic", "never").assertFailedWithoutWriting("bad_media", "corrupt");
+
+        bench.runLikeNative("thumbnail", "'source': 'b/s.heic', 'max_side': 128, 'crop': [" + crop + "]", "out.png");
+
+        assertThat(onWhite("out.png").likenessDb(onWhite("wide.png -strip -crop " + region + " +repage")))
+                .isGreaterThan(SAME_COLOURS_DB);
+    }
+
     /** An encoder uses them only when it is given time, and they need more stack than a function usually has. */
     @Test
     void anAvifThatUsesTheRestorationFiltersIsRead() {

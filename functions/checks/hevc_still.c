@@ -1,0 +1,112 @@
+// Checks our decoder of HEVC stills against FFmpeg's, natively and under the sanitizers.
+//
+//   hevc_still MUTATIONS CLIP.mp4...
+//
+// Each frame of a clip is one still. For each clip it prints "same", "declined" or "DIFFERENT", and how many of its
+// mutations were accepted. A mutation must touch no memory but the decoder's own.
+
+#include <libavcodec/avcodec.h>
+#include <libavformat/avformat.h>
+
+#include "hevc/still.h"
+
+typedef enum { SAME, DECLINED, DIFFERENT } verdict;
+
+// The decoder calls this only if memory runs out.
+void dw_host_fail(void) { abort(); }
+
+static void require(bool condition, const char *what) {
+  if (condition) return;
+  fprintf(stderr, "FFmpeg cannot %s\n", what);
+  exit(1);
+}
+
+static bool has_same_pixels(const hevc_picture *ours, const AVFrame *theirs) {
+  if (ours->width != theirs->width || ours->height != theirs->height) return false;
+  for (int plane = 0; plane < 3; plane++) {
+    for (int y = 0, shift = plane > 0; y < ours->height >> shift; y++) {
+      const uint8_t *row = theirs->data[plane] + y * theirs->linesize[plane];
+      if (memcmp(ours->planes[plane] + y * ours->strides[plane], row, ours->width >> shift) != 0) return false;
+    }
+  }
+  return true;
+}
+
+static bool has_same_colours(hevc_colours ours, const AVFrame *theirs) {
+  return ours.primaries == (int)theirs->color_primaries && ours.transfer == (int)theirs->color_trc &&
+         ours.matrix == (int)theirs->colorspace && ours.full_range == (theirs->color_range == AVCOL_RANGE_JPEG);
+}
+
+static int64_t most_pixels(const AVCodecParameters *track) { return (track->width + 128LL) * (track->height + 128); }
+
+static verdict compare(AVCodecContext *decoder, const AVCodecParameters *track, const AVPacket *packet) {
+  hevc_picture ours;
+  hevc_bytes configuration = {track->extradata, track->extradata_size}, data = {packet->data, packet->size};
+  if (!hevc_still_decode(configuration, data, most_pixels(track), HEVC_MAX_QP, &ours)) return DECLINED;
+  AVFrame *theirs = av_frame_alloc();
+  avcodec_flush_buffers(decoder);
+  require(avcodec_send_packet(decoder, packet) == 0 && avcodec_send_packet(decoder, NULL) == 0 &&
+              avcodec_receive_frame(decoder, theirs) == 0,
+          "decode a frame");
+  bool is_same = has_same_pixels(&ours, theirs) && has_same_colours(ours.colours, theirs);
+  av_frame_free(&theirs);
+  return is_same ? SAME : DIFFERENT;
+}
+
+// The copy has no spare bytes, so that the sanitizer sees any read past its end. Headers get a good share of the
+// changes.
+static hevc_bytes copy_of(const uint8_t *bytes, size_t length, bool is_mutated) {
+  enum { HEADER_BYTES = 24 };
+  if (is_mutated && random() % 8 == 0) length = 1 + random() % length;
+  uint8_t *copy = memcpy(malloc(length), bytes, length);
+  for (int changes = is_mutated ? 1 + random() % 3 : 0; changes > 0; changes--) {
+    size_t at = random() % (random() % 4 == 0 && length > HEADER_BYTES ? HEADER_BYTES : length);
+    switch (random() % 8) {
+      case 0: memset(copy + at, random() % 2 ? 0 : 0xFF, length - at); break;
+      case 1: copy[at] = random(); break;
+      default: copy[at] ^= 1 << random() % 8;
+    }
+  }
+  return (hevc_bytes){copy, length};
+}
+
+static bool accepts_a_mutation(const AVCodecParameters *track, const AVPacket *packet) {
+  bool is_in_configuration = random() % 3 == 0;
+  hevc_bytes configuration = copy_of(track->extradata, track->extradata_size, is_in_configuration);
+  hevc_bytes data = copy_of(packet->data, packet->size, !is_in_configuration);
+  hevc_picture ours;
+  bool is_accepted = hevc_still_decode(configuration, data, most_pixels(track), HEVC_MAX_QP, &ours);
+  hevc_still_release();
+  free((void *)configuration.at);
+  free((void *)data.at);
+  return is_accepted && !is_in_configuration;
+}
+
+static verdict check_clip(const char *path, int mutations) {
+  AVFormatContext *clip = NULL;
+  require(avformat_open_input(&clip, path, NULL, NULL) == 0 && clip->nb_streams > 0, "open the clip");
+  const AVCodecParameters *track = clip->streams[0]->codecpar;
+  AVCodecContext *decoder = avcodec_alloc_context3(avcodec_find_decoder(AV_CODEC_ID_HEVC));
+  decoder->skip_loop_filter = AVDISCARD_ALL;
+  require(avcodec_parameters_to_context(decoder, track) >= 0 && avcodec_open2(decoder, NULL, NULL) == 0, "decode HEVC");
+  verdict worst = SAME;
+  int accepted = 0;
+  AVPacket *packet = av_packet_alloc();
+  for (; av_read_frame(clip, packet) == 0; av_packet_unref(packet)) {
+    verdict found = compare(decoder, track, packet);
+    if (found > worst) worst = found;
+    for (int i = 0; i < mutations; i++) accepted += accepts_a_mutation(track, packet);
+  }
+  printf("%s %d %s\n", (const char *[]){"same", "declined", "DIFFERENT"}[worst], accepted, path);
+  av_packet_free(&packet);
+  avcodec_free_context(&decoder);
+  avformat_close_input(&clip);
+  return worst;
+}
+
+int main(int count, char **arguments) {
+  av_log_set_level(AV_LOG_QUIET);
+  bool differs = false;
+  for (int i = 2; i < count; i++) differs |= check_clip(arguments[i], atoi(arguments[1])) == DIFFERENT;
+  return differs;
+}

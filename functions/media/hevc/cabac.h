@@ -1,0 +1,127 @@
+// The arithmetic decoder (section 9.3.4.3). Each bin waits for the one before it, so everything here serves to shorten
+// that chain, and to keep branches that depend on a bin out of it. MPS and LPS are the more and the less probable
+// symbol.
+#pragma once
+
+#include "hevc/kernels.h"
+
+// Where the contexts of each syntax element begin.
+enum {
+  SAO_MERGE_CONTEXT,
+  SAO_TYPE_CONTEXT,
+  SPLIT_CODING_CONTEXTS,
+  PARTITION_CONTEXT = SPLIT_CODING_CONTEXTS + 3,
+  PROBABLE_MODE_CONTEXT,
+  CHROMA_MODE_CONTEXT,
+  SPLIT_TRANSFORM_CONTEXTS,
+  LUMA_CODED_CONTEXTS = SPLIT_TRANSFORM_CONTEXTS + 3,
+  CHROMA_CODED_CONTEXTS = LUMA_CODED_CONTEXTS + 2,
+  QP_DELTA_CONTEXTS = CHROMA_CODED_CONTEXTS + 4,
+  LAST_X_CONTEXTS = QP_DELTA_CONTEXTS + 2,
+  LAST_Y_CONTEXTS = LAST_X_CONTEXTS + 18,
+  GROUP_CODED_CONTEXTS = LAST_Y_CONTEXTS + 18,
+  SIGNIFICANT_CONTEXTS = GROUP_CODED_CONTEXTS + 4,
+  ABOVE_ONE_CONTEXTS = SIGNIFICANT_CONTEXTS + 42,
+  ABOVE_TWO_CONTEXTS = ABOVE_ONE_CONTEXTS + 24,
+  CONTEXTS = ABOVE_TWO_CONTEXTS + 6,
+};
+
+// The range's nine bits are at the top of a word.
+enum { RANGE_SHIFT = 55, PEEKED_BINS = 48 };
+
+//   0 (1 bit) | the range of the LPS for each quarter of the whole range (4 x 8) | zeros | state (7) | MPS (1)
+//
+// So a shift takes the place of the standard's look-up.
+typedef uint64_t cabac_context;
+
+typedef struct {
+  uint64_t range;
+  uint64_t gap;   // The range less the offset less one. Below its top nine bits, the coming bits follow, inverted.
+  int64_t spare;  // How many of those there are.
+  const uint8_t *next;
+} cabac;
+
+// A byte can index each array, which spares the bounds checks.
+typedef struct {
+  cabac decoder;
+  cabac_context contexts[256], after_mps[256], after_lps[256];
+} cabac_memory;
+
+extern cabac_memory cabac_state;
+
+void cabac_make_tables(void);
+void cabac_reset_contexts(int qp);
+void cabac_clear(void);
+
+// Returns false if the bytes cannot begin a code.
+INLINE bool cabac_start(cabac *self, const uint8_t *bytes) {
+  uint64_t range = UINT64_C(510) << RANGE_SHIFT;
+  *self = (cabac){range, range - load8_big_endian(bytes) - 1, 7 * 8 - 9, bytes + 7};
+  return self->gap < range;
+}
+
+// The byte after the last one of which a bit has been used.
+INLINE const uint8_t *cabac_position(const cabac *self) { return self->next - (self->spare >> 3); }
+
+INLINE void cabac_refill(cabac *self) {
+  int64_t room = RANGE_SHIFT - self->spare;
+  self->gap |= ~load8_big_endian(self->next) >> (9 + self->spare - 1) >> 1;
+  self->next += room >> 3;
+  self->spare += room & ~7;
+}
+
+INLINE void cabac_renormalise(cabac *self, uint64_t range, uint64_t gap) {
+  int64_t shift = __builtin_clzll(range);
+  self->range = range << shift, self->gap = gap << shift, self->spare -= shift;
+  if (__builtin_expect(self->spare < 0, false)) cabac_refill(self);
+}
+
+INLINE uint32_t cabac_bin_in(cabac *self, cabac_context *context) {
+  cabac_context old = *context, if_lps = cabac_state.after_lps[(uint8_t)old],
+                if_mps = cabac_state.after_mps[(uint8_t)old];
+  uint64_t lps_range = old << (self->range >> 58 & 24) & UINT64_C(255) << RANGE_SHIFT;
+  uint64_t mps_range = self->range - lps_range, lps_gap = self->gap, mps_gap = lps_gap - lps_range;
+  bool is_lps = lps_gap < lps_range;
+  *context = __builtin_unpredictable(is_lps) ? if_lps : if_mps;
+  cabac_renormalise(self, __builtin_unpredictable(is_lps) ? lps_range : mps_range,
+                    __builtin_unpredictable(is_lps) ? lps_gap : mps_gap);
+  return (is_lps ^ old) & 1;
+}
+
+INLINE uint32_t cabac_bin(cabac *self, uint8_t context) { return cabac_bin_in(self, &cabac_state.contexts[context]); }
+
+INLINE bool cabac_terminates(cabac *self) {
+  uint64_t two = UINT64_C(2) << RANGE_SHIFT;
+  if (self->gap < two) return true;
+  cabac_renormalise(self, self->range - two, self->gap - two);
+  return false;
+}
+
+// Bypassed bins are the digits of the offset over the range. So one division gives the next PEEKED_BINS of them, which
+// are inverted and at the top of the result.
+INLINE uint64_t cabac_peek(cabac *self) {
+  cabac_refill(self);
+  return self->gap / (self->range >> RANGE_SHIFT) << (64 - RANGE_SHIFT);
+}
+
+INLINE uint64_t top_bits(uint64_t word, int count) { return word >> 1 >> (63 - count); }
+INLINE uint32_t peeked_number(uint64_t peeked, int bins) { return top_bits(~peeked, bins); }
+INLINE int peeked_ones(uint64_t peeked, int at_most) { return __builtin_clzll(peeked | UINT64_C(1) << (63 - at_most)); }
+
+INLINE void cabac_drop(cabac *self, uint64_t peeked, int bins) {
+  self->gap = (self->gap << bins) - top_bits(peeked, bins) * self->range;
+  self->spare -= bins;
+}
+
+INLINE uint32_t cabac_bypass(cabac *self, int bins) {
+  uint64_t peeked = cabac_peek(self);
+  cabac_drop(self, peeked, bins);
+  return peeked_number(peeked, bins);
+}
+
+INLINE int cabac_bypass_unary(cabac *self, int at_most) {
+  uint64_t peeked = cabac_peek(self);
+  int ones = peeked_ones(peeked, at_most);
+  cabac_drop(self, peeked, ones + (ones < at_most));
+  return ones;
+}

@@ -1,0 +1,227 @@
+#include "hevc/coding_tree.h"
+
+#include "hevc/cabac.h"
+#include "hevc/prediction.h"
+#include "hevc/residual.h"
+#include "hevc/transform.h"
+
+// Which of a block's neighbours of its own size are decoded before it.
+enum { LEFT = 1, BELOW_LEFT = 2, ABOVE = 4, ABOVE_RIGHT = 8 };
+
+enum { CB_CODED = 1, CR_CODED = 2, QPS = HEVC_MAX_QP + 1, FILL_SLACK = 8 };
+
+// Positions count luma pixels from the corner of the coding tree block.
+static struct {
+  hevc_headers headers;
+  int block_x, columns_left, rows_left;  // Of the picture, from that corner on.
+  bool is_damaged;
+
+  int qp, predicted_qp;
+  bool expects_qp_delta;
+  int64_t qp_sum;
+
+  bool has_four_parts;
+  int luma_modes[4], chroma_mode;
+
+  // What was last decoded in each row and column: a mode for each 4 pixels, and a depth and a QP for each 8.
+  uint8_t left_modes[16 + FILL_SLACK], upper_modes[16 + FILL_SLACK];
+  uint8_t left_qps[8 + FILL_SLACK], upper_qps[8 + FILL_SLACK];
+  uint8_t left_depths[8 + FILL_SLACK], upper_depths[HEVC_MAX_SIDE / 8 + FILL_SLACK];
+} tree;
+
+static cabac *const in = &cabac_state.decoder;
+
+// A memset of up to 16 bytes that needs no call, and for up to 8 no branch on the count.
+INLINE void fill(uint8_t *to, uint8_t value, int count) {
+  uint64_t values = value * UINT64_C(0x0101010101010101), mask = UINT64_MAX >> (-8 * count & 63);
+  store8(to, (load8(to) & ~mask) | (values & mask));
+  if (count > 8) store8(to + 8, values);
+}
+
+// The neighbours of a block's four quarters, in four bits each from the lowest on.
+INLINE int neighbours_of_quarters(int outer) {
+  int first = (outer & (LEFT | ABOVE)) * 3, second = LEFT | (outer & (ABOVE | ABOVE_RIGHT));
+  int third = ABOVE | ABOVE_RIGHT | (outer & (LEFT | BELOW_LEFT)), fourth = LEFT | ABOVE;
+  return first | second << 4 | third << 8 | fourth << 12;
+}
+
+INLINE int chroma_qp(int plane) {
+  static const uint8_t FROM_30[] = {29, 30, 31, 32, 33, 33, 34, 34, 35, 35, 36, 36, 37, 37};
+  int qp = clamp(tree.qp + tree.headers.chroma_qp_offsets[plane - 1], 0, 57);
+  return qp < 30 ? qp : qp > 43 ? qp - 6 : FROM_30[qp - 30];
+}
+
+INLINE hevc_scan scan_for(unsigned mode) {
+  return (mode - (HORIZONTAL_MODE - 4) <= 8) * VERTICAL_SCAN + (mode - (VERTICAL_MODE - 4) <= 8) * HORIZONTAL_SCAN;
+}
+
+// The position and size are those of the luma that the block covers.
+INLINE void reconstruct(int plane, int x, int y, int luma_log, int neighbours, int mode, bool is_coded) {
+  int is_chroma = plane > 0, log = luma_log - is_chroma, at = canvas_offset(plane, x >> is_chroma, y >> is_chroma);
+  int left_count = least((neighbours % 4 + 1) / 2 << luma_log, tree.rows_left - y) >> is_chroma;
+  int upper_count = least((neighbours / 4 + 1) / 2 << luma_log, tree.columns_left - x) >> is_chroma;
+  int qp = is_chroma ? chroma_qp(plane) : tree.qp;
+  if (log == 2) {
+    hevc_predict_4x4(at, mode, left_count, upper_count, !is_chroma);
+    if (!is_coded) return;
+    tree.is_damaged |= hevc_read_residual_4x4(is_chroma, scan_for(mode), qp) == 0;
+    hevc_add_residual_4x4(at, !is_chroma);
+  } else {
+    hevc_predict(at, log, mode, left_count, upper_count, !is_chroma, tree.headers.has_strong_smoothing);
+    if (!is_coded) return;
+    hevc_scan scan = log == 3 && !is_chroma ? scan_for(mode) : DIAGONAL_SCAN;
+    uint64_t groups = hevc_read_residual(log, is_chroma, scan, qp);
+    if (groups == 0) tree.is_damaged = true;
+    hevc_add_residual(at, log, groups | 1);
+  }
+}
+
+static void read_qp_delta(void) {
+  enum { PREFIX_BINS = 5, MAX_SUFFIX_BINS = 8 };
+  int delta = 0;
+  while (delta < PREFIX_BINS && cabac_bin(in, QP_DELTA_CONTEXTS + (delta > 0))) delta++;
+  if (delta == PREFIX_BINS) {
+    int bins = cabac_bypass_unary(in, MAX_SUFFIX_BINS);
+    delta += (1 << bins) - 1 + cabac_bypass(in, bins);
+  }
+  if (delta > 0 && cabac_bypass(in, 1)) delta = -delta;
+  int allowed = clamp(delta, -QPS / 2, QPS / 2 - 1);
+  tree.is_damaged |= delta != allowed;
+  tree.qp = (tree.predicted_qp + allowed + QPS) % QPS;
+  tree.expects_qp_delta = false;
+}
+
+INLINE void decode_luma(int x, int y, int log, int depth, int neighbours, int mode, int coded_chroma) {
+  bool is_coded = cabac_bin(in, LUMA_CODED_CONTEXTS + (depth == 0));
+  if (tree.expects_qp_delta && (is_coded || coded_chroma)) read_qp_delta();
+  reconstruct(0, x, y, log, neighbours, mode, is_coded);
+}
+
+static void transform_tree(int x, int y, int log, int depth, int neighbours, int mode, int coded_chroma) {
+  const hevc_headers *headers = &tree.headers;
+  bool splits_modes = tree.has_four_parts && depth == 0, splits = splits_modes || log > headers->max_transform_log;
+  if (!splits && depth < headers->max_transform_depth + tree.has_four_parts && log > headers->min_transform_log) {
+    splits = cabac_bin(in, SPLIT_TRANSFORM_CONTEXTS + 5 - log);
+  }
+  int has_cb = coded_chroma & CB_CODED ? cabac_bin(in, CHROMA_CODED_CONTEXTS + depth) : 0;
+  int has_cr = coded_chroma & CR_CODED ? cabac_bin(in, CHROMA_CODED_CONTEXTS + depth) : 0;
+  coded_chroma = has_cb * CB_CODED + has_cr * CR_CODED;
+  if (splits) {
+    ROLLED(int i = 0, inner = neighbours_of_quarters(neighbours); i < 4; i++, inner >>= 4) {
+      int inner_x = x + (i % 2 << (log - 1)), inner_y = y + (i / 2 << (log - 1));
+      if (splits_modes) mode = tree.luma_modes[i];
+      if (log == 3) decode_luma(inner_x, inner_y, 2, 1, inner & 15, mode, coded_chroma);
+      if (log > 3) transform_tree(inner_x, inner_y, log - 1, depth + 1, inner & 15, mode, coded_chroma);
+    }
+    // Chroma is never smaller than 4 x 4, so it follows four of the smallest blocks of luma.
+    if (log > 3) return;
+  } else {
+    decode_luma(x, y, log, depth, neighbours, mode, coded_chroma);
+  }
+  reconstruct(1, x, y, log, neighbours, tree.chroma_mode, has_cb);
+  reconstruct(2, x, y, log, neighbours, tree.chroma_mode, has_cr);
+}
+
+// The mode is one of three that the neighbours' modes make probable, or else the five bins count through the others.
+INLINE int luma_mode(int left, int upper, bool is_probable, int five_bins) {
+  bool is_same = left == upper, is_angular = left > DC_MODE;
+  int unused = left != PLANAR_MODE && upper != PLANAR_MODE ? PLANAR_MODE
+               : left + upper > DC_MODE                    ? DC_MODE
+                                                           : VERTICAL_MODE;
+  int first = is_same && !is_angular ? PLANAR_MODE : left;
+  int lower_angle = is_angular ? 2 + ((left + 29) & 31) : DC_MODE,
+      higher_angle = is_angular ? 2 + ((left - 1) & 31) : VERTICAL_MODE;
+  int second = upper ^ ((upper ^ lower_angle) & -is_same), third = unused ^ ((unused ^ higher_angle) & -is_same);
+  int low = least(first, least(second, third)), high = most(first, most(second, third)), other = five_bins;
+  other += other >= low;
+  other += other >= first + second + third - low - high;
+  other += other >= high;
+  int probable = (first * 0x0101 | second << 16 | third << 24) >> (five_bins & 24) & UINT8_MAX;
+  return other ^ ((other ^ probable) & -is_probable);
+}
+
+INLINE void read_luma_modes(int x, int y, int side, int parts) {
+  bool is_probable[4];
+  UNROLLED(int i = 0; i < parts; i++) is_probable[i] = cabac_bin(in, PROBABLE_MODE_CONTEXT);
+  uint64_t peeked = cabac_peek(in);
+  int used = 0;
+  UNROLLED(int i = 0; i < parts; i++) {
+    uint8_t *left = &tree.left_modes[(y + i / 2 * side) >> 2 & 15],
+            *upper = &tree.upper_modes[(x + i % 2 * side) >> 2 & 15];
+    int five_bins = peeked_number(peeked << used, 5), mode = luma_mode(*left, *upper, is_probable[i], five_bins);
+    used += is_probable[i] ? 1 + five_bins / 16 : 5;
+    tree.luma_modes[i] = mode;
+    fill(left, mode, side >> 2), fill(upper, mode, side >> 2);
+  }
+  cabac_drop(in, peeked, used);
+}
+
+INLINE int read_chroma_mode(int luma) {
+  static const uint8_t NAMED[] = {PLANAR_MODE, VERTICAL_MODE, HORIZONTAL_MODE, DC_MODE};
+  if (!cabac_bin(in, CHROMA_MODE_CONTEXT)) return luma;
+  int mode = NAMED[cabac_bypass(in, 2)];
+  return mode == luma ? MODES - 1 : mode;
+}
+
+INLINE void coding_unit(int x, int y, int log, int neighbours) {
+  tree.has_four_parts = log == tree.headers.min_coding_log && !cabac_bin(in, PARTITION_CONTEXT);
+  if (tree.has_four_parts) {
+    read_luma_modes(x, y, 1 << (log - 1), 4);
+  } else {
+    read_luma_modes(x, y, 1 << log, 1);
+  }
+  tree.chroma_mode = read_chroma_mode(tree.luma_modes[0]);
+  transform_tree(x, y, log, 0, neighbours, tree.luma_modes[0], CB_CODED | CR_CODED);
+  tree.qp_sum += tree.qp << 2 * log;
+  if (!tree.headers.has_qp_deltas) return;
+  fill(tree.left_qps + (y >> 3), tree.qp, 1 << (log - 3));
+  fill(tree.upper_qps + (x >> 3), tree.qp, 1 << (log - 3));
+}
+
+static void coding_quadtree(int x, int y, int log, int depth, int neighbours) {
+  const hevc_headers *headers = &tree.headers;
+  int room = least(tree.columns_left - x, tree.rows_left - y);
+  if (room <= 0) return;
+  uint8_t *left = &tree.left_depths[y >> 3], *upper = &tree.upper_depths[(tree.block_x + x) >> 3];
+  bool splits = log > headers->min_coding_log &&
+                (room < 1 << log || cabac_bin(in, SPLIT_CODING_CONTEXTS + (*left > depth) + (*upper > depth)));
+  if (headers->has_qp_deltas && (log == headers->qp_group_log || (log > headers->qp_group_log && !splits))) {
+    int left_qp = x > 0 ? tree.left_qps[y >> 3] : tree.qp, upper_qp = y > 0 ? tree.upper_qps[x >> 3] : tree.qp;
+    tree.qp = tree.predicted_qp = (left_qp + upper_qp + 1) / 2;
+    tree.expects_qp_delta = true;
+  }
+  if (splits) {
+    ROLLED(int i = 0, inner = neighbours_of_quarters(neighbours); i < 4; i++, inner >>= 4) {
+      coding_quadtree(x + (i % 2 << (log - 1)), y + (i / 2 << (log - 1)), log - 1, depth + 1, inner & 15);
+    }
+  } else {
+    fill(left, depth, 1 << (log - 3)), fill(upper, depth, 1 << (log - 3));
+    coding_unit(x, y, log, neighbours);
+  }
+}
+
+void hevc_tree_start(const hevc_headers *headers) {
+  hevc_tree_clear();
+  // A damaged block may have left some behind.
+  memset(hevc_coefficients, 0, sizeof hevc_coefficients);
+  hevc_residual_start(headers->hides_signs, headers->has_scaling_lists);
+  tree.headers = *headers;
+  tree.qp = headers->slice_qp;
+}
+
+bool hevc_tree_decode(int x, int y) {
+  const hevc_headers *headers = &tree.headers;
+  tree.block_x = x, tree.columns_left = headers->width - x, tree.rows_left = headers->height - y;
+  memset(tree.upper_modes, DC_MODE, sizeof tree.upper_modes);
+  if (x == 0) {
+    memset(tree.left_modes, DC_MODE, sizeof tree.left_modes);
+    memset(tree.left_depths, 0, sizeof tree.left_depths);
+    if (headers->has_wavefronts) tree.qp = headers->slice_qp;
+  }
+  coding_quadtree(0, 0, headers->tree_log, 0, (x > 0 ? LEFT : 0) | (y > 0 ? ABOVE | ABOVE_RIGHT : 0));
+  return !tree.is_damaged;
+}
+
+int hevc_tree_mean_qp(void) { return tree.qp_sum / tree.headers.width / tree.headers.height; }
+
+void hevc_tree_clear(void) { memset(&tree, 0, sizeof tree); }

@@ -1,0 +1,33 @@
+// Predicts a block from the pixels to its left and above it (section 8.4.4.2).
+#pragma once
+
+#include "hevc/kernels.h"
+
+enum { PLANAR_MODE, DC_MODE, HORIZONTAL_MODE = 10, FIRST_VERTICAL_MODE = 18, VERTICAL_MODE = 26, MODES = 35 };
+
+// The canvas holds the three planes of one coding tree block side by side, each with its neighbouring row and column.
+// It stays in the processor's first cache, and its rows are a constant apart. A prediction reads up to 32 rows below
+// the block, and uses none of those.
+enum { CANVAS_STRIDE = 256, CANVAS_ROWS = 1 + 64 + 32 };
+extern uint8_t hevc_canvas[CANVAS_ROWS * CANVAS_STRIDE];
+
+INLINE int canvas_offset(int plane, int x, int y) {
+  return (y + 1) * CANVAS_STRIDE + (plane == 0 ? 32 : 80 + 64 * plane) + x;
+}
+
+// The mask lets the native engine see that the block is within the memory.
+INLINE uint8_t *canvas_at(int offset) { return hevc_canvas + (offset & 0x3FFF); }
+
+INLINE void canvas_store_4x4(uint8_t *block, v128_t pixels) {
+  wasm_v128_store32_lane(block, pixels, 0);
+  wasm_v128_store32_lane(block + CANVAS_STRIDE, pixels, 1);
+  wasm_v128_store32_lane(block + 2 * CANVAS_STRIDE, pixels, 2);
+  wasm_v128_store32_lane(block + 3 * CANVAS_STRIDE, pixels, 3);
+}
+
+void hevc_prediction_make_tables(void);
+void hevc_prediction_clear(void);
+
+// The counts say how many of the neighbours are decoded, going down and right from the block's corner.
+void hevc_predict_4x4(int at, int mode, int left_count, int upper_count, bool is_luma);
+void hevc_predict(int at, int log, int mode, int left_count, int upper_count, bool is_luma, bool may_smooth_strongly);

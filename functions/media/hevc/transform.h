@@ -1,0 +1,19 @@
+// The inverse transforms (section 8.6.4.2).
+#pragma once
+
+#include "hevc/kernels.h"
+
+// A block of numbers of 16 bits, in groups of 4 x 4. Both the groups and the numbers in each go column by column, so
+// the one at (x, y) is number  x % 4 * 4 + y % 4  of the group  x / 4 * 8 + y / 4.
+typedef v128_t hevc_groups[64][2];
+
+// All zeros between two blocks.
+extern hevc_groups hevc_coefficients;
+
+void hevc_transform_make_tables(void);
+void hevc_transform_clear(void);
+
+// These add the transform of the coefficients to the block at this offset of the canvas, and zero the coefficients.
+// `groups` has a bit for each group that may hold any.
+void hevc_add_residual_4x4(int at, bool is_sine);
+void hevc_add_residual(int at, int log, uint64_t groups);
