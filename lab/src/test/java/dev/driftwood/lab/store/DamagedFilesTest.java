@@ -111,7 +111,7 @@ class DamagedFilesTest {
         eventually().until(() -> scrubber.hasSoundCopy(content));
     }
 
-    /** So many versions of one key make its shard write a table file at once. */
+    /** So many versions of one key make its shard write a blob file at once. */
     @Test
     void scrubbingReplacesATableThatNobodyReads() throws IOException {
         for (int i = 0; i < 100; i++) {
@@ -137,7 +137,7 @@ class DamagedFilesTest {
     private static Optional<Path> largeTable() throws IOException {
         try (Stream<Path> files = Files.walk(scrubber.node().dataDir())) {
             return files.filter(file ->
-                            file.toString().endsWith(".sst") && file.toFile().length() > 2 * MIB)
+                            file.toString().endsWith(".blob") && file.toFile().length() > 2 * MIB)
                     .findAny();
         } catch (UncheckedIOException _) {
             // Something was deleted during the walk.

@@ -210,7 +210,9 @@ public final class LocalReplica implements Replica {
         Optional<Long> counted = state.read(command.getMachine(), (view, _) -> view.get(account.get()))
                 .map(bytes -> bytes.asReadOnlyByteBuffer().getLong());
         // Rows are counted before they are compressed, which can make them many times smaller.
-        return counted.isEmpty() || raft.leadership().hasHeadroomFor(Math.min(counted.get(), state.bytesOfRows()));
+        return counted.isEmpty()
+                || raft.leadership()
+                        .hasHeadroomFor(Math.min(counted.get(), state.files().bytesOfRows()));
     }
 
     /**
@@ -218,7 +220,7 @@ public final class LocalReplica implements Replica {
      * half as much room again. Shards split at about the same time, so each counts on only its share of what is free.
      */
     public boolean hasRoomToSplit() throws NotApplied {
-        return raft.leadership().hasHeadroomFor(state.bytesOfRows() / 2);
+        return raft.leadership().hasHeadroomFor(state.files().bytesOfRows() / 2);
     }
 
     /** Commits a command, if this replica leads. */

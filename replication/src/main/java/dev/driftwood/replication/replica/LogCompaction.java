@@ -4,18 +4,13 @@ import dev.driftwood.base.Deadline;
 import dev.driftwood.replication.NotApplied;
 import dev.driftwood.replication.ratis.RaftReplica;
 import dev.driftwood.replication.state.DiskReserve;
-import dev.driftwood.replication.state.OutOfSpaceException;
 import dev.driftwood.replication.state.ReplicaDatabase;
-import dev.driftwood.replication.state.RocksMemoryBudget;
+import dev.driftwood.replication.state.SpaceReclaimer;
 import dev.driftwood.replication.wire.Applied;
 import dev.driftwood.replication.wire.DiskLevel;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
-import java.util.concurrent.Executors;
-import java.util.concurrent.Future;
 
 /**
  * Keeps a log short. Once the state is synced, the entries behind it are needed only by peers that were away, so a
@@ -40,22 +35,16 @@ final class LogCompaction {
 
     /** How often it gives space back while the disk is short of room. */
     private static final Duration ROUND = Duration.ofSeconds(3);
-    /** Dropping deleted rows may rewrite a whole state, so a large state does that seldom. */
-    private static final long REWRITTEN_BYTES_A_SECOND = 2 << 20;
-    /** One state at a time, since each needs room for its new files. */
-    private static final Executor REWRITER = Executors.newSingleThreadExecutor(
-            Thread.ofPlatform().name("state-rewriter").daemon().factory());
 
     private record Flush(long index, long appliedBytes) {}
 
     private final ReplicaDatabase state;
     private final RaftReplica raft;
     private final DiskReserve reserve;
+    private final SpaceReclaimer deletedRows;
     private final Deque<Flush> flushes = new ArrayDeque<>();
     private Deadline due = Deadline.after(FLUSH_AFTER);
     private Deadline nextRound = Deadline.after(ROUND);
-    private Future<?> rewrite = CompletableFuture.completedFuture(null);
-    private volatile Deadline nextRewrite = Deadline.after(Duration.ZERO);
     private long appliedAtLastRound = -1;
     private long expendable = -1;
     private boolean keepsLongerTail;
@@ -64,6 +53,7 @@ final class LogCompaction {
         this.reserve = reserve;
         this.state = state;
         this.raft = raft;
+        this.deletedRows = new SpaceReclaimer(state.files(), reserve::hasRoomFor);
         flushes.add(new Flush(state.applied().getIndex(), 0));
     }
 
@@ -88,6 +78,9 @@ final class LogCompaction {
             if (reserve.isNear()) {
                 reclaim();
             }
+            if (reserve.isNear() || !hasSlowDisk) {
+                deletedRows.startIfDue(reserve.isNear());
+            }
             appliedAtLastRound = state.applied().getIndex();
         }
     }
@@ -103,21 +96,6 @@ final class LogCompaction {
         if (unneeded > expendable) {
             expendable = unneeded;
             flushAndTrim();
-        }
-        if (rewrite.isDone() && nextRewrite.hasPassed()) {
-            rewrite = CompletableFuture.runAsync(this::dropDeletedRows, REWRITER);
-        }
-    }
-
-    private void dropDeletedRows() {
-        try {
-            long bytes = state.bytesOnDisk();
-            if (reserve.hasRoomFor(Math.min(bytes, RocksMemoryBudget.LARGEST_COMPACTION_BYTES))
-                    && state.compactDeletions()) {
-                nextRewrite = Deadline.after(Duration.ofSeconds(bytes / REWRITTEN_BYTES_A_SECOND));
-            }
-        } catch (NotApplied | OutOfSpaceException _) {
-            // The replica has closed, or is to be replaced.
         }
     }
 
@@ -144,7 +122,7 @@ final class LogCompaction {
     }
 
     private long lastBeforeLongestTail() throws NotApplied {
-        return lastBeforeTailOf(ENTRIES_KEPT_FOR_A_PEER, Math.max(BYTES_KEPT_FOR_A_PEER, 2 * state.bytesOnDisk()));
+        return lastBeforeTailOf(ENTRIES_KEPT_FOR_A_PEER, Math.max(BYTES_KEPT_FOR_A_PEER, 2 * state.files().bytesOnDisk()));
     }
 
     /** The last entry that must go if no more than this is to be kept behind the last flush. */

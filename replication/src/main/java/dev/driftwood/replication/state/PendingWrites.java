@@ -7,6 +7,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import org.rocksdb.ReadOptions;
@@ -39,7 +40,11 @@ final class PendingWrites implements AutoCloseable {
 
     private final NavigableMap<byte[], Optional<ByteString>> notInBatch = new TreeMap<>(Arrays::compareUnsigned);
 
+    /** The lengths of the values that it has read, and that are long enough for a blob file. */
+    private final Map<ByteString, Integer> blobsRead = new HashMap<>();
+
     private long heldBytes;
+    private long droppedBlobBytes;
 
     PendingWrites(RocksDB db) {
         this.db = db;
@@ -64,6 +69,7 @@ final class PendingWrites implements AutoCloseable {
         if (value == null) {
             byte[] stored = db.get(key);
             value = stored == null ? Optional.empty() : Optional.of(unsafeWrap(stored));
+            value.ifPresent(found -> noteRead(key, found.size()));
             if (!isFull()) {
                 known.put(wrapped, value);
                 hold(bytesOf(key, value));
@@ -72,7 +78,19 @@ final class PendingWrites implements AutoCloseable {
         return value;
     }
 
+    void noteRead(byte[] key, int valueBytes) {
+        if (valueBytes >= RocksMemoryBudget.LEAST_BLOB_BYTES) {
+            blobsRead.put(unsafeWrap(key), valueBytes);
+        }
+    }
+
+    /** The size of the long values that it has read, and then deleted or replaced. */
+    long droppedBlobBytes() {
+        return droppedBlobBytes;
+    }
+
     void set(byte[] key, Optional<ByteString> value) {
+        droppedBlobBytes += Objects.requireNonNullElse(blobsRead.remove(unsafeWrap(key)), 0);
         known.put(unsafeWrap(key), value);
         Optional<ByteString> replaced = notInBatch.put(key, value);
         hold(bytesOf(key, value) - (replaced == null ? 0 : bytesOf(key, replaced)));

@@ -29,17 +29,12 @@ import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import org.rocksdb.Checkpoint;
-import org.rocksdb.CompactRangeOptions;
 import org.rocksdb.FlushOptions;
-import org.rocksdb.LiveFileMetaData;
 import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.RocksIterator;
 import org.rocksdb.Snapshot;
-import org.rocksdb.Status;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * One replica's database. One thread applies entries; any thread may read.
@@ -53,7 +48,6 @@ import org.slf4j.LoggerFactory;
  * order. So whatever survives a crash is exactly the state after some entry, and says which.
  */
 public final class ReplicaDatabase implements AutoCloseable {
-    private static final Logger log = LoggerFactory.getLogger(ReplicaDatabase.class);
     private static final int FORMAT = 1;
     private static final byte[] APPLIED_KEY = {0};
     private static final Applied NOTHING_APPLIED = Applied.newBuilder()
@@ -68,15 +62,9 @@ public final class ReplicaDatabase implements AutoCloseable {
     private final RocksMemoryBudget memory;
     private final RocksDB db;
     private final ReadOptions latest = new ReadOptions();
-    private final CompactRangeOptions compacting = new CompactRangeOptions();
-
-    /** Held for reading by every user of the native handle, and for writing to free it. */
-    private final ReentrantReadWriteLock handle = new ReentrantReadWriteLock();
-
-    private boolean closed;
+    private final DatabaseHandle handle;
+    private final DatabaseFiles files;
     private volatile Consumer<ShardId> beforeDroppingChild = _ -> {};
-    private volatile boolean damaged;
-    private volatile boolean outOfRoom;
 
     /** Changes together with the database, under this object's monitor. */
     private volatile Mark mark;
@@ -102,6 +90,8 @@ public final class ReplicaDatabase implements AutoCloseable {
         } catch (RocksDBException e) {
             throw DamagedReplicaException.shownBy(e, "cannot open the state of " + group);
         }
+        handle = new DatabaseHandle(group, db);
+        files = new DatabaseFiles(handle, folder);
         try {
             mark = storedMark();
         } catch (RuntimeException e) {
@@ -127,20 +117,22 @@ public final class ReplicaDatabase implements AutoCloseable {
         return mark.lineage();
     }
 
+    public DatabaseFiles files() {
+        return files;
+    }
+
     public boolean isDamaged() {
-        return damaged;
+        return handle.isDamaged();
     }
 
     /** Whether the disk has refused one of its writes. It then stands still until it is opened again. */
     public boolean isOutOfRoom() {
-        return outOfRoom;
+        return handle.isOutOfRoom();
     }
 
     /** From now on nothing is read from it. Returns what to tell the caller that found the damage. */
     public NotApplied condemn(DamagedReplicaException how) {
-        damaged = true;
-        log.warn("The state of {} is damaged, and will be fetched from its leader: {}", group, how.getMessage());
-        return new NotApplied("this node's replica of " + group + " is damaged");
+        return handle.condemn(how);
     }
 
     /**
@@ -237,7 +229,7 @@ public final class ReplicaDatabase implements AutoCloseable {
                 var checkpoint = Checkpoint.create(db)) {
             checkpoint.createCheckpoint(folder.toString());
         } catch (RocksDBException e) {
-            throw condemn(failedWrite(e));
+            throw condemn(handle.failedWrite(e));
         }
     }
 
@@ -304,67 +296,15 @@ public final class ReplicaDatabase implements AutoCloseable {
             db.flush(waiting);
             return still.at.applied;
         } catch (RocksDBException e) {
-            throw condemn(failedWrite(e));
-        }
-    }
-
-    /** What its rows take in table files, and in memory until they are flushed. It is cheap enough for every command. */
-    public long bytesOfRows() throws NotApplied {
-        try (var _ = new Still()) {
-            // A flush between the two then counts its rows twice, and does not hide them.
-            return db.getLongProperty("rocksdb.size-all-mem-tables")
-                    + db.getLongProperty("rocksdb.live-sst-files-size");
-        } catch (RocksDBException e) {
-            throw new IllegalStateException("RocksDB lacks a property", e);
-        }
-    }
-
-    /** The size of its table files. */
-    public long bytesOnDisk() throws NotApplied {
-        return tableFiles().stream().mapToLong(LiveFileMetaData::size).sum();
-    }
-
-    List<LiveFileMetaData> tableFiles() throws NotApplied {
-        try (var _ = new Still()) {
-            return db.getLiveFilesMetaData();
-        }
-    }
-
-    /**
-     * Rewrites the table files if any of them holds a deletion, and returns whether it did. A deleted row gives its space
-     * back only when a compaction brings its deletion to it, which otherwise takes further writes. This may take minutes,
-     * so it needs a platform thread. Closing the state cuts it short.
-     */
-    public boolean compactDeletions() throws NotApplied {
-        try (var _ = new Still()) {
-            boolean hasDeletions = db.getLiveFilesMetaData().stream().anyMatch(file -> file.numDeletions() > 0);
-            if (hasDeletions) {
-                db.compactRange(null, null, null, compacting);
-            }
-            return hasDeletions;
-        } catch (RocksDBException e) {
-            if (e.getStatus() != null && e.getStatus().getCode() == Status.Code.Incomplete) {
-                throw new NotApplied("this node's replica of " + group + " is closing");
-            }
-            throw condemn(failedWrite(e));
+            throw condemn(handle.failedWrite(e));
         }
     }
 
     /** Waits for readers. The applying thread must have stopped. */
     @Override
     public void close() {
-        if (compacting.isOwningHandle()) {
-            compacting.setCanceled(true);
-        }
-        handle.writeLock().lock();
-        try {
-            closed = true;
-            db.close();
-            latest.close();
-            compacting.close();
-        } finally {
-            handle.writeLock().unlock();
-        }
+        files.cancelAndClose();
+        latest.close();
     }
 
     private synchronized void commit(PendingWrites pending, Mark next) {
@@ -372,21 +312,10 @@ public final class ReplicaDatabase implements AutoCloseable {
             pending.set(APPLIED_KEY, Optional.of(next.applied.toByteString()));
             pending.commit(memory.unlogged());
             mark = next;
+            files.noteDroppedBlobs(pending.droppedBlobBytes());
         } catch (RocksDBException e) {
-            throw failedWrite(e);
+            throw handle.failedWrite(e);
         }
-    }
-
-    /**
-     * A background compaction or flush reports what it met through the next write.
-     *
-     * @throws OutOfSpaceException if that is all that is wrong
-     */
-    private DamagedReplicaException failedWrite(RocksDBException failure) {
-        if (OutOfSpaceException.isShownBy(failure)) {
-            outOfRoom = true;
-        }
-        return DamagedReplicaException.shownBy(failure, "cannot write the state of " + group);
     }
 
     private Mark storedMark() {
@@ -417,11 +346,7 @@ public final class ReplicaDatabase implements AutoCloseable {
         private final Mark at;
 
         Still() throws NotApplied {
-            handle.readLock().lock();
-            if (closed || damaged || outOfRoom) {
-                handle.readLock().unlock();
-                throw new NotApplied("this node's replica of " + group + (damaged ? " is damaged" : " is closed"));
-            }
+            handle.acquire();
             synchronized (ReplicaDatabase.this) {
                 snapshot = db.getSnapshot();
                 at = mark;
@@ -433,7 +358,7 @@ public final class ReplicaDatabase implements AutoCloseable {
         public void close() {
             reading.close();
             db.releaseSnapshot(snapshot);
-            handle.readLock().unlock();
+            handle.release();
         }
     }
 

@@ -26,6 +26,9 @@ public final class RocksMemoryBudget implements AutoCloseable {
     /** What one compaction may write before it deletes its inputs: a table file and those below it. */
     public static final long LARGEST_COMPACTION_BYTES = 192 << 20;
 
+    /** A value of this length goes to a blob file. A shorter one costs less to compact than to find there. */
+    static final int LEAST_BLOB_BYTES = 1 << 10;
+
     private static final long WRITE_BUFFER_BYTES = 8 << 20;
     /** An idle database pins one of these. */
     private static final long ARENA_BLOCK_BYTES = 64 << 10;
@@ -76,6 +79,10 @@ public final class RocksMemoryBudget implements AutoCloseable {
                 .setMaxBytesForLevelBase(4 * TABLE_FILE_BYTES)
                 .setMaxCompactionBytes(LARGEST_COMPACTION_BYTES)
                 .setCompressionType(CompressionType.LZ4_COMPRESSION)
+                .setEnableBlobFiles(true)
+                .setMinBlobSize(LEAST_BLOB_BYTES)
+                .setBlobFileSize(TABLE_FILE_BYTES)
+                .setBlobCompressionType(CompressionType.LZ4_COMPRESSION)
                 .setBytesPerSync(UNSYNCED_BYTES)
                 .setStrictBytesPerSync(true)
                 .setMaxOpenFiles(OPEN_FILES_PER_DATABASE)

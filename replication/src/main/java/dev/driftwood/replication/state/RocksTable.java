@@ -176,7 +176,14 @@ final class RocksTable implements Table, AutoCloseable {
             }
             byte[] key = iterator.key();
             boolean inside = Arrays.compareUnsigned(from, key) <= 0 && Arrays.compareUnsigned(key, to) < 0;
-            return inside ? new Entry(unsafeWrap(key, 1, key.length - 1), unsafeWrap(iterator.value())) : null;
+            if (!inside) {
+                return null;
+            }
+            byte[] value = iterator.value();
+            if (pending != null) {
+                pending.noteRead(key, value.length);
+            }
+            return new Entry(unsafeWrap(key, 1, key.length - 1), unsafeWrap(value));
         }
 
         @Override

@@ -44,7 +44,7 @@ public final class StateCheckpoint implements AutoCloseable {
     public SnapshotFile describe(Path file) throws IOException, NotApplied {
         try {
             TableScrub.verify(file);
-        } catch (RocksDBException failure) {
+        } catch (RocksDBException | IOException | DamagedReplicaException failure) {
             throw TableScrub.failureOfCheck(file, failure, database);
         }
         return SnapshotFile.newBuilder()

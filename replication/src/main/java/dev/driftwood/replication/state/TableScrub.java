@@ -4,9 +4,10 @@ import dev.driftwood.replication.NotApplied;
 import dev.driftwood.replication.Replica.TableFile;
 import java.nio.file.Path;
 import java.util.Comparator;
+import dev.driftwood.replication.state.DatabaseFiles.DataFile;
+import java.io.IOException;
 import java.util.Optional;
 import org.rocksdb.BlockBasedTableConfig;
-import org.rocksdb.LiveFileMetaData;
 import org.rocksdb.Options;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.SstFileReader;
@@ -20,47 +21,42 @@ public final class TableScrub {
 
     /** See {@link dev.driftwood.replication.Replica#scrubTableFile}. */
     public static Optional<TableFile> checkLatestBelow(long below, ReplicaDatabase database) throws NotApplied {
-        Optional<LiveFileMetaData> next = database.tableFiles().stream()
-                .filter(file -> numberOf(file) < below)
-                .max(Comparator.comparingLong(TableScrub::numberOf));
+        Optional<DataFile> next = database.files().list().reversed().stream()
+                .filter(file -> file.number() < below)
+                .findFirst();
         if (next.isPresent()) {
             check(next.get(), database);
         }
-        return next.map(file -> new TableFile(numberOf(file), file.size()));
+        return next.map(file -> new TableFile(file.number(), file.bytes()));
     }
 
-    private static void check(LiveFileMetaData file, ReplicaDatabase database) throws NotApplied {
-        Path path = Path.of(file.path(), file.fileName());
+    /** A file that a compaction has replaced meanwhile may fail in any way. */
+    private static void check(DataFile file, ReplicaDatabase database) throws NotApplied {
         try {
-            verify(path);
-        } catch (RocksDBException failure) {
-            if (database.tableFiles().stream().noneMatch(live -> numberOf(live) == numberOf(file))) {
-                // A compaction has replaced it meanwhile.
-                return;
+            verify(file.path());
+        } catch (RocksDBException | IOException | DamagedReplicaException failure) {
+            if (database.files().list().contains(file)) {
+                throw failureOfCheck(file.path(), failure, database);
             }
-            throw failureOfCheck(path, failure, database);
         }
     }
 
+    static NotApplied failureOfCheck(Path path, Exception failure, ReplicaDatabase database) {
+        return DamagedReplicaException.isProvedBy(failure)
+                ? database.condemn(DamagedReplicaException.shownBy(failure, path + " fails its check"))
+                : new NotApplied("cannot check " + path + ": " + failure.getMessage());
+    }
+
     /** Reads one of a database's files against its checksums. Opening the database checks those that hold no rows. */
-    static void verify(Path file) throws RocksDBException {
+    static void verify(Path file) throws RocksDBException, IOException {
         if (file.toString().endsWith(".sst")) {
             try (var options = new Options().setTableFormatConfig(new BlockBasedTableConfig().setNoBlockCache(true));
                     var reader = new SstFileReader(options)) {
                 reader.open(file.toString());
                 reader.verifyChecksum();
             }
+        } else if (file.toString().endsWith(DatabaseFiles.BLOB_SUFFIX) && !BlobFileCheck.isSound(file)) {
+            throw new DamagedReplicaException("a value is missing, or fails its checksum");
         }
-    }
-
-    static NotApplied failureOfCheck(Path path, RocksDBException failure, ReplicaDatabase database) {
-        return DamagedReplicaException.isProvedBy(failure)
-                ? database.condemn(DamagedReplicaException.shownBy(failure, path + " fails its check"))
-                : new NotApplied("cannot check " + path + ": " + failure.getMessage());
-    }
-
-    /** RocksDB names a file "/000012.sst". */
-    private static long numberOf(LiveFileMetaData file) {
-        return Long.parseLong(file.fileName().replaceAll("[^0-9]", ""));
     }
 }

@@ -2,7 +2,6 @@ package dev.driftwood.replication.state;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.awaitility.Awaitility.await;
 
 import com.google.protobuf.ByteString;
 import dev.driftwood.replication.ApplyContext;
@@ -19,7 +18,6 @@ import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -137,29 +135,6 @@ class ReplicaDatabaseTest {
     }
 
     @Test
-    void deletedRowsGiveTheirSpaceBackWithoutFurtherWrites() throws Exception {
-        machines.register(new BulkWriter(new MachineId(3)));
-        try (var state = new ReplicaDatabase(GroupId.MAP, folder, memory)) {
-            // So many files make RocksDB move the rows below its first level, as any real state has them.
-            int index = 0;
-            while (index < 4) {
-                state.apply(1, index, List.of(command(3, index + 1)), machines);
-                index++;
-                state.flush();
-            }
-            await().atMost(Duration.ofMinutes(1)).until(() -> state.bytesOnDisk() < 2 * BulkWriter.BYTES);
-            assertThat(state.compactDeletions()).isFalse();
-
-            state.apply(1, index, List.of(command(3, 0)), machines);
-            state.flush();
-            assertThat(state.bytesOnDisk()).isGreaterThan(BulkWriter.BYTES);
-
-            assertThat(state.compactDeletions()).isTrue();
-            assertThat(state.bytesOnDisk()).isLessThan(BulkWriter.BYTES / 10);
-        }
-    }
-
-    @Test
     void anEntryOfSmallCommandsWithLargeRepliesHoldsLittleAndDefersTheRest() throws Exception {
         machines.register(new Counter(new MachineId(3), 1 << 20, 0));
         try (var state = new ReplicaDatabase(GroupId.MAP, folder, memory)) {
@@ -209,31 +184,6 @@ class ReplicaDatabaseTest {
         flipABit(20);
         assertThatThrownBy(() -> new ReplicaDatabase(GroupId.MAP, folder, memory))
                 .isInstanceOf(DamagedReplicaException.class);
-    }
-
-    @Test
-    void oneAmongRowsThatNobodyReadsIsFoundByAScrub() throws Exception {
-
-        machines.register(new BulkWriter(new MachineId(3)));
-        machines.register(new BulkWriter(new MachineId(4)));
-        try (var state = new ReplicaDatabase(GroupId.MAP, folder, memory)) {
-            state.apply(1, 0, List.of(command(3, 1), command(4, 2)), machines);
-            state.flush();
-        }
-        try (var state = new ReplicaDatabase(GroupId.MAP, folder, memory)) {
-            long number = TableScrub.checkLatestBelow(Long.MAX_VALUE, state)
-                    .orElseThrow()
-                    .number();
-            assertThat(TableScrub.checkLatestBelow(number, state))
-                    .as("the rest of the pass")
-                    .isEmpty();
-            assertThat(state.isDamaged()).isFalse();
-            flipABit(BulkWriter.BYTES * 3 / 2);
-
-            assertThatThrownBy(() -> TableScrub.checkLatestBelow(Long.MAX_VALUE, state))
-                    .isInstanceOf(NotApplied.class);
-            assertThat(state.isDamaged()).isTrue();
-        }
     }
 
     private void flipABit(long position) throws IOException {
@@ -291,29 +241,6 @@ class ReplicaDatabaseTest {
             state.put(ByteString.EMPTY, count);
             state.put(count, ByteString.copyFrom(new byte[rowBytes]));
             return ByteString.copyFrom(new byte[replyBytes]);
-        }
-
-        @Override
-        public ByteString query(ByteString query, TableView state, ApplyContext context) {
-            return query;
-        }
-    }
-
-    /** Fills one row with noise from the seed in its command, or deletes that row if the seed is 0. */
-    private record BulkWriter(MachineId id) implements ReplicatedMachine {
-        static final int BYTES = 1 << 20;
-
-        @Override
-        public ByteString apply(ByteString command, Table state, ApplyContext context) {
-            int seed = Integer.parseInt(command.toStringUtf8());
-            byte[] noise = new byte[BYTES];
-            new Random(seed).nextBytes(noise);
-            if (seed == 0) {
-                state.delete(ByteString.EMPTY);
-            } else {
-                state.put(ByteString.EMPTY, ByteString.copyFrom(noise));
-            }
-            return ByteString.EMPTY;
         }
 
         @Override

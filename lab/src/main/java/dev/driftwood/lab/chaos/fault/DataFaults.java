@@ -34,7 +34,7 @@ final class DataFaults {
     private static final Duration LONGEST_SLEEP = Duration.ofSeconds(90);
 
     /** Consensus logs, and the tables that they have been applied to. */
-    private static final Pattern LOG_OR_TABLE = Pattern.compile("log_.*|.*\\.sst");
+    private static final Pattern LOG_OR_TABLE = Pattern.compile("log_.*|.*\\.(sst|blob)");
 
     private DataFaults() {}
 

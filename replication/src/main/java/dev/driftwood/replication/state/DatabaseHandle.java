@@ -1,0 +1,103 @@
+package dev.driftwood.replication.state;
+
+import java.util.concurrent.locks.Lock;
+import dev.driftwood.replication.NotApplied;
+import dev.driftwood.replication.map.GroupId;
+import java.util.concurrent.locks.ReentrantReadWriteLock;
+import org.rocksdb.RocksDB;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.Status;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Keeps a database from being freed while it is in use, and from being used once it is closed or has failed. Thread-safe. */
+final class DatabaseHandle implements AutoCloseable {
+    private static final Logger log = LoggerFactory.getLogger(DatabaseHandle.class);
+
+    private final GroupId group;
+    private final RocksDB db;
+    private final ReentrantReadWriteLock users = new ReentrantReadWriteLock();
+    private boolean closed;
+    private volatile boolean damaged;
+    private volatile boolean outOfRoom;
+
+    interface Call<T> {
+        T on(RocksDB db) throws RocksDBException;
+    }
+
+    DatabaseHandle(GroupId group, RocksDB db) {
+        this.group = group;
+        this.db = db;
+    }
+
+    boolean isDamaged() {
+        return damaged;
+    }
+
+    boolean isOutOfRoom() {
+        return outOfRoom;
+    }
+
+    /** The same thread must {@link #release} it. */
+    void acquire() throws NotApplied {
+        users.readLock().lock();
+        if (closed || damaged || outOfRoom) {
+            release();
+            throw unusable(damaged ? "damaged" : "closed");
+        }
+    }
+
+    Lock readLock() {
+        return users.readLock();
+    }
+
+    void release() {
+        users.readLock().unlock();
+    }
+
+    <T> T call(Call<T> call) throws NotApplied {
+        acquire();
+        try {
+            return call.on(db);
+        } catch (RocksDBException e) {
+            boolean wasCancelled = e.getStatus() != null && e.getStatus().getCode() == Status.Code.Incomplete;
+            throw wasCancelled ? unusable("closing") : condemn(failedWrite(e));
+        } finally {
+            release();
+        }
+    }
+
+    NotApplied condemn(DamagedReplicaException how) {
+        damaged = true;
+        log.warn("The state of {} is damaged, and will be fetched from its leader: {}", group, how.getMessage());
+        return unusable("damaged");
+    }
+
+    /**
+     * A background compaction or flush reports what it met through the next write.
+     *
+     * @throws OutOfSpaceException if that is all that is wrong
+     */
+    DamagedReplicaException failedWrite(RocksDBException failure) {
+        if (OutOfSpaceException.isShownBy(failure)) {
+            outOfRoom = true;
+        }
+        return DamagedReplicaException.shownBy(failure, "cannot write the state of " + group);
+    }
+
+    private NotApplied unusable(String why) {
+        return new NotApplied("this node's replica of " + group + " is " + why);
+    }
+
+    /** Waits for its users. */
+    @Override
+    public void close() {
+        users.writeLock().lock();
+        try {
+            closed = true;
+            db.close();
+        } finally {
+            users.writeLock().unlock();
+        }
+    }
+}

@@ -1,0 +1,142 @@
+package dev.driftwood.replication.state;
+
+import dev.driftwood.base.Deadline;
+import dev.driftwood.replication.NotApplied;
+import dev.driftwood.replication.state.DatabaseFiles.Usage;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.function.LongPredicate;
+
+/**
+ * Decides when the space of a database's deleted rows is worth rewriting its {@link DatabaseFiles}. While deletions keep
+ * coming it lets waste build up, since much of what it would copy is about to be deleted too. Once they have slowed, it
+ * takes nearly all of the space back. One thread owns it.
+ */
+public final class SpaceReclaimer {
+    private static final Duration INTERVAL = Duration.ofSeconds(30);
+
+    /** How often it looks while the disk is short of room. Large tables are rewritten less often, by the rate below. */
+    private static final Duration URGENT_INTERVAL = Duration.ofSeconds(3);
+
+    private static final long REWRITTEN_TABLE_BYTES_A_SECOND = 2 << 20;
+
+    /** Deletions have slowed once waste grows so many times more slowly than it did at its fastest. */
+    private static final int SLOWDOWN = 10;
+
+    /** Blob files are rewritten in steps, since the old ones go only at the end of each. */
+    private static final long LEAST_STEP_BYTES = 1 << 30;
+
+    /** Each step rewrites the tables too, so it covers at least so many times their size. */
+    private static final int STEP_IN_TABLES = 8;
+
+    /** One database at a time, since each needs room for its new files. */
+    private static final Executor REWRITER = Executors.newSingleThreadExecutor(
+            Thread.ofPlatform().name("state-rewriter").daemon().factory());
+
+    /** How much waste is left alone: in bytes, and as shares of the database before and after a compaction. */
+    private enum Tolerance {
+        WHILE_DELETING(1 << 20, 0.1, 1.0 / 3),
+        AFTER_DELETING(1 << 20, 0.01, 0.04),
+        SHORT_OF_ROOM(0, 0, 0.01);
+
+        final long bytes;
+        final double deletedShare;
+        final double garbageShare;
+
+        Tolerance(long bytes, double deletedShare, double garbageShare) {
+            this.bytes = bytes;
+            this.deletedShare = deletedShare;
+            this.garbageShare = garbageShare;
+        }
+
+        boolean isExceededByDeletions(Usage usage) {
+            return usage.deletedBytes() > Math.max(bytes, (long) (deletedShare * (double) usage.totalBytes()));
+        }
+
+        boolean isExceededByGarbage(Usage usage) {
+            return usage.garbageBytes() > Math.max(bytes, (long) (garbageShare * (double) usage.totalBytes()));
+        }
+    }
+
+    private final DatabaseFiles files;
+    private final LongPredicate hasRoomFor;
+    private Future<?> pass = CompletableFuture.completedFuture(null);
+    private Deadline nextPass = Deadline.after(INTERVAL);
+    private Deadline nextUrgentPass = Deadline.after(Duration.ZERO);
+    private long lastWaste;
+    private long fastestGrowth;
+
+    /** @param hasRoomFor whether the disk can take so many more bytes */
+    public SpaceReclaimer(DatabaseFiles files, LongPredicate hasRoomFor) {
+        this.files = files;
+        this.hasRoomFor = hasRoomFor;
+    }
+
+    /** It never blocks. */
+    public void startIfDue(boolean isShortOfRoom) {
+        if (pass.isDone() && (nextPass.hasPassed() || (isShortOfRoom && nextUrgentPass.hasPassed()))) {
+            boolean isUrgent = isShortOfRoom && nextUrgentPass.hasPassed();
+            pass = CompletableFuture.runAsync(() -> reclaim(isUrgent), REWRITER);
+        }
+    }
+
+    void reclaim(boolean isUrgent) {
+        try {
+            Usage usage = files.usage();
+            long growth = usage.wastedBytes() - lastWaste;
+            fastestGrowth = Math.max(fastestGrowth, growth);
+            boolean hasSlowed = growth <= fastestGrowth / SLOWDOWN;
+            Tolerance usual = hasSlowed ? Tolerance.AFTER_DELETING : Tolerance.WHILE_DELETING;
+            boolean hasRewritten = rewriteBeyond(isUrgent ? Tolerance.SHORT_OF_ROOM : usual, usage);
+            if (hasRewritten && hasSlowed) {
+                fastestGrowth = 0;
+            }
+            lastWaste = (hasRewritten ? files.usage() : usage).wastedBytes();
+            if (isUrgent) {
+                long rest = hasRewritten ? usage.tableBytes() / REWRITTEN_TABLE_BYTES_A_SECOND : 0;
+                nextUrgentPass = Deadline.after(Duration.ofSeconds(Math.max(rest, URGENT_INTERVAL.toSeconds())));
+            }
+        } catch (NotApplied | OutOfSpaceException _) {
+            // The replica has closed, or is to be replaced.
+        }
+        nextPass = Deadline.after(INTERVAL);
+    }
+
+    /** Returns whether it rewrote anything. */
+    private boolean rewriteBeyond(Tolerance tolerance, Usage usage) throws NotApplied {
+        boolean compacts = tolerance.isExceededByDeletions(usage) && hasRoomFor.test(roomForTables(usage));
+        if (compacts) {
+            files.compactTables();
+            usage = files.usage();
+        }
+        return (tolerance.isExceededByGarbage(usage) && rewriteBlobs(usage)) || compacts;
+    }
+
+    /** Goes from the oldest file on until hardly any garbage is left, and at most once through them all. */
+    private boolean rewriteBlobs(Usage before) throws NotApplied {
+        long done = 0;
+        for (Usage usage = before;
+                done < before.blobBytes() && Tolerance.SHORT_OF_ROOM.isExceededByGarbage(usage);
+                usage = files.usage()) {
+            long step = Math.max(LEAST_STEP_BYTES, STEP_IN_TABLES * usage.tableBytes());
+            long liveBytes = usage.blobBytes() - usage.garbageBytes();
+            // Half of the room stays for the writes that go on meanwhile.
+            while (step > 0 && !hasRoomFor.test(2 * Math.min(step, liveBytes) + roomForTables(usage))) {
+                step /= 2;
+            }
+            long rewritten = files.rewriteOldestBlobs(step);
+            if (rewritten == 0) {
+                break;
+            }
+            done += rewritten;
+        }
+        return done > 0;
+    }
+
+    private static long roomForTables(Usage usage) {
+        return Math.min(usage.tableBytes(), RocksMemoryBudget.LARGEST_COMPACTION_BYTES);
+    }
+}
