@@ -52,7 +52,15 @@ class WritingTest extends StoreScenario {
     }
 
     @ParameterizedTest
-    @ValueSource(ints = {0, ObjectMachine.MAX_INLINE_BYTES, ObjectMachine.MAX_INLINE_BYTES + 1, MIB})
+    @ValueSource(
+            ints = {
+                0,
+                ObjectMachine.MAX_INLINE_EXTENT_BYTES + 1,
+                200_000,
+                ObjectMachine.MAX_INLINE_BYTES,
+                ObjectMachine.MAX_INLINE_BYTES + 1,
+                MIB
+            })
     void aStreamReadsBackFromEveryNode(int size) throws IOException {
         byte[] content = random(size);
 

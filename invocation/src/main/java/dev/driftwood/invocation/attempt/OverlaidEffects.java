@@ -73,7 +73,9 @@ record OverlaidEffects(Attempt attempt, Grants grants, StoreEffects store) imple
         if (overlay.heapBytes() > MAX_HELD_BYTES) {
             try {
                 overlay.upload(
-                        mutation.key(), ObjectMachine.MAX_INLINE_BYTES, bytes -> store.upload(mutation.key(), bytes));
+                        mutation.key(),
+                        ObjectMachine.MAX_INLINE_EXTENT_BYTES,
+                        bytes -> store.upload(mutation.key(), bytes));
             } catch (StoreException.DiskFull full) {
                 throw PermanentFailureException.diskFull(full);
             }

@@ -14,7 +14,7 @@ import java.util.random.RandomGenerator;
 /** Objects for {@code sample}. Any range of one follows from the seed, so no client needs a copy to check against. */
 public record Noise(long seed, int size) implements Catalogue {
     /** Too large for a shard's log, so each is a file on its holders. */
-    private static final int OBJECT_BYTES = 256 << 10;
+    private static final int OBJECT_BYTES = 260 << 10;
 
     private static final int RANGE_BYTES = 4 << 10;
     private static final int LIVE_STATE_KIB = 16;

@@ -80,7 +80,7 @@ class AbsentHoldersTest {
         box.putOnEveryHolder("saved", MIB);
         LabNode survivor = cluster.node("s0");
         List<Put> puts = IntStream.range(0, 16)
-                .mapToObj(i -> new Put(i % 2 == 0 ? survivor : cluster.node("c0"), "lost" + i, i < 12 ? 10 : 70_000))
+                .mapToObj(i -> new Put(i % 2 == 0 ? survivor : cluster.node("c0"), "lost" + i, i < 12 ? 10 : 270_000))
                 .toList();
         cluster.node("s1").kill();
         cluster.node("s2").pause();

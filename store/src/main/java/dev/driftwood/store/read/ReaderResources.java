@@ -91,8 +91,7 @@ public record ReaderResources(
 
     public boolean hasHere(ObjectName name, long version, long offset) {
         return shards.isHere(name.hash())
-                || versions.remembered(new VersionLookUp.Pin(name, version))
-                        .filter(layout -> layout.explains(offset))
+                || versions.remembered(new VersionLookUp.Pin(name, version), offset)
                         .filter(layout -> offset >= layout.size() || isCached(layout.extentAt(offset), offset))
                         .isPresent();
     }

@@ -1,5 +1,8 @@
 package dev.driftwood.store.read;
 
+import static dev.driftwood.store.shard.ObjectMachine.MAX_INLINE_BYTES;
+import static dev.driftwood.store.shard.ObjectMachine.MAX_INLINE_EXTENT_BYTES;
+
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.driftwood.base.Deadline;
@@ -36,10 +39,17 @@ public final class VersionLookUp {
     private final ReplicaLookUps replicas;
     private final StagedRowResolver rows;
     private final ObjectHeat heat;
-    private final Cache<Pin, ExtentLayout> layouts;
+    private final Cache<Window, ExtentLayout> layouts;
     private final RequestCoalescer<ObjectName, KeyState> current = RequestCoalescer.ofQuery(this::lookUp);
 
     record Pin(ObjectName name, long version) {}
+
+    /** A small object takes a look-up for each inline extent, and all are kept. Later look-ups replace one another. */
+    private record Window(Pin pin, long index) {
+        static Window at(Pin pin, long offset) {
+            return new Window(pin, offset < MAX_INLINE_BYTES ? offset / MAX_INLINE_EXTENT_BYTES : 0);
+        }
+    }
 
     public VersionLookUp(
             ShardClient shards, ReplicaLookUps replicas, StagedRowResolver rows, ObjectHeat heat, long cacheBytes) {
@@ -49,8 +59,8 @@ public final class VersionLookUp {
         this.heat = heat;
         this.layouts = Caffeine.newBuilder()
                 .maximumWeight(cacheBytes)
-                .weigher((Pin pin, ExtentLayout layout) -> ENTRY_OVERHEAD_BYTES
-                        + pin.name().key().length()
+                .weigher((Window window, ExtentLayout layout) -> ENTRY_OVERHEAD_BYTES
+                        + window.pin().name().key().length()
                         + layout.located().getSerializedSize()
                         + METADATA_OVERHEAD_BYTES
                                 * layout.located().getVersion().getUserMetadataCount())
@@ -89,13 +99,20 @@ public final class VersionLookUp {
                 deadline);
         heat.noteReported(name.toString(), located.getLookUpsASecond());
         if (located.hasVersion()) {
-            remember(new Pin(name, located.getVersion().getNumber()), located);
+            remember(new Pin(name, located.getVersion().getNumber()), 0, located);
         }
         return KeyState.of(name, located);
     }
 
     Optional<ExtentLayout> remembered(Pin pin) {
-        return Optional.ofNullable(layouts.getIfPresent(pin));
+        return Optional.ofNullable(layouts.getIfPresent(Window.at(pin, 0)));
+    }
+
+    Optional<ExtentLayout> remembered(Pin pin, long offset) {
+        return remembered(pin)
+                .filter(layout -> layout.explains(offset))
+                .or(() -> Optional.ofNullable(layouts.getIfPresent(Window.at(pin, offset))))
+                .filter(layout -> layout.explains(offset));
     }
 
     ExtentLayout layout(Pin pin, long offset, Deadline deadline) {
@@ -108,15 +125,15 @@ public final class VersionLookUp {
     private Optional<ExtentLayout> layoutOfSystemObject(Pin pin, long offset, Deadline deadline) {
         return pin.name().bucket().equals(ObjectName.SYSTEM_BUCKET)
                 ? replicas.locate(pin.name().hash(), request(pin, offset), deadline)
-                        .map(located -> remember(pin, located))
+                        .map(located -> remember(pin, offset, located))
                 : Optional.empty();
     }
 
     /** Asks no other node. It is empty too if the disk is too slow. */
     Optional<ExtentLayout> layoutHere(Pin pin, long offset) {
-        ExtentLayout known = layouts.getIfPresent(pin);
-        if (known != null && known.explains(offset)) {
-            return Optional.of(known);
+        Optional<ExtentLayout> known = remembered(pin, offset);
+        if (known.isPresent()) {
+            return known;
         }
         ShardId shard = shards.of(pin.name().hash());
         if (!shards.isHere(shard)) {
@@ -125,7 +142,7 @@ public final class VersionLookUp {
         try {
             return DiskLookUps.run(() -> shards.readHere(shard, (view, _) -> view.locate(request(pin, offset))))
                     .filter(Located::hasVersion)
-                    .map(located -> remember(pin, located));
+                    .map(located -> remember(pin, offset, located));
         } catch (IOException _) {
             return Optional.empty();
         }
@@ -135,15 +152,15 @@ public final class VersionLookUp {
     ExtentLayout freshLayout(Pin pin, long offset, Deadline deadline) {
         Located located = shards.locate(pin.name().hash(), request(pin, offset), deadline);
         if (!located.hasVersion()) {
-            layouts.invalidate(pin);
+            layouts.invalidate(Window.at(pin, offset));
             throw new StoreException.VersionGone(pin.name(), pin.version());
         }
-        return remember(pin, located);
+        return remember(pin, offset, located);
     }
 
-    private ExtentLayout remember(Pin pin, Located located) {
+    private ExtentLayout remember(Pin pin, long offset, Located located) {
         ExtentLayout layout = new ExtentLayout(located);
-        layouts.put(pin, layout);
+        layouts.put(Window.at(pin, offset), layout);
         return layout;
     }
 

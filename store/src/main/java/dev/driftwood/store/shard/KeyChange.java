@@ -1,5 +1,6 @@
 package dev.driftwood.store.shard;
 
+import static dev.driftwood.store.shard.ObjectMachine.MAX_INLINE_EXTENT_BYTES;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 
@@ -250,15 +251,23 @@ final class KeyChange {
             return;
         }
         Content content = isContentRetained ? piece : ContentReferences.retain(table, shard.state(), piece);
-        Extent.Builder extent = Extent.newBuilder().setOffset(offset);
         if (content.hasFile()) {
-            extent.setFile(content.getFile());
+            putExtent(chain, offset, Extent.newBuilder().setFile(content.getFile()));
         } else if (content.hasShared()) {
-            extent.setShared(content.getShared());
+            putExtent(chain, offset, Extent.newBuilder().setShared(content.getShared()));
         } else {
-            extent.setInline(content.getInline());
+            ByteString bytes = content.getInline();
+            for (int at = 0; at < bytes.size(); at += MAX_INLINE_EXTENT_BYTES) {
+                ByteString part = bytes.substring(at, Math.min(bytes.size(), at + MAX_INLINE_EXTENT_BYTES));
+                putExtent(chain, offset + at, Extent.newBuilder().setInline(part));
+            }
         }
-        table.put(RowKeys.extent(name, chain, offset), extent.build().toByteString());
+    }
+
+    private void putExtent(long chain, long offset, Extent.Builder extent) {
+        table.put(
+                RowKeys.extent(name, chain, offset),
+                extent.setOffset(offset).build().toByteString());
     }
 
     private WriteResult.Written publish(Version.Builder next) {

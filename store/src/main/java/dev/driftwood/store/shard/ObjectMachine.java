@@ -51,8 +51,11 @@ import java.util.function.ObjLongConsumer;
 public final class ObjectMachine implements ReplicatedMachine {
     public static final MachineId ID = new MachineId(2);
 
-    /** Content up to this size travels in the log and lives in the table. Anything larger is a file. */
-    public static final int MAX_INLINE_BYTES = 64 << 10;
+    /** Content up to this size travels in the log and lives in the shard's database. Anything larger is a file. */
+    public static final int MAX_INLINE_BYTES = 256 << 10;
+
+    /** Inline content is kept in extents of at most this size, so that no look-up has to carry more. */
+    public static final int MAX_INLINE_EXTENT_BYTES = 64 << 10;
 
     public static final long MAX_OBJECT_BYTES = 5L << 30;
 

@@ -29,7 +29,7 @@ public final class ShardView {
     public static final Comparator<ByteString> ORDER = ByteString.unsignedLexicographicalComparator();
 
     /** No more extents are added to an answer that has reached this size. */
-    private static final int LOCATED_BYTES = 64 << 10;
+    private static final int LOCATED_BYTES = ObjectMachine.MAX_INLINE_EXTENT_BYTES;
 
     private final TableView table;
     private final HashRange range;

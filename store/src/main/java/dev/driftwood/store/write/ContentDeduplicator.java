@@ -5,6 +5,7 @@ import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.protobuf.ByteString;
 import dev.driftwood.base.HashAlgorithm;
 import dev.driftwood.replication.map.ShardId;
+import dev.driftwood.store.shard.ObjectMachine;
 import dev.driftwood.store.wire.Content;
 import dev.driftwood.store.wire.Shared;
 import java.security.MessageDigest;
@@ -37,7 +38,9 @@ final class ContentDeduplicator {
 
     void abbreviate(ShardId shard, Content.Builder put) {
         ByteString bytes = put.getInline();
-        if (bytes.size() < LEAST_BYTES || isFirst(new Sent(put.getEtag(), Optional.empty()))) {
+        if (bytes.size() < LEAST_BYTES
+                || bytes.size() > ObjectMachine.MAX_INLINE_EXTENT_BYTES
+                || isFirst(new Sent(put.getEtag(), Optional.empty()))) {
             return;
         }
         Shared.Builder shared = Shared.newBuilder().setSha256(sha256(bytes)).setSize(bytes.size());

@@ -1,6 +1,7 @@
 package dev.driftwood.store.write;
 
 import static dev.driftwood.store.shard.ObjectMachine.MAX_INLINE_BYTES;
+import static dev.driftwood.store.shard.ObjectMachine.MAX_INLINE_EXTENT_BYTES;
 import static dev.driftwood.store.shard.ObjectMachine.MAX_OBJECT_BYTES;
 
 import com.google.protobuf.ByteString;
@@ -107,8 +108,7 @@ public final class ObjectWriter {
     public WriteResult put(
             PutRequest request, ReadableByteChannel body, LongSupplier sendersClock, Duration standstill, Duration left)
             throws IOException {
-        ByteString start =
-                UnsafeByteOperations.unsafeWrap(Channels.newInputStream(body).readNBytes(MAX_INLINE_BYTES + 1));
+        ByteString start = readUpTo(MAX_INLINE_EXTENT_BYTES + 1, body);
         ProgressDeadline patience = ProgressDeadline.forStream(standstill, left);
         Optional<Pass> pass = buckets.admit(request.name().bucket(), patience.deadline())
                 .filter(admitted ->
@@ -116,17 +116,45 @@ public final class ObjectWriter {
         if (pass.isEmpty()) {
             return NO_SUCH_BUCKET;
         }
-        if (start.size() <= MAX_INLINE_BYTES) {
-            Content.Builder content = WriteCommands.inline(start);
-            request.etag().ifPresent(content::setEtag);
-            return commit(request.name(), WriteCommands.put(request, content, Instant.now()), pass.get(), patience);
+        if (start.size() <= MAX_INLINE_EXTENT_BYTES) {
+            return putInline(request, start, pass.get(), patience);
         }
-        try (var _ = reserveMemory(patience);
-                RetryingCommit commit = begin(request.name().hash(), patience)) {
+        try (var _ = reserveMemory(patience)) {
+            long asked = sendersClock.getAsLong();
+            start = start.concat(readUpTo(MAX_INLINE_BYTES + 1 - start.size(), body));
+            patience.excuse(Duration.ofNanos(sendersClock.getAsLong() - asked));
+            return start.size() <= MAX_INLINE_BYTES
+                    ? putInline(request, start, pass.get(), patience)
+                    : putFile(request, start, body, sendersClock, pass.get(), patience);
+        }
+    }
+
+    private static ByteString readUpTo(int bytes, ReadableByteChannel body) throws IOException {
+        return UnsafeByteOperations.unsafeWrap(Channels.newInputStream(body).readNBytes(bytes));
+    }
+
+    private WriteResult putInline(PutRequest request, ByteString bytes, Pass pass, ProgressDeadline patience) {
+        Content.Builder content = WriteCommands.inline(bytes);
+        request.etag().ifPresent(content::setEtag);
+        return commit(request.name(), WriteCommands.put(request, content, Instant.now()), pass, patience);
+    }
+
+    private WriteResult putFile(
+            PutRequest request,
+            ByteString start,
+            ReadableByteChannel body,
+            LongSupplier sendersClock,
+            Pass pass,
+            ProgressDeadline patience)
+            throws IOException {
+        try (RetryingCommit commit = begin(request.name().hash(), patience)) {
             ReplicatedUpload upload = commit.beginUpload();
             Etag etag = new Etag();
-            ByteBuffer chunk = ByteBuffer.allocate(Math.max(start.size(), SpoolFile.stepBytes(uploads.memory())));
-            start.copyTo(chunk);
+            for (ByteBuffer part : start.asReadOnlyByteBufferList()) {
+                etag.add(part);
+                upload.append(part);
+            }
+            ByteBuffer chunk = ByteBuffer.allocate(SpoolFile.stepBytes(uploads.memory()));
             for (boolean more = true; more; chunk.clear()) {
                 long asked = sendersClock.getAsLong();
                 more = fill(chunk, body);
@@ -142,8 +170,7 @@ public final class ObjectWriter {
             var _ = buckets.exists(request.name().bucket(), patience.deadline());
             Content.Builder content =
                     Content.newBuilder().setEtag(request.etag().orElseGet(etag::finish));
-            return commit.write(
-                    notifying(request.name(), WriteCommands.put(request, content, Instant.now())), pass.get());
+            return commit.write(notifying(request.name(), WriteCommands.put(request, content, Instant.now())), pass);
         }
     }
 

@@ -38,7 +38,7 @@ final class Clients {
     private static final int CALLS_FOR_EACH_LARGE = 16;
 
     private static final int SMALL_BYTES = 4 << 10;
-    private static final int LARGE_BYTES = 128 << 10;
+    private static final int LARGE_BYTES = 260 << 10;
 
     private final List<NodeClient> nodes;
     private final Deployments deployments;

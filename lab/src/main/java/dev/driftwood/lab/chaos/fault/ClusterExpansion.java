@@ -32,7 +32,7 @@ public record ClusterExpansion(int storage, int step, int objects, int kills, lo
     private static final String BUCKET = "ballast";
 
     /** Just large enough to be a file. */
-    private static final int OBJECT_BYTES = 66 << 10;
+    private static final int OBJECT_BYTES = 258 << 10;
 
     private static final int CALLS_AT_ONCE = 8;
     private static final Duration CALL_PATIENCE = Duration.ofMinutes(1);
