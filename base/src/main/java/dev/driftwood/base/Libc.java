@@ -66,7 +66,7 @@ public final class Libc {
     }
 
     @SuppressWarnings("restricted")
-    static MethodHandle function(String name, FunctionDescriptor signature, Linker.Option... options) {
+    public static MethodHandle function(String name, FunctionDescriptor signature, Linker.Option... options) {
         Linker linker = Linker.nativeLinker();
         return linker.downcallHandle(linker.defaultLookup().findOrThrow(name), signature, options);
     }

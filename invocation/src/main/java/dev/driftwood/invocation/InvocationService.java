@@ -189,7 +189,7 @@ public final class InvocationService implements AutoCloseable {
                 settings,
                 cluster,
                 homes,
-                new CompilerMemory(settings.compilerBytes(), memory),
+                new CompilerMemory(settings.compilerBytes(), memory, cluster.store()::lendMemory),
                 functionProfiles::retainOnly,
                 metrics);
         var handler = new EffectHandler(

@@ -82,6 +82,12 @@ public interface ObjectCalls {
     /** Whether the range is in this node's memory, so that reading it is expected to wait for no disk and no node. */
     boolean isAtHand(ObjectName name, long version, long offset, int length);
 
+    /** Waits for this node's own disk to bring the range into memory, and returns whether it is then {@linkplain #isAtHand at hand}. */
+    boolean load(ObjectName name, long version, long offset, int length, long since, Deadline deadline);
+
+    /** Has the store do without so much of the memory into which it reads, until it is told another amount. */
+    void lendMemory(long bytes);
+
     /**
      * Begins to pull bytes that are expected to be read here in the next seconds, as far as memory allows. Reads join
      * those fetches. It may be repeated, never blocks, and does nothing until this node has opened or read the version.

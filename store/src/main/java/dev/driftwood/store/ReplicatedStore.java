@@ -27,6 +27,7 @@ import dev.driftwood.store.copy.DownloadTracker;
 import dev.driftwood.store.copy.FileCache;
 import dev.driftwood.store.copy.RemoteFiles;
 import dev.driftwood.store.file.BlobStore;
+import dev.driftwood.store.file.BufferPool;
 import dev.driftwood.store.file.DeletionFence;
 import dev.driftwood.store.heat.ObjectHeat;
 import dev.driftwood.store.meter.StoreCounter;
@@ -57,6 +58,7 @@ import dev.driftwood.store.write.ObjectWriter;
 import dev.driftwood.store.write.UploadResources;
 import dev.driftwood.store.write.UploadingEncoder;
 import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.io.IOException;
@@ -73,6 +75,7 @@ public final class ReplicatedStore implements ObjectStore, AutoCloseable {
 
     private final ObjectHeat heat = new ObjectHeat(System::nanoTime);
     private final long cacheBytes;
+    private final BufferPool pool;
     private final ShardClient shards;
     private final VersionLookUp versions;
     private final ReaderResources readers;
@@ -98,7 +101,8 @@ public final class ReplicatedStore implements ObjectStore, AutoCloseable {
             throws IOException {
         cacheBytes = settings.cacheBytes();
         long sixteenth = settings.memoryBytes() / 16;
-        BlobStore shelf = new BlobStore(settings.folder(), settings.diskReserveBytes());
+        pool = new BufferPool(settings.bufferPoolBytes(), settings.readCacheBytes(), System::nanoTime);
+        BlobStore shelf = new BlobStore(settings.folder(), settings.diskReserveBytes(), pool);
         DeletionFence deletionFence = new DeletionFence(shelf);
         ChunkFetcher puller = new ChunkFetcher(transport, maps, liveness, meters);
         catalog = new Catalog(groups, meters);
@@ -155,8 +159,11 @@ public final class ReplicatedStore implements ObjectStore, AutoCloseable {
         Gauge.builder(
                         "driftwood.store.disk.wait",
                         () -> shelf.diskLoad().typicalTime().toMillis() / 1000.0)
-                .description("How long 4 MiB that miss the page cache would take to read, queueing included")
+                .description("How long 4 MiB that are not in memory would take to read, queueing included")
                 .baseUnit("seconds")
+                .register(meters);
+        FunctionCounter.builder("driftwood.store.disk.read.bytes", shelf, BlobStore::bytesRead)
+                .description("Bytes of files read from this node's disk, for requests, repair and scrubbing")
                 .register(meters);
         groups.register(new ObjectMachine(heat));
         groups.register(new CatalogMachine());
@@ -285,6 +292,16 @@ public final class ReplicatedStore implements ObjectStore, AutoCloseable {
     }
 
     @Override
+    public boolean load(ObjectName name, long version, long offset, int length, long since, Deadline deadline) {
+        return readers.load(name, version, offset, length, since, deadline);
+    }
+
+    @Override
+    public void lendMemory(long bytes) {
+        pool.lend(bytes);
+    }
+
+    @Override
     public boolean hasHere(ObjectName name, long version, long offset) {
         return readers.hasHere(name, version, offset);
     }
@@ -367,5 +384,7 @@ public final class ReplicatedStore implements ObjectStore, AutoCloseable {
         readers.remote().close();
         staleRows.close();
         upkeep.close();
+        // A successor in this process has a pool of its own.
+        pool.lend(Long.MAX_VALUE);
     }
 }

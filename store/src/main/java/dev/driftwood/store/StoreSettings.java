@@ -6,6 +6,8 @@ import java.time.Duration;
 /**
  * @param folder where this node keeps its files
  * @param memoryBytes for uploads, reading ahead, ranges being served to other nodes, and cached look-ups
+ * @param bufferPoolBytes the memory into which files are read
+ * @param readCacheBytes how much of that may keep what has been read
  * @param cacheBytes disk space for copies of hot files that this node does not hold; 0 for none
  * @param keepReplaced how long a replaced or deleted version stays readable, at least
  * @param uploadLife how long an upload may take before its bytes must be sent to the holders again. No file is deleted
@@ -17,6 +19,8 @@ import java.time.Duration;
 public record StoreSettings(
         Path folder,
         long memoryBytes,
+        long bufferPoolBytes,
+        long readCacheBytes,
         long cacheBytes,
         Duration keepReplaced,
         Duration uploadLife,

@@ -135,6 +135,8 @@ final class StoreRig implements AutoCloseable {
         var settings = new StoreSettings(
                 dir.resolve("objects"),
                 128 * MIB,
+                16 * MIB,
+                cacheBytes,
                 cacheBytes,
                 keepReplaced,
                 uploadLife,

@@ -106,7 +106,9 @@ public final class MediaBenchCommand implements Runnable {
         if (urls.isEmpty()) {
             options.publish(BenchmarkCluster.onLab(
                     checkout == null ? options.plan() : options.plan().withCheckout(new OtherCheckout(checkout)),
-                    options.cluster(),
+                    keepsPageCache && (checkout == null || new OtherCheckout(checkout).knows("store.read_cache"))
+                            ? options.cluster().withSetting("store.read_cache", "1024g")
+                            : options.cluster(),
                     keepsPageCache ? scenario : rig -> rig.fromDisk(() -> scenario.apply(rig))));
         } else if (clusterCores < 1 || options.describesALab() || checkout != null || keepsPageCache) {
             throw new CommandException(

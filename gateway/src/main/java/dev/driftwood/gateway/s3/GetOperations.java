@@ -79,10 +79,18 @@ final class GetOperations {
         int bufferBytes = (int) Math.min(slice.length(), most);
         boolean readsTwice = isShort
                 && bufferBytes < slice.length()
-                && !storage.store().isAtHand(object.name(), object.version(), slice.offset(), (int) slice.length());
+                && !storage.store().isAtHand(object.name(), object.version(), slice.offset(), (int) slice.length())
+                && !storage.store()
+                        .load(
+                                object.name(),
+                                object.version(),
+                                slice.offset(),
+                                (int) slice.length(),
+                                System.nanoTime(),
+                                toBegin);
         try (var _ = storage.admission().admit(bufferBytes)) {
             if (readsTwice) {
-                // The first reading fills the page cache, which a slow client cannot hold on to.
+                // The first reading shows that the bytes can be had in time, wherever they come from.
                 readChecked(slice, bufferBytes, toBegin, _ -> {});
             }
             readChecked(slice, bufferBytes, toBegin, body::write);

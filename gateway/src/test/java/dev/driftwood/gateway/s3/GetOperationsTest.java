@@ -112,7 +112,7 @@ class GetOperationsTest {
                 yield Optional.of(new ObjectVersion(NAME, 1, content.length, "", Instant.EPOCH, Metadata.NONE));
             }
             case "hasHere" -> isHere;
-            case "isAtHand" -> false;
+            case "isAtHand", "load" -> false;
             case "prefetch" -> true;
             case "reader" -> readerOf(content);
             default -> throw new UnsupportedOperationException(method.getName());

@@ -33,7 +33,6 @@ import java.util.Optional;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
 
 /** The store as a function sees it: it looks up, reads, lists and uploads, and changes no object. Names are checked, so the system's bucket is hidden. */
 public final class StoreEffects {
@@ -42,6 +41,9 @@ public final class StoreEffects {
 
     /** So many rounds of that patience outlast the time that an invocation has. */
     private static final int MAX_ROUNDS_AT_STALLED_DISKS = 4;
+
+    /** After this a read takes a buffer, and goes the way that can turn to other holders. */
+    private static final Duration WAIT_FOR_OWN_DISK = Duration.ofSeconds(1);
 
     private static final int MAX_STALLED_READS_PER_CORE = 500;
 
@@ -176,7 +178,18 @@ public final class StoreEffects {
             return readInPlace(read);
         }
         queueAtTheDisk(read, attempt);
-        return fetch(read, attempt.journey().beganAtNanos(), scratch);
+        long since = attempt.journey().beganAtNanos();
+        ObjectName name = ObjectName.parse(read.key());
+        return !store.isAHolderStalled(name)
+                        && store.load(
+                                name,
+                                read.version(),
+                                read.offset(),
+                                read.length(),
+                                since,
+                                Deadline.after(WAIT_FOR_OWN_DISK))
+                ? readInPlace(read)
+                : fetch(read, since, scratch);
     }
 
     private EffectAnswer.Bytes fetch(Effect.Read read, long since, ReadBuffer scratch) throws SupersededException {
@@ -234,48 +247,17 @@ public final class StoreEffects {
 
     /** While a function streams bytes that are at hand, there is nothing to wait for or decide, so its turn goes on. */
     Step readOn(Attempt attempt, Step step) {
-        var atHand = new AtHand(MAX_READS_IN_A_TURN - 1);
         for (int reads = 1;
                 reads < MAX_READS_IN_A_TURN
                         && step instanceof Step.Yielded(Effect.Read read, Continuation rest)
                         && attempt.journey().leg().goesOnWith(read)
                         && !attempt.overlay().covers(read)
-                        && atHand.has(read);
+                        && isAtHand(read);
                 reads++) {
             attempt.journey().resumed(read, rest, false);
             step = rest.resume(readInPlace(read));
         }
         return step;
-    }
-
-    /** For one turn. Asking opens and maps a file, so it asks about several reads in a row at once. */
-    private final class AtHand {
-        private static final int MOST_BYTES = 8 << 20;
-
-        private final int reads;
-        private Effect.@Nullable Read known;
-
-        AtHand(int reads) {
-            this.reads = reads;
-        }
-
-        boolean has(Effect.Read read) {
-            if (known != null && covers(known, read)) {
-                return true;
-            }
-            long most = Math.min(read.objectBytes() - read.offset(), (long) reads * read.length());
-            int length = Math.max(read.length(), (int) Math.min(most, MOST_BYTES));
-            var ahead = new Effect.Read(read.key(), read.version(), read.offset(), length, read.objectBytes());
-            known = isAtHand(ahead) ? ahead : null;
-            return known != null || (length > read.length() && isAtHand(read));
-        }
-
-        private static boolean covers(Effect.Read whole, Effect.Read part) {
-            return whole.key().equals(part.key())
-                    && whole.version() == part.version()
-                    && whole.offset() <= part.offset()
-                    && part.offset() + part.length() <= whole.offset() + whole.length();
-        }
     }
 
     /** For bytes that are at hand: the function's own thread reads them, and checks them, in the function's memory. */

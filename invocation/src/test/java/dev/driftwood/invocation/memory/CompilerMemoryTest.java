@@ -3,13 +3,15 @@ package dev.driftwood.invocation.memory;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.driftwood.base.Budget;
+import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 
 class CompilerMemoryTest {
     private static final long MIB = 1 << 20;
 
     private final Budget functions = new Budget("functions", 1000 * MIB);
-    private final CompilerMemory memory = new CompilerMemory(300 * MIB, functions);
+    private final AtomicLong lent = new AtomicLong();
+    private final CompilerMemory memory = new CompilerMemory(300 * MIB, functions, lent::set);
 
     @Test
     void compilersBorrowFromFunctionsOnlyWhatTheyLackAndNeverAllOfIt() {
@@ -31,5 +33,13 @@ class CompilerMemoryTest {
             assertThat(memory.usedBytes()).isZero();
             assertThat(memory.tryTake(400 * MIB)).isPresent();
         }
+    }
+
+    @Test
+    void theStoreGivesUpWhatIsLeftOverForAsLongAsAJobUsesIt() {
+        try (var _ = memory.tryTake(400 * MIB).orElseThrow()) {
+            assertThat(lent).hasValue(300 * MIB);
+        }
+        assertThat(lent).hasValue(0);
     }
 }

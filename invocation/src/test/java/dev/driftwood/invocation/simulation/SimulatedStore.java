@@ -247,6 +247,14 @@ final class SimulatedStore implements ObjectCalls {
     }
 
     @Override
+    public boolean load(ObjectName name, long version, long offset, int length, long since, Deadline deadline) {
+        return false;
+    }
+
+    @Override
+    public void lendMemory(long bytes) {}
+
+    @Override
     public boolean isAtHand(ObjectName name, long version, long offset, int length) {
         return false;
     }

@@ -32,6 +32,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A cluster with the shipped functions and a new corpus in it, and the native build's times and outputs beside it. */
@@ -102,12 +103,15 @@ public final class BenchmarkCluster {
             (spare.count() > 0 ? spare : all).pinThisProcess();
 
             plan.progress().accept("starting " + lab.nodes().size() + " nodes on " + ofNodes.count() + " cores");
-            long cacheKib = rig.cacheBytes() / 1024;
-            String cache = spec.settings().getOrDefault("store.cache", cacheKib == 0 ? "0" : cacheKib + "k");
+            Map<String, String> caches = rig.cacheSettings(spec);
             if (plan.checkout().isPresent()) {
-                plan.checkout().get().up(lab.dir(), spec.withSetting("store.cache", cache), all);
+                ClusterSpec withCaches = spec;
+                for (var cache : caches.entrySet()) {
+                    withCaches = withCaches.withSetting(cache.getKey(), cache.getValue());
+                }
+                plan.checkout().get().up(lab.dir(), withCaches, all);
             } else {
-                lab.nodes().forEach(node -> node.setSetting("store.cache", cache));
+                lab.nodes().forEach(node -> caches.forEach(node::setSetting));
                 lab.start();
             }
             rig.stock();
@@ -224,6 +228,16 @@ public final class BenchmarkCluster {
     public void store(List<String> names) {
         Map<String, Path> files = names.stream().collect(toMap(name -> name, corpus.folder()::resolve));
         throughFastLinks(() -> new ClusterPopulator(nodes).store(files));
+    }
+
+    /** Copies on disk and objects in memory share the allowance equally. A cache that the spec sizes is outside it. */
+    private Map<String, String> cacheSettings(ClusterSpec spec) {
+        List<String> caches = Stream.of("store.cache", "store.read_cache")
+                .filter(name -> !spec.settings().containsKey(name))
+                .filter(name -> plan.checkout().map(other -> other.knows(name)).orElse(true))
+                .toList();
+        long kib = cacheBytes() / 1024 / Math.max(1, caches.size());
+        return caches.stream().collect(toMap(name -> name, _ -> kib == 0 ? "0" : kib + "k"));
     }
 
     public BenchmarkConditions conditions() {

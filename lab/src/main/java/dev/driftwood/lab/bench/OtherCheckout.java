@@ -4,6 +4,8 @@ import dev.driftwood.lab.cluster.ClusterSpec;
 import dev.driftwood.lab.host.Cores;
 import dev.driftwood.lab.host.ExternalCommand;
 import dev.driftwood.tooling.CommandException;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -26,6 +28,15 @@ public record OtherCheckout(Path root) {
     /** Its launcher builds all that a command needs before it reads the command's flags. */
     void build() {
         launcher(List.of("bench", "--help")).run();
+    }
+
+    /** Goes by its manual. A node does not start with a setting that it does not know. */
+    public boolean knows(String setting) {
+        try {
+            return Files.readString(root.resolve("docs/operations.md")).contains("`" + setting + "`");
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 
     /** Starts the nodes of a lab that has been laid out, and deploys its own functions there. */

@@ -35,7 +35,7 @@ class StalledDiskTest {
     @Test
     void aFloodOfColdReadsWaitsInTheNodeAndNotAtASlowDisk() {
         ClusterFixture.assumeNetworkRights();
-        LabNode node = LAB.start(ClusterSpec.of(1, 0)).node("s0");
+        LabNode node = LAB.start(withoutReadCache(0)).node("s0");
         NodeClient client = node.client();
         byte[] content = new byte[2 * MIB];
         new Random(1).nextBytes(content);
@@ -43,7 +43,6 @@ class StalledDiskTest {
                 IntStream.range(0, 64).mapToObj(i -> "lab/cold" + i).toList();
         Retrying.untilOk(PATIENCE, () -> client.createBucket("lab"));
         names.forEach(name -> Retrying.untilOk(PATIENCE, () -> client.put(name, content)));
-        node.evictObjects();
         HostProcess process = node.process().orElseThrow();
 
         node.slowDisk(new ByteSize(MIB));
@@ -73,7 +72,7 @@ class StalledDiskTest {
     @Test
     void downloadsThatASlowDiskCouldNotServeAreRefusedAndTheOthersAreWhole() {
         ClusterFixture.assumeNetworkRights();
-        LabNode node = LAB.start(ClusterSpec.of(1, 0)).node("s0");
+        LabNode node = LAB.start(withoutReadCache(0)).node("s0");
         NodeClient client = node.client();
         byte[] content = new byte[4 * MIB];
         new Random(1).nextBytes(content);
@@ -81,7 +80,6 @@ class StalledDiskTest {
                 IntStream.range(0, 30).mapToObj(i -> "lab/cold" + i).toList();
         Retrying.untilOk(PATIENCE, () -> client.createBucket("lab"));
         names.forEach(name -> Retrying.untilOk(PATIENCE, () -> client.put(name, content)));
-        node.evictObjects();
 
         node.slowDisk(new ByteSize(2 * MIB));
         List<Response> replies;
@@ -104,7 +102,7 @@ class StalledDiskTest {
     void callsThatASlowDiskCouldNotServeAreRefusedBeforeTheyAreAccepted() {
         ClusterFixture.assumeNetworkRights();
         LabNode node =
-                LAB.start(ClusterSpec.of(1, 0)).deployShippedFunctions("sample").node("s0");
+                LAB.start(withoutReadCache(0)).deployShippedFunctions("sample").node("s0");
         NodeClient client = node.client();
         byte[] content = new byte[MIB];
         new Random(1).nextBytes(content);
@@ -116,7 +114,6 @@ class StalledDiskTest {
         BiFunction<String, String, InvocationReply> checksum = (id, name) ->
                 client.invokeAs(id, "sample", Map.of("source", "lab/" + name, "offset", 0, "length", MIB));
         names.forEach(name -> Retrying.untilEnded(PATIENCE, () -> checksum.apply("warm-" + name, name)));
-        node.evictObjects();
 
         node.slowDisk(new ByteSize(MIB));
         List<InvocationReply> replies;
@@ -143,7 +140,7 @@ class StalledDiskTest {
     @Test
     void aFunctionThatPullsFromAStalledDiskWaitsForItAndIsNotRunAgain() {
         ClusterFixture.assumeNetworkRights();
-        LocalCluster cluster = LAB.start(ClusterSpec.of(1, 1)).deployShippedFunctions("sample");
+        LocalCluster cluster = LAB.start(withoutReadCache(1)).deployShippedFunctions("sample");
         LabNode holder = cluster.node("s0");
         NodeClient client = cluster.node("c0").client();
         Retrying.untilOk(PATIENCE, () -> client.createBucket("lab"));
@@ -152,7 +149,6 @@ class StalledDiskTest {
         Function<String, Object> heavierThanItsRead =
                 name -> Map.of("source", name, "offset", 0, "length", 16 << 10, "live_state_kib", 4096);
         Retrying.untilEnded(PATIENCE, () -> client.invokeAs("warm", "sample", heavierThanItsRead.apply("lab/warm")));
-        holder.evictObjects();
 
         holder.stallReads();
         try {
@@ -172,7 +168,7 @@ class StalledDiskTest {
     @Test
     void aReadThatWaitsForTheDiskHoldsUpNothingElseOnAOneCoreNode() {
         ClusterFixture.assumeNetworkRights();
-        LabNode node = LAB.start(ClusterSpec.of(1, 0).withJvmOptions("-XX:ActiveProcessorCount=1"))
+        LabNode node = LAB.start(withoutReadCache(0).withJvmOptions("-XX:ActiveProcessorCount=1"))
                 .node("s0");
         NodeClient client = node.client();
         byte[] large = new byte[2 << 20];
@@ -180,7 +176,6 @@ class StalledDiskTest {
         Retrying.untilOk(PATIENCE, () -> client.createBucket("lab"));
         Retrying.untilOk(PATIENCE, () -> client.put("lab/large", large));
         client.get("lab/large").orThrow();
-        node.evictObjects();
 
         node.stallReads();
         CompletableFuture<Response> read;
@@ -198,5 +193,9 @@ class StalledDiskTest {
         }
 
         assertThat(read.join().body()).isEqualTo(large);
+    }
+
+    private static ClusterSpec withoutReadCache(int computeNodes) {
+        return ClusterSpec.of(1, computeNodes).withSetting("store.read_cache", "0");
     }
 }

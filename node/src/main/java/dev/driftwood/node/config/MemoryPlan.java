@@ -1,6 +1,7 @@
 package dev.driftwood.node.config;
 
 import dev.driftwood.continuation.run.FunctionRuntime;
+import dev.driftwood.store.file.BufferPool;
 import java.util.Arrays;
 import java.util.function.ToDoubleFunction;
 
@@ -49,6 +50,11 @@ public record MemoryPlan(long totalBytes, long heapBytes) {
     public long compilerBytes() {
         double budgets = (double) partBytes(totalBytes, heapBytes) * parts(share -> share.mostOffHeap);
         return offHeapBytes(totalBytes, heapBytes) - (long) budgets;
+    }
+
+    /** The store reads objects into what the compilers are not using, and into a little of the JVM's own share. */
+    public long bufferPoolBytes() {
+        return BufferPool.LEAST_BYTES + compilerBytes();
     }
 
     private static long offHeapBytes(long totalBytes, long heapBytes) {

@@ -98,13 +98,19 @@ public record NodeConfig(
         return new StoreSettings(
                 dataDir.resolve("objects"),
                 memory.bytesFor(MemoryShare.STORE),
-                file.valueOr("1g", Setting.CACHE, text -> text.equals("0") ? 0L : SettingParsers.bytes(text)),
+                memory.bufferPoolBytes(),
+                file.optional(Setting.READ_CACHE, NodeConfig::bytesOrNone).orElse(Long.MAX_VALUE),
+                file.valueOr("1g", Setting.CACHE, NodeConfig::bytesOrNone),
                 file.valueOr("10m", Setting.KEEP_REPLACED, SettingParsers::duration),
                 file.valueOr("1h", Setting.UPLOAD_LIFE, SettingParsers::duration),
                 file.valueOr("1g", Setting.DISK_RESERVE, SettingParsers::bytes),
                 file.valueOr("64m", Setting.REPAIR_RATE, SettingParsers::bytes),
                 file.valueOr("16m", Setting.SCRUB_RATE, SettingParsers::bytes),
                 file.valueOr("10m", Setting.SCRUB_PAUSE, SettingParsers::duration));
+    }
+
+    private static long bytesOrNone(String text) {
+        return text.equals("0") ? 0 : SettingParsers.bytes(text);
     }
 
     private static InvocationService.Settings functions(ConfigFile file, Path dataDir, MemoryPlan memory)

@@ -52,6 +52,7 @@ enum Setting {
     SHARDS("cluster.shards"),
     LOST_AFTER("cluster.lost_after"),
     CACHE("store.cache"),
+    READ_CACHE("store.read_cache"),
     KEEP_REPLACED("store.keep_replaced"),
     UPLOAD_LIFE("store.upload_life"),
     DISK_RESERVE("store.disk_reserve"),

@@ -122,7 +122,9 @@ final class LogCompaction {
     }
 
     private long lastBeforeLongestTail() throws NotApplied {
-        return lastBeforeTailOf(ENTRIES_KEPT_FOR_A_PEER, Math.max(BYTES_KEPT_FOR_A_PEER, 2 * state.files().bytesOnDisk()));
+        return lastBeforeTailOf(
+                ENTRIES_KEPT_FOR_A_PEER,
+                Math.max(BYTES_KEPT_FOR_A_PEER, 2 * state.files().bytesOnDisk()));
     }
 
     /** The last entry that must go if no more than this is to be kept behind the last flush. */

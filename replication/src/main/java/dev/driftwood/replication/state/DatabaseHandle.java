@@ -1,8 +1,8 @@
 package dev.driftwood.replication.state;
 
-import java.util.concurrent.locks.Lock;
 import dev.driftwood.replication.NotApplied;
 import dev.driftwood.replication.map.GroupId;
+import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;

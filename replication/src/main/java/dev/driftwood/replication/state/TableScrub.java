@@ -2,10 +2,9 @@ package dev.driftwood.replication.state;
 
 import dev.driftwood.replication.NotApplied;
 import dev.driftwood.replication.Replica.TableFile;
-import java.nio.file.Path;
-import java.util.Comparator;
 import dev.driftwood.replication.state.DatabaseFiles.DataFile;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.Optional;
 import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.Options;

@@ -72,7 +72,7 @@ final class CachedFile {
     }
 
     boolean isInMemory(Chunk first, Chunk last) {
-        return hasAll(first, last) && bytes.isInPageCache(first.start(), (int) (last.end() - first.start()));
+        return hasAll(first, last) && bytes.isInMemory(first.start(), (int) (last.end() - first.start()));
     }
 
     /** Judges by the first chunk that it has. */
@@ -81,7 +81,7 @@ final class CachedFile {
         synchronized (this) {
             index = chunks.nextSetBit(0);
         }
-        return index >= 0 && !bytes.isInPageCache((long) index * FileService.CHUNK_BYTES, 1);
+        return index >= 0 && !bytes.isInMemory((long) index * FileService.CHUNK_BYTES, 1);
     }
 
     private synchronized boolean hasAll(Chunk first, Chunk last) {

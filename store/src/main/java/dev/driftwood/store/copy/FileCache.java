@@ -91,7 +91,7 @@ public final class FileCache {
         return reservedBytes;
     }
 
-    /** On a slow disk, a copy is of use only for as long as it stays in the page cache. */
+    /** On a slow disk, a copy is of use only for as long as it stays in memory. */
     Optional<CachedFile> of(StoredFile file) {
         Kept known = kept.get(file);
         if (known != null && isDiskSlow() && known.copy().hasLeftMemory()) {

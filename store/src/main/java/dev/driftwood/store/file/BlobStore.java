@@ -21,9 +21,7 @@ import java.time.Instant;
 import java.util.BitSet;
 import java.util.HexFormat;
 import java.util.List;
-import java.util.Optional;
 import java.util.UUID;
-import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.LongSupplier;
@@ -59,11 +57,7 @@ public final class BlobStore {
     private final DiskSpace space;
     private final FileSyncs syncs = new FileSyncs();
     private final AtomicLongArray stepsCheckedUnderLock = new AtomicLongArray(SEAL_LOCKS);
-    private final Prefetcher prefetcher = new Prefetcher(new DiskScheduler(
-            Executors.newCachedThreadPool(
-                    Thread.ofPlatform().name("disk-", 0).daemon().factory()),
-            System::nanoTime));
-    private final DiskLookUps lookUps = new DiskLookUps();
+    private final FrameLoader loader;
     private final SkippableCacheWrites copyWrites = new SkippableCacheWrites();
     private final List<ReentrantLock> sealLocks =
             Stream.generate(ReentrantLock::new).limit(SEAL_LOCKS).toList();
@@ -72,7 +66,13 @@ public final class BlobStore {
         void see(List<Ticket> files) throws IOException;
     }
 
+    /** With the least memory for reading, and no cache. */
     public BlobStore(Path root, long reserveBytes) throws IOException {
+        this(root, reserveBytes, new BufferPool(BufferPool.LEAST_BYTES, 0, System::nanoTime));
+    }
+
+    public BlobStore(Path root, long reserveBytes, BufferPool pool) throws IOException {
+        this.loader = new FrameLoader(pool, new DiskScheduler(new DiskThreads(), System::nanoTime));
         this.root = root.toAbsolutePath();
         this.incoming = Files.createDirectories(root.resolve("incoming"));
         forgetFailedWrites(incoming);
@@ -87,38 +87,27 @@ public final class BlobStore {
     }
 
     public DiskLoad diskLoad() {
-        return prefetcher.disk().load();
+        return loader.disk().load();
     }
 
-    /**
-     * @throws NoSuchFileException if it is not here
-     * @throws DiskTooSlowException if the disk has not found it in time. It goes on looking
-     */
-    public ChecksumVerifyingFile open(StoredFile file) throws IOException {
+    /** What readers, repair and scrubbing have taken from the disk. */
+    public long bytesRead() {
+        return loader.bytesRead().sum();
+    }
+
+    /** It touches no disk, so a file that is missing shows only when it is read. */
+    public ChecksumVerifyingFile open(StoredFile file) {
         return open(file, System::nanoTime);
     }
 
     /** @param since when the work that needs a read began. Older work is served first */
-    public ChecksumVerifyingFile open(StoredFile file, LongSupplier since) throws IOException {
-        return new ChecksumVerifyingFile(found(file), file, prefetcher, since);
+    public ChecksumVerifyingFile open(StoredFile file, LongSupplier since) {
+        return new ChecksumVerifyingFile(pathOf(file.getTicket()), file, loader, since);
     }
 
     /** For repair and scrubbing, whose reads yield to all others. */
-    public ChecksumVerifyingFile openInBackground(StoredFile file) throws IOException {
-        return new ChecksumVerifyingFile(
-                pathOf(file.getTicket()), file, prefetcher, prefetcher.disk()::backgroundSince);
-    }
-
-    /** See {@link Prefetcher#start}. */
-    public boolean prefetch(StoredFile file, long offset, long length, long since, Optional<Duration> timeLeft)
-            throws IOException {
-        return prefetcher.start(found(file), file.getSize(), offset, length, since, timeLeft);
-    }
-
-    private Path found(StoredFile file) throws DiskTooSlowException {
-        Path path = pathOf(file.getTicket());
-        lookUps.awaitFound(path);
-        return path;
+    public UncachedFile openInBackground(StoredFile file) {
+        return new UncachedFile(pathOf(file.getTicket()), file, loader, loader.disk()::backgroundSince);
     }
 
     /** Whether the file is here at its full length. Its bytes are not read. */
@@ -146,8 +135,7 @@ public final class BlobStore {
     }
 
     public SparseCacheFile sparse(StoredFile file) throws IOException {
-        return new SparseCacheFile(
-                copies.resolve(UUID.randomUUID().toString()), file, space, prefetcher, lookUps, copyWrites);
+        return new SparseCacheFile(copies.resolve(UUID.randomUUID().toString()), file, space, loader, copyWrites);
     }
 
     /** Stores a part of a file that another node wrote. Chunks may repeat; {@link #seal} checks the whole. */
@@ -182,12 +170,15 @@ public final class BlobStore {
 
     /** Whether the file is here and every byte of it passes. If so, it is also durable when this returns. */
     public boolean confirm(StoredFile file) {
-        return confirm(file, prefetcher.disk()::backgroundSince);
+        return confirm(file, loader.disk()::backgroundSince);
     }
 
     private boolean confirm(StoredFile file, LongSupplier since) {
+        if (!has(file)) {
+            return false;
+        }
         try {
-            verify(pathOf(file.getTicket()), file, since);
+            verifyOnDisk(file, since);
             makeDurable(file);
             return true;
         } catch (IOException _) {
@@ -207,7 +198,7 @@ public final class BlobStore {
         // The source goes under the lock, or a repeated seal could check one file and move another into place.
         try (Closeable _ = () -> Files.deleteIfExists(source)) {
             if (!confirm(file, System::nanoTime)) {
-                verify(source, file, System::nanoTime);
+                DraftCheck.verify(source, file, () -> noteStepChecked(file));
                 place(file, source, through);
             }
         } finally {
@@ -260,8 +251,8 @@ public final class BlobStore {
     }
 
     private BitSet unsoundBlocks(Path path, StoredFile file, long offset, long length) throws IOException {
-        try (var checked = new ChecksumVerifyingFile(path, file, prefetcher, prefetcher.disk()::backgroundSince)) {
-            return checked.damagedBlocks(offset, length);
+        try {
+            return new UncachedFile(path, file, loader, loader.disk()::backgroundSince).damagedBlocks(offset, length);
         } catch (NoSuchFileException _) {
             return ChecksummedBlobFormat.allBlocksOf(length);
         }
@@ -271,6 +262,7 @@ public final class BlobStore {
         through.syncFinished(source);
         Files.createDirectories(folderOf(file.getTicket()));
         Files.move(source, pathOf(file.getTicket()), ATOMIC_MOVE);
+        loader.pool().forget(pathOf(file.getTicket()));
         syncFolders(file.getTicket());
     }
 
@@ -289,6 +281,7 @@ public final class BlobStore {
     }
 
     public boolean delete(Ticket file) throws IOException {
+        loader.pool().forget(pathOf(file));
         return Files.deleteIfExists(pathOf(file));
     }
 
@@ -310,6 +303,7 @@ public final class BlobStore {
 
     /** Takes a file away at once, and returns where it now is. Deleting a large one takes longer. */
     Path detach(Ticket file) throws IOException {
+        loader.pool().forget(pathOf(file));
         return Files.move(pathOf(file), unusedPath(), ATOMIC_MOVE);
     }
 
@@ -400,13 +394,17 @@ public final class BlobStore {
         return Duration.between(changed, Instant.now()).abs().compareTo(span) < 0;
     }
 
-    private void verify(Path path, StoredFile file, LongSupplier since) throws IOException {
-        try (ChecksumVerifyingFile checked = new ChecksumVerifyingFile(path, file, prefetcher, since)) {
-            checked.verifyFooter();
-            for (long at = 0; at < file.getSize(); at += ChecksumVerifyingFile.STEP_BYTES) {
-                checked.verify(at, Math.min(ChecksumVerifyingFile.STEP_BYTES, file.getSize() - at));
-                stepsCheckedUnderLock.incrementAndGet(sealLockNumberOf(file.getTicket()));
-            }
+    private void verifyOnDisk(StoredFile file, LongSupplier since) throws IOException {
+        var stored = new UncachedFile(pathOf(file.getTicket()), file, loader, since);
+        stored.verifyFooter();
+        for (long at = 0, step; at < file.getSize(); at += step) {
+            step = Math.min(loader.disk().requestBytes(), file.getSize() - at);
+            stored.verify(at, step);
+            noteStepChecked(file);
         }
+    }
+
+    private void noteStepChecked(StoredFile file) {
+        stepsCheckedUnderLock.incrementAndGet(sealLockNumberOf(file.getTicket()));
     }
 }

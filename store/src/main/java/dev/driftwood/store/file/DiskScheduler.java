@@ -9,7 +9,7 @@ import java.util.concurrent.Executor;
 import java.util.function.LongSupplier;
 
 /**
- * The queue for all reads of objects that miss the page cache. It measures the disk as it serves them. Thread-safe.
+ * The queue for all reads of objects that miss the {@link BufferPool}. It measures the disk as it serves them. Thread-safe.
  *
  * <p>Consensus comes first. Its syncs do not pass through here, and the disk is given only as many reads as it serves in
  * {@link #TARGET}, so a sync never finds a long queue there. All other reads wait here, and are served in the order in
@@ -27,6 +27,9 @@ public final class DiskScheduler {
     private static final int LEAST_AT_ONCE = 2;
 
     private static final int MOST_AT_ONCE = 8;
+
+    /** A disk that suddenly turns slow has no more than this ahead of a sync. */
+    static final int MOST_BYTES_AT_ONCE = 4 << 20;
 
     /** The rate is an average over about so many reads, so it follows a disk that slows down within a few of them. */
     private static final int READS_AVERAGED = 8;
@@ -46,7 +49,7 @@ public final class DiskScheduler {
     private int readsAtTheDisk;
 
     /** The recent reads' bytes, and the time that the disk was busy for them. */
-    private double recentBytes = ChecksumVerifyingFile.STEP_BYTES;
+    private double recentBytes = Frame.BYTES;
 
     private double recentNanos;
 
@@ -97,7 +100,17 @@ public final class DiskScheduler {
         return nanoTime.getAsLong() + BACKGROUND_HANDICAP.toNanos();
     }
 
-    synchronized boolean isIdle() {
+    /** How long a request should be, in whole frames. Each one costs a wake-up, but a slow disk must get through it soon. */
+    int requestBytes() {
+        double bytes = (double) TARGET.toNanos() / LEAST_AT_ONCE / load().nanosPerByte();
+        return Math.clamp((long) bytes, Frame.BYTES, MOST_BYTES_AT_ONCE / LEAST_AT_ONCE) / Frame.BYTES * Frame.BYTES;
+    }
+
+    synchronized long bytesWaiting() {
+        return bytesWaiting;
+    }
+
+    private boolean isIdle() {
         return readsAtTheDisk == 0;
     }
 
@@ -130,7 +143,9 @@ public final class DiskScheduler {
     }
 
     private void startWhatFits() {
-        while (!waiting.isEmpty() && hasRoomAtTheDisk()) {
+        while (!waiting.isEmpty()
+                && bytesAtTheDisk + waiting.element().bytes() <= MOST_BYTES_AT_ONCE
+                && hasRoomAtTheDisk()) {
             Read read = waiting.remove();
             bytesWaiting -= read.bytes();
             bytesAtTheDisk += read.bytes();
@@ -154,8 +169,10 @@ public final class DiskScheduler {
     private synchronized void end(Read read) {
         long now = nanoTime.getAsLong();
         double kept = 1 - 1.0 / READS_AVERAGED;
-        recentNanos = recentNanos * kept + (double) (now - progressAt);
-        recentBytes = recentBytes * kept + read.bytes();
+        // A long read counts as one frame, so that a stall shows as soon after long reads as after short ones.
+        double weight = Math.min(1, (double) Frame.BYTES / read.bytes());
+        recentNanos = recentNanos * kept + weight * (double) (now - progressAt);
+        recentBytes = recentBytes * kept + weight * read.bytes();
         progressAt = now;
         bytesAtTheDisk -= read.bytes();
         readsAtTheDisk--;

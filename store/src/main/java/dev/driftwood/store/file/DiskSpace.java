@@ -37,9 +37,7 @@ public final class DiskSpace {
         try {
             for (long at = position; bytes.hasRemaining(); ) {
                 // Each thread keeps a native buffer as large as the largest array that it has written.
-                int count = channel.write(
-                        bytes.slice(bytes.position(), Math.min(bytes.remaining(), ChecksumVerifyingFile.STEP_BYTES)),
-                        at);
+                int count = channel.write(bytes.slice(bytes.position(), Math.min(bytes.remaining(), Frame.BYTES)), at);
                 bytes.position(bytes.position() + count);
                 at += count;
             }

@@ -29,23 +29,15 @@ public final class SparseCacheFile {
     private final Path path;
     private final StoredFile file;
     private final DiskSpace space;
-    private final Prefetcher prefetcher;
-    private final DiskLookUps lookUps;
+    private final FrameLoader loader;
     private final SkippableCacheWrites writes;
 
-    SparseCacheFile(
-            Path path,
-            StoredFile file,
-            DiskSpace space,
-            Prefetcher prefetcher,
-            DiskLookUps lookUps,
-            SkippableCacheWrites writes)
+    SparseCacheFile(Path path, StoredFile file, DiskSpace space, FrameLoader loader, SkippableCacheWrites writes)
             throws IOException {
         this.path = path;
         this.file = file;
         this.space = space;
-        this.prefetcher = prefetcher;
-        this.lookUps = lookUps;
+        this.loader = loader;
         this.writes = writes;
         var _ = writes.run(this::create, Files::deleteIfExists);
     }
@@ -59,13 +51,19 @@ public final class SparseCacheFile {
         return path;
     }
 
-    /** Stores whole blocks, and leaves the buffer's position where it is. A late write goes on, so the bytes must never change. */
+    /** Stores one frame of the file, and leaves the buffer's position where it is. A late write goes on, so the bytes must never change. */
     public void write(long offset, ByteBuffer blocks) throws IOException {
         ByteBuffer own = blocks.duplicate();
-        var _ = writes.run(() -> store(offset, own), _ -> {});
+        int[] sums = writes.run(() -> store(offset, own), _ -> {});
+        var frame = new Frame(path, offset, blocks.remaining());
+        if (loader.pool().tryAllocate(frame)) {
+            frame.content().put(blocks.duplicate());
+            loader.pool().publish(frame, sums);
+        }
     }
 
-    private int store(long offset, ByteBuffer blocks) throws IOException {
+    /** Returns the sums of the blocks. */
+    private int[] store(long offset, ByteBuffer blocks) throws IOException {
         int length = blocks.remaining();
         long first = offset / BLOCK_BYTES;
         ByteBuffer sums = ByteBuffer.allocate((int) ChecksummedBlobFormat.blocks(length) * Integer.BYTES);
@@ -78,32 +76,29 @@ public final class SparseCacheFile {
             space.write(channel, blocks.duplicate(), offset);
             space.write(channel, sums.flip(), file.getSize() + first * Integer.BYTES);
         }
-        return length;
+        int[] each = new int[sums.capacity() / Integer.BYTES];
+        sums.clear().asIntBuffer().get(each);
+        return each;
     }
 
     /** As {@link ChecksumVerifyingFile#read}. */
     public void read(long offset, ByteBuffer into) throws IOException {
-        lookUps.awaitFound(path);
-        try (ChecksumVerifyingFile checked = new ChecksumVerifyingFile(path, file, prefetcher, System::nanoTime)) {
-            Deadline deadline = Deadline.after(PATIENCE_WITH_THE_DISK);
-            checked.read(offset, into, 0, () -> deadline);
-        }
+        Deadline deadline = Deadline.after(PATIENCE_WITH_THE_DISK);
+        open().read(offset, into, 0, () -> deadline);
     }
 
-    /** Whether the range can be read without the disk. */
-    public boolean isInPageCache(long offset, int length) {
-        try {
-            lookUps.awaitFound(path);
-            try (FileChannel channel = FileChannel.open(path)) {
-                return PageCache.holds(channel, offset, length);
-            }
-        } catch (IOException _) {
-            return false;
-        }
+    public boolean isInMemory(long offset, int length) {
+        return open().isInMemory(offset, length);
+    }
+
+    /** A reader remembers sums, and those of a copy change as it fills. So none is kept. */
+    private ChecksumVerifyingFile open() {
+        return new ChecksumVerifyingFile(path, file, loader, System::nanoTime);
     }
 
     /** A slow disk is left to do it later. */
     public void delete() {
+        loader.pool().forget(path);
         try {
             var _ = writes.run(() -> Files.deleteIfExists(path), _ -> {});
         } catch (IOException _) {

@@ -212,7 +212,7 @@ public final class ChunkFetcher {
         }
     }
 
-    /** Equals are ordered by the file's nonce: one file stays in one page cache, and many files spread over all. */
+    /** Equals are ordered by the file's nonce: one file stays in one node's memory, and many files spread over all. */
     private List<Source> sources(StoredFile file, Optional<NodeId> advised) {
         ClusterMap map = maps.current();
         var key = new KeyHash(file.getTicket().getKeyHash());

@@ -9,7 +9,6 @@ import dev.driftwood.net.transport.RpcPayload;
 import dev.driftwood.net.transport.TrafficClass;
 import dev.driftwood.net.transport.Transport;
 import dev.driftwood.store.file.BlobStore;
-import dev.driftwood.store.file.ChecksumVerifyingFile;
 import dev.driftwood.store.file.ChecksummedBlobFormat;
 import dev.driftwood.store.file.DamagedFileException;
 import dev.driftwood.store.file.DeletionFence;
@@ -158,10 +157,12 @@ public final class FileService {
             return copies.serve(range, into, deadline) ? Status.DONE : Status.NO_SOUND_COPY;
         }
 
-        try (ChecksumVerifyingFile file = range.getIsBackground()
-                ? blobStore.openInBackground(range.getFile())
-                : blobStore.open(range.getFile())) {
-            file.read(range.getOffset(), into);
+        try {
+            if (range.getIsBackground()) {
+                blobStore.openInBackground(range.getFile()).read(range.getOffset(), into);
+            } else {
+                blobStore.open(range.getFile()).read(range.getOffset(), into);
+            }
             return Status.DONE;
         } catch (DiskTooSlowException _) {
             return Status.NO_SOUND_COPY;

@@ -5,7 +5,6 @@ import dev.driftwood.base.load.DiskLoad;
 import dev.driftwood.replication.map.KeyHash;
 import dev.driftwood.store.copy.RemoteFiles;
 import dev.driftwood.store.file.BlobStore;
-import dev.driftwood.store.file.ChecksumVerifyingFile;
 import dev.driftwood.store.file.LostFileListener;
 import dev.driftwood.store.object.ObjectName;
 import dev.driftwood.store.object.StoreException;
@@ -22,6 +21,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 
 /**
  * What all of a node's readers share.
@@ -97,6 +97,35 @@ public record ReaderResources(
     }
 
     public boolean isAtHand(ObjectName name, long version, long offset, int length) {
+        return isAtHand(
+                name,
+                version,
+                offset,
+                length,
+                (file, within) -> shards.isHere(name.hash())
+                        ? shelf.open(file).isInMemory(within, length)
+                        : remote.isInMemory(file, within, length));
+    }
+
+    public boolean load(ObjectName name, long version, long offset, int length, long since, Deadline deadline) {
+        KeyHash key = name.hash();
+        Supplier<Deadline> patience =
+                () -> deadline.atMost(disks.isOutpacedHere(key) ? Duration.ZERO : VersionReader.LOOK_AT_THE_DISK);
+        return shards.isHere(key)
+                && !disks.isOutpacedHere(key)
+                && isAtHand(
+                        name,
+                        version,
+                        offset,
+                        length,
+                        (file, within) -> shelf.open(file, () -> since).load(within, length, patience));
+    }
+
+    private interface FileTest {
+        boolean passes(StoredFile file, long offset) throws IOException;
+    }
+
+    private boolean isAtHand(ObjectName name, long version, long offset, int length, FileTest inMemory) {
         try {
             ExtentLayout layout = versions.layoutHere(new VersionLookUp.Pin(name, version), offset)
                     .orElse(null);
@@ -106,20 +135,11 @@ public record ReaderResources(
             Extent extent = layout.extentAt(offset);
             long within = offset - extent.getOffset();
             return length <= layout.remainingIn(extent, offset)
-                    && (!extent.hasFile() || isInMemory(name, extent.getFile(), within, length));
+                    && (!extent.hasFile() || inMemory.passes(extent.getFile(), within));
         } catch (IOException | StoreException _) {
             // An ordinary read meets the same failure, and knows what to do about it.
             return false;
         }
-    }
-
-    private boolean isInMemory(ObjectName name, StoredFile file, long offset, int length) throws IOException {
-        if (shards.isHere(name.hash())) {
-            try (ChecksumVerifyingFile bytes = shelf.open(file)) {
-                return bytes.isInPageCache(offset, length);
-            }
-        }
-        return remote.isInMemory(file, offset, length);
     }
 
     public boolean prefetch(
@@ -138,8 +158,8 @@ public record ReaderResources(
                 return true;
             }
             Extent extent = layout.extentAt(offset);
-            return shelf.prefetch(extent.getFile(), offset - extent.getOffset(), length, since, timeLeft);
-        } catch (IOException | StoreException _) {
+            return shelf.open(extent.getFile(), () -> since).prefetch(offset - extent.getOffset(), length, timeLeft);
+        } catch (StoreException _) {
             // The read itself meets the same failure, and knows what to do about it.
             return true;
         }

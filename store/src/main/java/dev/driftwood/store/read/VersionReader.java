@@ -11,7 +11,6 @@ import dev.driftwood.store.peer.FileService;
 import dev.driftwood.store.wire.Extent;
 import dev.driftwood.store.wire.StoredFile;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.Collections;
@@ -33,7 +32,7 @@ final class VersionReader implements ObjectReader {
     private static final Duration SHORTEST_WAIT_FOR_HOLDERS = Duration.ofSeconds(5);
 
     /** A reader that waits for this node's disk looks this often whether it has stalled. */
-    private static final Duration LOOK_AT_THE_DISK = Duration.ofSeconds(1);
+    static final Duration LOOK_AT_THE_DISK = Duration.ofSeconds(1);
 
     private static final int STEP_BYTES = FileService.CHUNK_BYTES;
 
@@ -178,7 +177,7 @@ final class VersionReader implements ObjectReader {
                 opened = new Opened(file, node.shelf().open(file, since));
             }
             ChecksumVerifyingFile bytes = opened.bytes();
-            if (mayYield && node.disks().isOutpacedHere(key) && !bytes.isInPageCache(offset, length)) {
+            if (mayYield && node.disks().isOutpacedHere(key) && !bytes.isInMemory(offset, length)) {
                 return false;
             }
             bytes.read(
@@ -211,14 +210,6 @@ final class VersionReader implements ObjectReader {
 
     @Override
     public void close() {
-        Opened closing = opened;
         opened = null;
-        try {
-            if (closing != null) {
-                closing.bytes().close();
-            }
-        } catch (IOException failure) {
-            throw new UncheckedIOException(failure);
-        }
     }
 }

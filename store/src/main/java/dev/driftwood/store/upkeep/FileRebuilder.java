@@ -6,7 +6,6 @@ import dev.driftwood.base.Deadline;
 import dev.driftwood.net.identity.NodeId;
 import dev.driftwood.store.file.BlobStore;
 import dev.driftwood.store.file.BlockChecksums;
-import dev.driftwood.store.file.ChecksumVerifyingFile;
 import dev.driftwood.store.file.PartialFile;
 import dev.driftwood.store.meter.StoreCounter;
 import dev.driftwood.store.peer.ChunkFetcher;
@@ -151,16 +150,16 @@ final class FileRebuilder {
 
     /** The damaged bytes of a lost block stay as they are, since a person may still make something of them. */
     private void keepWhatIsLeft(StoredFile file, long offset, ByteBuffer into, BlockChecksums sums) {
-        try (ChecksumVerifyingFile damaged = shelf.openInBackground(file)) {
-            sums.addDamagedBlock(into.remaining(), damaged.readDamagedBlock(offset, into));
+        try {
+            sums.addDamagedBlock(into.remaining(), shelf.openInBackground(file).readDamagedBlock(offset, into));
         } catch (IOException _) {
             sums.addLostBlock(into.put(new byte[into.remaining()]).flip());
         }
     }
 
     private boolean salvage(StoredFile file, long offset, ByteBuffer into) {
-        try (ChecksumVerifyingFile damaged = shelf.openInBackground(file)) {
-            damaged.read(offset, into);
+        try {
+            shelf.openInBackground(file).read(offset, into);
             return true;
         } catch (IOException _) {
             return false;

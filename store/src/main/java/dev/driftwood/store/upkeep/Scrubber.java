@@ -2,8 +2,8 @@ package dev.driftwood.store.upkeep;
 
 import dev.driftwood.base.PeriodicTask;
 import dev.driftwood.replication.map.ShardId;
-import dev.driftwood.store.file.ChecksumVerifyingFile;
 import dev.driftwood.store.file.LostFileListener;
+import dev.driftwood.store.file.UncachedFile;
 import dev.driftwood.store.meter.StoreCounter;
 import dev.driftwood.store.shard.ShardView.Arrival;
 import dev.driftwood.store.wire.StoredFile;
@@ -68,7 +68,8 @@ final class Scrubber implements PeriodicTask.Round {
     }
 
     private void scrub(StoredFile file) throws InterruptedException {
-        try (ChecksumVerifyingFile checked = node.shelf().openInBackground(file)) {
+        UncachedFile checked = node.shelf().openInBackground(file);
+        try {
             checked.verifyFooter();
             for (long at = 0; at < file.getSize(); at += STEP_BYTES) {
                 long length = Math.min(STEP_BYTES, file.getSize() - at);

@@ -53,14 +53,13 @@ class BlobStoreTest {
         byte[] content = content(size);
         StoredFile file = store(content);
 
-        try (ChecksumVerifyingFile checked = blobStore.open(file)) {
-            for (int i = 0; i < 100; i++) {
-                int from = i == 0 ? 0 : random.nextInt(size);
-                int to = i < 10 ? size : random.nextInt(from, size + 1);
-                ByteBuffer into = ByteBuffer.allocate(to - from + 3).position(3);
-                checked.read(from, into);
-                assertThat(into.flip().position(3)).isEqualTo(ByteBuffer.wrap(content, from, to - from));
-            }
+        ChecksumVerifyingFile checked = blobStore.open(file);
+        for (int i = 0; i < 100; i++) {
+            int from = i == 0 ? 0 : random.nextInt(size);
+            int to = i < 10 ? size : random.nextInt(from, size + 1);
+            ByteBuffer into = ByteBuffer.allocate(to - from + 3).position(3);
+            checked.read(from, into);
+            assertThat(into.flip().position(3)).isEqualTo(ByteBuffer.wrap(content, from, to - from));
         }
     }
 
@@ -68,7 +67,7 @@ class BlobStoreTest {
     void aSyncIsProgressForEveryFileAndACheckOnlyForItsOwn() throws IOException {
         Ticket other = TICKET.toBuilder().setNonce(5).build();
 
-        store(content(ChecksumVerifyingFile.STEP_BYTES + 1));
+        store(content(Frame.BYTES + 1));
 
         assertThat(blobStore.progressTowards(other)).isEqualTo(1);
         assertThat(blobStore.progressTowards(TICKET)).isEqualTo(1 + 2);
@@ -82,21 +81,16 @@ class BlobStoreTest {
         var disk = new DiskScheduler(stalled::add, System::nanoTime);
         var _ = disk.submit(0, 0, 1, () -> {});
         ByteBuffer into = ByteBuffer.allocate(BLOCK_BYTES);
-        // Only bytes that are not in the page cache need the disk, and those beyond the file's end never are.
-        byte[] whole = Files.readAllBytes(path);
-        Files.write(path, new byte[0]);
+        var loader = new FrameLoader(new BufferPool(0, 0, System::nanoTime), disk);
 
         var read = new FutureTask<>(() -> {
             Deadline deadline = Deadline.after(Duration.ofMillis(100));
-            try (var checked = new ChecksumVerifyingFile(path, file, new Prefetcher(disk), System::nanoTime)) {
-                checked.read(0, into, 0, () -> deadline);
-            }
+            new ChecksumVerifyingFile(path, file, loader, System::nanoTime).read(0, into, 0, () -> deadline);
             return null;
         });
         Thread.startVirtualThread(read);
 
         assertThatThrownBy(() -> read.get(1, TimeUnit.MINUTES)).hasCauseInstanceOf(DiskTooSlowException.class);
-        Files.write(path, whole);
         List.copyOf(stalled).forEach(Runnable::run);
         assertThat(into.array()).containsOnly(0);
     }
@@ -128,14 +122,14 @@ class BlobStoreTest {
         StoredFile file = store(content(3 * BLOCK_BYTES));
         flip(BLOCK_BYTES + 100);
 
-        try (ChecksumVerifyingFile checked = blobStore.open(file)) {
-            checked.read(0, ByteBuffer.allocate(BLOCK_BYTES));
-            checked.verify(2 * BLOCK_BYTES, BLOCK_BYTES);
-            ByteBuffer into = ByteBuffer.allocate(2);
-            assertThatThrownBy(() -> checked.read(BLOCK_BYTES - 1, into)).isInstanceOf(DamagedFileException.class);
-            assertThat(into.position()).isZero();
-            assertThatThrownBy(() -> checked.verify(2 * BLOCK_BYTES - 1, 1)).isInstanceOf(DamagedFileException.class);
-        }
+        ChecksumVerifyingFile checked = blobStore.open(file);
+        checked.read(0, ByteBuffer.allocate(BLOCK_BYTES));
+        UncachedFile stored = blobStore.openInBackground(file);
+        stored.verify(2 * BLOCK_BYTES, BLOCK_BYTES);
+        ByteBuffer into = ByteBuffer.allocate(2);
+        assertThatThrownBy(() -> checked.read(BLOCK_BYTES - 1, into)).isInstanceOf(DamagedFileException.class);
+        assertThat(into.position()).isZero();
+        assertThatThrownBy(() -> stored.verify(2 * BLOCK_BYTES - 1, 1)).isInstanceOf(DamagedFileException.class);
     }
 
     @Test
@@ -154,11 +148,12 @@ class BlobStoreTest {
     void aFileThatIsTruncatedWhileOpenGivesAnError() throws IOException {
         StoredFile file = store(content(4 * BLOCK_BYTES));
 
-        try (ChecksumVerifyingFile checked = blobStore.open(file)) {
-            checked.verify(0, BLOCK_BYTES);
-            Files.write(onlyFile(), new byte[10]);
-            assertThatThrownBy(() -> checked.verify(BLOCK_BYTES, BLOCK_BYTES)).isInstanceOf(DamagedFileException.class);
-        }
+        UncachedFile stored = blobStore.openInBackground(file);
+        stored.verify(0, BLOCK_BYTES);
+        Files.write(onlyFile(), new byte[10]);
+        assertThatThrownBy(() -> blobStore.open(file).read(0, ByteBuffer.allocate(1)))
+                .isInstanceOf(DamagedFileException.class);
+        assertThatThrownBy(() -> stored.verify(BLOCK_BYTES, BLOCK_BYTES)).isInstanceOf(DamagedFileException.class);
         assertThat(blobStore.has(file)).isFalse();
     }
 

@@ -11,7 +11,7 @@ import java.util.Queue;
 import org.junit.jupiter.api.Test;
 
 class DiskSchedulerTest {
-    private static final int STEP = ChecksumVerifyingFile.STEP_BYTES;
+    private static final int STEP = Frame.BYTES;
     private static final Duration AT_10_MIB = Duration.ofMillis(25);
     private static final Duration AT_1_GIB = Duration.ofNanos(250_000);
 
@@ -107,6 +107,19 @@ class DiskSchedulerTest {
         serve(2, AT_10_MIB);
         now += Duration.ofSeconds(1).toNanos();
         assertThat(disk.admits(60 << 20, timeLeft)).isTrue();
+    }
+
+    @Test
+    void aQuickDiskIsGivenFewLongRequestsAndASlowOneShortOnes() {
+        assertThat(disk.requestBytes()).isEqualTo(2 << 20);
+        for (int i = 0; i < 8; i++) {
+            disk.submit(now, i, disk.requestBytes(), () -> {});
+        }
+        assertThat(atTheDisk).hasSize(2);
+
+        serve(1, AT_10_MIB.multipliedBy(8));
+
+        assertThat(disk.requestBytes()).isEqualTo(STEP);
     }
 
     private void submit(int reads, String name, long since) {

@@ -93,7 +93,9 @@ public final class ViralScenario {
 
     /** Reuse is on for the whole cluster. Rows that must do without have arguments that never repeat. */
     public static ScenarioReport run(BenchmarkPlan plan, ClusterSpec spec, Choice choice) {
-        ClusterSpec lab = spec.withSetting("reuse", "on").withSetting("store.cache", cacheKib(plan) + "k");
+        ClusterSpec lab = spec.withSetting("reuse", "on")
+                .withSetting("store.cache", cacheKib(plan) + "k")
+                .withSetting("store.read_cache", cacheKib(plan) + "k");
         return BenchmarkCluster.onLab(plan, lab, rig -> new ViralScenario(rig, choice).runRows());
     }
 
