@@ -110,6 +110,25 @@ class RepairTest extends StoreScenario {
     }
 
     @Test
+    void aNewcomerThatRestartsReadsNoFileAgainUntilItsRosterChanges() throws IOException {
+        putOnAllThree(CONTENT);
+        Node newcomer = rig.add("r3");
+        rig.setRoster(ids(a, b, c), newcomer.id());
+        newcomer.store().start();
+        eventually().until(newcomer.groups()::mayBePromoted);
+
+        Node restarted = rig.restart(newcomer);
+        restarted.store().start();
+
+        eventually().until(restarted.groups()::mayBePromoted);
+        var read = restarted.meters().get("driftwood.store.disk.read.bytes").functionCounter();
+        assertThat(read.count()).isZero();
+        rig.setRoster(ids(a, b), newcomer.id());
+        eventually().until(restarted.groups()::mayBePromoted);
+        assertThat(read.count()).isGreaterThanOrEqualTo(CONTENT.length);
+    }
+
+    @Test
     void aNewMemberOnAnOldDiskFetchesOnlyWhatFailsItsChecksums() throws IOException {
         putOnAllThree(CONTENT);
         c.flipBit(0);

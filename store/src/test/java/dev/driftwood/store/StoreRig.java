@@ -126,8 +126,20 @@ final class StoreRig implements AutoCloseable {
     }
 
     Node add(String rack, long cacheBytes, Duration scrubPause) throws IOException {
-        NodeId id = nextId();
-        Path dir = Files.createDirectory(folder.resolve(id.name()));
+        return add(nextId(), rack, cacheBytes, scrubPause);
+    }
+
+    /** The same member on the same folder. It does not scrub. */
+    Node restart(Node node) throws IOException {
+        node.kill();
+        nodes.remove(node);
+        Member member = members.stream().filter(each -> each.id().equals(node.id())).findAny().orElseThrow();
+        members.remove(member);
+        return add(node.id(), member.rack(), 0, Duration.ofDays(1 << 16));
+    }
+
+    private Node add(NodeId id, String rack, long cacheBytes, Duration scrubPause) throws IOException {
+        Path dir = Files.createDirectories(folder.resolve(id.name()));
         var meters = new SimpleMeterRegistry();
         var maps = new MapCache(dir);
         var transport = transport(id, maps, meters);

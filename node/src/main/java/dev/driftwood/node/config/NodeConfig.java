@@ -104,7 +104,7 @@ public record NodeConfig(
                 file.valueOr("10m", Setting.KEEP_REPLACED, SettingParsers::duration),
                 file.valueOr("1h", Setting.UPLOAD_LIFE, SettingParsers::duration),
                 file.valueOr("1g", Setting.DISK_RESERVE, SettingParsers::bytes),
-                file.valueOr("64m", Setting.REPAIR_RATE, SettingParsers::bytes),
+                file.valueOr("1g", Setting.REPAIR_RATE, SettingParsers::bytes),
                 file.valueOr("16m", Setting.SCRUB_RATE, SettingParsers::bytes),
                 file.valueOr("10m", Setting.SCRUB_PAUSE, SettingParsers::duration));
     }

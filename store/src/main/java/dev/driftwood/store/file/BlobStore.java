@@ -39,7 +39,7 @@ import java.util.stream.Stream;
  * incoming/HASH-ISSUED-NONCE  chunks that an uploader is pushing
  * copies/RANDOM               cached copies, which do not outlive the process
  * drafts/RANDOM               files that this process is writing, or deleting
- * scrubbed/                   the scrubbers' bookmarks
+ * scrubbed/                   the bookmarks of scrubbing and repair
  * </pre>
  *
  * The folder outlives the node's identity, so a node that rejoins as a new member need not fetch what it still has.

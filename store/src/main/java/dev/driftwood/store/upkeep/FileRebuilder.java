@@ -1,5 +1,6 @@
 package dev.driftwood.store.upkeep;
 
+import dev.driftwood.base.MonotonicClock;
 import static dev.driftwood.store.file.ChecksummedBlobFormat.BLOCK_BYTES;
 
 import dev.driftwood.base.Deadline;
@@ -35,6 +36,7 @@ final class FileRebuilder {
     private final BlobStore shelf;
     private final ChunkFetcher puller;
     private final ByteRateLimiter throttle;
+    private final RepairWindow window = new RepairWindow(MonotonicClock.SYSTEM::nanos);
     private final Counter files;
     private final Counter bytes;
 
@@ -115,13 +117,15 @@ final class FileRebuilder {
         shelf.space().demand(file.getSize());
         ByteBuffer part = ByteBuffer.allocate(FileService.CHUNK_BYTES);
         BlockChecksums sums = new BlockChecksums(file.getTicket());
+        boolean hasRemains = !shelf.isAbsent(file);
         boolean isWhole = true;
         long blockByBlockUntil = 0;
         try (PartialFile draft = shelf.draftInBackground()) {
             for (long at = 0; at < file.getSize(); at = sums.size()) {
                 int most = at < blockByBlockUntil ? BLOCK_BYTES : FileService.CHUNK_BYTES;
                 int length = (int) Math.min(most, file.getSize() - at);
-                if (salvage(file, at, part.clear().limit(length)) || pull(file, at, part, formerHolders)) {
+                part.clear().limit(length);
+                if ((hasRemains && salvage(file, at, part)) || pull(file, at, part, formerHolders)) {
                     sums.add(part.flip());
                 } else if (length > BLOCK_BYTES) {
                     blockByBlockUntil = at + length;
@@ -178,6 +182,13 @@ final class FileRebuilder {
     private Optional<ByteBuffer> ask(StoredFile file, long offset, int length, List<NodeId> formerHolders)
             throws InterruptedException {
         throttle.take(length);
-        return puller.pullInBackground(file, offset, length, formerHolders, Deadline.after(CHUNK_PATIENCE));
+        Optional<ByteBuffer> pulled = Optional.empty();
+        long began = window.begin();
+        try {
+            pulled = puller.pullInBackground(file, offset, length, formerHolders, Deadline.after(CHUNK_PATIENCE));
+            return pulled;
+        } finally {
+            window.end(began, pulled.isPresent() && length == FileService.CHUNK_BYTES);
+        }
     }
 }

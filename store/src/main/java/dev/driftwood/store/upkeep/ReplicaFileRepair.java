@@ -1,5 +1,8 @@
 package dev.driftwood.store.upkeep;
 
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.Queue;
 import dev.driftwood.base.Deadline;
 import dev.driftwood.base.PeriodicTask;
 import dev.driftwood.net.identity.NodeId;
@@ -28,7 +31,8 @@ import org.slf4j.LoggerFactory;
  * are not here. So a node that was away fetches only what it missed, and memory holds a cursor and a short list.
  *
  * <p><b>Why a promotion is safe.</b> For each roster that names this node as a listener, the walk starts over and reads
- * every byte, since the disk may be an old copy. The node is fit once it has every file that was committed up to a state
+ * every byte, since the disk may be an old copy. A restart under that roster spares what a {@link RepairBookmark} covers.
+ * The node is fit once it has every file that was committed up to a state
  * with that roster. Every later commit under the roster reached a majority of the next voters by itself.
  * A file or a block that no voter has, as after a revival, is done without: waiting for it would only keep the rest short of copies.
  */
@@ -53,6 +57,7 @@ final class ReplicaFileRepair implements PeriodicTask.Round {
 
     private final StoreMaintenance.Node node;
     private final FileRebuilder fetcher;
+    private final RepairWorkers workers;
     private final ShardId shard;
 
     /** Files and their serials, the least recently tried first. Readers add to it, so it is guarded by this. */
@@ -65,8 +70,9 @@ final class ReplicaFileRepair implements PeriodicTask.Round {
     private Probation probation = Probation.NONE;
     private volatile long fitForRoster = Probation.NONE.rosterIndex();
 
-    private record Probation(long rosterIndex, long lastSerial) {
-        static final Probation NONE = new Probation(Long.MIN_VALUE, 0);
+    /** @param checkedSerial how far an earlier process had got */
+    private record Probation(long rosterIndex, long lastSerial, long checkedSerial) {
+        static final Probation NONE = new Probation(Long.MIN_VALUE, 0, 0);
     }
 
     /** @param offeredBy nodes that have left the shard, and still have a copy */
@@ -82,7 +88,8 @@ final class ReplicaFileRepair implements PeriodicTask.Round {
 
     private record Sight(CommittedMembers roster, HashRange range, long lastSerial, List<Arrival> next) {}
 
-    ReplicaFileRepair(StoreMaintenance.Node node, FileRebuilder fetcher, ShardId shard) {
+    ReplicaFileRepair(StoreMaintenance.Node node, FileRebuilder fetcher, RepairWorkers workers, ShardId shard) {
+        this.workers = workers;
         this.node = node;
         this.fetcher = fetcher;
         this.shard = shard;
@@ -146,9 +153,10 @@ final class ReplicaFileRepair implements PeriodicTask.Round {
         }
         CommittedMembers roster = sight.get().roster();
         boolean newcomer = roster.listeners().contains(node.self());
+        var bookmark = new RepairBookmark(node.shelf(), shard, node.self(), roster.index());
         if (newcomer && probation.rosterIndex() != roster.index()) {
             node.custody().claim(sight.get().range());
-            probation = new Probation(roster.index(), sight.get().lastSerial());
+            probation = new Probation(roster.index(), sight.get().lastSerial(), bookmark.read());
             cursor = 0;
             return true;
         }
@@ -157,8 +165,12 @@ final class ReplicaFileRepair implements PeriodicTask.Round {
             walk(sight.get(), newcomer);
         }
         boolean fetched = fetchWanted(roster);
-        if (newcomer && cursor >= probation.lastSerial() && !wantsAnyUpTo(probation.lastSerial())) {
-            fitForRoster = roster.index();
+        if (newcomer && !isFitUnder(roster)) {
+            long complete = Math.min(cursor, leastWantedSerial() - 1);
+            bookmark.write(Math.max(complete, probation.checkedSerial()));
+            if (complete >= probation.lastSerial()) {
+                fitForRoster = roster.index();
+            }
         }
         return fetched || (walked && sight.get().next().size() == BATCH);
     }
@@ -166,10 +178,11 @@ final class ReplicaFileRepair implements PeriodicTask.Round {
     private void walk(Sight sight, boolean newcomer) {
         for (Arrival arrival : sight.next()) {
             StoredFile file = arrival.file();
-            if (newcomer && node.shelf().has(file)) {
+            boolean isDoubted = newcomer && arrival.serial() > probation.checkedSerial();
+            if (isDoubted && node.shelf().has(file)) {
                 node.shards().noteHeadway(file.getSize());
             }
-            if (!(newcomer ? node.shelf().confirm(file) : node.shelf().has(file))) {
+            if (!(isDoubted ? node.shelf().confirm(file) : node.shelf().has(file))) {
                 want(arrival);
             }
         }
@@ -180,24 +193,24 @@ final class ReplicaFileRepair implements PeriodicTask.Round {
 
     /** Returns whether the list got shorter. */
     private boolean fetchWanted(CommittedMembers roster) throws InterruptedException {
-        boolean progress = false;
-        IOException failure = null;
-        for (StoredFile file : nextWanted()) {
+        var progress = new AtomicBoolean();
+        Queue<IOException> failures = new ConcurrentLinkedQueue<>();
+        workers.runAll(nextWanted(), file -> {
             try {
                 if (!node.shelf().isArriving(file.getTicket(), PUSH_SILENCE)
                         || node.shelf().has(file)) {
                     fetchIfNamed(file, roster);
-                    progress = true;
+                    progress.set(true);
                 }
             } catch (IOException notYet) {
-                failure = notYet;
+                failures.add(notYet);
             }
-        }
-        if (failure != null && !progress) {
-            log.warn("{} lacks {} or more files here: {}", shard, wantedFiles(), failure.getMessage());
+        });
+        if (!failures.isEmpty() && !progress.get()) {
+            log.warn("{} lacks {} or more files here: {}", shard, wantedFiles(), failures.element().getMessage());
             Thread.sleep(REST_AFTER_FAILURE);
         }
-        return progress;
+        return progress.get();
     }
 
     private void fetchIfNamed(StoredFile file, CommittedMembers roster) throws IOException, InterruptedException {
@@ -249,7 +262,7 @@ final class ReplicaFileRepair implements PeriodicTask.Round {
         return next;
     }
 
-    private synchronized boolean wantsAnyUpTo(long serial) {
-        return wanted.values().stream().anyMatch(each -> each.serial() <= serial);
+    private synchronized long leastWantedSerial() {
+        return wanted.values().stream().mapToLong(Want::serial).min().orElse(REPORTED);
     }
 }

@@ -48,6 +48,7 @@ public final class StoreMaintenance implements LostFileListener, AutoCloseable {
 
     private final Node node;
     private final FileRebuilder fetcher;
+    private final RepairWorkers workers;
     private final Counter damaged;
     private final Map<ShardId, Crew> crews = new ConcurrentHashMap<>();
     private final List<PeriodicTask> nodeChores;
@@ -86,6 +87,7 @@ public final class StoreMaintenance implements LostFileListener, AutoCloseable {
         var offers = new LastCopyHandoff(node, transport, puller, this::noteOffer);
         this.node = node;
         this.fetcher = new FileRebuilder(node, puller, meters);
+        this.workers = new RepairWorkers(node.settings().memoryBytes());
         this.damaged = StoreCounter.DAMAGED.in(meters);
         Gauge.builder("driftwood.store.wanted.files", this::wantedFiles)
                 .description("Files that this node knows it lacks")
@@ -169,7 +171,7 @@ public final class StoreMaintenance implements LostFileListener, AutoCloseable {
     }
 
     private Crew startCrew(ShardId shard) {
-        ReplicaFileRepair restock = new ReplicaFileRepair(node, fetcher, shard);
+        ReplicaFileRepair restock = new ReplicaFileRepair(node, fetcher, workers, shard);
         boolean ticksOften =
                 ShardClockTicker.periodFor(node.settings()).compareTo(RESTING_INTERVAL.multipliedBy(4)) < 0;
         Duration clockInterval = ticksOften ? LOOK_INTERVAL : RESTING_INTERVAL;
