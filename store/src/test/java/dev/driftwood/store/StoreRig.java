@@ -133,7 +133,10 @@ final class StoreRig implements AutoCloseable {
     Node restart(Node node) throws IOException {
         node.kill();
         nodes.remove(node);
-        Member member = members.stream().filter(each -> each.id().equals(node.id())).findAny().orElseThrow();
+        Member member = members.stream()
+                .filter(each -> each.id().equals(node.id()))
+                .findAny()
+                .orElseThrow();
         members.remove(member);
         return add(node.id(), member.rack(), 0, Duration.ofDays(1 << 16));
     }

@@ -1,9 +1,9 @@
 package dev.driftwood.store.upkeep;
 
-import dev.driftwood.base.MonotonicClock;
 import static dev.driftwood.store.file.ChecksummedBlobFormat.BLOCK_BYTES;
 
 import dev.driftwood.base.Deadline;
+import dev.driftwood.base.MonotonicClock;
 import dev.driftwood.net.identity.NodeId;
 import dev.driftwood.store.file.BlobStore;
 import dev.driftwood.store.file.BlockChecksums;

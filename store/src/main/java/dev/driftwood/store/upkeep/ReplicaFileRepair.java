@@ -1,8 +1,5 @@
 package dev.driftwood.store.upkeep;
 
-import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.Queue;
 import dev.driftwood.base.Deadline;
 import dev.driftwood.base.PeriodicTask;
 import dev.driftwood.net.identity.NodeId;
@@ -21,8 +18,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Queue;
 import java.util.SequencedMap;
 import java.util.Set;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -207,7 +207,11 @@ final class ReplicaFileRepair implements PeriodicTask.Round {
             }
         });
         if (!failures.isEmpty() && !progress.get()) {
-            log.warn("{} lacks {} or more files here: {}", shard, wantedFiles(), failures.element().getMessage());
+            log.warn(
+                    "{} lacks {} or more files here: {}",
+                    shard,
+                    wantedFiles(),
+                    failures.element().getMessage());
             Thread.sleep(REST_AFTER_FAILURE);
         }
         return progress.get();

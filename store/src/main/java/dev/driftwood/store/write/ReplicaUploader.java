@@ -121,6 +121,7 @@ final class ReplicaUploader {
         if (!hasStartedOver) {
             hasStartedOver = true;
             furthest = 0;
+            patience.noteDropped(spool.size());
         }
     }
 

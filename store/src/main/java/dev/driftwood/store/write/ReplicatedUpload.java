@@ -146,7 +146,9 @@ final class ReplicatedUpload implements AutoCloseable {
                         "too few holders of " + node.shards().of(key) + " stored the bytes in time: " + couriers, null);
             }
             Deadline check = patience.deadline().atMost(ROSTER_CHECK_INTERVAL);
-            if (!spool.await(() -> hasQuorum(done) || isOutOfRoom(), check)) {
+            boolean hasEnded = spool.await(() -> hasQuorum(done) || isOutOfRoom(), check);
+            patience.noteDelivered(deliveredToAQuorum(), size());
+            if (!hasEnded) {
                 checkRoster();
                 progress = checkDisks(done, progress);
             }
@@ -187,6 +189,14 @@ final class ReplicatedUpload implements AutoCloseable {
         } catch (StoreException.Unavailable _) {
             // Bytes can move during an election. If they do not, patience runs out.
         }
+    }
+
+    private long deliveredToAQuorum() {
+        return couriers.values().stream()
+                .mapToLong(uploader -> Math.min(uploader.delivered(), size()))
+                .filter(bytes -> hasQuorum(uploader -> uploader.delivered() >= bytes))
+                .max()
+                .orElse(0);
     }
 
     private boolean isOutOfRoom() {

@@ -23,8 +23,9 @@ class RepairWindowTest {
     @CsvSource({"1, 8000", "40, 8000", "1, 250", "2, 250"})
     void receiversBehindOneUplinkFillItAndKeepItsQueueShort(int receivers, int megabits) throws InterruptedException {
         long chunkNanos = (256 << 10) * 8_000L / megabits;
-        List<RepairWindow> windows =
-                Stream.generate(() -> new RepairWindow(() -> now)).limit(receivers).toList();
+        List<RepairWindow> windows = Stream.generate(() -> new RepairWindow(() -> now))
+                .limit(receivers)
+                .toList();
         Queue<Pull> pulls = new ArrayDeque<>();
         long linkFreeAt = 0;
         long longestQueue = 0;

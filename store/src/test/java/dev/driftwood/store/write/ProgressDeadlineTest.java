@@ -3,7 +3,6 @@ package dev.driftwood.store.write;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.driftwood.base.Deadline;
-import dev.driftwood.testing.ExpectedToFail;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
 
@@ -25,11 +24,12 @@ class ProgressDeadlineTest {
 
     @Test
     void aFileThatIsBarelyLongerEarnsBarelyMoreHoweverManyStepsItTakes() {
-        ProgressDeadline patience = ProgressDeadline.forStream(MINUTE, MINUTE);
+        ProgressDeadline patience = ProgressDeadline.forStream(HOUR, MINUTE);
         Deadline first = patience.deadline();
 
         for (int step = 0; step < 100_000; step++) {
             patience.noteProgress((2 << 20) + 1, HOUR);
+            patience.noteDelivered((2 << 20) + 1, (2 << 20) + 1);
         }
 
         assertThat(Duration.ofNanos(patience.deadline().nanoTime() - first.nanoTime()))
@@ -37,17 +37,15 @@ class ProgressDeadlineTest {
     }
 
     @Test
-    @ExpectedToFail(issue = "Uploads that share a thin link can starve one another", with = "a part that still moves")
-    void aPartThatMovesSlowlyIsNotGivenUp() {
-        ProgressDeadline patience = ProgressDeadline.forStream(MINUTE, MINUTE);
+    void aPartEarnsASecondForEach64KibThatAMajorityTakes() {
+        ProgressDeadline patience = ProgressDeadline.forStream(HOUR, MINUTE);
         Deadline first = patience.deadline();
 
-        Deadline.after(Duration.ofMillis(1100)).await(() -> false);
-        patience.noteProgress(8 << 20, Duration.ZERO);
+        patience.noteDelivered(256 << 10, 5 << 20);
+        patience.noteDelivered(256 << 10, 5 << 20);
 
-        assertThat(patience.deadline().nanoTime() - first.nanoTime())
-                .as("the time that is given back to a part that still moves")
-                .isPositive();
+        assertThat(Duration.ofNanos(patience.deadline().nanoTime() - first.nanoTime()))
+                .isCloseTo(Duration.ofSeconds(4), Duration.ofMillis(1));
     }
 
     @Test
