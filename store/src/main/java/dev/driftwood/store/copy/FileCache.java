@@ -102,7 +102,7 @@ public final class FileCache {
     }
 
     private boolean isDiskSlow() {
-        return blobStore.diskLoad().isFarSlowerThan(DiskLoad.IDLE);
+        return blobStore.hasDiskFallenBehind() && blobStore.diskLoad().isFarSlowerThan(DiskLoad.IDLE);
     }
 
     /** Counts a read, and returns the file's copy if it has one now. */

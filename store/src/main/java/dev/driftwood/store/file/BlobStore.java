@@ -90,6 +90,11 @@ public final class BlobStore {
         return loader.disk().load();
     }
 
+    /** See {@link DiskScheduler#hasFallenBehind}. */
+    public boolean hasDiskFallenBehind() {
+        return loader.disk().hasFallenBehind();
+    }
+
     /** What readers, repair and scrubbing have taken from the disk. */
     public long bytesRead() {
         return loader.bytesRead().sum();

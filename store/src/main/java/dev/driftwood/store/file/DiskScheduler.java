@@ -37,6 +37,12 @@ public final class DiskScheduler {
     /** A disk counts as overloaded for so long after it refused a read that only its queue made late. */
     private static final Duration OVERLOAD_REMEMBERED = Duration.ofSeconds(1);
 
+    /** A disk that reads less than this in a second falls behind. */
+    private static final long SOUND_BYTES_A_SECOND = 40 << 20;
+
+    /** A sound disk can fall this far behind, because of another's syncs or of busy cores. */
+    private static final Duration LONGEST_HICCUP = Duration.ofSeconds(1);
+
     record Read(long since, long position, int bytes, Runnable work) {}
 
     private final Executor threads;
@@ -49,7 +55,7 @@ public final class DiskScheduler {
     private int readsAtTheDisk;
 
     /** The recent reads' bytes, and the time that the disk was busy for them. */
-    private double recentBytes = Frame.BYTES;
+    private double recentBytes = (double) READS_AVERAGED * Frame.BYTES;
 
     private double recentNanos;
 
@@ -57,6 +63,9 @@ public final class DiskScheduler {
     private long progressAt;
 
     private long overloadedUntil;
+
+    /** How far the disk has fallen behind. Each read that is on time takes an eighth off. */
+    private long behindNanos;
 
     /** @param threads must start each read at once */
     DiskScheduler(Executor threads, LongSupplier nanoTime) {
@@ -93,6 +102,11 @@ public final class DiskScheduler {
         double nanosPerByte = (recentNanos + (double) sinceProgress) / recentBytes;
         long backlogNanos = (long) (nanosPerByte * (double) (bytesWaiting + bytesAtTheDisk));
         return new DiskLoad(Duration.ofNanos(backlogNanos), nanosPerByte);
+    }
+
+    /** Whether the slowness that {@link #load} may show has lasted too long to be chance. */
+    synchronized boolean hasFallenBehind() {
+        return behindNanos + (isIdle() ? 0 : nanoTime.getAsLong() - progressAt) >= LONGEST_HICCUP.toNanos();
     }
 
     /** The place in the queue of a read that repair or scrubbing asks for now. */
@@ -173,6 +187,10 @@ public final class DiskScheduler {
         double weight = Math.min(1, (double) Frame.BYTES / read.bytes());
         recentNanos = recentNanos * kept + weight * (double) (now - progressAt);
         recentBytes = recentBytes * kept + weight * read.bytes();
+        long lateNanos = now - progressAt - Duration.ofSeconds(read.bytes()).toNanos() / SOUND_BYTES_A_SECOND;
+        behindNanos = lateNanos > 0
+                ? Math.min(behindNanos + lateNanos, 2 * LONGEST_HICCUP.toNanos())
+                : (long) (kept * (double) behindNanos);
         progressAt = now;
         bytesAtTheDisk -= read.bytes();
         readsAtTheDisk--;

@@ -110,15 +110,20 @@ public record ReaderResources(
     public boolean load(ObjectName name, long version, long offset, int length, long since, Deadline deadline) {
         KeyHash key = name.hash();
         Supplier<Deadline> patience =
-                () -> deadline.atMost(disks.isOutpacedHere(key) ? Duration.ZERO : VersionReader.LOOK_AT_THE_DISK);
+                () -> deadline.atMost(isOutpacedHere(key) ? Duration.ZERO : VersionReader.LOOK_AT_THE_DISK);
         return shards.isHere(key)
-                && !disks.isOutpacedHere(key)
+                && !isOutpacedHere(key)
                 && isAtHand(
                         name,
                         version,
                         offset,
                         length,
                         (file, within) -> shelf.open(file, () -> since).load(within, length, patience));
+    }
+
+    /** Whether this holder should leave its reads of the key to another. */
+    boolean isOutpacedHere(KeyHash key) {
+        return shelf.hasDiskFallenBehind() && disks.isOutpacedHere(key);
     }
 
     private interface FileTest {
@@ -145,7 +150,7 @@ public record ReaderResources(
     public boolean prefetch(
             ObjectName name, long version, long offset, long length, long since, Optional<Duration> timeLeft) {
         KeyHash key = name.hash();
-        if (!shards.isHere(key) || disks.isOutpacedHere(key)) {
+        if (!shards.isHere(key) || isOutpacedHere(key)) {
             return timeLeft.flatMap(left -> diskOfAPull(name, version).map(disk -> disk.admits(length, left)))
                     .orElse(true);
         }

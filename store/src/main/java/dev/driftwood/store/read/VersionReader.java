@@ -111,7 +111,7 @@ final class VersionReader implements ObjectReader {
         Deadline giveUp = deadline.atMost(atLeast(SHORTEST_WAIT_FOR_HOLDERS, patience));
         do {
             // A holder that turns to others for one damaged chunk will probably have the next.
-            if (!node.shards().isHere(key) || node.disks().isOutpacedHere(key)) {
+            if (!node.shards().isHere(key) || node.isOutpacedHere(key)) {
                 long wholeChunksEnd =
                         expectedEnd >= file.getSize() ? expectedEnd : expectedEnd - expectedEnd % STEP_BYTES;
                 node.remote().readAhead(file, offset + length, Math.min(wholeChunksEnd, offset + MAX_AHEAD_BYTES));
@@ -177,15 +177,14 @@ final class VersionReader implements ObjectReader {
                 opened = new Opened(file, node.shelf().open(file, since));
             }
             ChecksumVerifyingFile bytes = opened.bytes();
-            if (mayYield && node.disks().isOutpacedHere(key) && !bytes.isInMemory(offset, length)) {
+            if (mayYield && node.isOutpacedHere(key) && !bytes.isInMemory(offset, length)) {
                 return false;
             }
             bytes.read(
                     offset,
                     into,
                     Math.min(expectedEnd, offset + MAX_AHEAD_BYTES),
-                    () -> deadline.atMost(
-                            mayYield && node.disks().isOutpacedHere(key) ? Duration.ZERO : LOOK_AT_THE_DISK));
+                    () -> deadline.atMost(mayYield && node.isOutpacedHere(key) ? Duration.ZERO : LOOK_AT_THE_DISK));
             node.readHere().increment(length);
             return true;
         } catch (DiskTooSlowException _) {

@@ -117,7 +117,7 @@ class DiskSchedulerTest {
         }
         assertThat(atTheDisk).hasSize(2);
 
-        serve(1, AT_10_MIB.multipliedBy(8));
+        serve(4, AT_10_MIB.multipliedBy(8));
 
         assertThat(disk.requestBytes()).isEqualTo(STEP);
     }
