@@ -64,7 +64,9 @@ final class ProgressDeadline {
     }
 
     private void earn(long bytes, long fileBytes) {
-        long most = fileBytes > BOUNDED_FILE_BYTES ? Long.MAX_VALUE : (fileBytes - SHORT_FILE_BYTES) * BOUNDED_NANOS_A_BYTE - earnedNanos;
+        long most = fileBytes > BOUNDED_FILE_BYTES
+                ? Long.MAX_VALUE
+                : (fileBytes - SHORT_FILE_BYTES) * BOUNDED_NANOS_A_BYTE - earnedNanos;
         long nanos = Math.min(most, bytes * SLOWEST_NANOS_A_BYTE);
         if (nanos > 0) {
             long before = deadline.nanoTime();
