@@ -5,8 +5,8 @@
 
 static inline v128_t quantized(v128_t lines, float scale, const float *roundings) {
   v128_t scaled = wasm_f32x4_mul(lines, wasm_f32x4_splat(scale));
-  // The mask changes no index, and spares each load its bounds check.
   v128_t whole = wasm_i32x4_relaxed_trunc_f32x4(scaled);
+  // The mask changes no index, and spares each load its bounds check.
   v128_t rounding = wasm_f32x4_make(roundings[whole[0] & 0x3FFF], roundings[whole[1] & 0x3FFF],
                                     roundings[whole[2] & 0x3FFF], roundings[whole[3] & 0x3FFF]);
   return wasm_i32x4_relaxed_trunc_f32x4(wasm_f32x4_add(scaled, rounding));

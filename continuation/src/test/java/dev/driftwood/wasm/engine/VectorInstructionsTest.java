@@ -24,6 +24,7 @@ import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -92,6 +93,31 @@ class VectorInstructionsTest {
                         " i64x2.add".repeat(49)));
 
         assertThat(run(engine, wasm, new byte[0])).startsWith(50, 0, 0, 0, 0, 0, 0, 0, 100);
+    }
+
+    /** SUM adds a NaN with a payload to the local, and LOAD sets the local to that NaN. */
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            (loop SUM AGAIN)                                                  | 0000c07f
+            (loop SUM AGAIN LOAD)                                             | 0100c0ff
+            (loop LOAD AGAIN SUM)                                             | 0000c07f
+            (block (loop SUM (br_if 1 (local.get $n)) LOAD AGAIN))            | 0000c07f
+            (block (loop LOAD (br_if 1 (local.get $n)) SUM AGAIN))            | 0100c0ff
+            (loop LOAD (if (i32.eqz (local.get $n)) (then SUM)) AGAIN)        | 0100c0ff
+            (loop SUM (v128.store (i32.const 0) (local.get $sum)) AGAIN) LOAD | 0000c07f
+            """)
+    void aLoopLeavesACanonicalNanExactlyIfArithmeticMadeIt(String loop, String lane)
+            throws InvalidModuleException, IOException {
+        String code = loop.replace("SUM", "(local.set $sum (f32x4.add (local.get $sum) (v128.load (i32.const 0))))")
+                .replace("LOAD", "(local.set $sum (v128.load (i32.const 0)))")
+                .replace("AGAIN", "(br_if 0 (local.tee $n (i32.eqz (local.get $n))))");
+        byte[] prepared = Guests.prepare(Guests.assemble("""
+                (module (memory 256) (func (export "_start") (local $sum v128) (local $n i32)
+                  %s (v128.store (i32.const 0) (local.get $sum))))""".formatted(code)));
+        byte[] wasm = PreparedModule.parseFrom(prepared).getWasm().toByteArray();
+
+        assertThat(hex(run("native", wasm, HexFormat.of().parseHex("0100c0ff".repeat(4))), 0, 1))
+                .isEqualTo(lane.repeat(4));
     }
 
     private static void compareWithV8(VectorExpressions writer, List<VectorExpressions.Expression> expressions)
