@@ -58,7 +58,6 @@ final class DeterminismRewrite {
 
     private static final int UNKNOWN = -1;
 
-    private final DecodedFunction function;
     private final List<TypedInstruction> instructions;
 
     /** For each instruction, the only one that takes its result, if that is known. */
@@ -71,7 +70,6 @@ final class DeterminismRewrite {
     private record Floats(int local, ValueType format) {}
 
     private DeterminismRewrite(DecodedFunction function) {
-        this.function = function;
         this.instructions = function.instructions();
         this.consumers = consumersIn(instructions);
         this.out = new FunctionEncoder(function);
