@@ -1,6 +1,7 @@
 package dev.driftwood.replication.replica;
 
 import dev.driftwood.base.Deadline;
+import dev.driftwood.base.MonotonicClock;
 import dev.driftwood.replication.NotApplied;
 import dev.driftwood.replication.ratis.RaftReplica;
 import dev.driftwood.replication.state.DiskReserve;
@@ -53,7 +54,7 @@ final class LogCompaction {
         this.reserve = reserve;
         this.state = state;
         this.raft = raft;
-        this.deletedRows = new SpaceReclaimer(state.files(), reserve::hasRoomFor);
+        this.deletedRows = new SpaceReclaimer(state.files(), reserve::hasRoomFor, MonotonicClock.SYSTEM);
         flushes.add(new Flush(state.applied().getIndex(), 0));
     }
 

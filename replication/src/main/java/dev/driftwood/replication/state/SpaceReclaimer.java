@@ -1,6 +1,7 @@
 package dev.driftwood.replication.state;
 
 import dev.driftwood.base.Deadline;
+import dev.driftwood.base.MonotonicClock;
 import dev.driftwood.replication.NotApplied;
 import dev.driftwood.replication.state.DatabaseFiles.Usage;
 import java.time.Duration;
@@ -63,14 +64,18 @@ public final class SpaceReclaimer {
 
     private final DatabaseFiles files;
     private final LongPredicate hasRoomFor;
+    private final MonotonicClock clock;
     private Future<?> pass = CompletableFuture.completedFuture(null);
-    private Deadline nextPass = Deadline.after(INTERVAL);
-    private Deadline nextUrgentPass = Deadline.after(Duration.ZERO);
+    private Deadline nextPass;
+    private Deadline nextUrgentPass;
     private long lastWaste;
     private long fastestGrowth;
 
     /** @param hasRoomFor whether the disk can take so many more bytes */
-    public SpaceReclaimer(DatabaseFiles files, LongPredicate hasRoomFor) {
+    public SpaceReclaimer(DatabaseFiles files, LongPredicate hasRoomFor, MonotonicClock clock) {
+        this.clock = clock;
+        this.nextPass = Deadline.after(clock, INTERVAL);
+        this.nextUrgentPass = Deadline.after(clock, Duration.ZERO);
         this.files = files;
         this.hasRoomFor = hasRoomFor;
     }
@@ -97,12 +102,12 @@ public final class SpaceReclaimer {
             lastWaste = (hasRewritten ? files.usage() : usage).wastedBytes();
             if (isUrgent) {
                 long rest = hasRewritten ? usage.tableBytes() / REWRITTEN_TABLE_BYTES_A_SECOND : 0;
-                nextUrgentPass = Deadline.after(Duration.ofSeconds(Math.max(rest, URGENT_INTERVAL.toSeconds())));
+                nextUrgentPass = Deadline.after(clock, Duration.ofSeconds(Math.max(rest, URGENT_INTERVAL.toSeconds())));
             }
         } catch (NotApplied | OutOfSpaceException _) {
             // The replica has closed, or is to be replaced.
         }
-        nextPass = Deadline.after(INTERVAL);
+        nextPass = Deadline.after(clock, INTERVAL);
     }
 
     /** Returns whether it rewrote anything. */

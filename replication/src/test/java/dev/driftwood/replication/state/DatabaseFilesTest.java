@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
+import dev.driftwood.base.MonotonicClock;
 import dev.driftwood.replication.ApplyContext;
 import dev.driftwood.replication.MachineId;
 import dev.driftwood.replication.NotApplied;
@@ -47,7 +48,7 @@ class DatabaseFilesTest {
     DatabaseFilesTest(@TempDir Path folder) {
         this.folder = folder;
         state = new ReplicaDatabase(GroupId.MAP, folder.resolve("state"), memory);
-        reclaimer = new SpaceReclaimer(state.files(), bytes -> bytes <= room);
+        reclaimer = new SpaceReclaimer(state.files(), bytes -> bytes <= room, MonotonicClock.SYSTEM);
         machines.register(new ReplicatedMachine() {
             @Override
             public MachineId id() {

@@ -82,7 +82,7 @@ public final class ChecksumVerifyingFile {
 
     /** For a caller on another node, which has its own deadline. */
     public void read(long offset, ByteBuffer into) throws IOException {
-        read(offset, into, 0, UncachedFile::endless);
+        read(offset, into, 0, ChecksumVerifyingFile::endless);
     }
 
     /**
@@ -139,5 +139,10 @@ public final class ChecksumVerifyingFile {
 
     private long mostBytesAhead() {
         return Math.min(MAX_BYTES_AHEAD, pool.usableBytes() / 2);
+    }
+
+    /** The patience of work that no request waits for, or whose caller is on another node and has its own deadline. */
+    static Deadline endless() {
+        return Deadline.after(Duration.ofHours(1));
     }
 }

@@ -40,7 +40,7 @@ final class DraftCheck {
                 return true;
             };
             for (boolean isDone = false; !isDone; ) {
-                isDone = DiskWriters.run(turn, UncachedFile::endless, _ -> {});
+                isDone = DiskWriters.run(turn, ChecksumVerifyingFile::endless, _ -> {});
             }
         }
     }

@@ -2,12 +2,10 @@ package dev.driftwood.store.file;
 
 import static dev.driftwood.store.file.ChecksummedBlobFormat.BLOCK_BYTES;
 
-import dev.driftwood.base.Deadline;
 import dev.driftwood.store.wire.StoredFile;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -93,7 +91,7 @@ public final class UncachedFile {
                         return direct.read(position, Long.BYTES + 1);
                     }
                 },
-                UncachedFile::endless,
+                ChecksumVerifyingFile::endless,
                 _ -> {});
         if (rest.remaining() != Long.BYTES || rest.getLong() != ChecksummedBlobFormat.FOOTER) {
             throw new DamagedFileException(path, "its footer is wrong, or of an unknown version");
@@ -115,17 +113,12 @@ public final class UncachedFile {
             loader.submitAsOne(run, sums, since.getAsLong());
             try {
                 for (Frame frame : run) {
-                    frame.awaitLoaded(UncachedFile::endless);
+                    frame.awaitLoaded(ChecksumVerifyingFile::endless);
                     visitor.see(frame);
                 }
             } finally {
                 run.forEach(frame -> loader.pool().unpin(frame, false));
             }
         }
-    }
-
-    /** The patience of work that no request waits for, or whose caller is on another node and has its own deadline. */
-    static Deadline endless() {
-        return Deadline.after(Duration.ofHours(1));
     }
 }

@@ -53,7 +53,7 @@ class BufferPoolTest {
     @Test
     void whatWasLoadedForAReaderStaysUntilItIsReadOrHasWaitedTooLong() throws IOException {
         StoredFile awaited = store(2 * MIB);
-        assertThat(blobStore.open(awaited).load(0, 2 * MIB, UncachedFile::endless))
+        assertThat(blobStore.open(awaited).load(0, 2 * MIB, ChecksumVerifyingFile::endless))
                 .isTrue();
         read(store(30 * MIB));
         assertThat(blobStore.open(awaited).isInMemory(0, 2 * MIB)).isTrue();
