@@ -9,6 +9,7 @@ import dev.driftwood.store.commit.Commits;
 import dev.driftwood.store.commit.ContentPiece;
 import dev.driftwood.store.commit.KeyState;
 import dev.driftwood.store.commit.KeyTurn;
+import dev.driftwood.store.commit.TurnAnswer;
 import dev.driftwood.store.heat.ObjectHeat;
 import dev.driftwood.store.object.Bucket;
 import dev.driftwood.store.object.Listing;
@@ -29,16 +30,15 @@ public interface ObjectCalls {
     /** Like {@link #open}, with what a commit needs in order to check the key. */
     KeyState lookUp(ObjectName name, Deadline deadline);
 
-    /** Waits for the key's turn, and for the commits to it that are under way, and then looks it up. Its holder may ask again. */
-    KeyState lookUpInTurn(ObjectName name, KeyTurn turn, Deadline deadline);
+    /** Asks for the key's turn, which begins after the commits to it that are under way. Its holder renews it by asking again. */
+    TurnAnswer<KeyState> lookUpInTurn(ObjectName name, KeyTurn turn, Deadline deadline);
 
     /**
      * Takes a turn that appends share: says at once what this one will find, if those before it commit. Name it in the {@link ChangeSet}.
      *
      * @param beside the other keys of its commit. It waits for those in line that have one of them too
-     * @return nothing if the key's leader did not answer
      */
-    Optional<AppendPlace> joinAppends(
+    TurnAnswer<AppendPlace> joinAppends(
             ObjectName name, KeyTurn turn, long length, List<ObjectName> beside, Deadline deadline);
 
     /** For a holder that will not write the key after all. Never blocks. */

@@ -23,6 +23,7 @@ import dev.driftwood.store.commit.KeyState;
 import dev.driftwood.store.commit.KeyTurn;
 import dev.driftwood.store.commit.RoundHomes;
 import dev.driftwood.store.commit.StagedRowResolver;
+import dev.driftwood.store.commit.TurnAnswer;
 import dev.driftwood.store.copy.DownloadTracker;
 import dev.driftwood.store.copy.FileCache;
 import dev.driftwood.store.copy.RemoteFiles;
@@ -189,14 +190,14 @@ public final class ReplicatedStore implements ObjectStore, AutoCloseable {
     }
 
     @Override
-    public KeyState lookUpInTurn(ObjectName name, KeyTurn turn, Deadline deadline) {
-        return turns.take(name, turn, deadline).orElseGet(() -> lookUp(name, deadline));
+    public TurnAnswer<KeyState> lookUpInTurn(ObjectName name, KeyTurn turn, Deadline deadline) {
+        return turns.take(name, turn, () -> lookUp(name, deadline));
     }
 
     @Override
-    public Optional<AppendPlace> joinAppends(
+    public TurnAnswer<AppendPlace> joinAppends(
             ObjectName name, KeyTurn turn, long length, List<ObjectName> beside, Deadline deadline) {
-        return turns.joinAppends(name, turn, length, beside, deadline);
+        return turns.joinAppends(name, turn, length, beside, () -> lookUp(name, deadline));
     }
 
     @Override

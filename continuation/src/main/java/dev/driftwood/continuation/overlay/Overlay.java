@@ -70,6 +70,11 @@ public final class Overlay {
         return List.copyOf(sightings.all());
     }
 
+    /** Whether the run has found the key in another state than this, so that a check of it would fail. */
+    public boolean hasFoundOtherThan(String key, StoredKey now) {
+        return new KeyCommit(key, sightings.first(key), Optional.empty(), 0).isOutdatedBy(now);
+    }
+
     public List<ListedPage> listedPages() {
         return listed.all();
     }

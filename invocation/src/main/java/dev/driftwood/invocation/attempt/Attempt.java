@@ -23,6 +23,7 @@ import dev.driftwood.invocation.wire.Request;
 import dev.driftwood.invocation.wire.TaskEnding;
 import dev.driftwood.invocation.wire.TaskOrder;
 import dev.driftwood.invocation.wire.Verdict;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.Collection;
 import java.util.Objects;
@@ -50,7 +51,7 @@ public final class Attempt implements CommittingAttempt {
     private final AttemptTrace journey;
     private volatile @Nullable InvocationNumber number;
     private Overlay overlay;
-    private volatile AttemptKeyTurns turns = new AttemptKeyTurns(PackedTurns.getDefaultInstance());
+    private volatile AttemptKeyTurns turns = new AttemptKeyTurns(this, PackedTurns.getDefaultInstance());
     private boolean hasListed;
     private CaptureProgress capture = CaptureProgress.getDefaultInstance();
     private Prefix.@Nullable Builder leading;
@@ -101,7 +102,7 @@ public final class Attempt implements CommittingAttempt {
             attempt.lead(luggage.getLeading().toBuilder());
         }
         attempt.reused = luggage.getReused();
-        attempt.turns = new AttemptKeyTurns(luggage.getTurns());
+        attempt.turns = new AttemptKeyTurns(attempt, luggage.getTurns());
         attempt.hasListed = luggage.getHasListed();
         attempt.capture = luggage.getCapture();
         attempt.isRetry = luggage.getIsRetry();
@@ -182,14 +183,9 @@ public final class Attempt implements CommittingAttempt {
         return turns.isHolding();
     }
 
-    /** The key at which it is queueing with its rivals. Any thread may ask. */
-    public Optional<String> awaitedKey() {
-        return turns.awaited();
-    }
-
-    /** For an attempt that has been cancelled, so that it holds up no rival. Any thread may call it. */
-    public void leaveQueue() {
-        turns.leaveQueue();
+    /** How much longer it will queue with its rivals for a key, if it is doing so. Any thread may ask. */
+    public Optional<Duration> expectedWaitForKey() {
+        return turns.expectedWait();
     }
 
     void stopAtSilence() {

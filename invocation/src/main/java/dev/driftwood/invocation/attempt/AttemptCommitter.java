@@ -9,7 +9,6 @@ import dev.driftwood.invocation.wire.Request;
 import dev.driftwood.store.commit.ChangeSet;
 import dev.driftwood.store.object.ObjectName;
 import java.util.List;
-import java.util.Optional;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -19,10 +18,7 @@ public record AttemptCommitter(CommitCoordinator coordinator, StoreEffects store
 
     CommitOutcome commit(Attempt attempt, Outcome outcome) throws HomeUnreachable {
         List<KeyCommit> commits = attempt.overlay().commits(outcome);
-        Optional<String> taken = attempt.turns().takeForCommit(commits, store);
-        if (taken.isPresent()) {
-            return new CommitOutcome.Conflict(ObjectName.parse(taken.get()));
-        }
+        attempt.turns().takeForCommit(commits, store);
         CommitOutcome decision =
                 commits.stream().anyMatch(commit -> commit.content().isPresent())
                         ? coordinator.commit(attempt, attempt.ending(outcome), ChangeSetBuilder.of(attempt, commits))
@@ -31,6 +27,15 @@ public record AttemptCommitter(CommitCoordinator coordinator, StoreEffects store
             attempt.turns().noteLost(name.toString(), commits);
         }
         return decision;
+    }
+
+    /** For a run that was cut short at a key. */
+    CommitOutcome conflictOf(Attempt attempt, RerunException lost) throws HomeUnreachable {
+        ObjectName key = ObjectName.parse(lost.key());
+        if (lost.hasQueuedLong() && attempt.isAccepted()) {
+            coordinator.noteContested(attempt, key);
+        }
+        return new CommitOutcome.Conflict(key);
     }
 
     /** An attempt that has moved has to ask home for its arguments. Any other can run again, and still be refused. */

@@ -2,18 +2,24 @@ package dev.driftwood.invocation.attempt;
 
 import dev.driftwood.continuation.Effect;
 import dev.driftwood.continuation.overlay.KeyCommit;
+import dev.driftwood.continuation.wire.Content;
 import dev.driftwood.continuation.wire.StoredKey;
 import dev.driftwood.invocation.wire.PackedTurns;
 import dev.driftwood.store.commit.AppendPlace;
 import dev.driftwood.store.commit.ChangeSet;
 import dev.driftwood.store.commit.KeyTurn;
+import dev.driftwood.store.commit.TurnAnswer;
 import dev.driftwood.store.object.ObjectName;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.SequencedSet;
 import java.util.concurrent.ThreadLocalRandom;
-import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /**
@@ -24,8 +30,9 @@ import java.util.stream.Stream;
  * a turn as late as it can: where it is told the numbers of a write, or else at its end. So rivals compute side by side. For a last
  * append, that turn is a place in a line, which usually needs no wait at all.
  *
- * <p><b>Why no two wait for each other.</b> A run waits only for a key that sorts after all those that it holds. Any other it only
- * tries. If that is taken, or has changed, the run gives all back, and the next takes them in order before it looks one of them up.
+ * <p>It never queues while it holds a turn. Unless it is next for a further key, it gives all back, waits for that key, and takes
+ * the others again. If one has changed meanwhile, it is run again, and takes them all before it looks one of them up. Queues serve
+ * the oldest invocation first, so that loses it no place.
  */
 final class AttemptKeyTurns {
     private static final int MAX_TURNS = 8;
@@ -34,20 +41,19 @@ final class AttemptKeyTurns {
     /** A place is lost by the fault of another, but writers who take none could make it lose every time. */
     private static final int MAX_PLACES_LOST = 3;
 
-    /** A rival whose node has died holds up the queue for this long. One that has lost in its turn may need longer. */
-    private static final Duration LEASE = Duration.ofSeconds(1);
+    /** So many requests for one turn take about five seconds. Home is then told, in case the invocation's time runs out. */
+    private static final int MAX_REQUESTS = 20;
 
-    private static final Duration LONG_LEASE = Duration.ofSeconds(3);
-    private static final Duration NO_WAIT = Duration.ofMillis(5);
-    private static final Duration MAX_WAIT = Duration.ofSeconds(15);
+    /** The low bits of a rank order the invocations of one millisecond. */
+    private static final int TIE_BITS = 16;
 
+    private final Attempt attempt;
     private final PackedTurns.Builder state;
     private volatile boolean isHolding;
-    private volatile Optional<Wait> awaited = Optional.empty();
+    private volatile Optional<Duration> expectedWait = Optional.empty();
 
-    private record Wait(String key, Runnable leave) {}
-
-    AttemptKeyTurns(PackedTurns packed) {
+    AttemptKeyTurns(Attempt attempt, PackedTurns packed) {
+        this.attempt = attempt;
         state = packed.toBuilder();
         isHolding = packed.getHeldCount() > 0;
     }
@@ -71,67 +77,124 @@ final class AttemptKeyTurns {
         return !isHolding && state.getContestedCount() == 0;
     }
 
-    /** The key whose turn it is waiting for. Any thread may ask. */
-    Optional<String> awaited() {
-        return awaited.map(Wait::key);
-    }
-
-    /** Gives up its place, if it is waiting. Any thread may call it. */
-    void leaveQueue() {
-        awaited.ifPresent(wait -> wait.leave().run());
+    /** Present while it is queueing. Any thread may ask. */
+    Optional<Duration> expectedWait() {
+        return expectedWait;
     }
 
     StoredKey lookUp(String key, Effect effect, StoreEffects store) {
         boolean isTold = effect instanceof Effect.Mutation write && !write.isBlind();
-        if (!isHolding
-                && (isTold
-                        || state.getChecksEveryKey()
-                        || state.getContestedList().contains(key))) {
-            for (String contested : state.getContestedList()) {
-                Optional<StoredKey> found = take(contested, MAX_WAIT, store);
-                if (found.isPresent()
-                        && contested.equals(key)
-                        && key.equals(state.getContestedList().getLast())) {
-                    return found.get();
-                }
-            }
+        List<String> wanted = new ArrayList<>();
+        if (isTold || state.getChecksEveryKey() || state.getContestedList().contains(key)) {
+            wanted.addAll(state.getContestedList());
         }
-        if (!isTold || !needsTurnOf(key)) {
-            return store.lookUp(key);
+        if (isTold) {
+            wanted.add(key);
         }
-        boolean isInOrder = state.getHeldList().stream().allMatch(held -> held.compareTo(key) < 0);
-        Optional<StoredKey> found = take(key, isInOrder ? MAX_WAIT : NO_WAIT, store);
-        if (found.isEmpty()) {
-            contest(List.of(key));
-            throw new RerunException(key);
-        }
-        return found.get();
+        StoredKey inTurn = takeAll(wanted, store).get(key);
+        return inTurn != null ? inTurn : store.lookUp(key);
     }
 
     /** A listing of a key that it has lost is as much a read as a look-up is. */
     void beforeListing(String prefix, StoreEffects store) {
-        if (!isHolding && state.getContestedList().stream().anyMatch(key -> key.startsWith(prefix))) {
-            state.getContestedList().forEach(key -> take(key, MAX_WAIT, store));
+        if (state.getContestedList().stream().anyMatch(key -> key.startsWith(prefix))) {
+            var _ = takeAll(state.getContestedList(), store);
         }
     }
 
-    /** Takes the turns that its commit still lacks. Returns a key that is taken or has changed, if there is one. */
-    Optional<String> takeForCommit(List<KeyCommit> commits, StoreEffects store) {
-        for (KeyCommit commit : commits) {
-            if (isCheckedWrite(commit)
-                    && needsTurnOf(commit.key())
-                    && take(commit.key(), NO_WAIT, store)
-                            .filter(now -> !commit.isOutdatedBy(now))
-                            .isEmpty()) {
-                contestAll(commit.key(), commits);
-                return Optional.of(commit.key());
+    /**
+     * Takes the turns that its commit still lacks. Rounds that replace the same keys without reading them would abort one another,
+     * so those queue too, at the least such key.
+     */
+    void takeForCommit(List<KeyCommit> commits, StoreEffects store) {
+        Stream<String> leastReplaced = commits.stream()
+                .filter(commit -> commits.size() > 1 && !state.getIsInLine() && isBlindReplacement(commit))
+                .map(KeyCommit::key)
+                .sorted()
+                .limit(1);
+        Stream<String> checked =
+                commits.stream().filter(AttemptKeyTurns::isCheckedWrite).map(KeyCommit::key);
+        try {
+            var _ = takeAll(Stream.concat(checked, leastReplaced).toList(), store);
+        } catch (RerunException lost) {
+            contestAll(lost.key(), commits);
+            throw lost;
+        }
+    }
+
+    /** Returns the state of each key whose turn it has had to ask for. */
+    private Map<String, StoredKey> takeAll(List<String> keys, StoreEffects store) {
+        if (keys.isEmpty()) {
+            return Map.of();
+        }
+        List<String> all = Stream.concat(state.getHeldList().stream(), keys.stream())
+                .distinct()
+                .limit(MAX_TURNS)
+                .toList();
+        SequencedSet<String> toAsk = new LinkedHashSet<>(all);
+        state.getHeldList().forEach(toAsk::remove);
+        Map<String, StoredKey> found = new HashMap<>();
+        int requests = 0;
+        while (!toAsk.isEmpty()) {
+            String key = toAsk.removeFirst();
+            switch (store.lookUpInTurn(key, turnAt(key))) {
+                case TurnAnswer.Granted(var now) -> {
+                    hold(key);
+                    if (attempt.overlay().hasFoundOtherThan(key, now)) {
+                        throw rerun(key, all, false);
+                    }
+                    found.put(key, now);
+                }
+                case TurnAnswer.Queued(var wait, var isNext) -> {
+                    expectedWait = Optional.of(wait);
+                    if (++requests > MAX_REQUESTS || attempt.isCancelled() || state.getIsInLine()) {
+                        throw rerun(key, all, requests > MAX_REQUESTS);
+                    }
+                    toAsk.addFirst(key);
+                    if (isNext && !state.getHeldList().contains(key)) {
+                        // Asking for them again renews their leases.
+                        state.getHeldList().forEach(toAsk::addFirst);
+                    } else {
+                        toAsk.addAll(all);
+                        endAll(store);
+                    }
+                }
             }
         }
-        return Optional.empty();
+        expectedWait = Optional.empty();
+        return found;
     }
 
-    private boolean needsTurnOf(String key) {
-        return state.getHeldCount() < MAX_TURNS && !state.getHeldList().contains(key);
+    /** Each set of turns has a holder of its own, since the word that the last set has ended may arrive late. */
+    private KeyTurn turnAt(String key) {
+        if (!isHolding) {
+            state.setHolder(ThreadLocalRandom.current().nextLong(1, Long.MAX_VALUE));
+        }
+        boolean holdsOthers = state.getHeldList().stream().anyMatch(held -> !held.equals(key));
+        return new KeyTurn(state.getHolder(), rank(), holdsOthers, state.getBarsOthers());
+    }
+
+    private long rank() {
+        return attempt.request().getTimeMillis() << TIE_BITS | attempt.request().getSeed() >>> (Long.SIZE - TIE_BITS);
+    }
+
+    private void hold(String key) {
+        isHolding = true;
+        if (!state.getHeldList().contains(key)) {
+            state.addHeld(key);
+        }
+    }
+
+    private RerunException rerun(String lost, List<String> wanted, boolean hasQueuedLong) {
+        contest(Stream.concat(Stream.of(lost), wanted.stream()).toList());
+        return new RerunException(lost, hasQueuedLong);
+    }
+
+    private static boolean isBlindReplacement(KeyCommit commit) {
+        return commit.expected().isEmpty()
+                && commit.content()
+                        .filter(content -> content.getStart() != Content.Start.STORED)
+                        .isPresent();
     }
 
     private static boolean isCheckedWrite(KeyCommit commit) {
@@ -142,27 +205,31 @@ final class AttemptKeyTurns {
      * Returns the key as the append will find it, unless it gets no place.
      *
      * @param others what else its commit will have
-     * @param send is random, and the same for all attempts of one send
      */
-    Optional<StoredKey> joinLine(Effect.Append append, List<KeyCommit> others, long send, StoreEffects store) {
-        var turn = new KeyTurn(send | 1, LEASE, MAX_WAIT, false);
+    Optional<StoredKey> joinLine(Effect.Append append, List<KeyCommit> others, StoreEffects store) {
+        // The seed is random, and the same for all attempts of one send, so a hedge shares its call's place.
+        var turn = new KeyTurn(attempt.request().getSeed() | 1, rank(), false, false);
         List<ObjectName> beside = others.stream()
                 .flatMap(other -> StoreEffects.nameOf(other.key()).stream())
                 .toList();
-        return beside.size() > MAX_KEYS_BESIDE_A_PLACE
-                ? Optional.empty()
-                : awaiting(
-                                append.key(),
-                                turn,
-                                store,
-                                () -> store.joinAppends(
-                                        append.key(), turn, append.bytes().size(), beside))
-                        .map(place -> hold(append.key(), turn.holder(), place));
+        if (beside.size() > MAX_KEYS_BESIDE_A_PLACE) {
+            return Optional.empty();
+        }
+        for (int requests = 0; requests < MAX_REQUESTS && !attempt.isCancelled(); requests++) {
+            switch (store.joinAppends(append.key(), turn, append.bytes().size(), beside)) {
+                case TurnAnswer.Granted(var place) -> {
+                    return Optional.of(holdPlace(append.key(), turn.holder(), place));
+                }
+                case TurnAnswer.Queued(var wait, var _) -> expectedWait = Optional.of(wait);
+            }
+        }
+        throw new RerunException(append.key(), true);
     }
 
-    private StoredKey hold(String key, long holder, AppendPlace place) {
-        isHolding = true;
-        state.setHolder(holder).addHeld(key).setIsInLine(true);
+    private StoredKey holdPlace(String key, long holder, AppendPlace place) {
+        expectedWait = Optional.empty();
+        hold(key);
+        state.setHolder(holder).setIsInLine(true);
         if (place.isPredicted()) {
             state.setPredictedSize(place.size());
         }
@@ -184,7 +251,7 @@ final class AttemptKeyTurns {
     /** For a run that cannot go on with numbers that may never be true. */
     private void requireNoPrediction() {
         if (state.hasPredictedSize()) {
-            throw new RerunException(state.getHeld(0));
+            throw new RerunException(state.getHeld(0), false);
         }
     }
 
@@ -200,26 +267,6 @@ final class AttemptKeyTurns {
             contest(List.of());
         }
         requireNoPrediction();
-    }
-
-    private Optional<StoredKey> take(String key, Duration maxWait, StoreEffects store) {
-        if (!isHolding) {
-            state.setHolder(ThreadLocalRandom.current().nextLong(1, Long.MAX_VALUE));
-            isHolding = true;
-        }
-        state.addHeld(key);
-        var turn = new KeyTurn(
-                state.getHolder(), state.getBarsOthers() ? LONG_LEASE : LEASE, maxWait, state.getBarsOthers());
-        return awaiting(key, turn, store, () -> store.lookUpInTurn(key, turn));
-    }
-
-    private <T> T awaiting(String key, KeyTurn turn, StoreEffects store, Supplier<T> call) {
-        awaited = Optional.of(new Wait(key, () -> store.endTurn(key, turn.holder())));
-        try {
-            return call.get();
-        } finally {
-            awaited = Optional.empty();
-        }
     }
 
     /** Its next run will queue for this key, unless the key is an input that it only has to read again. */
@@ -252,7 +299,6 @@ final class AttemptKeyTurns {
                 .flatMap(List::stream)
                 .distinct()
                 .limit(MAX_TURNS)
-                .sorted()
                 .toList();
         state.clearContested().addAllContested(contested);
     }

@@ -15,7 +15,6 @@ import dev.driftwood.invocation.placement.Placement;
 import dev.driftwood.invocation.placement.PlacementDecision;
 import dev.driftwood.invocation.wire.Entry;
 import dev.driftwood.invocation.wire.Request;
-import dev.driftwood.store.object.ObjectName;
 import dev.driftwood.store.object.StoreException;
 import java.util.Optional;
 import java.util.function.Supplier;
@@ -116,7 +115,7 @@ public record EffectHandler(
                     ? new CommitOutcome.Stopped("it has moved")
                     : committer.commit(attempt, end.get().outcome());
         } catch (RerunException early) {
-            return new CommitOutcome.Conflict(ObjectName.parse(early.key()));
+            return committer.conflictOf(attempt, early);
         } catch (PermanentFailureException failure) {
             return committer.coordinator().fail(attempt, failure.fault());
         } catch (ShardUnavailable unavailable) {

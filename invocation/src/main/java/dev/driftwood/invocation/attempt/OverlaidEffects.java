@@ -88,7 +88,7 @@ record OverlaidEffects(Attempt attempt, Grants grants, StoreEffects store) imple
             return Optional.empty();
         }
         List<KeyCommit> others = attempt.overlay().commits(new Outcome.Succeeded("", ""));
-        return attempt.turns().joinLine(append, others, attempt.request().getSeed(), store);
+        return attempt.turns().joinLine(append, others, store);
     }
 
     /** The store, for the look-ups that one effect needs. */

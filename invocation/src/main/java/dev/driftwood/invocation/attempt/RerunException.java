@@ -3,10 +3,16 @@ package dev.driftwood.invocation.attempt;
 /** The run cannot have this key as it needs it, so the function has to run again, and queue for it first. */
 final class RerunException extends RuntimeException {
     private final String key;
+    private final boolean hasQueuedLong;
 
-    RerunException(String key) {
+    RerunException(String key, boolean hasQueuedLong) {
         super(null, null, false, false);
         this.key = key;
+        this.hasQueuedLong = hasQueuedLong;
+    }
+
+    boolean hasQueuedLong() {
+        return hasQueuedLong;
     }
 
     String key() {

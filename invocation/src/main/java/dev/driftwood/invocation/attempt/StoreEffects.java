@@ -20,6 +20,7 @@ import dev.driftwood.store.commit.AppendPlace;
 import dev.driftwood.store.commit.ContentPiece;
 import dev.driftwood.store.commit.KeyState;
 import dev.driftwood.store.commit.KeyTurn;
+import dev.driftwood.store.commit.TurnAnswer;
 import dev.driftwood.store.object.InvalidNameException;
 import dev.driftwood.store.object.ObjectName;
 import dev.driftwood.store.object.StoreException;
@@ -87,22 +88,14 @@ public final class StoreEffects {
         return found(stateOf(key, name -> store.lookUp(name, patience(0))));
     }
 
-    /** Returns nothing if the turn did not come in time. */
-    Optional<StoredKey> lookUpInTurn(String key, KeyTurn turn) {
-        Optional<KeyState> state = stateOf(
-                key,
-                name -> store.lookUpInTurn(
-                        name, turn, Deadline.after(turn.maxWait().plus(PATIENCE))));
-        return state.filter(KeyState::isOutOfTurn).isPresent() ? Optional.empty() : Optional.of(found(state));
+    TurnAnswer<StoredKey> lookUpInTurn(String key, KeyTurn turn) {
+        return stateOf(key, name -> store.lookUpInTurn(name, turn, patience(0)).map(state -> found(Optional.of(state))))
+                .orElseGet(() -> new TurnAnswer.Granted<>(StoredKey.getDefaultInstance()));
     }
 
-    Optional<AppendPlace> joinAppends(String key, KeyTurn turn, long length, List<ObjectName> beside) {
-        return store.joinAppends(
-                ObjectName.parse(key),
-                turn,
-                length,
-                beside,
-                Deadline.after(turn.maxWait().plus(PATIENCE)));
+    TurnAnswer<AppendPlace> joinAppends(String key, KeyTurn turn, long length, List<ObjectName> beside) {
+        return stateOf(key, name -> store.joinAppends(name, turn, length, beside, patience(0)))
+                .orElseThrow();
     }
 
     void endTurn(String key, long holder) {
@@ -110,7 +103,7 @@ public final class StoreEffects {
     }
 
     /** No object has a bad name, so one is simply missing. That is what a program that probes for a file expects. */
-    private Optional<KeyState> stateOf(String key, Function<ObjectName, KeyState> call) {
+    private <T> Optional<T> stateOf(String key, Function<ObjectName, T> call) {
         return nameOf(key).map(name -> {
             requireAvailable(name);
             return watched(name, () -> call.apply(name));

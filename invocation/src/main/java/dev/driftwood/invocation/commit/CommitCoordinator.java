@@ -20,6 +20,7 @@ import dev.driftwood.store.commit.ChangeSet;
 import dev.driftwood.store.commit.ContentPiece;
 import dev.driftwood.store.commit.KeyEdit;
 import dev.driftwood.store.commit.PreparedChanges;
+import dev.driftwood.store.object.ObjectName;
 import dev.driftwood.store.object.StoreException;
 import java.time.Duration;
 import java.util.List;
@@ -98,6 +99,11 @@ public final class CommitCoordinator {
     /** Has the send refused if it is not accepted yet. Otherwise home waits for the shard before it tries again. */
     public void block(CommittingAttempt attempt, Blocked at) throws HomeUnreachable {
         steps.block(attempt, at);
+    }
+
+    /** Tells home which key an accepted attempt is queueing for, so that it can name that if the invocation's time runs out. */
+    public void noteContested(CommittingAttempt attempt, ObjectName key) throws HomeUnreachable {
+        var _ = steps.homes().propose(attempt.number(), Command.newBuilder().setContestedKey(key.toString()));
     }
 
     /** The request with its arguments, which an attempt leaves behind when it moves. It is empty if the attempt should stop. */

@@ -19,7 +19,6 @@ import dev.driftwood.store.commit.Change;
 import dev.driftwood.store.commit.ChangeSet;
 import dev.driftwood.store.commit.CommitResult;
 import dev.driftwood.store.commit.KeyEdit;
-import dev.driftwood.store.commit.KeyTurn;
 import dev.driftwood.store.commit.PreparedChanges;
 import dev.driftwood.store.commit.Round;
 import dev.driftwood.store.object.ObjectName;
@@ -52,9 +51,6 @@ record RunCommit(
 
     /** Rows that are not dropped in this time are dropped by whoever meets them. */
     private static final Duration DROP_PATIENCE = Duration.ofSeconds(1);
-
-    /** Enough to commit one round. The turn ends sooner, with the write. */
-    private static final Duration TURN_LEASE = Duration.ofSeconds(1);
 
     /** It needs no limit of its own, since home grants no step once it has given up. */
     CommitOutcome run() throws HomeUnreachable {
@@ -230,9 +226,7 @@ record RunCommit(
             case CommitResult.Conflict(var name) -> Optional.of(new CommitOutcome.Conflict(name));
             case CommitResult.Rejected(var name, var reason) -> Optional.of(afterRejection(name, reason));
             case CommitResult.GaveWay(var name) -> {
-                long holder = changes.turnHolder() != 0 ? changes.turnHolder() : nonces.getAsLong() | 1;
-                var _ = store.lookUpInTurn(
-                        name, new KeyTurn(holder, TURN_LEASE, patience.dividedBy(2), false), deadline());
+                store.commits().awaitRounds(name, deadline());
                 yield Optional.empty();
             }
             case CommitResult.Barred _ -> Optional.empty();

@@ -161,6 +161,11 @@ final class CommitLedger {
                 .build();
     }
 
+    Verdict noteContested(Entry entry, String key) {
+        entries.update(entry.toBuilder().setContestedKey(key));
+        return Verdict.newBuilder().setGranted(true).build();
+    }
+
     Verdict finish(Entry entry, Command.Finish finish) {
         if (!isAt(entry, finish.getRound()) || !isBound(entry)) {
             return DENIED;

@@ -61,6 +61,7 @@ final class InvocationLedger {
             case DECIDE -> step(command, entry -> commits.decide(entry, command.getDecide()));
             case ABORT -> step(command, entry -> commits.abort(entry, command.getAbort()));
             case FINISH -> step(command, entry -> commits.finish(entry, command.getFinish()));
+            case CONTESTED_KEY -> step(command, entry -> commits.noteContested(entry, command.getContestedKey()));
             case RETRY -> retry(command.getRetry());
             case AGE -> age(command.getAge());
             case BLOCK -> block(command.getBlock());

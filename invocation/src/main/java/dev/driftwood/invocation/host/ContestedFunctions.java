@@ -1,9 +1,8 @@
 package dev.driftwood.invocation.host;
 
+import dev.driftwood.invocation.home.InvocationDeadline;
 import java.time.Duration;
-import java.util.Comparator;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -18,15 +17,15 @@ import java.util.stream.Stream;
  * a sudden burst, for a time that refuses none, since on a cold node they would all be accepted before the first had reached a key.
  */
 final class ContestedFunctions {
+    /** The pace may halve, and the wait still ends well before the deadline. */
+    private static final Duration LONGEST_WAIT = InvocationDeadline.GIVE_UP_AFTER.dividedBy(3);
+
     private static final int MOST_LATE_CALLS = 4;
     private static final int MOST_UNPROVEN_CALLS = 8;
     private static final Duration PROBATION = Duration.ofSeconds(2);
 
     /** A function that has been this busy so lately is not put on probation again. */
     private static final Duration BURST_MEMORY = Duration.ofSeconds(10);
-
-    private final KeyQueues<LocalAttempt> queues = new KeyQueues<>();
-    private final Map<LocalAttempt, String> awaited = new LinkedHashMap<>();
 
     /** Both are by the hash of the module. */
     private final Map<String, Long> contestedUntil = new ConcurrentHashMap<>();
@@ -35,18 +34,13 @@ final class ContestedFunctions {
 
     /** Returns which attempts are held back. Call it a few times a second, from one thread. */
     Predicate<LocalAttempt> review(Set<LocalAttempt> here, long nowNanos) {
-        // One that has had its turn may have to queue again, so only its end shows the pace.
-        awaited.keySet().retainAll(here);
-        here.stream()
-                .filter(local -> local.attempt().awaitedKey().isPresent())
-                .sorted(Comparator.comparingLong(
-                        local -> local.attempt().journey().beganAtNanos()))
-                .forEach(local -> local.attempt().awaitedKey().ifPresent(key -> awaited.putIfAbsent(local, key)));
-        Set<LocalAttempt> late = queues.heldBack(awaited, ContestedFunctions::isCancelled, nowNanos);
-        Set<LocalAttempt> inTime =
-                awaited.keySet().stream().filter(local -> !late.contains(local)).collect(Collectors.toSet());
-        late.removeIf(local -> local.attempt().awaitedKey().isEmpty());
-
+        Set<LocalAttempt> late = here.stream()
+                .filter(local -> local.attempt()
+                                .expectedWaitForKey()
+                                .orElse(Duration.ZERO)
+                                .compareTo(LONGEST_WAIT)
+                        > 0)
+                .collect(Collectors.toSet());
         List<String> queued = codesWithMoreThan(MOST_LATE_CALLS, late.stream());
 
         // Calls that commit at their first try, or meet their first conflict, are accepted by that. So the flow is shed
@@ -54,7 +48,7 @@ final class ContestedFunctions {
         late.stream()
                 .filter(local ->
                         queued.contains(codeOf(local)) && ageOf(local, nowNanos).compareTo(PROBATION) > 0)
-                .forEach(local -> local.attempt().journey().reportQueue(KeyQueues.LONGEST_WAIT));
+                .forEach(local -> local.attempt().journey().reportQueue(LONGEST_WAIT));
 
         contestedUntil.values().removeIf(until -> nowNanos - until > 0);
         lastBurstAt.values().removeIf(at -> nowNanos - at > BURST_MEMORY.toNanos());
@@ -68,8 +62,10 @@ final class ContestedFunctions {
             }
         }
         // Refusals empty a queue, and the flood that filled it may be only a moment behind.
-        queued.forEach(code -> contestedUntil.put(code, nowNanos + KeyQueues.LONGEST_WAIT.toNanos()));
-        return local -> late.contains(local) || (isContested(codeOf(local)) && !inTime.contains(local));
+        queued.forEach(code -> contestedUntil.put(code, nowNanos + LONGEST_WAIT.toNanos()));
+        return local -> late.contains(local)
+                || (isContested(codeOf(local))
+                        && local.attempt().expectedWaitForKey().isEmpty());
     }
 
     /** Any thread may ask. */
@@ -89,10 +85,6 @@ final class ContestedFunctions {
 
     private static Duration ageOf(LocalAttempt local, long nowNanos) {
         return Duration.ofNanos(nowNanos - local.attempt().journey().beganAtNanos());
-    }
-
-    private static boolean isCancelled(LocalAttempt local) {
-        return local.lodger().isCancelled();
     }
 
     private static String codeOf(LocalAttempt local) {

@@ -7,6 +7,5 @@ import dev.driftwood.invocation.memory.GuestMemoryLease;
 record LocalAttempt(Attempt attempt, GuestMemoryLease lodger) {
     void cancel() {
         lodger.cancel();
-        attempt.leaveQueue();
     }
 }

@@ -25,9 +25,10 @@ import dev.driftwood.store.commit.AppendPlace;
 import dev.driftwood.store.commit.ContentPiece;
 import dev.driftwood.store.commit.KeyStamp;
 import dev.driftwood.store.commit.KeyState;
-import dev.driftwood.store.commit.KeyTurn;
+import dev.driftwood.store.commit.TurnAnswer;
 import java.lang.reflect.Proxy;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -41,6 +42,8 @@ class OverlaidEffectsTest {
 
     private final AttemptTrace.Stop here = new AttemptTrace.Stop("s0", new FunctionProfiles());
     private final List<String> asked = new ArrayList<>();
+    private final List<TurnAnswer<KeyState>> refusals = new ArrayList<>();
+    private long nextVersion = 1;
     private final Budget budget = new Budget("functions", 100 << 20);
     private final StoreEffects store = new StoreEffects(
             (ObjectCalls) Proxy.newProxyInstance(
@@ -49,18 +52,17 @@ class OverlaidEffectsTest {
                             return true;
                         }
                         asked.add(method.getName() + " " + arguments[0]);
-                        if (method.getName().equals("joinAppends")) {
-                            return Optional.of(new AppendPlace(new KeyStamp(6, true, 7), 60, true));
-                        }
-                        return method.getName().equals("upload")
-                                ? new ContentPiece.Uploaded(
-                                        ByteString.copyFromUtf8("ticket"), ((ByteString) arguments[1]).size())
-                                : new KeyState(
-                                        Optional.empty(),
-                                        new KeyStamp(0, false, 1),
-                                        arguments[1] instanceof KeyTurn turn
-                                                && turn.maxWait().toSeconds() == 0
-                                                && arguments[0].toString().endsWith("busy"));
+                        var absent = new KeyState(Optional.empty(), new KeyStamp(0, false, nextVersion));
+                        return switch (method.getName()) {
+                            case "joinAppends" ->
+                                new TurnAnswer.Granted<>(new AppendPlace(new KeyStamp(6, true, 7), 60, true));
+                            case "upload" ->
+                                new ContentPiece.Uploaded(
+                                        ByteString.copyFromUtf8("ticket"), ((ByteString) arguments[1]).size());
+                            case "lookUpInTurn" ->
+                                refusals.isEmpty() ? new TurnAnswer.Granted<>(absent) : refusals.removeFirst();
+                            default -> absent;
+                        };
                     }),
             LookUps.breakerOfOneHealthyShard(),
             budget);
@@ -122,7 +124,7 @@ class OverlaidEffectsTest {
     }
 
     @Test
-    void aLaterRunQueuesForAllThatItHasLostInTheOrderOfTheirNamesButNotForAnInput() throws Exception {
+    void aLaterRunQueuesForAllThatItHasLostButNotForAnInput() throws Exception {
         for (String key : List.of("box/z", "box/a")) {
             perform(new Effect.Open(key));
             perform(put(key, 1));
@@ -154,27 +156,63 @@ class OverlaidEffectsTest {
     }
 
     @Test
-    void aRunDoesNotWaitForAKeyOutOfOrderButRunsAgainAndTakesThemInOrder() throws Exception {
-        var last = new Effect.Write("box/z", ByteString.EMPTY, new Condition.Always());
-        perform(last);
-        assertThatThrownBy(() -> perform(new Effect.Write("box/busy", ByteString.EMPTY, new Condition.Always())))
-                .isInstanceOf(RerunException.class);
-        attempt.turns().endAll(store);
-        attempt.restart(attempt.request());
+    void aRunGivesItsTurnsBackWhileItQueuesAndThenGoesOn() throws Exception {
+        perform(told("box/a"));
         asked.clear();
+        refusals.add(new TurnAnswer.Queued<>(Duration.ZERO, false));
 
-        perform(last);
+        perform(told("box/busy"));
 
-        assertThat(asked).containsExactly("lookUpInTurn box/busy", "lookUpInTurn box/z");
+        assertThat(asked)
+                .containsExactly(
+                        "lookUpInTurn box/busy", "endTurn box/a", "lookUpInTurn box/busy", "lookUpInTurn box/a");
     }
 
     @Test
-    void aRunDoesNotCommitAKeyWhoseTurnARivalHas() throws Exception {
+    void aRunThatIsNextKeepsItsTurnsAndRenewsThem() throws Exception {
+        perform(told("box/a"));
+        asked.clear();
+        refusals.add(new TurnAnswer.Queued<>(Duration.ZERO, true));
+
+        perform(told("box/busy"));
+
+        assertThat(asked).containsExactly("lookUpInTurn box/busy", "lookUpInTurn box/a", "lookUpInTurn box/busy");
+    }
+
+    @Test
+    void aRunWhoseKeyChangedWhileItQueuedIsRunAgainAndTakesAllItsTurnsAtOnce() throws Exception {
+        perform(told("box/a"));
+        refusals.add(new TurnAnswer.Queued<>(Duration.ZERO, false));
+        nextVersion++;
+
+        assertThatThrownBy(() -> perform(told("box/busy"))).isInstanceOf(RerunException.class);
+        attempt.turns().endAll(store);
+        attempt.restart(attempt.request());
+        asked.clear();
+        perform(told("box/a"));
+
+        assertThat(asked).containsExactly("lookUpInTurn box/a", "lookUpInTurn box/busy");
+    }
+
+    @Test
+    void aRunDoesNotCommitAKeyThatARivalHasChanged() throws Exception {
         perform(new Effect.Open("box/busy"));
         perform(put("box/busy", 1));
+        nextVersion++;
 
-        assertThat(attempt.turns().takeForCommit(attempt.overlay().commits(SUCCESS), store))
-                .contains("box/busy");
+        assertThatThrownBy(() -> attempt.turns().takeForCommit(attempt.overlay().commits(SUCCESS), store))
+                .isInstanceOf(RerunException.class);
+    }
+
+    @Test
+    void severalBlindPutsQueueAtTheirLeastKeyAndOneDoesNot() throws Exception {
+        perform(put("box/z", 1));
+        attempt.turns().takeForCommit(attempt.overlay().commits(SUCCESS), store);
+        assertThat(asked).isEmpty();
+
+        perform(put("box/a", 1));
+        attempt.turns().takeForCommit(attempt.overlay().commits(SUCCESS), store);
+        assertThat(asked).containsExactly("lookUpInTurn box/a");
     }
 
     @Test
@@ -195,6 +233,10 @@ class OverlaidEffectsTest {
             return new AppendLineEffects(attempt, new OverlaidEffects(attempt, Grants.ALL, store))
                     .perform(effect, new Reserving(RunSupervisor.UNBOUNDED, 0), buffer);
         }
+    }
+
+    private static Effect.Write told(String key) {
+        return new Effect.Write(key, ByteString.EMPTY, new Condition.Always());
     }
 
     private static Effect.Write put(String key, int bytes) {

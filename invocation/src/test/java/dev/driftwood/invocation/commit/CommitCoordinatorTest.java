@@ -59,7 +59,6 @@ class CommitCoordinatorTest {
     private SimulatedShards shards = sixtyFourShards();
     private MemoryCluster cluster = new MemoryCluster(shards);
     private final SplittableRandom nonces = new SplittableRandom(1);
-    private Runnable whileWaitingItsTurn = () -> {};
     private Ending ending = Ending.newBuilder().setResult("done").build();
     private int largestClaimBytes;
     private int retries;
@@ -255,12 +254,16 @@ class CommitCoordinatorTest {
         assertThatThrownBy(() -> new Run("older").commit(withFirstChecked(2, 0)))
                 .isInstanceOf(Killed.class);
         cluster.beforeEachEntry(_ -> {});
-        whileWaitingItsTurn = () -> recoverFor(Duration.ofSeconds(2));
         cluster.clock.sleep(Duration.ofSeconds(1));
 
         assertThat(new Run("id").commit(appends(4))).isInstanceOf(CommitOutcome.Ended.class);
 
-        assertThat(retries).as("it has waited for the older one").isPositive();
+        assertThat(entryOf("older").hasRound())
+                .as("the older round is still open")
+                .isFalse();
+        assertThat(cluster.clock.nanos())
+                .as("it has waited for the older one")
+                .isGreaterThanOrEqualTo(Duration.ofSeconds(2).toNanos());
         assertThat(sizes(4)).containsOnly(1L);
     }
 
@@ -368,12 +371,9 @@ class CommitCoordinatorTest {
 
         CommitOutcome commit(List<Change> changes) throws HomeUnreachable {
             var store = (ObjectCalls) Proxy.newProxyInstance(
-                    getClass().getClassLoader(), new Class<?>[] {ObjectCalls.class}, (_, method, _) -> {
-                        if (method.getName().equals("lookUpInTurn")) {
-                            whileWaitingItsTurn.run();
-                        }
-                        return method.getName().equals("commits") ? cluster.commits() : null;
-                    });
+                    getClass().getClassLoader(),
+                    new Class<?>[] {ObjectCalls.class},
+                    (_, method, _) -> method.getName().equals("commits") ? cluster.commits() : null);
             return new CommitCoordinator(
                             cluster.homes,
                             (_, first) -> {

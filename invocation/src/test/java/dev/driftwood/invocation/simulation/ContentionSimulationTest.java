@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.driftwood.invocation.wire.Entry;
 import dev.driftwood.replication.map.ShardId;
-import dev.driftwood.testing.ExpectedToFail;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -36,7 +35,6 @@ class ContentionSimulationTest {
     }
 
     @Test
-    @ExpectedToFail(issue = "Calls that contend for the same keys can be accepted and then fail", with = "only queued")
     void callsThatContentionKeepsFromCommittingAreNotSaidToHaveTimedOut() {
         assertThat(Seeds.runEach(Seeds.FIRST, 1, seed -> new Burst(seed, 400, 3, 3)))
                 .as("the endings of calls that only queued")

@@ -17,6 +17,7 @@ import dev.driftwood.store.commit.Round;
 import dev.driftwood.store.commit.RoundHomes;
 import dev.driftwood.store.commit.StagedRowResolver;
 import dev.driftwood.store.commit.StagedRowWait;
+import dev.driftwood.store.commit.TurnAnswer;
 import dev.driftwood.store.commit.WriteEncoder;
 import dev.driftwood.store.heat.ObjectHeat;
 import dev.driftwood.store.object.Bucket;
@@ -120,7 +121,7 @@ final class SimulatedStore implements ObjectCalls {
     }
 
     @Override
-    public KeyState lookUpInTurn(ObjectName name, KeyTurn turn, Deadline onTheRealClock) {
+    public TurnAnswer<KeyState> lookUpInTurn(ObjectName name, KeyTurn turn, Deadline onTheRealClock) {
         Supplier<Located> lookAsWriter = () -> {
             long beganAt = world.time.nanos();
             if (turn.barsOthers()) {
@@ -131,18 +132,13 @@ final class SimulatedStore implements ObjectCalls {
             noteRead(name.toString(), found.getVersion().getNumber(), beganAt);
             return found;
         };
-        return KeyState.of(
-                name,
-                world.turns
-                        .take(name, turn, lookAsWriter)
-                        .orElseGet(() ->
-                                look(name).toBuilder().setIsOutOfTurn(true).build()));
+        return world.turns.take(name, turn, lookAsWriter).map(key -> KeyState.of(name, key));
     }
 
     @Override
-    public Optional<AppendPlace> joinAppends(
+    public TurnAnswer<AppendPlace> joinAppends(
             ObjectName name, KeyTurn turn, long length, List<ObjectName> beside, Deadline onTheRealClock) {
-        return world.turns.join(name, turn, length, () -> look(name));
+        return new TurnAnswer.Granted<>(world.turns.join(name, length, () -> look(name)));
     }
 
     @Override

@@ -56,7 +56,7 @@ abstract class Simulation {
         network = new Network(time, random, shardCount);
         tables = new ShardTables(network, history, sabotage);
         port = new SimulatedPort(time, network, tables);
-        turns = new SimulatedTurns(time, name -> tables.head(name).getLastNumber());
+        turns = new SimulatedTurns(time, tables::head);
         record = new RunRecord(time, history);
         homes = new SimulatedHomes(network, tables, sabotage, record::committed);
         nodes = new SimulatedNode[nodeCount];

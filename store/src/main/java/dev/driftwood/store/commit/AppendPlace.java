@@ -1,8 +1,21 @@
 package dev.driftwood.store.commit;
 
+import dev.driftwood.store.object.ObjectVersion;
+import dev.driftwood.store.wire.Place;
+
 /**
  * The state in which an append will find its key, if it commits in the place that it has been given in that key's line.
  *
  * @param isPredicted whether that rests on appends which have yet to commit. Such a state cannot be read
  */
-public record AppendPlace(KeyStamp stamp, long size, boolean isPredicted) {}
+public record AppendPlace(KeyStamp stamp, long size, boolean isPredicted) {
+    public static AppendPlace at(KeyState key) {
+        return new AppendPlace(
+                key.stamp(), key.current().map(ObjectVersion::size).orElse(0L), false);
+    }
+
+    public static AppendPlace of(Place wire) {
+        var stamp = new KeyStamp(wire.getStamp().getVersion(), wire.getStamp().getExists(), wire.getNextVersion());
+        return new AppendPlace(stamp, wire.getSize(), wire.getIsPredicted());
+    }
+}

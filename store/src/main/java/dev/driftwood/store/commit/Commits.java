@@ -33,6 +33,9 @@ public interface Commits {
     /** Removes the rows of a round that is over. That only saves others from asking its home. */
     void drop(Round round, Collection<ObjectName> names, Deadline deadline);
 
+    /** Returns once the rounds that have rows on this key now have ended. It aborts those that stay open. */
+    void awaitRounds(ObjectName name, Deadline deadline);
+
     /** The version that {@link PreparedChanges#commitOne} made. If it has made none yet, it is barred for ever. */
     Optional<WriteResult.Written> settle(Round round, ObjectName name, long mark, Deadline deadline);
 }

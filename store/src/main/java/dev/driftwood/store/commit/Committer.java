@@ -4,6 +4,7 @@ import dev.driftwood.base.Deadline;
 import dev.driftwood.replication.map.KeyHash;
 import dev.driftwood.store.object.ObjectName;
 import dev.driftwood.store.object.WriteResult;
+import dev.driftwood.store.shard.StagedRowConflicts;
 import dev.driftwood.store.shard.WriteCommands;
 import dev.driftwood.store.shard.WriteResultCodec;
 import dev.driftwood.store.wire.Applied;
@@ -69,6 +70,15 @@ public final class Committer implements Commits {
     @Override
     public void drop(Round round, Collection<ObjectName> names, Deadline deadline) {
         rows.drop(round, names, deadline);
+    }
+
+    @Override
+    public void awaitRounds(ObjectName name, Deadline deadline) {
+        rows.newWait()
+                .awaitEnds(
+                        StagedRowConflicts.byRound(
+                                List.of(rows.lookUnresolved(name, deadline).getStaged())),
+                        deadline);
     }
 
     @Override

@@ -6,14 +6,8 @@ import dev.driftwood.store.shard.VersionCodec;
 import dev.driftwood.store.wire.Located;
 import java.util.Optional;
 
-/**
- * @param isOutOfTurn whether a {@link KeyTurn} was asked for, and another still had it when the wait was over
- */
-public record KeyState(Optional<ObjectVersion> current, KeyStamp stamp, boolean isOutOfTurn) {
-    public KeyState(Optional<ObjectVersion> current, KeyStamp stamp) {
-        this(current, stamp, false);
-    }
-
+/** A key's current version, with what a commit needs in order to check it. */
+public record KeyState(Optional<ObjectVersion> current, KeyStamp stamp) {
     /** What a write would make now. A {@link Change} may ask for it, or for a later one. */
     public long nextVersion() {
         return stamp.nextVersion();
@@ -22,7 +16,6 @@ public record KeyState(Optional<ObjectVersion> current, KeyStamp stamp, boolean 
     public static KeyState of(ObjectName name, Located key) {
         return new KeyState(
                 key.hasVersion() ? Optional.of(VersionCodec.decode(name, key.getVersion())) : Optional.empty(),
-                KeyStamp.of(key),
-                key.getIsOutOfTurn());
+                KeyStamp.of(key));
     }
 }

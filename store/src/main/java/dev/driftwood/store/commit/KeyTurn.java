@@ -1,21 +1,23 @@
 package dev.driftwood.store.commit;
 
 import java.time.Duration;
-import java.util.Collections;
-import java.util.List;
 
 /**
- * A place in the queue of those who mean to read a key and then write it. Turns only save work: no commit relies on one.
+ * A place in the queue of those who mean to write a key. Turns only save work: no commit relies on one.
  *
  * @param holder is drawn at random, and is not 0
- * @param lease how long the turn may last, cut to {@link #LONGEST_LEASE}. A new version of the key ends it sooner
- * @param maxWait after this the caller goes ahead out of turn
+ * @param rank the lowest is served first. A caller that keeps its rank keeps its place, however often it asks, and at any leader
+ * @param holdsOthers whether the holder has the turn of another key, so that others would wait for as long as it does
  * @param barsOthers whether writers that take no turns must wait too. That costs a log entry
  */
-public record KeyTurn(long holder, Duration lease, Duration maxWait, boolean barsOthers) {
+public record KeyTurn(long holder, long rank, boolean holdsOthers, boolean barsOthers) {
     public static final Duration LONGEST_LEASE = Duration.ofSeconds(3);
 
-    public KeyTurn {
-        lease = Collections.min(List.of(lease, LONGEST_LEASE));
+    /** A holder whose node has died holds up the queue for this long. */
+    private static final Duration USUAL_LEASE = Duration.ofSeconds(1);
+
+    /** How long the turn may last, unless it is asked for again. One that bars others has lost in its turn, and may need longer. */
+    public Duration lease() {
+        return barsOthers ? LONGEST_LEASE : USUAL_LEASE;
     }
 }

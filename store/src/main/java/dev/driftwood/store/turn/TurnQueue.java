@@ -1,112 +1,210 @@
 package dev.driftwood.store.turn;
 
 import dev.driftwood.base.Deadline;
+import dev.driftwood.base.MonotonicClock;
 import dev.driftwood.store.commit.KeyTurn;
+import dev.driftwood.store.commit.TurnAnswer;
 import dev.driftwood.store.wire.Located;
 import dev.driftwood.store.wire.Place;
 import dev.driftwood.store.wire.PlaceRequest;
 import java.time.Duration;
+import java.util.Comparator;
+import java.util.NavigableSet;
 import java.util.Optional;
-import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
+import java.util.OptionalLong;
+import java.util.TreeSet;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.locks.ReentrantLock;
-import java.util.function.BooleanSupplier;
-import java.util.function.LongPredicate;
-import java.util.function.LongSupplier;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 
-/** One key's turns, in the order in which they were asked for. Thread-safe. */
-final class TurnQueue {
+/**
+ * One key's turns, at its leader. The oldest caller goes first. Thread-safe.
+ *
+ * <p><b>Why the queues of two keys do not become one.</b> A caller that has another key's turn waits here only while it is next.
+ * Otherwise it is sent away at once, to give that turn back.
+ *
+ * <p><b>Why no two wait for each other.</b> Such a caller waits only for a holder that is younger, or that is committing and so
+ * needs no further turn. The oldest of all is never sent away, so every caller gets its keys in the end.
+ */
+public final class TurnQueue {
+    /** A waiter asks again after this, so one whose node has died or whose call is over soon leaves the queue. */
+    static final Duration LONGEST_WAIT = Duration.ofMillis(250);
+
     /** Only the first in the queue looks, and only at this node's own replica. */
-    private static final Duration LOOK_INTERVAL = Duration.ofMillis(1);
+    private static final Duration LOOK_INTERVAL = Duration.ofMillis(2);
 
-    private final ReentrantLock firstInQueue = new ReentrantLock(true);
-    private final LongSupplier lastVersionHere;
-    private final AppendLine appends = new AppendLine();
-    private final Set<Long> waiting = ConcurrentHashMap.newKeySet();
-    private volatile Optional<Grant> current = Optional.empty();
+    /** The pace of a queue is the mean of about so many turns. Until then it is taken to be that of a cold node. */
+    private static final int TURNS_IN_THE_PACE = 4;
 
-    private record Grant(long holder, long version, Deadline leaseEnd) {}
+    private static final Duration FIRST_PACE = Duration.ofMillis(500);
 
-    TurnQueue(LongSupplier lastVersionHere) {
-        this.lastVersionHere = lastVersionHere;
+    /** How a waiter passes its time. A simulation sleeps on its own clock instead. */
+    public interface Sleeper {
+        Sleeper SYSTEM = (wakeUp, longest) -> {
+            var _ = wakeUp.tryAcquire(longest.toNanos(), TimeUnit.NANOSECONDS);
+        };
+
+        void sleep(Semaphore wakeUp, Duration longest) throws InterruptedException;
     }
 
-    /**
-     * @param look finds the state of the key from which the turn starts
-     * @return that state, or nothing if the turn did not come in time, or was ended before it came
-     */
-    Optional<Located> take(KeyTurn turn, Supplier<Located> look, Deadline wait) throws InterruptedException {
-        if (isHeldBy(holder -> holder == turn.holder())) {
-            return Optional.of(grant(turn, look.get(), wait));
-        }
-        return whenFirst(
-                turn, () -> isHeldBy(_ -> true) || appends.isBusy(wait), () -> grant(turn, look.get(), wait), wait);
+    private record Waiter(KeyTurn turn, long arrival, Semaphore wakeUp) {}
+
+    /** It has no version while the key is being looked up. */
+    private record Grant(KeyTurn turn, OptionalLong version, Deadline leaseEnd) {}
+
+    private final Supplier<Located> keyHere;
+    private final MonotonicClock clock;
+    private final Sleeper sleeper;
+    private final AppendLine appends = new AppendLine();
+    private final NavigableSet<Waiter> waiters = new TreeSet<>(
+            Comparator.<Waiter>comparingLong(waiter -> waiter.turn().rank()).thenComparingLong(Waiter::arrival));
+
+    private Optional<Grant> current = Optional.empty();
+    private long arrivals;
+    private long paceNanos = FIRST_PACE.toNanos();
+    private long lastGrantAt;
+    private boolean hasAnyWaitedSinceGrant;
+
+    /** @param keyHere the key in this node's replica */
+    public TurnQueue(Supplier<Located> keyHere, MonotonicClock clock, Sleeper sleeper) {
+        this.keyHere = keyHere;
+        this.clock = clock;
+        this.sleeper = sleeper;
+        this.lastGrantAt = clock.nanos();
+    }
+
+    /** @param look finds the state of the key from which the turn starts */
+    public TurnAnswer<Located> take(KeyTurn turn, Supplier<Located> look) throws InterruptedException {
+        return await(turn, appends::isBusy).map(grant -> {
+            Optional<Grant> begun = Optional.empty();
+            try {
+                Located key = look.get();
+                begun = Optional.of(grantOf(turn, OptionalLong.of(key.getLastNumber())));
+                return key;
+            } finally {
+                replace(grant, begun);
+            }
+        });
     }
 
     /** Appends share their turn, so this waits only for turns of the other kind, and for commits that have another key in common. */
-    Optional<Place> joinAppends(KeyTurn turn, PlaceRequest request, Supplier<Located> look, Deadline wait)
+    TurnAnswer<Place> joinAppends(KeyTurn turn, PlaceRequest request, Supplier<Located> look)
             throws InterruptedException {
-        return whenFirst(
-                turn,
-                () -> isHeldBy(_ -> true) || appends.isInTheWayOf(turn, request, wait),
-                () -> appends.join(turn, request, look, wait),
-                wait);
+        return await(turn, now -> appends.isInTheWayOf(turn, request, now)).map(grant -> {
+            try {
+                return appends.join(turn, request, look, grant.leaseEnd());
+            } finally {
+                replace(grant, Optional.empty());
+            }
+        });
     }
 
     AppendLine appends() {
         return appends;
     }
 
-    private <T> Optional<T> whenFirst(KeyTurn turn, BooleanSupplier mustWait, Supplier<T> grant, Deadline wait)
-            throws InterruptedException {
-        waiting.add(turn.holder());
-        try {
-            return await(turn, mustWait, grant, wait);
-        } finally {
-            waiting.remove(turn.holder());
-        }
-    }
-
-    private <T> Optional<T> await(KeyTurn turn, BooleanSupplier mustWait, Supplier<T> grant, Deadline wait)
-            throws InterruptedException {
-        if (!firstInQueue.tryLock(wait.remainingNanos(), TimeUnit.NANOSECONDS)) {
-            return Optional.empty();
-        }
-        try {
-            while (waiting.contains(turn.holder()) && mustWait.getAsBoolean()) {
-                if (!wait.pause(LOOK_INTERVAL)) {
-                    return Optional.empty();
-                }
-            }
-            return waiting.contains(turn.holder()) ? Optional.of(grant.get()) : Optional.empty();
-        } finally {
-            firstInQueue.unlock();
-        }
-    }
-
-    synchronized void renew(long holder, Deadline leaseEnd) {
-        current = current.map(grant -> grant.holder() == holder ? new Grant(holder, grant.version(), leaseEnd) : grant);
-    }
-
-    synchronized void end(long holder) {
-        waiting.remove(holder);
-        current = current.filter(grant -> grant.holder() != holder);
+    public synchronized void end(long holder) {
+        current = current.filter(grant -> grant.turn().holder() != holder);
         appends.leave(holder);
+        wakeTheFirst();
     }
 
-    private synchronized Located grant(KeyTurn turn, Located key, Deadline wait) {
-        current =
-                Optional.of(new Grant(turn.holder(), key.getLastNumber(), Deadline.after(wait.clock(), turn.lease())));
-        return key;
+    private TurnAnswer<Grant> await(KeyTurn turn, Predicate<Deadline> isLineInTheWay) throws InterruptedException {
+        Deadline wait = Deadline.after(clock, LONGEST_WAIT);
+        Waiter waiter = enter(turn);
+        try {
+            while (true) {
+                Optional<TurnAnswer<Grant>> answer = answerFor(waiter, isLineInTheWay, wait);
+                if (answer.isPresent()) {
+                    return answer.get();
+                }
+                sleeper.sleep(waiter.wakeUp(), isFirst(waiter) ? LOOK_INTERVAL : wait.remaining());
+            }
+        } finally {
+            leave(waiter);
+        }
     }
 
-    /** A new version is either the holder's own, or has spoilt what the holder read. */
-    private boolean isHeldBy(LongPredicate holder) {
-        return current.filter(grant -> holder.test(grant.holder())
-                        && !grant.leaseEnd().hasPassed()
-                        && lastVersionHere.getAsLong() <= grant.version())
-                .isPresent();
+    private synchronized Optional<TurnAnswer<Grant>> answerFor(
+            Waiter waiter, Predicate<Deadline> isLineInTheWay, Deadline wait) {
+        KeyTurn turn = waiter.turn();
+        if (current.filter(grant -> grant.turn().holder() == turn.holder()
+                        && grant.version().isPresent())
+                .isPresent()) {
+            return Optional.of(grant(turn));
+        }
+        boolean isNext = isFirst(waiter);
+        if (isNext) {
+            Located key = current.isPresent() ? keyHere.get() : Located.getDefaultInstance();
+            // A new version is either the holder's own, or has spoilt what the holder read.
+            current = current.filter(grant -> !grant.leaseEnd().hasPassed()
+                    && key.getLastNumber() <= grant.version().orElse(Long.MAX_VALUE));
+            if (current.isEmpty() && !isLineInTheWay.test(wait)) {
+                notePace();
+                return Optional.of(grant(turn));
+            }
+            isNext = key.getStaged().getRowsCount() > 0
+                    || current.stream()
+                            .allMatch(grant -> turn.rank() < grant.turn().rank());
+        }
+        hasAnyWaitedSinceGrant = true;
+        if (wait.hasPassed() || (turn.holdsOthers() && !isNext)) {
+            Duration expected =
+                    Duration.ofNanos(paceNanos * waiters.headSet(waiter, true).size());
+            return Optional.of(new TurnAnswer.Queued<>(expected, isNext));
+        }
+        return Optional.empty();
+    }
+
+    private void notePace() {
+        long now = clock.nanos();
+        if (hasAnyWaitedSinceGrant) {
+            paceNanos += (Math.min(now - lastGrantAt, KeyTurn.LONGEST_LEASE.toNanos()) - paceNanos) / TURNS_IN_THE_PACE;
+        }
+        lastGrantAt = now;
+        hasAnyWaitedSinceGrant = waiters.size() > 1;
+    }
+
+    private TurnAnswer<Grant> grant(KeyTurn turn) {
+        current = Optional.of(grantOf(turn, OptionalLong.empty()));
+        return new TurnAnswer.Granted<>(current.get());
+    }
+
+    /** The look may have to wait for a dead round, and abort it. */
+    private Grant grantOf(KeyTurn turn, OptionalLong version) {
+        return new Grant(
+                turn, version, Deadline.after(clock, version.isPresent() ? turn.lease() : KeyTurn.LONGEST_LEASE));
+    }
+
+    private synchronized void replace(Grant old, Optional<Grant> next) {
+        if (current.equals(Optional.of(old))) {
+            current = next;
+            wakeTheFirst();
+        }
+    }
+
+    private synchronized Waiter enter(KeyTurn turn) {
+        var waiter = new Waiter(turn, arrivals++, new Semaphore(0));
+        waiters.add(waiter);
+        return waiter;
+    }
+
+    private synchronized boolean isFirst(Waiter waiter) {
+        return waiters.first().equals(waiter);
+    }
+
+    private synchronized void leave(Waiter waiter) {
+        boolean wasFirst = isFirst(waiter);
+        waiters.remove(waiter);
+        if (wasFirst) {
+            wakeTheFirst();
+        }
+    }
+
+    private void wakeTheFirst() {
+        if (!waiters.isEmpty()) {
+            waiters.first().wakeUp().release();
+        }
     }
 }

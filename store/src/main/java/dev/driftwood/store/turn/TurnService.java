@@ -1,6 +1,5 @@
 package dev.driftwood.store.turn;
 
-import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.LoadingCache;
 import com.google.protobuf.MessageLite;
@@ -15,11 +14,11 @@ import dev.driftwood.net.transport.Transport;
 import dev.driftwood.replication.Groups;
 import dev.driftwood.replication.map.ShardId;
 import dev.driftwood.store.commit.AppendPlace;
-import dev.driftwood.store.commit.KeyStamp;
 import dev.driftwood.store.commit.KeyState;
 import dev.driftwood.store.commit.KeyTurn;
 import dev.driftwood.store.commit.ShardPort;
 import dev.driftwood.store.commit.StagedRowResolver;
+import dev.driftwood.store.commit.TurnAnswer;
 import dev.driftwood.store.object.ObjectName;
 import dev.driftwood.store.object.StoreException;
 import dev.driftwood.store.peer.ShardClient;
@@ -27,16 +26,14 @@ import dev.driftwood.store.shard.WriteCommands;
 import dev.driftwood.store.wire.Applied;
 import dev.driftwood.store.wire.Command;
 import dev.driftwood.store.wire.Located;
-import dev.driftwood.store.wire.Place;
 import dev.driftwood.store.wire.PlaceRequest;
 import dev.driftwood.store.wire.Reservation;
+import dev.driftwood.store.wire.TurnReply;
 import dev.driftwood.store.wire.TurnRequest;
 import dev.driftwood.store.wire.Write;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
@@ -45,28 +42,18 @@ import org.slf4j.LoggerFactory;
 /** Both ends of the calls for a {@link KeyTurn}. The leader looks the key up itself, so that a turn begins with one message. */
 public final class TurnService {
     private static final Logger log = LoggerFactory.getLogger(TurnService.class);
-    private static final Rpc<TurnRequest, Located> TAKE =
-            Rpc.of("turn.take", TrafficClass.CONTROL, TurnRequest.parser(), Located.parser());
-    private static final Rpc<PlaceRequest, Place> JOIN =
-            Rpc.of("turn.join", TrafficClass.CONTROL, PlaceRequest.parser(), Place.parser());
+    private static final Rpc<TurnRequest, TurnReply> TAKE =
+            Rpc.of("turn.take", TrafficClass.CONTROL, TurnRequest.parser(), TurnReply.parser());
+    private static final Rpc<PlaceRequest, TurnReply> JOIN =
+            Rpc.of("turn.join", TrafficClass.CONTROL, PlaceRequest.parser(), TurnReply.parser());
     private static final Rpc<Write, Applied> APPEND =
             Rpc.of("turn.append", TrafficClass.CONTROL, Write.parser(), Applied.parser());
     private static final Rpc<Reservation, Reservation> END =
             Rpc.of("turn.end", TrafficClass.CONTROL, Reservation.parser(), Reservation.parser());
 
-    private static final Rpc<Reservation, Reservation> RENEW =
-            Rpc.of("turn.renew", TrafficClass.CONTROL, Reservation.parser(), Reservation.parser());
-
-    /** Well within the shortest lease that a writer asks for. */
-    private static final Duration RENEWAL_INTERVAL = Duration.ofMillis(300);
-
     /** Beyond its wait in the queue, a leader gets this long to clear the key's rows. */
     private static final Duration LOOK_PATIENCE = Duration.ofSeconds(2);
 
-    /** The pauses between so many calls add up to a few seconds. */
-    private static final int MAX_CALLS = 8;
-
-    private static final Duration FIRST_PAUSE = Duration.ofMillis(100);
     private static final Duration IDLE_QUEUE_MEMORY = Duration.ofSeconds(30);
     private static final int MAX_QUEUES = 2048;
 
@@ -80,14 +67,7 @@ public final class TurnService {
             .maximumSize(MAX_QUEUES)
             .expireAfterAccess(IDLE_QUEUE_MEMORY)
             .executor(Runnable::run)
-            .build(name -> new TurnQueue(() -> lookHere(name).getLastNumber()));
-
-    /** The keys whose turns each holder has taken from this node. */
-    private final Cache<Long, Set<ObjectName>> taken = Caffeine.newBuilder()
-            .maximumSize(MAX_QUEUES)
-            .expireAfterAccess(IDLE_QUEUE_MEMORY)
-            .executor(Runnable::run)
-            .build();
+            .build(this::newQueue);
 
     public TurnService(
             Transport transport,
@@ -108,48 +88,32 @@ public final class TurnService {
         transport.serve(TAKE, (request, caller) -> grant(request, caller));
         transport.serve(JOIN, (request, caller) -> place(request, caller));
         transport.serve(APPEND, (write, caller) -> appendHere(write, caller.deadline()));
-        transport.serve(RENEW, (turn, _) -> renewHere(turn));
         transport.serve(END, (turn, caller) -> endHere(turn, caller.deadline()));
     }
 
-    /** Returns nothing if no leader answered. The holder's other turns last for as long as it waits for this one. */
-    public Optional<KeyState> take(ObjectName name, KeyTurn turn, Deadline deadline) {
-        Set<ObjectName> held = taken.get(turn.holder(), _ -> ConcurrentHashMap.newKeySet());
-        List<Thread> renewals = held.stream()
-                .map(other -> Thread.startVirtualThread(() -> keepRenewing(other, turn.holder(), deadline)))
-                .toList();
-        try {
-            return queueAtLeader(name, turn, TAKE, request -> request, deadline).map(key -> KeyState.of(name, key));
-        } finally {
-            renewals.forEach(Thread::interrupt);
-            held.add(name);
-        }
+    private TurnQueue newQueue(ObjectName name) {
+        return new TurnQueue(() -> lookHere(name), clock, TurnQueue.Sleeper.SYSTEM);
     }
 
-    private void keepRenewing(ObjectName name, long holder, Deadline deadline) {
-        while (deadline.pause(RENEWAL_INTERVAL)) {
-            var _ = callLeader(name, RENEW, reservation(name, holder), deadline.atMost(KeyTurn.LONGEST_LEASE));
-        }
+    /** @param lookUp looks the key up without a turn */
+    public TurnAnswer<KeyState> take(ObjectName name, KeyTurn turn, Supplier<KeyState> lookUp) {
+        return ask(name, turn, TAKE, requestFor(name, turn), reply -> KeyState.of(name, reply.getKey()), lookUp);
     }
 
-    private Reservation renewHere(Reservation turn) {
-        Optional.ofNullable(queues.getIfPresent(ObjectName.ofStored(turn.getName())))
-                .ifPresent(queue -> queue.renew(turn.getHolder(), Deadline.after(clock, KeyTurn.LONGEST_LEASE)));
-        return Reservation.getDefaultInstance();
-    }
-
-    /** Returns nothing if no leader answered. */
-    public Optional<AppendPlace> joinAppends(
-            ObjectName name, KeyTurn turn, long length, List<ObjectName> beside, Deadline deadline) {
-        PlaceRequest.Builder request = PlaceRequest.newBuilder()
+    public TurnAnswer<AppendPlace> joinAppends(
+            ObjectName name, KeyTurn turn, long length, List<ObjectName> beside, Supplier<KeyState> lookUp) {
+        PlaceRequest request = PlaceRequest.newBuilder()
+                .setTurn(requestFor(name, turn))
                 .setLength(length)
-                .addAllBeside(beside.stream().map(other -> other.hash().value()).toList());
-        return queueAtLeader(name, turn, JOIN, each -> request.setTurn(each).build(), deadline)
-                .map(place -> new AppendPlace(
-                        new KeyStamp(
-                                place.getStamp().getVersion(), place.getStamp().getExists(), place.getNextVersion()),
-                        place.getSize(),
-                        place.getIsPredicted()));
+                .addAllBeside(beside.stream().map(other -> other.hash().value()).toList())
+                .build();
+        return ask(
+                name,
+                turn,
+                JOIN,
+                request,
+                reply -> AppendPlace.of(reply.getPlace()),
+                () -> AppendPlace.at(lookUp.get()));
     }
 
     /** The write is numbered, so it may be proposed again by itself if the leader does not answer. */
@@ -159,30 +123,42 @@ public final class TurnService {
                 .orElseGet(() -> port.propose(name.hash(), commandOf(write), deadline));
     }
 
-    /** It outlasts a change of leader, or all who were waiting would go ahead at once, and all but one of them in vain. */
-    private <Q extends MessageLite, R extends MessageLite> Optional<R> queueAtLeader(
-            ObjectName name, KeyTurn turn, Rpc<Q, R> rpc, Function<TurnRequest, Q> wrap, Deadline deadline) {
-        Deadline wait = deadline.atMost(turn.maxWait());
-        TurnRequest.Builder request = TurnRequest.newBuilder()
+    /**
+     * If no leader answers, a plain look-up waits for the election, or throws. The caller goes ahead without a turn only if the new
+     * leader does not answer either, or all who were waiting would go ahead at once, and all but one of them in vain.
+     */
+    private <Q extends MessageLite, T> TurnAnswer<T> ask(
+            ObjectName name,
+            KeyTurn turn,
+            Rpc<Q, TurnReply> rpc,
+            Q request,
+            Function<TurnReply, T> decode,
+            Supplier<T> lookUp) {
+        Supplier<Optional<TurnAnswer<T>>> call = () -> callLeader(
+                        name, rpc, request, Deadline.after(clock, TurnQueue.LONGEST_WAIT.plus(LOOK_PATIENCE)))
+                .map(reply -> reply.hasExpectedWaitMillis()
+                        ? new TurnAnswer.Queued<>(Duration.ofMillis(reply.getExpectedWaitMillis()), reply.getIsNext())
+                        : new TurnAnswer.Granted<>(decode.apply(reply)));
+        return call.get().orElseGet(() -> {
+            if (turn.holdsOthers()) {
+                return new TurnAnswer.Queued<>(Duration.ZERO, false);
+            }
+            T withoutATurn = lookUp.get();
+            return call.get().orElseGet(() -> new TurnAnswer.Granted<>(withoutATurn));
+        });
+    }
+
+    private static TurnRequest requestFor(ObjectName name, KeyTurn turn) {
+        return TurnRequest.newBuilder()
                 .setName(name.toString())
                 .setHolder(turn.holder())
-                .setLeaseMillis(turn.lease().toMillis())
-                .setBarsOthers(turn.barsOthers());
-        for (int calls = 1; ; calls++) {
-            request.setMaxWaitMillis(wait.remaining().toMillis());
-            Optional<R> answer = callLeader(
-                    name,
-                    rpc,
-                    wrap.apply(request.build()),
-                    deadline.atMost(wait.remaining().plus(LOOK_PATIENCE)));
-            if (answer.isPresent() || calls == MAX_CALLS || !wait.pause(FIRST_PAUSE.multipliedBy(calls))) {
-                return answer;
-            }
-        }
+                .setRank(turn.rank())
+                .setHoldsOthers(turn.holdsOthers())
+                .setBarsOthers(turn.barsOthers())
+                .build();
     }
 
     public void end(ObjectName name, long holder) {
-        taken.invalidate(holder);
         Thread.startVirtualThread(() -> {
             var _ = callLeader(name, END, reservation(name, holder), Deadline.after(clock, KeyTurn.LONGEST_LEASE));
         });
@@ -208,46 +184,40 @@ public final class TurnService {
         }
     }
 
-    private interface Wait<T> {
-        Optional<T> at(TurnQueue queue, KeyTurn turn, Supplier<Located> look, Deadline wait)
+    private interface Wait {
+        TurnAnswer<TurnReply.Builder> at(TurnQueue queue, KeyTurn turn, Supplier<Located> look)
                 throws InterruptedException;
     }
 
-    private Located grant(TurnRequest request, RpcCaller caller) throws CallFailed.Refused, InterruptedException {
+    private TurnReply grant(TurnRequest request, RpcCaller caller) throws CallFailed.Refused, InterruptedException {
         return await(
-                request,
-                TurnQueue::take,
-                key -> key.toBuilder().setIsOutOfTurn(true).build(),
-                caller);
+                request, (queue, turn, look) -> queue.take(turn, look).map(TurnReply.newBuilder()::setKey), caller);
     }
 
-    private Place place(PlaceRequest request, RpcCaller caller) throws CallFailed.Refused, InterruptedException {
+    private TurnReply place(PlaceRequest request, RpcCaller caller) throws CallFailed.Refused, InterruptedException {
         return await(
                 request.getTurn(),
-                (queue, turn, look, wait) -> queue.joinAppends(turn, request, look, wait),
-                AppendLine::placeAt,
+                (queue, turn, look) -> queue.joinAppends(turn, request, look).map(TurnReply.newBuilder()::setPlace),
                 caller);
     }
 
-    private <T> T await(TurnRequest request, Wait<T> wait, Function<Located, T> outOfTurn, RpcCaller caller)
+    private TurnReply await(TurnRequest request, Wait wait, RpcCaller caller)
             throws CallFailed.Refused, InterruptedException {
-        Deadline deadline = caller.deadline();
         ObjectName name = ObjectName.ofStored(request.getName());
         if (!shards.isLedHere(shards.of(name.hash()))) {
             throw new CallFailed.Refused("this node does not lead the key's shard");
         }
-        var turn = new KeyTurn(
-                request.getHolder(),
-                Duration.ofMillis(request.getLeaseMillis()),
-                Duration.ofMillis(request.getMaxWaitMillis()),
-                request.getBarsOthers());
+        var turn =
+                new KeyTurn(request.getHolder(), request.getRank(), request.getHoldsOthers(), request.getBarsOthers());
         try {
-            return wait.at(
-                            queues.get(name),
-                            turn,
-                            () -> lookAsWriter(name, turn, caller),
-                            deadline.atMost(turn.maxWait()))
-                    .orElseGet(() -> outOfTurn.apply(rows.look(name, deadline)));
+            return switch (wait.at(queues.get(name), turn, () -> lookAsWriter(name, turn, caller))) {
+                case TurnAnswer.Granted(var reply) -> reply.build();
+                case TurnAnswer.Queued(var expectedWait, var isNext) ->
+                    TurnReply.newBuilder()
+                            .setExpectedWaitMillis(expectedWait.toMillis())
+                            .setIsNext(isNext)
+                            .build();
+            };
         } catch (StoreException failure) {
             throw new CallFailed.Refused("the key could not be looked up: " + failure.getMessage());
         }
@@ -276,14 +246,7 @@ public final class TurnService {
     }
 
     private Located lookAsWriter(ObjectName name, KeyTurn turn, RpcCaller caller) {
-        // Each waiter of a node that has been paused or killed would hold up the queue for a whole lease.
-        if (transport.isUnresponsive(caller.node())) {
-            throw new StoreException.Unavailable("the caller's node has fallen silent", null);
-        }
         Deadline deadline = caller.deadline();
-        if (!shards.isLedHere(shards.of(name.hash()))) {
-            throw new StoreException.Unavailable("its queue has moved to another leader", null);
-        }
         if (turn.barsOthers()) {
             propose(name, Command.newBuilder().setReserve(reservation(name, turn.holder())), deadline);
         }

@@ -96,7 +96,7 @@ class AppendLineTest {
 
     @Test
     void aCommitThatHasAnotherKeyInCommonWithOneInLineWaitsForThat() throws Exception {
-        var second = new KeyTurn(2, LEASE, LEASE, false);
+        var second = new KeyTurn(2, 2, false, false);
         join(1);
         assertThat(line.isInTheWayOf(second, beside(2), deadline())).isFalse();
         assertThat(line.isInTheWayOf(second, beside(1), deadline())).isTrue();
@@ -116,7 +116,7 @@ class AppendLineTest {
                 .setLastNumber(version)
                 .setNextNumber(version + 1)
                 .build();
-        return line.join(new KeyTurn(holder, LEASE, LEASE, false), beside(holder), () -> key, deadline());
+        return line.join(new KeyTurn(holder, holder, false, false), beside(holder), () -> key, deadline());
     }
 
     private Optional<Applied> propose(long holder) throws InterruptedException {
