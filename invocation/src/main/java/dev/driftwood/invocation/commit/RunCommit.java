@@ -25,6 +25,7 @@ import dev.driftwood.store.object.ObjectName;
 import dev.driftwood.store.object.StoreException;
 import dev.driftwood.store.object.WriteResult;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -49,22 +50,48 @@ record RunCommit(
     /** What a command needs beside its step: its addressee, and the tags around both. */
     private static final int MAX_STEP_BYTES = GroupCalls.MAX_COMMAND_BYTES - 1024;
 
+    /** The plan of such a round has both the keys and the ending, and so many long names fit beside the largest. */
+    private static final int MAX_KEYS_DECIDED_BY_ONE = 16;
+
     /** Rows that are not dropped in this time are dropped by whoever meets them. */
     private static final Duration DROP_PATIENCE = Duration.ofSeconds(1);
 
     /** It needs no limit of its own, since home grants no step once it has given up. */
     CommitOutcome run() throws HomeUnreachable {
+        Optional<ObjectName> deciding =
+                changes.inLine().map(ChangeSet.InLine::name).or(this::decidingOutput);
+        deciding.ifPresent(prepared::leaveUnstaged);
         while (true) {
-            Optional<Command.End> inOneEntry = changes.inLine().isPresent() ? Optional.empty() : inOneEntry();
-            Optional<CommitOutcome> decision = inOneEntry.isPresent()
-                    ? tryOneEntry(inOneEntry.get())
-                    : changes.changes().size() == 1 || changes.inLine().isPresent()
-                            ? tryDirectRound()
-                            : tryStagedRound();
+            Optional<CommitOutcome> decision =
+                    deciding.isPresent() ? tryDirectRound(deciding.get()) : tryShortestPath();
             if (decision.isPresent()) {
                 return decision.get();
             }
         }
+    }
+
+    /**
+     * A few outputs of which none is at home are decided by the least, which saves two entries. If its shard were down, the others
+     * would be blocked for as long. But a run that only replaces keys has just had that key's turn, so the shard has just answered.
+     */
+    private Optional<ObjectName> decidingOutput() {
+        List<Change> all = changes.changes();
+        return all.size() > 1
+                        && all.size() <= MAX_KEYS_DECIDED_BY_ONE
+                        && all.stream()
+                                .allMatch(change ->
+                                        change.expected().isEmpty() && !(change.edit() instanceof KeyEdit.Append))
+                        && prepared.forPlanAt(home()).isEmpty()
+                ? prepared.names().stream().min(Comparator.comparing(ObjectName::toString))
+                : Optional.empty();
+    }
+
+    private Optional<CommitOutcome> tryShortestPath() throws HomeUnreachable {
+        Optional<Command.End> inOneEntry = inOneEntry();
+        if (inOneEntry.isPresent()) {
+            return tryOneEntry(inOneEntry.get());
+        }
+        return changes.changes().size() == 1 ? tryDirectRound(prepared.names().getFirst()) : tryStagedRound();
     }
 
     private Optional<Command.End> inOneEntry() {
@@ -91,10 +118,7 @@ record RunCommit(
         return result.isPresent() ? afterRefusal(result.get()) : Optional.empty();
     }
 
-    private Optional<CommitOutcome> tryDirectRound() throws HomeUnreachable {
-        ObjectName deciding = changes.inLine()
-                .map(ChangeSet.InLine::name)
-                .orElse(prepared.names().getFirst());
+    private Optional<CommitOutcome> tryDirectRound(ObjectName deciding) throws HomeUnreachable {
         List<Change> listed = changes.changes().stream()
                 .filter(change -> change.name().equals(deciding) || !(change.edit() instanceof KeyEdit.None))
                 .toList();
@@ -128,13 +152,22 @@ record RunCommit(
     }
 
     /** Unless it has applied the deciding write, that write is barred when this returns. */
-    private CommitResult decideAtKey(Round round, ObjectName deciding, Verdict plan) {
-        if (changes.inLine().isEmpty()) {
-            return prepared.commitOne(round, plan.getMark(), deadline());
+    private CommitResult decideAtKey(Round round, ObjectName deciding, Verdict plan) throws HomeUnreachable {
+        CommitResult staging;
+        try {
+            staging = changes.changes().size() == 1
+                    ? new CommitResult.Staged()
+                    : prepared.stage(round, plan.getMark(), answerOfHome(plan), deadline());
+        } catch (StoreException.Unavailable | StoreException.OutcomeUnknown silence) {
+            // Otherwise home could neither fail the invocation nor run it again until the silent shard returns.
+            var _ = store.commits().settle(round, deciding, plan.getMark(), deadline());
+            abort(round, Optional.empty());
+            throw silence;
         }
-        CommitResult staging = prepared.stage(round, plan.getMark(), answerOfHome(plan), deadline());
         if (staging instanceof CommitResult.Staged) {
-            return prepared.commitInLine(round, plan.getMark(), deadline());
+            return changes.inLine().isPresent()
+                    ? prepared.commitInLine(round, plan.getMark(), deadline())
+                    : prepared.commitOne(round, plan.getMark(), deadline());
         }
         var _ = store.commits().settle(round, deciding, plan.getMark(), deadline());
         return staging;

@@ -46,7 +46,7 @@ import java.util.stream.Stream;
  *       late copy of one that was applied, and may be dropped. Until Finish, each shard remembers what it has applied.
  *   <li><b>A direct round takes effect in its key's shard,</b> which applies its number once, or bars it for ever. Home aborts it
  *       only on the word that it is barred, and holds its ending meanwhile, so anybody can finish it. An append that has a place
- *       in its key's line always decides its round in this way. Its other keys are staged first, and applied before Finish.
+ *       in its key's line always decides its round in this way, and so may the least of a few outputs. The other keys are staged first, and applied before Finish.
  *   <li><b>End</b> applies its changes in the command that ends the entry, or does neither. It is denied while a round may have
  *       taken effect, and a repeat finds the entry ended. Every failure is an End without changes, so it has written nothing.
  *   <li><b>The mark</b> is the lowest unfinished sequence number. Every round below it is over, so shards forget those rounds and

@@ -88,6 +88,33 @@ class CommitCoordinatorTest {
     }
 
     @Test
+    void fourOutputsUnderAPlainIdTakeNineEntriesOfWhichTheFifthDecides() throws Exception {
+        var put = new KeyEdit.Put(InlineEncoder.piecesOf("x"), Metadata.NONE);
+        List<Change> outputs = KEYS.reversed().stream()
+                .map(key -> new Change(ObjectName.parse(key), Optional.empty(), put, 0))
+                .toList();
+        new Run("id").commit(outputs);
+        assertThat(cluster.entries()).isEqualTo(9);
+        assertThat(entryOf("id").getWritesList())
+                .extracting(AppliedWrite::getKey)
+                .isEqualTo(KEYS.reversed());
+
+        for (int done = 1; done < 9; done++) {
+            startAfresh();
+            killAfter(done);
+            assertThatThrownBy(() -> new Run("id").commit(outputs)).isInstanceOf(Killed.class);
+            cluster.beforeEachEntry(_ -> {});
+            long size = done >= 5 ? 1 : 0;
+            assertThat(sizes(4)).as("before recovery, after %d entries", done).containsOnly(size);
+
+            recoverFor(InvocationDeadline.PROMISED_ANSWER);
+
+            assertThat(entryOf("id").getWritesCount()).isEqualTo(4 * size);
+            assertThat(sizes(4)).as("after %d entries", done).containsOnly(size);
+        }
+    }
+
+    @Test
     void severalKeysInTheHomesShardTakeOneEntry() throws Exception {
         cluster = new MemoryCluster();
 

@@ -42,8 +42,10 @@ final class ChangeSender implements PreparedChanges {
     private final Commits commits;
     private final Committer.Lines lines;
 
-    /** All but an append that has a place in a line. */
-    private final List<Pending> staged;
+    /** All but the one that decides the round. */
+    private List<Pending> staged;
+
+    private Optional<Pending> deciding;
 
     /** What the home has last been given, in the order of its answer. */
     private List<Pending> sentHome = List.of();
@@ -52,16 +54,14 @@ final class ChangeSender implements PreparedChanges {
 
     ChangeSender(
             List<Pending> changes,
-            Optional<ObjectName> inLine,
             InputVersions inputs,
             ShardPort shards,
             StagedRowResolver rows,
             Commits commits,
             Committer.Lines lines) {
         this.lines = lines;
-        this.staged = changes.stream()
-                .filter(change -> !inLine.equals(Optional.of(change.name())))
-                .toList();
+        this.staged = changes;
+        this.deciding = changes.size() == 1 ? Optional.of(changes.getFirst()) : Optional.empty();
         this.changes = changes;
         this.inputs = inputs;
         this.shards = shards;
@@ -91,39 +91,41 @@ final class ChangeSender implements PreparedChanges {
     public Optional<CommitResult> interpret(ByteString answer, Deadline deadline) {
         List<Reply> replies = pair(sentHome, parse(answer));
         hasMetASplit |= replies.stream().anyMatch(reply -> reply.answer().getIsElsewhere());
-        return outcomeOf(replies, deadline);
+        return outcomeOf(replies, Optional.empty(), deadline);
+    }
+
+    @Override
+    public void leaveUnstaged(ObjectName name) {
+        deciding = changes.stream().filter(change -> change.name().equals(name)).findFirst();
+        staged = changes.stream().filter(change -> !change.name().equals(name)).toList();
     }
 
     @Override
     public CommitResult commitOne(Round round, long mark, Deadline deadline) {
-        if (changes.size() != 1) {
-            throw new IllegalStateException("only one key can be committed without a row, not " + changes.size());
-        }
-        Pending only = changes.getFirst();
         return commit(
-                only,
                 round,
                 mark,
                 write -> shards.propose(
-                        only.hash(), Command.newBuilder().setWrite(write).build(), deadline),
+                        KeyHash.of(write.getName()),
+                        Command.newBuilder().setWrite(write).build(),
+                        deadline),
                 deadline);
     }
 
     @Override
     public CommitResult commitInLine(Round round, long mark, Deadline deadline) {
-        Pending append = changes.stream()
-                .filter(change -> round.decidedAt().equals(Optional.of(change.hash())))
-                .findFirst()
-                .orElseThrow();
-        return commit(append, round, mark, write -> lines.propose(write, deadline), deadline);
+        return commit(round, mark, write -> lines.propose(write, deadline), deadline);
     }
 
-    private CommitResult commit(
-            Pending only, Round round, long mark, Function<Write, Applied> send, Deadline deadline) {
+    private CommitResult commit(Round round, long mark, Function<Write, Applied> send, Deadline deadline) {
+        Pending only = deciding.orElseThrow(
+                () -> new IllegalStateException("only one key can be committed without a row, not " + changes.size()));
+        // A round that has rows must give way to an older one, which may be waiting for them.
+        Optional<Round> withRows = Optional.of(round).filter(_ -> changes.size() > 1);
         while (true) {
             Write.Builder write = only.write().clone().setNumbered(WriteCommands.numbered(round.writeId(), mark));
             Applied answer = send.apply(write.build());
-            Optional<CommitResult> outcome = outcomeOf(List.of(new Reply(only, answer)), deadline);
+            Optional<CommitResult> outcome = outcomeOf(List.of(new Reply(only, answer)), withRows, deadline);
             if (outcome.isPresent()) {
                 // Unless the shard remembers a result, a send that is still on its way could apply.
                 return answer.hasResult()
@@ -171,9 +173,9 @@ final class ChangeSender implements PreparedChanges {
     }
 
     /** For changes that are applied as soon as they are judged. */
-    private Optional<CommitResult> outcomeOf(List<Reply> replies, Deadline deadline) {
+    private Optional<CommitResult> outcomeOf(List<Reply> replies, Optional<Round> round, Deadline deadline) {
         if (!replies.stream().allMatch(reply -> WriteResultCodec.hasSucceeded(reply.answer()))) {
-            return overcome(replies, Optional.empty(), deadline);
+            return overcome(replies, round, deadline);
         }
         var writes = new LinkedHashMap<ObjectName, WriteResult.Written>();
         replies.forEach(reply -> WriteResultCodec.written(reply.answer())

@@ -59,7 +59,7 @@ public final class Committer implements Commits {
                                     size -> encoded.write().getExpectedBuilder().setSize(size)));
             return new ChangeSender.Pending(change.name(), change.name().hash(), encoded);
         });
-        return new ChangeSender(changes, set.inLine().map(ChangeSet.InLine::name), inputs, shards, rows, this, lines);
+        return new ChangeSender(changes, inputs, shards, rows, this, lines);
     }
 
     @Override

@@ -23,15 +23,18 @@ public interface PreparedChanges {
     /** Reads the answer to that command. It returns nothing once it has removed an obstacle, so that the command can be made anew. */
     Optional<CommitResult> interpret(ByteString answer, Deadline deadline);
 
+    /** This key's write will {@linkplain Round#decidedAt decide} every round from now on. Send it once the others are staged. */
+    void leaveUnstaged(ObjectName deciding);
+
     /**
-     * Applies the only change, at most once for the round and without a row. The result is final. After an exception, {@link Commits#settle}
+     * Applies the only change, or the deciding one, at most once for the round and without a row. The result is final. After an exception, {@link Commits#settle}
      * tells what happened.
      *
      * @param mark the sequence below which every round of the series is over, so that shards may forget them
      */
     CommitResult commitOne(Round round, long mark, Deadline deadline);
 
-    /** Like {@link #commitOne}, for the append that {@linkplain Round#decidedAt decides} a round whose other keys are staged. */
+    /** Like {@link #commitOne}, for a deciding append that has a place in its key's line. */
     CommitResult commitInLine(Round round, long mark, Deadline deadline);
 
     /** For {@code HomeShardChanges.stage} at that home: as many of its own keys as fit, if it has any. */
