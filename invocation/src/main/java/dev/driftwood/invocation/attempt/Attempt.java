@@ -188,6 +188,11 @@ public final class Attempt implements CommittingAttempt {
         return turns.expectedWait();
     }
 
+    /** Whether it has asked for a key's turn, and has heard nothing yet. Any thread may ask. */
+    public boolean awaitsWordOfATurn() {
+        return turns.isUnanswered();
+    }
+
     void stopAtSilence() {
         hasMetSilence = true;
     }

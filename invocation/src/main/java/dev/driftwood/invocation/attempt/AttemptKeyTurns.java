@@ -50,6 +50,7 @@ final class AttemptKeyTurns {
     private final Attempt attempt;
     private final PackedTurns.Builder state;
     private volatile boolean isHolding;
+    private volatile boolean isAsking;
     private volatile Optional<Duration> expectedWait = Optional.empty();
 
     AttemptKeyTurns(Attempt attempt, PackedTurns packed) {
@@ -75,6 +76,11 @@ final class AttemptKeyTurns {
     /** Whether it has no turn, and has lost no key. */
     boolean isFree() {
         return !isHolding && state.getContestedCount() == 0;
+    }
+
+    /** Whether it has asked for a turn, and has heard nothing yet. Any thread may ask. */
+    boolean isUnanswered() {
+        return isAsking && expectedWait.isEmpty();
     }
 
     /** Present while it is queueing. Any thread may ask. */
@@ -137,6 +143,7 @@ final class AttemptKeyTurns {
         int requests = 0;
         while (!toAsk.isEmpty()) {
             String key = toAsk.removeFirst();
+            isAsking = true;
             switch (store.lookUpInTurn(key, turnAt(key))) {
                 case TurnAnswer.Granted(var now) -> {
                     hold(key);
@@ -162,6 +169,7 @@ final class AttemptKeyTurns {
             }
         }
         expectedWait = Optional.empty();
+        isAsking = false;
         return found;
     }
 
@@ -215,6 +223,7 @@ final class AttemptKeyTurns {
         if (beside.size() > MAX_KEYS_BESIDE_A_PLACE) {
             return Optional.empty();
         }
+        isAsking = true;
         for (int requests = 0; requests < MAX_REQUESTS && !attempt.isCancelled(); requests++) {
             switch (store.joinAppends(append.key(), turn, append.bytes().size(), beside)) {
                 case TurnAnswer.Granted(var place) -> {
@@ -228,6 +237,7 @@ final class AttemptKeyTurns {
 
     private StoredKey holdPlace(String key, long holder, AppendPlace place) {
         expectedWait = Optional.empty();
+        isAsking = false;
         hold(key);
         state.setHolder(holder).setIsInLine(true);
         if (place.isPredicted()) {

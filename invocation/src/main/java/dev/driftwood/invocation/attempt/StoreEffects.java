@@ -10,6 +10,7 @@ import dev.driftwood.continuation.Step;
 import dev.driftwood.continuation.overlay.ReadSegment;
 import dev.driftwood.continuation.wire.StoredKey;
 import dev.driftwood.invocation.function.Grants;
+import dev.driftwood.invocation.home.HomeClient;
 import dev.driftwood.invocation.placement.AttemptTrace;
 import dev.driftwood.invocation.wire.Blocked;
 import dev.driftwood.invocation.wire.Prefix;
@@ -160,6 +161,10 @@ public final class StoreEffects {
         try {
             return call.get();
         } catch (StoreException.Unavailable | StoreException.OutcomeUnknown e) {
+            Optional<Blocked> behindARow = HomeClient.blockedBehindARow(e);
+            if (behindARow.isPresent()) {
+                throw new ShardUnavailable(behindARow.get());
+            }
             ifUnanswered.run();
             requireAvailable(name);
             throw e;

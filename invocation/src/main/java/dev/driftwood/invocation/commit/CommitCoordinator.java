@@ -88,7 +88,11 @@ public final class CommitCoordinator {
             return end(attempt, RunCommit.failed(ending, "disk_full", String.valueOf(full.getMessage()), false));
         } catch (StoreException.Unavailable | StoreException.OutcomeUnknown silence) {
             ifUnanswered.forEach(Runnable::run);
-            return stop(attempt, unavailableShardOf(changes).orElseThrow(() -> silence));
+            return stop(
+                    attempt,
+                    HomeClient.blockedBehindARow(silence)
+                            .or(() -> unavailableShardOf(changes))
+                            .orElseThrow(() -> silence));
         }
     }
 

@@ -23,9 +23,11 @@ import dev.driftwood.replication.map.ClusterMap;
 import dev.driftwood.replication.map.GroupRecipient;
 import dev.driftwood.replication.map.KeyHash;
 import dev.driftwood.replication.map.ShardId;
+import dev.driftwood.store.commit.DeciderSilent;
 import dev.driftwood.store.commit.Round;
 import dev.driftwood.store.commit.RoundHomes;
 import dev.driftwood.store.object.ObjectName;
+import dev.driftwood.store.object.StoreException;
 import dev.driftwood.store.object.WriteResult;
 import java.time.Duration;
 import java.time.Instant;
@@ -261,6 +263,15 @@ public final class HomeClient {
                 .setName(name.toString())
                 .setKeyHash(name.hash().value())
                 .build();
+    }
+
+    /** What a call has to wait for, if it failed at the row of another commit. */
+    public static Optional<Blocked> blockedBehindARow(StoreException failure) {
+        return DeciderSilent.shardBehind(failure)
+                .map(shard -> Blocked.newBuilder()
+                        .setName("another commit to one of its objects")
+                        .setKeyHash(shard.value())
+                        .build());
     }
 
     /** Granted unless the invocation has ended, or has a round that may have taken effect. */

@@ -64,6 +64,7 @@ final class ContestedFunctions {
         // Refusals empty a queue, and the flood that filled it may be only a moment behind.
         queued.forEach(code -> contestedUntil.put(code, nowNanos + LONGEST_WAIT.toNanos()));
         return local -> late.contains(local)
+                || local.attempt().awaitsWordOfATurn()
                 || (isContested(codeOf(local))
                         && local.attempt().expectedWaitForKey().isEmpty());
     }

@@ -58,7 +58,6 @@ class OutageSimulationTest {
     }
 
     @Test
-    @ExpectedToFail(issue = "Calls that share keys can be late during an outage", with = "isolated: of")
     void norInAnOutageWhoseFewOtherCallsContendForKeys() {
         whatHasWaitedForAShardDoesNotMakeOtherCallsLateWhenItReturns(77_004_836);
     }

@@ -1,12 +1,14 @@
 package dev.driftwood.store.commit;
 
 import dev.driftwood.base.Deadline;
+import dev.driftwood.store.object.StoreException;
 import dev.driftwood.store.object.WriteResult;
 import dev.driftwood.store.shard.WriteCommands;
 import dev.driftwood.store.shard.WriteResultCodec;
 import dev.driftwood.store.wire.Locate;
 import dev.driftwood.store.wire.Located;
 import dev.driftwood.store.wire.Result;
+import java.util.function.Supplier;
 
 /**
  * Asks about a round wherever it is decided: at its home, or at the shard of one of its keys.
@@ -18,6 +20,24 @@ import dev.driftwood.store.wire.Result;
 record RoundDeciders(ShardPort shards, RoundHomes homes) implements RoundHomes {
     @Override
     public State stateOf(Round round, Deadline deadline) {
+        return askAbout(round, () -> lookUp(round, deadline));
+    }
+
+    @Override
+    public State abort(Round round, Deadline deadline) {
+        return askAbout(round, () -> abortIfOpen(round, deadline));
+    }
+
+    private static State askAbout(Round round, Supplier<State> question) {
+        try {
+            return question.get();
+        } catch (StoreException.Unavailable silence) {
+            throw new StoreException.Unavailable(
+                    String.valueOf(silence.getMessage()), new DeciderSilent(round, silence));
+        }
+    }
+
+    private State lookUp(Round round, Deadline deadline) {
         if (round.decidedAt().isEmpty()) {
             return homes.stateOf(round, deadline);
         }
@@ -28,8 +48,7 @@ record RoundDeciders(ShardPort shards, RoundHomes homes) implements RoundHomes {
         return known.hasResult() ? stateAfter(known.getResult()) : State.OPEN;
     }
 
-    @Override
-    public State abort(Round round, Deadline deadline) {
+    private State abortIfOpen(Round round, Deadline deadline) {
         return round.decidedAt()
                 .map(key -> stateAfter(shards.propose(key, WriteCommands.settle(round.writeId(), 0), deadline)
                         .getResult()))
