@@ -30,7 +30,7 @@ public interface ObjectCalls {
     /** Like {@link #open}, with what a commit needs in order to check the key. */
     KeyState lookUp(ObjectName name, Deadline deadline);
 
-    /** Asks for the key's turn, which begins after the commits to it that are under way. Its holder renews it by asking again. */
+    /** Asks for the key's turn, which begins after the commits to it that are under way. Its holder may ask again. */
     TurnAnswer<KeyState> lookUpInTurn(ObjectName name, KeyTurn turn, Deadline deadline);
 
     /**
@@ -40,6 +40,9 @@ public interface ObjectCalls {
      */
     TurnAnswer<AppendPlace> joinAppends(
             ObjectName name, KeyTurn turn, long length, List<ObjectName> beside, Deadline deadline);
+
+    /** For a holder that is making progress. Never blocks. */
+    void renewTurn(ObjectName name, long holder);
 
     /** For a holder that will not write the key after all. Never blocks. */
     void endTurn(ObjectName name, long holder);

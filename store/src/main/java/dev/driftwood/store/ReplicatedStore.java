@@ -201,6 +201,11 @@ public final class ReplicatedStore implements ObjectStore, AutoCloseable {
     }
 
     @Override
+    public void renewTurn(ObjectName name, long holder) {
+        turns.renew(name, holder);
+    }
+
+    @Override
     public void endTurn(ObjectName name, long holder) {
         turns.end(name, holder);
     }

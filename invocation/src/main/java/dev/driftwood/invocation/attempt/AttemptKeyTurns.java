@@ -113,6 +113,7 @@ final class AttemptKeyTurns {
      * so those queue too, at the least such key.
      */
     void takeForCommit(List<KeyCommit> commits, StoreEffects store) {
+        renewAll(store);
         Stream<String> leastReplaced = commits.stream()
                 .filter(commit -> commits.size() > 1 && !state.getIsInLine() && isBlindReplacement(commit))
                 .map(KeyCommit::key)
@@ -311,6 +312,13 @@ final class AttemptKeyTurns {
                 .limit(MAX_TURNS)
                 .toList();
         state.clearContested().addAllContested(contested);
+    }
+
+    /** Call it whenever the run has made progress. One that is stuck, as at a silent shard, soon loses its turns. */
+    void renewAll(StoreEffects store) {
+        if (isHolding && !state.getIsInLine()) {
+            state.getHeldList().forEach(key -> store.renewTurn(key, state.getHolder()));
+        }
     }
 
     void endAll(StoreEffects store) {

@@ -38,6 +38,7 @@ record OverlaidEffects(Attempt attempt, Grants grants, StoreEffects store) imple
             case Effect.Fork _, Effect.Look _ -> throw new IllegalArgumentException(effect + " is not about objects");
         };
         attempt.payForOverlay();
+        attempt.turns().renewAll(store);
         return answer;
     }
 

@@ -99,6 +99,10 @@ public final class StoreEffects {
                 .orElseThrow();
     }
 
+    void renewTurn(String key, long holder) {
+        store.renewTurn(ObjectName.parse(key), holder);
+    }
+
     void endTurn(String key, long holder) {
         store.endTurn(ObjectName.parse(key), holder);
     }

@@ -48,7 +48,7 @@ class OverlaidEffectsTest {
     private final StoreEffects store = new StoreEffects(
             (ObjectCalls) Proxy.newProxyInstance(
                     getClass().getClassLoader(), new Class<?>[] {ObjectCalls.class}, (_, method, arguments) -> {
-                        if (method.getName().equals("bucketExists")) {
+                        if (List.of("bucketExists", "renewTurn").contains(method.getName())) {
                             return true;
                         }
                         asked.add(method.getName() + " " + arguments[0]);

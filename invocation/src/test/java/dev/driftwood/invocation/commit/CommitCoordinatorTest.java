@@ -24,8 +24,11 @@ import dev.driftwood.replication.map.KeyHash;
 import dev.driftwood.store.ObjectCalls;
 import dev.driftwood.store.commit.Change;
 import dev.driftwood.store.commit.ChangeSet;
+import dev.driftwood.store.commit.Commits;
+import dev.driftwood.store.commit.Committer;
 import dev.driftwood.store.commit.KeyEdit;
 import dev.driftwood.store.commit.KeyStamp;
+import dev.driftwood.store.commit.RoundHomes;
 import dev.driftwood.store.object.Metadata;
 import dev.driftwood.store.object.ObjectName;
 import dev.driftwood.store.object.StoreException;
@@ -43,6 +46,7 @@ import java.util.OptionalLong;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
@@ -62,6 +66,7 @@ class CommitCoordinatorTest {
     private Ending ending = Ending.newBuilder().setResult("done").build();
     private int largestClaimBytes;
     private int retries;
+    private Supplier<Commits> commits = () -> cluster.commits();
     private Optional<ChangeSet.InLine> inLine = Optional.empty();
 
     @ParameterizedTest
@@ -295,6 +300,24 @@ class CommitCoordinatorTest {
     }
 
     @Test
+    void aSendThatMeetsTheRowOfASilentHomeWaitsForThatHome() throws Exception {
+        killAfter(2);
+        assertThatThrownBy(() -> new Run("older").commit(withFirstChecked(2, 0)))
+                .isInstanceOf(Killed.class);
+        cluster.beforeEachEntry(_ -> {});
+        var silent = (RoundHomes)
+                Proxy.newProxyInstance(getClass().getClassLoader(), new Class<?>[] {RoundHomes.class}, (_, _, _) -> {
+                    throw new StoreException.Unavailable("silent", null);
+                });
+        commits = () -> new Committer(cluster, new InlineEncoder(), silent);
+
+        assertThat(new Run(ROUTED).commit(appends(1))).isInstanceOf(CommitOutcome.Stopped.class);
+
+        assertThat(entryOf(ROUTED).getBlocked().getKeyHash())
+                .isEqualTo(InvocationIds.homeOf("older").value());
+    }
+
+    @Test
     void neitherACheckNorALockThatCameAndWentIsListed() throws Exception {
         var absent = Optional.of(new KeyStamp(0, false, 1));
 
@@ -400,7 +423,7 @@ class CommitCoordinatorTest {
             var store = (ObjectCalls) Proxy.newProxyInstance(
                     getClass().getClassLoader(),
                     new Class<?>[] {ObjectCalls.class},
-                    (_, method, _) -> method.getName().equals("commits") ? cluster.commits() : null);
+                    (_, method, _) -> method.getName().equals("commits") ? commits.get() : null);
             return new CommitCoordinator(
                             cluster.homes,
                             (_, first) -> {

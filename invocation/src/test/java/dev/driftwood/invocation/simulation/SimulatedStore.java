@@ -142,6 +142,11 @@ final class SimulatedStore implements ObjectCalls {
     }
 
     @Override
+    public void renewTurn(ObjectName name, long holder) {
+        world.turns.renew(name, holder);
+    }
+
+    @Override
     public void endTurn(ObjectName name, long holder) {
         tasks.execute(() -> {
             world.turns.end(name, holder);

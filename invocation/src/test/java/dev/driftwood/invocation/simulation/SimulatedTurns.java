@@ -57,6 +57,10 @@ final class SimulatedTurns {
         return new AppendPlace(new KeyStamp(key.getLastNumber(), key.hasVersion(), key.getNextNumber()), size, false);
     }
 
+    void renew(ObjectName name, long holder) {
+        queueOf(name).renew(holder);
+    }
+
     void end(ObjectName name, long holder) {
         queueOf(name).end(holder);
     }

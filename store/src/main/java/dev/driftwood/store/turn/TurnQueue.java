@@ -51,7 +51,7 @@ public final class TurnQueue {
     private record Waiter(KeyTurn turn, long arrival, Semaphore wakeUp) {}
 
     /** It has no version while the key is being looked up. */
-    private record Grant(KeyTurn turn, OptionalLong version, Deadline leaseEnd) {}
+    private record Grant(KeyTurn turn, OptionalLong version, Deadline leaseEnd, Deadline latestEnd) {}
 
     private final Supplier<Located> keyHere;
     private final MonotonicClock clock;
@@ -102,6 +102,18 @@ public final class TurnQueue {
 
     AppendLine appends() {
         return appends;
+    }
+
+    /** There is a limit, since a holder that makes progress may only be polling for a rival's write. */
+    public synchronized void renew(long holder) {
+        current = current.map(
+                grant -> grant.turn().holder() == holder && grant.version().isPresent()
+                        ? new Grant(
+                                grant.turn(),
+                                grant.version(),
+                                grant.latestEnd().atMost(grant.turn().lease()),
+                                grant.latestEnd())
+                        : grant);
     }
 
     public synchronized void end(long holder) {
@@ -174,7 +186,10 @@ public final class TurnQueue {
     /** The look may have to wait for a dead round, and abort it. */
     private Grant grantOf(KeyTurn turn, OptionalLong version) {
         return new Grant(
-                turn, version, Deadline.after(clock, version.isPresent() ? turn.lease() : KeyTurn.LONGEST_LEASE));
+                turn,
+                version,
+                Deadline.after(clock, version.isPresent() ? turn.lease() : KeyTurn.LONGEST_LEASE),
+                Deadline.after(clock, KeyTurn.LONGEST_LEASE));
     }
 
     private synchronized void replace(Grant old, Optional<Grant> next) {

@@ -32,8 +32,10 @@ import dev.driftwood.store.wire.TurnReply;
 import dev.driftwood.store.wire.TurnRequest;
 import dev.driftwood.store.wire.Write;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
@@ -50,6 +52,12 @@ public final class TurnService {
             Rpc.of("turn.append", TrafficClass.CONTROL, Write.parser(), Applied.parser());
     private static final Rpc<Reservation, Reservation> END =
             Rpc.of("turn.end", TrafficClass.CONTROL, Reservation.parser(), Reservation.parser());
+
+    private static final Rpc<Reservation, Reservation> RENEW =
+            Rpc.of("turn.renew", TrafficClass.CONTROL, Reservation.parser(), Reservation.parser());
+
+    /** Well within the shortest lease. Most turns end sooner, and are never renewed. */
+    private static final Duration RENEWAL_INTERVAL = Duration.ofMillis(250);
 
     /** Beyond its wait in the queue, a leader gets this long to clear the key's rows. */
     private static final Duration LOOK_PATIENCE = Duration.ofSeconds(2);
@@ -68,6 +76,15 @@ public final class TurnService {
             .expireAfterAccess(IDLE_QUEUE_MEMORY)
             .executor(Runnable::run)
             .build(this::newQueue);
+
+    private record Held(ObjectName name, long holder) {}
+
+    private final Set<Held> latelyRenewed = Collections.newSetFromMap(Caffeine.newBuilder()
+            .maximumSize(MAX_QUEUES)
+            .expireAfterWrite(RENEWAL_INTERVAL)
+            .executor(Runnable::run)
+            .<Held, Boolean>build()
+            .asMap());
 
     public TurnService(
             Transport transport,
@@ -88,6 +105,7 @@ public final class TurnService {
         transport.serve(TAKE, (request, caller) -> grant(request, caller));
         transport.serve(JOIN, (request, caller) -> place(request, caller));
         transport.serve(APPEND, (write, caller) -> appendHere(write, caller.deadline()));
+        transport.serve(RENEW, (turn, _) -> renewHere(turn));
         transport.serve(END, (turn, caller) -> endHere(turn, caller.deadline()));
     }
 
@@ -97,6 +115,7 @@ public final class TurnService {
 
     /** @param lookUp looks the key up without a turn */
     public TurnAnswer<KeyState> take(ObjectName name, KeyTurn turn, Supplier<KeyState> lookUp) {
+        latelyRenewed.add(new Held(name, turn.holder()));
         return ask(name, turn, TAKE, requestFor(name, turn), reply -> KeyState.of(name, reply.getKey()), lookUp);
     }
 
@@ -158,9 +177,20 @@ public final class TurnService {
                 .build();
     }
 
+    public void renew(ObjectName name, long holder) {
+        var turn = new Held(name, holder);
+        if (!latelyRenewed.contains(turn) && latelyRenewed.add(turn)) {
+            tellLeader(name, RENEW, holder);
+        }
+    }
+
     public void end(ObjectName name, long holder) {
+        tellLeader(name, END, holder);
+    }
+
+    private void tellLeader(ObjectName name, Rpc<Reservation, Reservation> rpc, long holder) {
         Thread.startVirtualThread(() -> {
-            var _ = callLeader(name, END, reservation(name, holder), Deadline.after(clock, KeyTurn.LONGEST_LEASE));
+            var _ = callLeader(name, rpc, reservation(name, holder), Deadline.after(clock, KeyTurn.LONGEST_LEASE));
         });
     }
 
@@ -251,6 +281,12 @@ public final class TurnService {
             propose(name, Command.newBuilder().setReserve(reservation(name, turn.holder())), deadline);
         }
         return rows.lookAsWriter(name, deadline);
+    }
+
+    private Reservation renewHere(Reservation turn) {
+        Optional.ofNullable(queues.getIfPresent(ObjectName.ofStored(turn.getName())))
+                .ifPresent(queue -> queue.renew(turn.getHolder()));
+        return Reservation.getDefaultInstance();
     }
 
     private Reservation endHere(Reservation turn, Deadline deadline) throws CallFailed.Refused {

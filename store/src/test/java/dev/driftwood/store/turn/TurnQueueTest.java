@@ -41,6 +41,16 @@ class TurnQueueTest implements MonotonicClock {
     }
 
     @Test
+    void aHolderThatMakesProgressKeepsItsTurnButNotForEver() {
+        var _ = ask(1, false);
+        while (!ask(2, false).equals(granted())) {
+            queue.renew(1);
+        }
+
+        assertThat(Duration.ofNanos(now)).isEqualTo(KeyTurn.LONGEST_LEASE);
+    }
+
+    @Test
     void aWaiterThatDoesNotAskAgainHoldsNobodyUp() {
         var _ = ask(1, false);
         var _ = ask(2, false);
