@@ -154,7 +154,8 @@ final class AttemptKeyTurns {
                     found.put(key, now);
                 }
                 case TurnAnswer.Queued(var wait, var isNext) -> {
-                    expectedWait = Optional.of(wait);
+                    // With other turns to take again, this queue is only a part of its wait.
+                    expectedWait = Optional.of(wait).filter(_ -> !isHolding);
                     if (++requests > MAX_REQUESTS || attempt.isCancelled() || state.getIsInLine()) {
                         throw rerun(key, all, requests > MAX_REQUESTS);
                     }

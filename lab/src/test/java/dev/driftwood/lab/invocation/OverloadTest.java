@@ -83,6 +83,7 @@ class OverloadTest {
             }
         });
 
+        System.out.println(accepted.size() + " calls with " + appends + " appends were accepted");
         assertThat(Set.copyOf(Parallel.map(List.copyOf(accepted), 64, OverloadTest::outcomeOf)))
                 .containsExactly("succeeded");
         List<String> ids = accepted.stream().map(Accepted::id).sorted().toList();

@@ -34,11 +34,6 @@ public final class TurnQueue {
     /** Only the first in the queue looks, and only at this node's own replica. */
     private static final Duration LOOK_INTERVAL = Duration.ofMillis(2);
 
-    /** The pace of a queue is the mean of about so many turns. Until then it is taken to be that of a cold node. */
-    private static final int TURNS_IN_THE_PACE = 4;
-
-    private static final Duration FIRST_PACE = Duration.ofMillis(500);
-
     /** How a waiter passes its time. A simulation sleeps on its own clock instead. */
     public interface Sleeper {
         Sleeper SYSTEM = (wakeUp, longest) -> {
@@ -56,22 +51,20 @@ public final class TurnQueue {
     private final Supplier<Located> keyHere;
     private final MonotonicClock clock;
     private final Sleeper sleeper;
+    private final TurnWaitForecast forecast;
     private final AppendLine appends = new AppendLine();
     private final NavigableSet<Waiter> waiters = new TreeSet<>(
             Comparator.<Waiter>comparingLong(waiter -> waiter.turn().rank()).thenComparingLong(Waiter::arrival));
 
     private Optional<Grant> current = Optional.empty();
     private long arrivals;
-    private long paceNanos = FIRST_PACE.toNanos();
-    private long lastGrantAt;
-    private boolean hasAnyWaitedSinceGrant;
 
     /** @param keyHere the key in this node's replica */
     public TurnQueue(Supplier<Located> keyHere, MonotonicClock clock, Sleeper sleeper) {
         this.keyHere = keyHere;
         this.clock = clock;
         this.sleeper = sleeper;
-        this.lastGrantAt = clock.nanos();
+        this.forecast = new TurnWaitForecast(clock);
     }
 
     /** @param look finds the state of the key from which the turn starts */
@@ -153,29 +146,18 @@ public final class TurnQueue {
             current = current.filter(grant -> !grant.leaseEnd().hasPassed()
                     && key.getLastNumber() <= grant.version().orElse(Long.MAX_VALUE));
             if (current.isEmpty() && !isLineInTheWay.test(wait)) {
-                notePace();
+                forecast.noteServed(turn.rank(), () -> keyHere.get().getLastNumber());
                 return Optional.of(grant(turn));
             }
             isNext = key.getStaged().getRowsCount() > 0
                     || current.stream()
                             .allMatch(grant -> turn.rank() < grant.turn().rank());
         }
-        hasAnyWaitedSinceGrant = true;
+        forecast.noteWaiting(turn.rank());
         if (wait.hasPassed() || (turn.holdsOthers() && !isNext)) {
-            Duration expected =
-                    Duration.ofNanos(paceNanos * waiters.headSet(waiter, true).size());
-            return Optional.of(new TurnAnswer.Queued<>(expected, isNext));
+            return Optional.of(new TurnAnswer.Queued<>(forecast.waitOf(turn.rank()), isNext));
         }
         return Optional.empty();
-    }
-
-    private void notePace() {
-        long now = clock.nanos();
-        if (hasAnyWaitedSinceGrant) {
-            paceNanos += (Math.min(now - lastGrantAt, KeyTurn.LONGEST_LEASE.toNanos()) - paceNanos) / TURNS_IN_THE_PACE;
-        }
-        lastGrantAt = now;
-        hasAnyWaitedSinceGrant = waiters.size() > 1;
     }
 
     private TurnAnswer<Grant> grant(KeyTurn turn) {

@@ -10,9 +10,7 @@ import dev.driftwood.store.wire.Located;
 import dev.driftwood.store.wire.RowNote;
 import java.time.Duration;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.Deque;
-import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /** One thread, on a clock that moves only while a caller waits. A caller's number is both its holder and its rank. */
@@ -95,11 +93,24 @@ class TurnQueueTest implements MonotonicClock {
             });
         }
         duringWaits.clear();
-        List<TurnAnswer<Located>> second = new ArrayList<>();
-        duringWaits.add(() -> second.add(ask(51, false)));
 
         assertThat(queued(ask(50, false)).expectedWait().toMillis()).isEqualTo(20);
-        assertThat(queued(second.getFirst()).expectedWait().toMillis()).isEqualTo(40);
+        assertThat(queued(ask(51, false)).expectedWait().toMillis())
+                .as("behind one who is between two requests")
+                .isEqualTo(40);
+    }
+
+    @Test
+    void turnsThatAreGivenBackDoNotMakeAQueueLookQuick() {
+        var _ = ask(1, false);
+        Duration before = queued(ask(99, false)).expectedWait();
+        for (int caller = 2; caller < 40; caller++) {
+            int last = caller - 1;
+            duringWaits.add(() -> queue.end(last));
+            assertThat(ask(caller, false)).isEqualTo(granted());
+        }
+
+        assertThat(queued(ask(99, false)).expectedWait()).isEqualTo(before);
     }
 
     @Override
