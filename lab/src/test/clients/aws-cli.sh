@@ -28,6 +28,8 @@ described=$(one s3api head-object --bucket cli --key copy/clip.mp4 --query '[Con
 [[ $described == video/mp4*'-3"' ]]
 
 # A move onto itself deletes nothing, though the clip is copied in parts. A change of its metadata passes.
+refused=$(one s3 mv s3://cli/copy/ s3://cli/copy --recursive --metadata by=me 2>&1 || true)
+[[ $refused == *"would delete the object"* ]]
 refused=$(one s3 mv s3://cli/copy/ s3://cli/copy --recursive 2>&1 || true)
 [[ $refused == *'in parts needs new metadata'* ]]
 one s3 cp s3://cli/copy/clip.mp4 s3://cli/copy/clip.mp4 --metadata by=me --metadata-directive REPLACE --only-show-errors

@@ -87,7 +87,7 @@ class Objects(Case):
     def test_errors_are_understood(self):
         self.assert_fails("NoSuchKey", one.get_object, Key="absent")
         self.assert_fails("NotImplemented", one.put_object_acl, Key="absent", ACL="public-read")
-        self.assert_fails("NotImplemented", one.get_bucket_website)
+        self.assert_fails("NoSuchWebsiteConfiguration", one.get_bucket_website)
         self.assertRegex(one.head_bucket(Bucket=BUCKET)["ResponseMetadata"]["RequestId"], "^[0-9A-F]{16}$")
 
 

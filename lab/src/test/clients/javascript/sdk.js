@@ -221,11 +221,27 @@ const SUPPORTED = {
   PutBucketPolicy: () => ({Policy: JSON.stringify(
     {Statement: {Effect: "Allow", Principal: "*", Action: "s3:GetObject", Resource: `arn:aws:s3:::${Bucket}/*`}})}),
   GetBucketPolicy: () => {}, DeleteBucketPolicy: () => {},
+  PutBucketTagging: () => ({Tagging: {TagSet: [{Key: "a", Value: "b"}]}}), GetBucketTagging: () => {}, DeleteBucketTagging: () => {},
+  PutObjectTagging: () => ({Tagging: {TagSet: [{Key: "a", Value: "b"}]}}), DeleteObjectTagging: () => {},
+  GetObjectAttributes: () => ({ObjectAttributes: ["ETag"]}),
+  ListObjectVersions: () => {}, GetObjectAcl: () => {}, GetBucketAcl: () => {}, GetBucketAccelerateConfiguration: () => {},
+  GetBucketLogging: () => {}, GetBucketNotificationConfiguration: () => {}, GetBucketOwnershipControls: () => {},
+  GetBucketRequestPayment: () => {},
+};
+
+// What S3 answers for a bucket without that configuration.
+const NEVER_CONFIGURED = {
+  GetBucketEncryption: "ServerSideEncryptionConfigurationNotFoundError",
+  GetBucketLifecycleConfiguration: "NoSuchLifecycleConfiguration",
+  GetBucketReplication: "ReplicationConfigurationNotFoundError",
+  GetBucketWebsite: "NoSuchWebsiteConfiguration",
+  GetObjectLockConfiguration: "ObjectLockConfigurationNotFoundError",
+  GetPublicAccessBlock: "NoSuchPublicAccessBlockConfiguration",
 };
 
 // Any text is a proper value for these, or HTTP itself says to pass over a malformed one. Other tests show their effect.
-const TAKES_ANY_TEXT = new RegExp("^(prefix|delimiter|marker|start-after|upload-id-marker|response-.*|x-amz-meta-.*"
-  + "|cache-control|content-(disposition|encoding|language|type)|expires|x-amz-checksum-mode"
+const TAKES_ANY_TEXT = new RegExp("^(prefix|delimiter|marker|key-marker|start-after|upload-id-marker|response-.*|x-amz-meta-.*"
+  + "|cache-control|content-(disposition|encoding|language|type)|expires|x-amz-checksum-mode|x-amz-tagging"
   + "|range|(x-amz-copy-source-)?if-(none-match|(un)?modified-since))$", "i");
 
 test("every header and parameter of a supported operation is refused when its value is nonsense", async () => {
@@ -256,7 +272,8 @@ test("every header and parameter of a supported operation is refused when its va
     }
     await send(input, () => {});
   }
-  assert.deepEqual(ignored, []);
+  assert.deepEqual(ignored.sort(), ["GetObject", "GetObjectAcl", "GetObjectAttributes", "GetObjectTagging", "HeadObject"]
+    .map(readOfAnObject => `${readOfAnObject} future`));
   assert.ok(tried > 200, `only ${tried} were found in the model`);
 });
 
@@ -272,9 +289,10 @@ test("every other operation of S3 is refused", async () => {
     const path = pattern.replace("{Key+}", object.Key);
     const reply = await fetch(`http://${object.Bucket}.localhost:${NODE.port}${path}`,
       {method, headers: {Authorization: `Bearer ${process.env.DRIFTWOOD_TOKEN}`}});
-    assert.equal(reply.status, 501, `${operation}: ${await reply.text()}`);
+    assert.match(await reply.text(), new RegExp(`<Code>${NEVER_CONFIGURED[operation] ?? "NotImplemented"}<`), operation);
+    assert.equal(reply.status, operation in NEVER_CONFIGURED ? 404 : 501, operation);
   }
-  assert.ok(others.length > 80, `only ${others.length} were found in the model`);
+  assert.ok(others.length + Object.keys(SUPPORTED).length > 108, `only ${others.length} were found in the model`);
   assert.equal(await text(object.Bucket, object.Key), "original");
 });
 

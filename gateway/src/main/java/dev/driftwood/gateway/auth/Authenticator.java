@@ -56,8 +56,8 @@ public final class Authenticator {
     public Authenticated authenticate(Request request) throws IOException {
         if (request.target().path().startsWith(RenditionUrl.PREFIX)) {
             // Its parameters are all the function's, and its answer must not depend on any header that a CDN ignores.
-            return new Authenticated(
-                    request, callerFor(RenditionUrl.signerOf(request.target(), owner, clock.instant())));
+            var url = RenditionUrl.verify(request.target(), owner, clock.instant());
+            return new Authenticated(request.withHead(url.target(), request.headers()), callerFor(url.signer()));
         }
         String authorization = request.header("Authorization").orElse("");
         if (isBearer(authorization)) {

@@ -24,7 +24,7 @@ public enum BodyDigest {
     CRC_32C("x-amz-checksum-crc32c", 4),
     CRC_64_NVME("x-amz-checksum-crc64nvme", 8);
 
-    /** Those that S3 calls checksums, which is all but {@code SeededContent-MD5}. */
+    /** Those that S3 calls checksums, which is all but {@code Content-MD5}. */
     public static final List<BodyDigest> CHECKSUMS =
             Arrays.stream(values()).filter(digest -> digest != MD5).toList();
 
@@ -54,7 +54,7 @@ public enum BodyDigest {
     }
 
     /** A checksum's name as S3 spells it, such as {@code CRC32C}. */
-    String algorithm() {
+    public String algorithm() {
         return header.substring(PREFIX.length()).toUpperCase(Locale.ROOT);
     }
 

@@ -58,7 +58,7 @@ final class PresignedV2 {
 
     /** Version 2 leaves unknown parameters unsigned. Here every one that has a meaning counts, so none can be added. */
     private static String subresources(RequestTarget target) {
-        String query = target.parameters().stream()
+        String query = S3Parameters.withoutOthers(target).parameters().stream()
                 .sorted(Comparator.comparing(Parameter::name))
                 .map(parameter -> parameter.name() + (parameter.value().isEmpty() ? "" : "=" + parameter.value()))
                 .collect(joining("&"));

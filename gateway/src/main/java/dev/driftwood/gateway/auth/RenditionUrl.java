@@ -8,10 +8,12 @@ import dev.driftwood.gateway.http.PercentEncoding;
 import dev.driftwood.gateway.http.RequestFailure;
 import dev.driftwood.gateway.http.RequestTarget;
 import java.time.Instant;
+import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /**
  * The signature of a URL that lets anybody fetch one rendition.
@@ -23,6 +25,9 @@ import java.util.regex.Pattern;
  *
  * It covers the bytes as they are sent, so a signer needs no canonical form. Unlike a presigned URL it does not cover the
  * host, so it works through a CDN and at any node.
+ *
+ * <p>Whatever follows the signature is passed over. For a CDN that sorts queries, {@code &signed=NAME,NAME,...} may follow it, and names the
+ * signed parameters in the order in which they were signed. That list needs no signature, since a wrong one restores a query that nobody signed.
  */
 public final class RenditionUrl {
     public static final String PREFIX = "/v1/render/";
@@ -65,23 +70,55 @@ public final class RenditionUrl {
         return expires.stream().findFirst().map(Long::parseLong).map(Instant::ofEpochSecond);
     }
 
-    static Credentials signerOf(RequestTarget target, Credentials owner, Instant now) throws RequestFailure {
-        String sent = target.rawPath() + "?" + target.rawQuery();
-        int end = sent.lastIndexOf(SIGNATURE);
-        if (end < target.rawPath().length()
-                || target.all("key").size() != 1
-                || target.all("signature").size() != 1) {
-            throw ErrorCode.ACCESS_DENIED.because("A rendition's URL has one key, and ends with its signature.");
-        }
-        Credentials signer = owner.named(target.parameter("key").orElseThrow());
-        if (!SignatureHashes.matches(
-                sent.substring(end + SIGNATURE.length()), signatureOf(sent.substring(0, end), signer))) {
-            throw SignatureHashes.wrongSignature();
-        }
-        if (expiryOf(target).filter(now::isAfter).isPresent()) {
+    /** @param target has only the parameters that the signature covers */
+    record Verified(RequestTarget target, Credentials signer) {}
+
+    static Verified verify(RequestTarget sent, Credentials owner, Instant now) throws RequestFailure {
+        Verified url = verify(sent, owner);
+        if (expiryOf(url.target()).filter(now::isAfter).isPresent()) {
             throw ErrorCode.ACCESS_DENIED.because("The URL has expired.");
         }
-        return signer;
+        return url;
+    }
+
+    private static Verified verify(RequestTarget sent, Credentials owner) throws RequestFailure {
+        List<String> pairs = List.of(sent.rawQuery().split("&", -1));
+        try {
+            return verify(
+                    sent,
+                    pairs.stream()
+                            .takeWhile(pair -> !pair.startsWith("signature="))
+                            .toList(),
+                    owner);
+        } catch (RequestFailure asSent) {
+            // The list comes second, because a function may have an argument of that name.
+            return verify(sent, named(sent.parameter("signed").orElseThrow(() -> asSent), pairs), owner);
+        }
+    }
+
+    private static List<String> named(String names, List<String> pairs) throws RequestFailure {
+        var byName = new HashMap<String, String>();
+        for (String pair : pairs) {
+            byName.putIfAbsent(PercentEncoding.decode(pair.split("=", 2)[0].replace('+', ' ')), pair);
+        }
+        return Stream.of(names.split(","))
+                .distinct()
+                .map(name -> byName.getOrDefault(name, ""))
+                .toList();
+    }
+
+    private static Verified verify(RequestTarget sent, List<String> pairs, Credentials owner) throws RequestFailure {
+        String signed = sent.rawPath() + "?" + String.join("&", pairs);
+        RequestTarget target = sent.withParameters(RequestTarget.parse(signed).parameters());
+        if (target.all("key").size() != 1 || target.has("signature") || !sent.has("signature")) {
+            throw ErrorCode.ACCESS_DENIED.because("A rendition's URL has one key, and then its signature.");
+        }
+        Credentials signer = owner.named(target.parameter("key").orElseThrow());
+        if (!SignatureHashes.matches(sent.parameter("signature").orElseThrow(), signatureOf(signed, signer))) {
+            throw SignatureHashes.wrongSignature();
+        }
+
+        return new Verified(target, signer);
     }
 
     /** In a request's head, each character stands for one byte. */

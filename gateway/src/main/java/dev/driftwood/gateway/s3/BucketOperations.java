@@ -91,10 +91,9 @@ final class BucketOperations {
         return Response.empty(200);
     }
 
-    /** A property that no bucket here has, which S3 reports with an empty element. */
-    Response unsetProperty(String bucket, String element) throws RequestFailure {
+    Response fixedProperty(String bucket, RequestTarget query) throws RequestFailure {
         storage.requireBucket(bucket, Api.deadline());
-        return XmlDocument.of(element).toResponse();
+        return FixedBucketProperties.answer(query);
     }
 
     Response delete(String bucket) throws RequestFailure {

@@ -25,7 +25,8 @@ final class CopySource {
     private CopySource() {}
 
     static ObjectName nameIn(Request request) throws RequestFailure {
-        String source = request.header(HEADER).orElseThrow();
+        String source =
+                request.header(HEADER).orElseThrow().replaceFirst("\\?versionId=" + VersionIds.CURRENT + "$", "");
         if (source.contains("?")) {
             throw ErrorCode.NOT_IMPLEMENTED.because("Only the current version of an object can be copied.");
         }
@@ -33,9 +34,8 @@ final class CopySource {
     }
 
     /** Nothing else tells a move's copy from a change of metadata, and the delete that follows it would lose the object. */
-    static void refuseAMoveOntoItself(Request request, ObjectName target) throws RequestFailure {
-        if (nameIn(request).equals(target)
-                && MOVE_COMMAND.matcher(request.header("User-Agent").orElse("")).find()) {
+    static void refuseAMoveOntoItself(Request request) throws RequestFailure {
+        if (MOVE_COMMAND.matcher(request.header("User-Agent").orElse("")).find()) {
             throw ErrorCode.INVALID_REQUEST.because(
                     "A move onto itself would delete the object. To change its metadata, use `aws s3 cp`.");
         }

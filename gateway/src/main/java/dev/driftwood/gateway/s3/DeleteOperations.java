@@ -34,7 +34,7 @@ final class DeleteOperations {
     private static final int SHORTEST_ITEM_BYTES = "<Object/>".length();
     private static final int MAX_BATCH = 1000;
     private static final XmlRequest.Schema BATCH =
-            new XmlRequest.Schema("Delete", Set.of("Quiet"), "Object", Set.of("Key", "ETag"), MAX_BATCH);
+            new XmlRequest.Schema("Delete", Set.of("Quiet"), "Object", Set.of("Key", "ETag", "VersionId"), MAX_BATCH);
 
     private final S3StoreAdapter storage;
 
@@ -74,7 +74,10 @@ final class DeleteOperations {
                             .add("Code", failure.code().s3Name());
                     result.addMessage(failure.explanation()).end();
                 } else if (!quiet) {
-                    result.begin("Deleted").add("Key", key).end();
+                    result.begin("Deleted").add("Key", key);
+                    Optional.ofNullable(batch.items().get(i).get("VersionId"))
+                            .ifPresent(id -> result.add("VersionId", id));
+                    result.end();
                 }
             }
             return result.toResponse();
@@ -88,6 +91,7 @@ final class DeleteOperations {
         try {
             ObjectName name = ObjectName.of(bucket, item.getOrDefault("Key", ""));
             caller.requireWrite(name.toString());
+            VersionIds.requireCurrent(Optional.ofNullable(item.get("VersionId")));
             delete(name, Preconditions.permitted(condition, name, caller), deadline);
             return Optional.empty();
         } catch (RequestFailure failure) {

@@ -1,5 +1,7 @@
 package dev.driftwood.gateway.s3;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import dev.driftwood.base.load.AdmissionFlow;
 import dev.driftwood.gateway.auth.Authenticator;
 import dev.driftwood.gateway.auth.Caller;
@@ -100,7 +102,10 @@ record FormUploads(S3StoreAdapter storage, Authenticator authenticator) {
             if (isInstruction(field.getKey())) {
                 UploadForm.requireText(field.getKey(), field.getValue());
             }
-            String value = Request.asHeaderValue(field.getValue());
+            String value = field.getKey().equals("tagging") && !field.getValue().isEmpty()
+                    ? Tags.parse(field.getValue().getBytes(UTF_8), Tags.MAX_ON_AN_OBJECT)
+                            .encode()
+                    : Request.asHeaderValue(field.getValue());
             try {
                 headerFor(field.getKey()).ifPresent(header -> headers.add(header, value));
             } catch (IllegalArgumentException _) {

@@ -22,6 +22,8 @@ import java.util.Optional;
 
 /** {@code GET} and {@code HEAD} of an object. One look-up pins a version, and every byte sent belongs to it. */
 final class GetOperations {
+    static final String PART_NUMBER = "partNumber";
+
     /** Small enough to stay in the core's own cache from the read to the send. */
     private static final int LOCAL_BUFFER_BYTES = 256 << 10;
 
@@ -52,21 +54,36 @@ final class GetOperations {
         if (!Preconditions.allowRead(request, "", object)) {
             return ObjectHeaders.describe(Response.empty(304), object, request.target());
         }
-        Optional<ByteRange> part = ByteRange.askedBy(request, object.etag(), object.size());
+        Optional<ByteRange> part = rangeAskedBy(request, object);
         ObjectSlice slice = part.map(range -> new ObjectSlice(object, range.offset(), range.length()))
                 .orElse(ObjectSlice.whole(object));
+        // No range can describe an empty part.
+        boolean isPartial = part.isPresent() && slice.length() > 0;
         Response response =
-                Response.streamed(part.isPresent() ? 206 : 200, slice.length(), body -> send(slice, body, toBegin));
-        if (part.isPresent()) {
-            response.with("Content-Range", part.get().contentRange());
+                Response.streamed(isPartial ? 206 : 200, slice.length(), body -> send(slice, body, toBegin));
+        if (isPartial) {
+            response.with("Content-Range", part.orElseThrow().contentRange());
+        }
+        if (request.target().has(PART_NUMBER) && !ObjectParts.sizesIn(object).isEmpty()) {
+            response.with("x-amz-mp-parts-count", ObjectParts.sizesIn(object).size());
+        }
+        if (slice.length() == object.size() && request.headers().contains(ObjectChecksum.MODE, "ENABLED", true)) {
+            ObjectChecksum.of(object.metadata())
+                    .ifPresent(checksum -> response.with(checksum.kind().header(), checksum.value())
+                            .with(MultipartChecksums.TYPE, checksum.type()));
         }
         return ObjectHeaders.describe(response, object, request.target());
     }
 
-    /** Objects have no tags, but clients ask for them before they copy one. */
-    Response tags(ObjectName name) throws RequestFailure {
-        storage.open(name);
-        return XmlDocument.of("Tagging").add("TagSet", "").toResponse();
+    private static Optional<ByteRange> rangeAskedBy(Request request, ObjectVersion object) throws RequestFailure {
+        Optional<String> number = request.target().parameter(PART_NUMBER);
+        if (number.isEmpty()) {
+            return ByteRange.askedBy(request, object.etag(), object.size());
+        }
+        if (request.headers().contains("Range")) {
+            throw ErrorCode.INVALID_REQUEST.because("Ask for either a Range or a partNumber.");
+        }
+        return Optional.of(ObjectParts.rangeOf(object, MultipartUploads.partNumber(number.get())));
     }
 
     private void send(ObjectSlice slice, ResponseBody body, Deadline toBegin) throws IOException {

@@ -26,10 +26,10 @@ final class ListOperations {
 
     Response version1(String bucket, RequestTarget query) throws RequestFailure {
         String marker = query.parameter("marker").orElse("");
-        Page page = fetch(bucket, query, marker);
+        Page page = fetch("ListBucketResult", bucket, query, marker);
         page.document.repeat("Marker", page.encoding.apply(marker));
         page.listing.next().ifPresent(next -> page.document.add("NextMarker", page.encoding.apply(next)));
-        return page.finish(true);
+        return page.finish("Contents", XmlDocument::addOwner);
     }
 
     Response version2(String bucket, RequestTarget query) throws RequestFailure {
@@ -39,19 +39,42 @@ final class ListOperations {
         boolean withOwner = isTrue("fetch-owner", query.parameter("fetch-owner").orElse("false"));
         Optional<String> startAfter = query.parameter("start-after");
         Optional<String> token = query.parameter("continuation-token").filter(text -> !text.isEmpty());
-        Page page = fetch(bucket, query, token.isPresent() ? lastKeyIn(token.get()) : startAfter.orElse(""));
+        Page page = fetch(
+                "ListBucketResult", bucket, query, token.isPresent() ? lastKeyIn(token.get()) : startAfter.orElse(""));
         page.document.add(
                 "KeyCount",
                 page.listing.objects().size() + page.listing.commonPrefixes().size());
         startAfter.ifPresent(key -> page.document.repeat("StartAfter", page.encoding.apply(key)));
         token.ifPresent(text -> page.document.add("ContinuationToken", text));
         page.listing.next().ifPresent(next -> page.document.add("NextContinuationToken", tokenFor(next)));
-        return page.finish(withOwner);
+        return page.finish("Contents", withOwner ? XmlDocument::addOwner : UnaryOperator.identity());
+    }
+
+    Response objectVersions(String bucket, RequestTarget query) throws RequestFailure {
+        Optional<String> version = query.parameter("version-id-marker").filter(id -> !id.isEmpty());
+        VersionIds.requireCurrent(version);
+        String marker = query.parameter("key-marker").orElse("");
+        Page page = fetch("ListVersionsResult", bucket, query, marker);
+        page.document.repeat("KeyMarker", page.encoding.apply(marker)).add("VersionIdMarker", version.orElse(""));
+        page.listing
+                .next()
+                .ifPresent(next -> page.document
+                        .add("NextKeyMarker", page.encoding.apply(next))
+                        .add("NextVersionIdMarker", VersionIds.CURRENT));
+        return page.finish(
+                "Version",
+                entry -> entry.add("VersionId", VersionIds.CURRENT)
+                        .add("IsLatest", true)
+                        .addOwner());
     }
 
     /** A page size or position from the query, cut to {@code most}. */
     static int count(RequestTarget query, String parameter, int ifAbsent, int most) throws RequestFailure {
-        String text = query.parameter(parameter).orElse(Integer.toString(ifAbsent));
+        return count(parameter, query.parameter(parameter), ifAbsent, most);
+    }
+
+    static int count(String parameter, Optional<String> given, int ifAbsent, int most) throws RequestFailure {
+        String text = given.orElse(Integer.toString(ifAbsent));
         if (!text.matches("\\d{1,18}")) {
             throw ErrorCode.INVALID_ARGUMENT.because(parameter + " must be a whole number, and not negative.");
         }
@@ -73,7 +96,7 @@ final class ListOperations {
         return encodingType.isPresent() ? PercentEncoding::encodePath : text -> text;
     }
 
-    private Page fetch(String bucket, RequestTarget query, String after) throws RequestFailure {
+    private Page fetch(String root, String bucket, RequestTarget query, String after) throws RequestFailure {
         String prefix = query.parameter("prefix").orElse("");
         String delimiter = query.parameter("delimiter").orElse("");
         int limit = count(query, "max-keys", Listing.MAX_ENTRIES, Listing.MAX_ENTRIES);
@@ -85,7 +108,7 @@ final class ListOperations {
                 ? new Listing(List.of(), List.of(), Optional.empty())
                 : storage.store().list(new Listing.Request(bucket, prefix, delimiter, after, limit), deadline);
 
-        var document = XmlDocument.of("ListBucketResult")
+        var document = XmlDocument.of(root)
                 .add("Name", bucket)
                 .repeat("Prefix", encoding.apply(prefix))
                 .add("MaxKeys", limit)
@@ -110,15 +133,11 @@ final class ListOperations {
     }
 
     private record Page(Listing listing, XmlDocument document, UnaryOperator<String> encoding) {
-        Response finish(boolean withOwner) {
+        Response finish(String element, UnaryOperator<XmlDocument> addMore) {
             for (ObjectVersion object : listing.objects()) {
-                document.begin("Contents")
-                        .add("Key", encoding.apply(object.name().key()));
+                document.begin(element).add("Key", encoding.apply(object.name().key()));
                 document.describe(object).add("StorageClass", "STANDARD");
-                if (withOwner) {
-                    document.addOwner();
-                }
-                document.end();
+                addMore.apply(document).end();
             }
             for (String prefix : listing.commonPrefixes()) {
                 document.begin("CommonPrefixes")

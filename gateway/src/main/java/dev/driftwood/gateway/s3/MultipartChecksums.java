@@ -10,6 +10,7 @@ import java.nio.channels.ReadableByteChannel;
 import java.security.MessageDigest;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Base64;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -24,14 +25,15 @@ final class MultipartChecksums {
     static final String TYPE = "x-amz-checksum-type";
 
     /** A checksum of the object's bytes. */
-    private static final String FULL_OBJECT = "FULL_OBJECT";
+    static final String FULL_OBJECT = "FULL_OBJECT";
 
     /** A checksum of the parts' checksums, which may be followed by a hyphen and their number. */
-    private static final String COMPOSITE = "COMPOSITE";
+    static final String COMPOSITE = "COMPOSITE";
 
     /** For each algorithm that is used, the ranges that are still to be checked, in order. */
     private final List<ArrayDeque<Expected>> queues = new ArrayList<>();
 
+    private Optional<ObjectChecksum> ofTheObject = Optional.empty();
     private long position;
 
     /** The bytes from {@code start} up to {@code end} must have this digest. */
@@ -58,8 +60,25 @@ final class MultipartChecksums {
             if (whole.isPresent() && !isComposite(request, kind, whole.get(), ofParts, parts.size())) {
                 var ofObject = new Expected(0, start, kind.start(), kind.decode(whole.get()), "The object");
                 queues.add(new ArrayDeque<>(List.of(ofObject)));
+                ofTheObject = Optional.of(new ObjectChecksum(kind, whole.get()));
+            } else if (ofParts.size() == parts.size()
+                    && kind != BodyDigest.CRC_64_NVME
+                    && !request.headers().contains(TYPE, FULL_OBJECT, false)) {
+                String composite = Base64.getEncoder().encodeToString(compositeOf(kind, ofParts));
+                ofTheObject = Optional.of(new ObjectChecksum(kind, composite + "-" + parts.size()));
             }
         }
+    }
+
+    /** What the object keeps, if its bytes pass. */
+    Map<String, String> attribute() {
+        return ofTheObject.map(ObjectChecksum::asAttribute).orElse(Map.of());
+    }
+
+    private static byte[] compositeOf(BodyDigest kind, ArrayDeque<Expected> ofParts) {
+        MessageDigest composite = kind.start();
+        ofParts.forEach(part -> composite.update(part.value()));
+        return composite.digest();
     }
 
     /** Refuses an upload that announces checksums of a kind that could not be checked. */
@@ -122,10 +141,8 @@ final class MultipartChecksums {
         if (type.equals(FULL_OBJECT)) {
             return false;
         }
-        MessageDigest composite = kind.start();
-        ofParts.forEach(part -> composite.update(part.value()));
         byte[] given = kind.decode(value.replaceFirst("-" + parts + "$", ""));
-        boolean isRight = ofParts.size() == parts && MessageDigest.isEqual(composite.digest(), given);
+        boolean isRight = ofParts.size() == parts && MessageDigest.isEqual(compositeOf(kind, ofParts), given);
         if (!isRight && type.equals(COMPOSITE)) {
             throw mismatch("The list of the parts' checksums");
         }

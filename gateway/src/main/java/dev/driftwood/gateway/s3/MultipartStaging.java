@@ -158,8 +158,8 @@ final class MultipartStaging {
     }
 
     /** Of all buckets, oldest first. */
-    Stream<MultipartUpload> uploads(String afterId) {
-        return scan(PREFIX, "/", PREFIX + afterId).map(MultipartStaging::toUpload);
+    Stream<MultipartUpload> uploads() {
+        return scan(PREFIX, "/", "").map(MultipartStaging::toUpload);
     }
 
     /** For an upload that has ended. Parts that stay behind, as those that were not named do, are swept in the end. */

@@ -92,7 +92,6 @@ final class MultipartUploads {
 
     Response copyPart(ObjectName name, Request request, Caller caller) throws IOException {
         Deadline deadline = Api.deadline();
-        CopySource.refuseAMoveOntoItself(request, name);
         ObjectName part = partName(name, request, caller);
         ObjectSlice source = CopySource.open(storage, request, deadline);
         var put = new PutRequest(part, SelfCopyInParts.notesOn(source, name), Condition.ALWAYS);
@@ -151,7 +150,9 @@ final class MultipartUploads {
         var checksums = new MultipartChecksums(
                 request, named.stream().map(NamedPart::elements).toList(), parts);
         var completion = new PutRequest.Completion(MultipartStaging.parse(upload.id()), upload.bucketId(), etag);
-        var put = new PutRequest(name, upload.metadata(), guarded, Optional.of(completion));
+        Metadata metadata =
+                upload.metadata().with(ObjectParts.attributeOf(parts)).with(checksums.attribute());
+        var put = new PutRequest(name, metadata, guarded, Optional.of(completion));
         WriteResult.Written written = storage.join(put, parts, checksums::verifying, deadline.get());
         staging.remove(upload, () -> parts.stream().map(ObjectSlice::object));
         return completed(request, name, etag, written);
@@ -243,7 +244,7 @@ final class MultipartUploads {
         return request.target().parameter("uploadId").orElseThrow();
     }
 
-    private static int partNumber(String text) throws RequestFailure {
+    static int partNumber(String text) throws RequestFailure {
         int number = text.matches("\\d{1,5}") ? Integer.parseInt(text) : 0;
         if (number < 1 || number > MultipartStaging.MAX_PARTS) {
             throw ErrorCode.INVALID_ARGUMENT.because(

@@ -74,7 +74,8 @@ final class ObjectHeaders {
             throw tooLarge("User metadata", MAX_METADATA_BYTES);
         }
         String contentType = kept.remove("content-type");
-        return new Metadata(contentType == null ? Metadata.NONE.contentType() : contentType, kept);
+        return new Metadata(contentType == null ? Metadata.NONE.contentType() : contentType, kept)
+                .with(Map.of(Tags.ATTRIBUTE, Tags.inHeaderOf(request).encode()));
     }
 
     /** What stored metadata takes on the heap, which for many short names is far more than their text. */
@@ -89,8 +90,12 @@ final class ObjectHeaders {
     /** The stored headers but for the content type. */
     static Map<String, String> withoutNotes(Metadata metadata) {
         return metadata.user().entrySet().stream()
-                .filter(entry -> !entry.getKey().startsWith(NOTE_PREFIX))
+                .filter(entry -> isHeader(entry.getKey()))
                 .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue));
+    }
+
+    private static boolean isHeader(String entry) {
+        return !entry.startsWith(NOTE_PREFIX) && !entry.startsWith(Metadata.ATTRIBUTE_PREFIX);
     }
 
     private static String withoutAwsChunked(String codings) {
@@ -102,10 +107,14 @@ final class ObjectHeaders {
 
     static Response describe(Response response, ObjectVersion object, RequestTarget target) throws RequestFailure {
         object.metadata().user().forEach((name, value) -> {
-            if (!name.startsWith(NOTE_PREFIX)) {
+            if (isHeader(name)) {
                 response.with(name, value);
             }
         });
+        if (object.metadata().user().containsKey(Tags.ATTRIBUTE)) {
+            response.with(
+                    "x-amz-tagging-count", Tags.of(object.metadata()).pairs().size());
+        }
         response.with("Content-Type", object.metadata().contentType())
                 .with("ETag", EntityTags.quote(object.etag()))
                 .with("Last-Modified", HttpDates.format(object.modified()))

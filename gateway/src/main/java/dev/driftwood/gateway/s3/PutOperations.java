@@ -13,6 +13,7 @@ import dev.driftwood.store.object.ObjectName;
 import dev.driftwood.store.object.PutRequest;
 import dev.driftwood.store.object.WriteResult;
 import java.io.IOException;
+import java.util.Map;
 
 /** Makes a new version of an object, from a request's body or from another object. */
 final class PutOperations {
@@ -40,10 +41,10 @@ final class PutOperations {
 
     Response copy(ObjectName name, Request request, Caller caller) throws IOException {
         Condition condition = Preconditions.forWrite(request, name, caller);
-        CopySource.refuseAMoveOntoItself(request, name);
         // HTTP libraries add a content type unasked, so that alone is no sign that new metadata was meant.
         if (!request.headers().contains(DIRECTIVE)
-                && !ObjectHeaders.toMetadata(request).user().isEmpty()) {
+                && !ObjectHeaders.withoutNotes(ObjectHeaders.toMetadata(request))
+                        .isEmpty()) {
             throw ErrorCode.INVALID_REQUEST.because("A copy takes new metadata only with " + DIRECTIVE + ": REPLACE.");
         }
         Deadline deadline = Api.deadline();
@@ -55,6 +56,7 @@ final class PutOperations {
             throw ErrorCode.INVALID_REQUEST.because(
                     "A copy onto itself needs " + DIRECTIVE + ": REPLACE, or it would change nothing.");
         }
+        CopySource.refuseAMoveOntoItself(request);
         // That is how tools change metadata. It may replace only the version that it copies, or it would undo a write.
         for (int tries = 0; tries < MAX_SELF_COPIES && (tries == 0 || !deadline.hasPassed()); tries++) {
             ObjectSlice source = CopySource.open(storage, request, deadline);
@@ -79,8 +81,33 @@ final class PutOperations {
             case "REPLACE" -> ObjectHeaders.toMetadata(request);
             default -> throw ErrorCode.INVALID_ARGUMENT.because("The metadata directive is COPY or REPLACE.");
         };
-        CopyOperations.Copied copied =
-                copies.copy(request, new PutRequest(name, metadata, condition), source, deadline);
+        CopyOperations.Copied copied = copies.copy(
+                request,
+                new PutRequest(
+                        name,
+                        metadata.with(attributesOfCopy(request, source.object().metadata())),
+                        condition),
+                source,
+                deadline);
         return ObjectHeaders.describe(CopySource.result("CopyObjectResult", copied), copied.written());
+    }
+
+    /** A copy is one part with the same bytes, and its tags have a directive of their own. */
+    private static Map<String, String> attributesOfCopy(Request request, Metadata source) throws RequestFailure {
+        boolean replacesTags = request.headers().contains("x-amz-tagging-directive", "REPLACE", false);
+        Tags sent = Tags.inHeaderOf(request);
+        if (!replacesTags && !sent.pairs().isEmpty()) {
+            throw ErrorCode.INVALID_REQUEST.because(
+                    "A copy takes new tags only with x-amz-tagging-directive: REPLACE.");
+        }
+        boolean isOfParts =
+                ObjectChecksum.of(source).filter(ObjectChecksum::isComposite).isPresent();
+        return Map.of(
+                Tags.ATTRIBUTE,
+                (replacesTags ? sent : Tags.of(source)).encode(),
+                ObjectParts.ATTRIBUTE,
+                "",
+                ObjectChecksum.ATTRIBUTE,
+                isOfParts ? "" : source.user().getOrDefault(ObjectChecksum.ATTRIBUTE, ""));
     }
 }

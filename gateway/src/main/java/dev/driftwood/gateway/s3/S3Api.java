@@ -3,6 +3,7 @@ package dev.driftwood.gateway.s3;
 import dev.driftwood.base.load.AdmissionFlow;
 import dev.driftwood.gateway.auth.Authenticator;
 import dev.driftwood.gateway.auth.Caller;
+import dev.driftwood.gateway.auth.S3Parameters;
 import dev.driftwood.gateway.http.ErrorCode;
 import dev.driftwood.gateway.http.HttpExchange;
 import dev.driftwood.gateway.http.Request;
@@ -30,6 +31,8 @@ public final class S3Api implements Api {
     private final CorsRules cors;
     private final BucketPolicies policies;
     private final FormUploads forms;
+    private final TagOperations tags;
+    private final S3StoreAdapter storage;
 
     /** @param mayAnswer false while a key's shard is known to be down */
     public S3Api(
@@ -38,7 +41,7 @@ public final class S3Api implements Api {
             Authenticator authenticator,
             RequestAdmission admission,
             InstantSource clock) {
-        var storage = new S3StoreAdapter(store, admission, mayAnswer);
+        this.storage = new S3StoreAdapter(store, admission, mayAnswer);
         var staging = new MultipartStaging(store, clock);
         this.admission = admission;
         this.buckets = new BucketOperations(storage);
@@ -50,6 +53,7 @@ public final class S3Api implements Api {
         this.uploadListings = new UploadListings(storage, staging);
         this.cors = new CorsRules(storage);
         this.policies = new BucketPolicies(storage);
+        this.tags = new TagOperations(storage);
         this.forms = new FormUploads(storage, authenticator);
     }
 
@@ -64,11 +68,15 @@ public final class S3Api implements Api {
     }
 
     @Override
-    public Route route(Request request, Caller caller) throws IOException {
+    public Route route(Request sent, Caller caller) throws IOException {
         boolean isStranger = caller.equals(Caller.NOBODY);
         S3Resource resource = isStranger
-                ? strangersResource(request)
-                : S3Resource.of(request.target().path());
+                ? strangersResource(sent)
+                : S3Resource.of(sent.target().path());
+        Request request =
+                sent.isRead() && !resource.key().isEmpty() && !sent.target().has("uploadId")
+                        ? sent.withHead(S3Parameters.withoutOthers(sent.target()), sent.headers())
+                        : sent;
         S3Operation operation = S3Operation.of(request, resource);
         try {
             authorize(operation, resource, request, caller);
@@ -114,6 +122,8 @@ public final class S3Api implements Api {
         switch (operation) {
             case LIST_BUCKETS, POST_OBJECT -> {}
             case DELETE_BUCKET,
+                    PUT_BUCKET_TAGGING,
+                    DELETE_BUCKET_TAGGING,
                     PUT_BUCKET_CORS,
                     DELETE_BUCKET_CORS,
                     PUT_BUCKET_POLICY,
@@ -123,11 +133,25 @@ public final class S3Api implements Api {
                     HEAD_BUCKET,
                     GET_BUCKET_LOCATION,
                     GET_BUCKET_VERSIONING,
+                    GET_BUCKET_TAGGING,
+                    GET_BUCKET_ACCELERATE,
+                    GET_BUCKET_ACL,
+                    GET_BUCKET_ENCRYPTION,
+                    GET_BUCKET_LIFECYCLE,
+                    GET_BUCKET_LOGGING,
+                    GET_BUCKET_NOTIFICATION,
+                    GET_BUCKET_OBJECT_LOCK,
+                    GET_BUCKET_OWNERSHIP,
+                    GET_BUCKET_PUBLIC_ACCESS_BLOCK,
+                    GET_BUCKET_REPLICATION,
+                    GET_BUCKET_REQUEST_PAYMENT,
+                    GET_BUCKET_WEBSITE,
                     GET_BUCKET_CORS,
                     DELETE_OBJECTS -> caller.requireAnythingIn(resource.bucket());
-            case LIST_OBJECTS, LIST_OBJECTS_V2 -> caller.requireRead(listed);
+            case LIST_OBJECTS, LIST_OBJECTS_V2, LIST_OBJECT_VERSIONS -> caller.requireRead(listed);
             case LIST_MULTIPART_UPLOADS -> caller.requireWrite(listed);
-            case GET_OBJECT, HEAD_OBJECT, GET_OBJECT_TAGGING -> caller.requireRead(name);
+            case GET_OBJECT, HEAD_OBJECT, GET_OBJECT_TAGGING, GET_OBJECT_ACL, GET_OBJECT_ATTRIBUTES ->
+                caller.requireRead(name);
             case COPY_OBJECT, UPLOAD_PART_COPY -> {
                 caller.requireRead(CopySource.nameIn(request).toString());
                 caller.requireWrite(name);
@@ -149,8 +173,23 @@ public final class S3Api implements Api {
             case CREATE_BUCKET -> buckets.create(bucket, request, caller);
             case HEAD_BUCKET -> buckets.head(bucket);
             case DELETE_BUCKET -> buckets.delete(bucket);
-            case GET_BUCKET_LOCATION -> buckets.unsetProperty(bucket, "LocationConstraint");
-            case GET_BUCKET_VERSIONING -> buckets.unsetProperty(bucket, "VersioningConfiguration");
+            case GET_BUCKET_LOCATION,
+                    GET_BUCKET_VERSIONING,
+                    GET_BUCKET_ACCELERATE,
+                    GET_BUCKET_ACL,
+                    GET_BUCKET_ENCRYPTION,
+                    GET_BUCKET_LIFECYCLE,
+                    GET_BUCKET_LOGGING,
+                    GET_BUCKET_NOTIFICATION,
+                    GET_BUCKET_OBJECT_LOCK,
+                    GET_BUCKET_OWNERSHIP,
+                    GET_BUCKET_PUBLIC_ACCESS_BLOCK,
+                    GET_BUCKET_REPLICATION,
+                    GET_BUCKET_REQUEST_PAYMENT,
+                    GET_BUCKET_WEBSITE -> buckets.fixedProperty(bucket, request.target());
+            case PUT_BUCKET_TAGGING -> tags.putOnBucket(bucket, request);
+            case GET_BUCKET_TAGGING -> tags.getOfBucket(bucket);
+            case DELETE_BUCKET_TAGGING -> tags.deleteFromBucket(bucket);
             case PUT_BUCKET_CORS -> cors.put(bucket, request);
             case GET_BUCKET_CORS -> cors.get(bucket);
             case DELETE_BUCKET_CORS -> cors.delete(bucket);
@@ -160,9 +199,17 @@ public final class S3Api implements Api {
             case POST_OBJECT -> forms.upload(bucket, request);
             case LIST_OBJECTS -> listings.version1(bucket, request.target());
             case LIST_OBJECTS_V2 -> listings.version2(bucket, request.target());
+            case LIST_OBJECT_VERSIONS -> listings.objectVersions(bucket, request.target());
             case DELETE_OBJECTS -> deletes.many(bucket, request, caller);
             case GET_OBJECT, HEAD_OBJECT -> downloads.serve(resource.object(), request);
-            case GET_OBJECT_TAGGING -> downloads.tags(resource.object());
+            case GET_OBJECT_TAGGING -> tags.get(resource.object());
+            case PUT_OBJECT_TAGGING -> tags.put(resource.object(), request);
+            case DELETE_OBJECT_TAGGING -> tags.delete(resource.object());
+            case GET_OBJECT_ATTRIBUTES -> ObjectAttributes.describe(storage.open(resource.object()), request);
+            case GET_OBJECT_ACL -> {
+                storage.open(resource.object());
+                yield FixedBucketProperties.acl().toResponse();
+            }
             case PUT_OBJECT -> writes.put(resource.object(), request, caller);
             case COPY_OBJECT -> writes.copy(resource.object(), request, caller);
             case DELETE_OBJECT -> deletes.one(resource.object(), request, caller);

@@ -22,6 +22,21 @@ enum S3Operation {
     DELETE_BUCKET("DELETE", Scope.BUCKET, Inputs.NONE),
     GET_BUCKET_LOCATION("GET", Scope.BUCKET, Inputs.NONE, "location"),
     GET_BUCKET_VERSIONING("GET", Scope.BUCKET, Inputs.NONE, "versioning"),
+    GET_BUCKET_ACCELERATE("GET", Scope.BUCKET, Inputs.NONE, "accelerate"),
+    GET_BUCKET_ACL("GET", Scope.BUCKET, Inputs.NONE, "acl"),
+    GET_BUCKET_ENCRYPTION("GET", Scope.BUCKET, Inputs.NONE, "encryption"),
+    GET_BUCKET_LIFECYCLE("GET", Scope.BUCKET, Inputs.NONE, "lifecycle"),
+    GET_BUCKET_LOGGING("GET", Scope.BUCKET, Inputs.NONE, "logging"),
+    GET_BUCKET_NOTIFICATION("GET", Scope.BUCKET, Inputs.NONE, "notification"),
+    GET_BUCKET_OBJECT_LOCK("GET", Scope.BUCKET, Inputs.NONE, "object-lock"),
+    GET_BUCKET_OWNERSHIP("GET", Scope.BUCKET, Inputs.NONE, "ownershipControls"),
+    GET_BUCKET_PUBLIC_ACCESS_BLOCK("GET", Scope.BUCKET, Inputs.NONE, "publicAccessBlock"),
+    GET_BUCKET_REPLICATION("GET", Scope.BUCKET, Inputs.NONE, "replication"),
+    GET_BUCKET_REQUEST_PAYMENT("GET", Scope.BUCKET, Inputs.NONE, "requestPayment"),
+    GET_BUCKET_WEBSITE("GET", Scope.BUCKET, Inputs.NONE, "website"),
+    PUT_BUCKET_TAGGING("PUT", Scope.BUCKET, Inputs.NONE.withBody(), "tagging"),
+    GET_BUCKET_TAGGING("GET", Scope.BUCKET, Inputs.NONE, "tagging"),
+    DELETE_BUCKET_TAGGING("DELETE", Scope.BUCKET, Inputs.NONE, "tagging"),
     PUT_BUCKET_CORS("PUT", Scope.BUCKET, Inputs.NONE.withBody(), "cors"),
     GET_BUCKET_CORS("GET", Scope.BUCKET, Inputs.NONE, "cors"),
     DELETE_BUCKET_CORS("DELETE", Scope.BUCKET, Inputs.NONE, "cors"),
@@ -35,25 +50,37 @@ enum S3Operation {
             Scope.BUCKET,
             Inputs.LISTING.withParameters("continuation-token", "start-after", "fetch-owner"),
             "list-type"),
+    LIST_OBJECT_VERSIONS(
+            "GET", Scope.BUCKET, Inputs.LISTING.withParameters("key-marker", "version-id-marker"), "versions"),
     DELETE_OBJECTS("POST", Scope.BUCKET, Inputs.NONE.withBody(), "delete"),
 
     GET_OBJECT("GET", Scope.OBJECT, Inputs.READ),
     HEAD_OBJECT("HEAD", Scope.OBJECT, Inputs.READ),
-    GET_OBJECT_TAGGING("GET", Scope.OBJECT, Inputs.NONE, "tagging"),
+    GET_OBJECT_ACL("GET", Scope.OBJECT, Inputs.VERSION, "acl"),
+    GET_OBJECT_ATTRIBUTES(
+            "GET",
+            Scope.OBJECT,
+            Inputs.VERSION.withHeaders(ObjectAttributes.WANTED, ObjectAttributes.MAX_PARTS, ObjectAttributes.MARKER),
+            "attributes"),
+    GET_OBJECT_TAGGING("GET", Scope.OBJECT, Inputs.VERSION, "tagging"),
+    PUT_OBJECT_TAGGING("PUT", Scope.OBJECT, Inputs.VERSION.withBody(), "tagging"),
+    DELETE_OBJECT_TAGGING("DELETE", Scope.OBJECT, Inputs.VERSION, "tagging"),
     PUT_OBJECT(
             "PUT",
             Scope.OBJECT,
-            Inputs.WRITE.withHeaders(ObjectHeaders.USER_PREFIX).withBody()),
+            Inputs.WRITE.withHeaders(ObjectHeaders.USER_PREFIX, Tags.HEADER).withBody()),
     COPY_OBJECT(
             "PUT",
             Scope.COPY,
-            Inputs.COPY.withHeaders("if-match", "if-none-match", ObjectHeaders.USER_PREFIX, PutOperations.DIRECTIVE)),
-    DELETE_OBJECT("DELETE", Scope.OBJECT, Inputs.WRITE),
+            Inputs.COPY.withHeaders(
+                    "if-match", "if-none-match", ObjectHeaders.USER_PREFIX, Tags.HEADER, PutOperations.DIRECTIVE)),
+    DELETE_OBJECT("DELETE", Scope.OBJECT, Inputs.WRITE.withParameters(VersionIds.PARAMETER)),
 
     CREATE_MULTIPART_UPLOAD(
             "POST",
             Scope.OBJECT,
-            Inputs.NONE.withHeaders(ObjectHeaders.USER_PREFIX, MultipartChecksums.ALGORITHM, MultipartChecksums.TYPE),
+            Inputs.NONE.withHeaders(
+                    ObjectHeaders.USER_PREFIX, Tags.HEADER, MultipartChecksums.ALGORITHM, MultipartChecksums.TYPE),
             "uploads"),
     UPLOAD_PART("PUT", Scope.OBJECT, Inputs.NONE.withBody(), "uploadId", "partNumber"),
     UPLOAD_PART_COPY("PUT", Scope.COPY, Inputs.COPY.withHeaders(CopySource.RANGE), "uploadId", "partNumber"),
@@ -69,7 +96,8 @@ enum S3Operation {
     LIST_MULTIPART_UPLOADS(
             "GET",
             Scope.BUCKET,
-            Inputs.NONE.withParameters("prefix", "max-uploads", "key-marker", "upload-id-marker", "encoding-type"),
+            Inputs.NONE.withParameters(
+                    "prefix", "delimiter", "max-uploads", "key-marker", "upload-id-marker", "encoding-type"),
             "uploads");
 
     private enum Scope {
@@ -93,7 +121,6 @@ enum S3Operation {
                 Map.entry("x-amz-request-payer", Set.of("requester")),
                 Map.entry("x-amz-storage-class", Set.of("STANDARD")),
                 Map.entry("x-amz-optional-object-attributes", Set.of("RestoreStatus")),
-                Map.entry("x-amz-tagging", Set.of("")),
                 Map.entry("x-amz-tagging-directive", Set.of("COPY", "REPLACE")),
                 Map.entry("x-amz-object-annotation-directive", Set.of("COPY", "EXCLUDE")));
 
@@ -104,9 +131,11 @@ enum S3Operation {
 
         static final AcceptedInputs LISTING = NONE.withParameters("prefix", "delimiter", "max-keys", "encoding-type");
 
-        static final AcceptedInputs READ = NONE.withParameters(ObjectHeaders.overrideParameters())
+        static final AcceptedInputs VERSION = NONE.withParameters(VersionIds.PARAMETER);
+        static final AcceptedInputs READ = VERSION.withParameters(GetOperations.PART_NUMBER)
+                .withParameters(ObjectHeaders.overrideParameters())
                 .withHeaders("if-match", "if-none-match", "if-modified-since", "if-unmodified-since")
-                .withHeaders("range", "if-range", "x-amz-checksum-mode");
+                .withHeaders("range", "if-range", ObjectChecksum.MODE);
 
         static final AcceptedInputs WRITE = NONE.withHeaders("if-match", "if-none-match");
 
@@ -166,6 +195,7 @@ enum S3Operation {
             }
         }
         inputs.check(request, ErrorCode.NOT_IMPLEMENTED);
+        VersionIds.requireCurrent(request.target().parameter(VersionIds.PARAMETER));
     }
 
     private static Scope scopeOf(Request request, S3Resource resource) {

@@ -83,7 +83,12 @@ record S3StoreAdapter(
             return written(
                     name,
                     store.put(
-                            new PutRequest(name, metadata, condition),
+                            new PutRequest(
+                                    name,
+                                    metadata,
+                                    condition,
+                                    Optional.empty(),
+                                    () -> ObjectChecksum.attributeOf(request)),
                             body,
                             request.clientsClock(),
                             Api.PATIENCE,

@@ -60,6 +60,7 @@ final class SelfCopyInParts {
             Preconditions.require(asked, source.get());
             if (areAllOf(source.get(), parts)) {
                 requireNewMetadata(completion, upload.metadata(), source.get());
+                CopySource.refuseAMoveOntoItself(completion);
             }
         }
         return new Condition.VersionIs(version);

@@ -1,7 +1,8 @@
 package dev.driftwood.gateway.s3;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import dev.driftwood.gateway.auth.Caller;
-import dev.driftwood.gateway.http.ErrorCode;
 import dev.driftwood.gateway.http.RequestFailure;
 import dev.driftwood.gateway.http.RequestTarget;
 import dev.driftwood.gateway.http.Response;
@@ -9,7 +10,12 @@ import dev.driftwood.gateway.route.Api;
 import dev.driftwood.store.object.Listing;
 import dev.driftwood.store.object.ObjectName;
 import dev.driftwood.store.object.ObjectVersion;
+import java.time.Instant;
+import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
+import java.util.SortedSet;
+import java.util.TreeSet;
 import java.util.function.UnaryOperator;
 
 /** Lists unfinished multipart uploads and their parts, for clients that resume or clean up. */
@@ -18,6 +24,22 @@ final class UploadListings {
     static final int PARTS_BYTES = 1 << 20;
 
     private static final int UPLOADS_BYTES = 4 << 20;
+
+    private static final String AFTER_EVERY_ID = "g";
+    private static final Comparator<Listed> ORDER = Comparator.comparing(
+                    (Listed entry) -> entry.key().getBytes(UTF_8), Arrays::compareUnsigned)
+            .thenComparing(Listed::id);
+
+    /** An upload, or a common prefix, which has no id. */
+    private record Listed(String key, String id, Instant created) {
+        static Listed of(MultipartUpload upload, String prefix, String delimiter) {
+            String key = upload.target().key();
+            int at = delimiter.isEmpty() ? -1 : key.indexOf(delimiter, prefix.length());
+            return at < 0
+                    ? new Listed(key, upload.id(), upload.created())
+                    : new Listed(key.substring(0, at + delimiter.length()), "", Instant.EPOCH);
+        }
+    }
 
     private final S3StoreAdapter storage;
     private final MultipartStaging staging;
@@ -53,43 +75,69 @@ final class UploadListings {
         return document.toResponse();
     }
 
-    /** Oldest first, where S3 sorts by key. So the upload's id alone marks where a page ends. */
+    /** By key, and the uploads of one key by age. */
     Response uploads(String bucket, RequestTarget query, Caller caller) throws RequestFailure {
         int limit = ListOperations.count(query, "max-uploads", Listing.MAX_ENTRIES, Listing.MAX_ENTRIES);
-        String prefix = query.parameter("prefix").orElse("");
         UnaryOperator<String> encoding = ListOperations.encodingOfKeys(query);
-        String afterId = query.parameter("upload-id-marker").orElse("");
-        if (afterId.isEmpty() && !query.parameter("key-marker").orElse("").isEmpty()) {
-            throw ErrorCode.NOT_IMPLEMENTED.because("Uploads are listed by age, so key-marker needs upload-id-marker.");
-        }
-        long bucketId = storage.requireBucket(bucket, Api.deadline()).id();
-        List<MultipartUpload> found;
-        try (var _ = storage.acrossShards().admit(UPLOADS_BYTES)) {
-            found = staging.uploads(afterId)
-                    .filter(upload -> upload.target().bucket().equals(bucket) && upload.bucketId() == bucketId)
-                    .filter(upload -> upload.target().key().startsWith(prefix) && upload.isVisibleTo(caller))
-                    .filter(upload -> !staging.hasEnded(upload.id()))
-                    .limit(limit + 1L)
-                    .toList();
-        }
-        List<MultipartUpload> page = found.stream().limit(limit).toList();
-
+        SortedSet<Listed> found = firstEntries(bucket, query, caller, limit + 1);
+        List<Listed> page = found.stream().limit(limit).toList();
         var document = XmlDocument.of("ListMultipartUploadsResult")
                 .add("Bucket", bucket)
-                .repeat("Prefix", encoding.apply(prefix))
+                .repeat("Prefix", encoding.apply(query.parameter("prefix").orElse("")))
                 .add("MaxUploads", limit)
                 .add("IsTruncated", found.size() > limit);
+        query.parameter("delimiter").ifPresent(delimiter -> document.repeat("Delimiter", encoding.apply(delimiter)));
         query.parameter("encoding-type").ifPresent(type -> document.add("EncodingType", type));
         if (!page.isEmpty()) {
-            document.add("NextKeyMarker", encoding.apply(page.getLast().target().key()));
+            document.add("NextKeyMarker", encoding.apply(page.getLast().key()));
             document.add("NextUploadIdMarker", page.getLast().id());
         }
-        for (MultipartUpload upload : page) {
-            document.begin("Upload")
-                    .add("Key", encoding.apply(upload.target().key()))
-                    .add("UploadId", upload.id());
-            document.add("Initiated", upload.created()).end();
-        }
+        page.stream()
+                .filter(entry -> !entry.id().isEmpty())
+                .forEach(upload -> document.begin("Upload")
+                        .add("Key", encoding.apply(upload.key()))
+                        .add("UploadId", upload.id())
+                        .addOwner()
+                        .addOwnerAs("Initiator")
+                        .add("StorageClass", "STANDARD")
+                        .add("Initiated", upload.created())
+                        .end());
+        page.stream()
+                .filter(entry -> entry.id().isEmpty())
+                .forEach(common -> document.begin("CommonPrefixes")
+                        .add("Prefix", encoding.apply(common.key()))
+                        .end());
         return document.toResponse();
+    }
+
+    /** Uploads are stored by age, so all are looked at, and only the first by key are kept. */
+    private SortedSet<Listed> firstEntries(String bucket, RequestTarget query, Caller caller, int count)
+            throws RequestFailure {
+        String prefix = query.parameter("prefix").orElse("");
+        String delimiter = query.parameter("delimiter").orElse("");
+        String afterId =
+                query.parameter("upload-id-marker").filter(id -> !id.isEmpty()).orElse(AFTER_EVERY_ID);
+        var after = new Listed(query.parameter("key-marker").orElse(""), afterId, Instant.EPOCH);
+        long bucketId = storage.requireBucket(bucket, Api.deadline()).id();
+        var first = new TreeSet<>(ORDER);
+        try (var _ = storage.acrossShards().admit(UPLOADS_BYTES)) {
+            staging.uploads()
+                    .filter(upload -> upload.target().bucket().equals(bucket) && upload.bucketId() == bucketId)
+                    .filter(upload -> upload.target().key().startsWith(prefix) && upload.isVisibleTo(caller))
+                    .forEach(upload -> {
+                        Listed entry = Listed.of(upload, prefix, delimiter);
+                        boolean fits = first.size() < count || ORDER.compare(entry, first.last()) < 0;
+                        if (fits
+                                && ORDER.compare(entry, after) > 0
+                                && !first.contains(entry)
+                                && !staging.hasEnded(upload.id())) {
+                            first.add(entry);
+                            if (first.size() > count) {
+                                first.removeLast();
+                            }
+                        }
+                    });
+        }
+        return first;
     }
 }

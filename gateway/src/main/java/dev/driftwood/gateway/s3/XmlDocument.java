@@ -89,7 +89,17 @@ final class XmlDocument {
     }
 
     XmlDocument addOwner() {
-        return begin("Owner").add("ID", OWNER).add("DisplayName", OWNER).end();
+        return addOwnerAs("Owner");
+    }
+
+    XmlDocument addOwnerAsGrantee() {
+        text.append("<Grantee xmlns:xsi=\"http://www.w3.org/2001/XMLSchema-instance\" xsi:type=\"CanonicalUser\">");
+        open.push("Grantee");
+        return add("ID", OWNER).add("DisplayName", OWNER).end();
+    }
+
+    XmlDocument addOwnerAs(String element) {
+        return begin(element).add("ID", OWNER).add("DisplayName", OWNER).end();
     }
 
     /** Adds what every listing says about an entry. */

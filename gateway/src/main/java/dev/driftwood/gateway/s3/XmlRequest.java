@@ -55,16 +55,20 @@ record XmlRequest(Map<String, String> fields, List<Map<String, String>> items) {
         return parse(request.readAdmittedBody(MAX_BYTES), schema);
     }
 
-    static XmlRequest parse(byte[] body, Schema schema) throws RequestFailure {
+    static XMLStreamReader readerOf(byte[] body) throws XMLStreamException {
         var factory = XMLInputFactory.newDefaultFactory();
         factory.setProperty(XMLInputFactory.SUPPORT_DTD, false);
         factory.setProperty(XMLInputFactory.IS_SUPPORTING_EXTERNAL_ENTITIES, false);
         // The parser's limit on attributes then covers namespaces, whose cost grows with the square of their number.
         factory.setProperty(XMLInputFactory.IS_NAMESPACE_AWARE, false);
         factory.setProperty("jdk.xml.elementAttributeLimit", MAX_ATTRIBUTES);
+        return factory.createXMLStreamReader(new ByteArrayInputStream(body));
+    }
+
+    static XmlRequest parse(byte[] body, Schema schema) throws RequestFailure {
         var parsed = new XmlRequest(new HashMap<>(), new ArrayList<>());
         try {
-            XMLStreamReader xml = factory.createXMLStreamReader(new ByteArrayInputStream(body));
+            XMLStreamReader xml = readerOf(body);
             xml.nextTag();
             if (!nameOf(xml).equals(schema.root())) {
                 throw malformed("its root must be " + schema.root());
@@ -113,7 +117,7 @@ record XmlRequest(Map<String, String> fields, List<Map<String, String>> items) {
         items.add(item);
     }
 
-    private static String nameOf(XMLStreamReader xml) {
+    static String nameOf(XMLStreamReader xml) {
         String name = xml.getLocalName();
         return name.substring(name.indexOf(':') + 1);
     }

@@ -287,11 +287,14 @@ class KeysAndGrantsTest {
                 url.replaceFirst("expires=\\d+&", ""),
                 url.replaceFirst("key=\\w+", "key=" + owners.accessKey()),
                 url.replaceFirst("&signature=.*", ""),
-                url + "&response-content-type=text/html",
+                url.replace("&signature=", "&response-content-type=text/html&signature="),
                 owners.sign("sample", "photos/a", expired))) {
             assertThat(api.check("render", 403, fetch(node, forged)).header("Cache-Control"))
                     .contains("no-store");
         }
+        assertThat(api.check("render", 200, fetch(node, url + "&response-content-type=text/html"))
+                        .header("Content-Type"))
+                .isEqualTo(fetch(node, url).header("Content-Type"));
     }
 
     @Test

@@ -292,10 +292,13 @@ class ObjectApiTest {
         "GET, /box?list-type=2&prefix=a&prefix=b, 400, InvalidArgument",
         "GET, /box?list-type=2&fetch-owner=maybe, 400, InvalidArgument",
         "GET, /box/a?x-amz-meta-a=a%0d%0ab, 400, InvalidArgument",
-        "GET, /box?uploads&key-marker=a, 501, NotImplemented",
-        "GET, /box?versions, 501, NotImplemented",
-        "GET, /box/a?versionId=1, 501, NotImplemented",
-        "DELETE, /box?lifecycle, 501, NotImplemented"
+        "GET, /box?uploads&marker=a, 501, NotImplemented",
+        "GET, /box?versions&version-id-marker=1, 400, InvalidArgument",
+        "GET, /box/a?versionId=1, 400, InvalidArgument",
+        "GET, /box/a?retention&v=3, 501, NotImplemented",
+        "GET, /box/absent?v=3&v=4&1700000000, 404, NoSuchKey",
+        "PUT, /box/a?v=3, 501, NotImplemented",
+        "DELETE, /box?encryption, 501, NotImplemented"
     })
     void aBadRequestGetsItsS3Error(String method, String target, int status, String code) {
         assertError(stranger.send(method, target), status, code);
@@ -315,10 +318,14 @@ class ObjectApiTest {
         holder.put("box/precious", "original").orThrow();
 
         for (String method : List.of("PUT", "DELETE", "POST")) {
-            for (String query : List.of("acl", "tagging", "retention", "versionId=1", "partNumber=1")) {
+            for (String query : List.of("acl", "legal-hold", "retention", "partNumber=1")) {
                 assertError(holder.send(method, "/box/precious?" + query), 501, "NotImplemented");
             }
         }
+        assertError(holder.send("PUT", "/box/precious?versionId=1"), 501, "NotImplemented");
+        assertError(holder.send("DELETE", "/box/precious?versionId=1"), 400, "InvalidArgument");
+        assertError(holder.send("PUT", "/box/precious?tagging"), 400, "MalformedXML");
+        holder.send("DELETE", "/box/precious?tagging").orThrow();
         for (String header : List.of("x-amz-server-side-encryption", "x-amz-write-offset-bytes", "Content-Range")) {
             assertError(holder.put("box/precious", "new", header, "8"), 501, "NotImplemented");
         }

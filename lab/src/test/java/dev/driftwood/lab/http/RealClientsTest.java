@@ -15,7 +15,7 @@ import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
 
 /**
- * Debian's AWS CLI, rclone, s3cmd and boto3, and the AWS SDK for JavaScript, told nothing but an address and the keys.
+ * Debian's AWS CLI, rclone, s3cmd and boto3, MinIO's client and the AWS SDK for JavaScript, told nothing but an address and the keys.
  * Each is driven by a script in its own idiom, which fails at the first thing that is wrong.
  */
 class RealClientsTest {
@@ -60,6 +60,11 @@ class RealClientsTest {
     }
 
     @Test
+    void miniosClientUploadsAStream() {
+        run("node", "javascript/minio-client.js");
+    }
+
+    @Test
     void aPageInChromiumUploadsAndReadsWhereTheCorsRulesAllow() {
         run("/usr/bin/python3", "browser_uploads.py");
     }
@@ -76,6 +81,7 @@ class RealClientsTest {
                         "AWS_ACCESS_KEY_ID=" + keys.accessKey(),
                         "AWS_SECRET_ACCESS_KEY=" + keys.secretKey(),
                         "AWS_DEFAULT_REGION=us-east-1",
+                        "AWS_EC2_METADATA_DISABLED=true",
                         "DRIFTWOOD_TOKEN=" + keys.token(),
                         "NODE_PATH=" + Checkout.root().resolve("build/javascript-client/node_modules"),
                         "STORAGE_NODE=" + keys.nodes().getFirst().url(),

@@ -1,5 +1,6 @@
 package dev.driftwood.store.object;
 
+import java.util.HashMap;
 import java.util.Map;
 
 /** What a writer says about an object. The store keeps it with the version. An append keeps all but its digests. */
@@ -9,7 +10,20 @@ public record Metadata(String contentType, Map<String, String> user) {
     /** A listing keeps only the entries whose names start with this. They are the system's own, and are small. */
     public static final String NOTE_PREFIX = ":";
 
+    /** Entries whose names start with this are the system's own too, but a listing leaves them out. */
+    public static final String ATTRIBUTE_PREFIX = "@";
+
+    /** Attributes that describe the bytes, and that an append therefore drops. */
+    public static final String CONTENT_ATTRIBUTE_PREFIX = ATTRIBUTE_PREFIX + "content-";
+
     public Metadata {
         user = Map.copyOf(user);
+    }
+
+    /** An empty value removes its entry. */
+    public Metadata with(Map<String, String> entries) {
+        var all = new HashMap<>(user);
+        entries.forEach((name, value) -> all.compute(name, (_, _) -> value.isEmpty() ? null : value));
+        return new Metadata(contentType, all);
     }
 }

@@ -22,5 +22,8 @@ public sealed interface Mutation {
         }
     }
 
+    /** Changes the current version in place, so it keeps its number and its time. An empty value removes the attribute. */
+    record SetAttribute(ObjectName name, String attribute, String value) implements Mutation {}
+
     record Delete(ObjectName name, Condition condition) implements Mutation {}
 }

@@ -130,6 +130,7 @@ final class KeyChange {
             case PUT -> put();
             case APPEND -> current.isPresent() ? append(current.get()) : put();
             case DELETE -> delete();
+            case SET_ATTRIBUTE -> setAttribute(current.orElseThrow());
             case CHECK -> new WriteResult.Written(0, 0, "");
             case NO_SUCH_BUCKET, CHANGE_NOT_SET -> throw new IllegalStateException("a write from a newer version");
         };
@@ -160,6 +161,16 @@ final class KeyChange {
         return publish(withInputs(next));
     }
 
+    private WriteResult.Written setAttribute(Version head) {
+        String attribute = write.getSetAttribute().getName();
+        String value = write.getSetAttribute().getValue();
+        Version.Builder changed = value.isEmpty()
+                ? head.toBuilder().removeUserMetadata(attribute)
+                : head.toBuilder().putUserMetadata(attribute, value);
+        table.put(RowKeys.head(name), changed.build().toByteString());
+        return new WriteResult.Written(head.getNumber(), head.getSize(), head.getEtag());
+    }
+
     private WriteResult.Written append(Version before) {
         long number = takeNumber();
         keepForAWhile(before);
@@ -183,6 +194,9 @@ final class KeyChange {
     /** For such an ETag, rclone and s3cmd believe the MD5 that they have put in the metadata instead. */
     private static Version.Builder withoutDigests(Version version) {
         Version.Builder rest = version.toBuilder().removeUserMetadata(RCLONE_MD5);
+        version.getUserMetadataMap().keySet().stream()
+                .filter(entry -> entry.startsWith(Metadata.CONTENT_ATTRIBUTE_PREFIX))
+                .forEach(rest::removeUserMetadata);
         if (rest.containsUserMetadata(S3CMD_ATTRIBUTES)) {
             String others = Stream.of(
                             rest.getUserMetadataOrThrow(S3CMD_ATTRIBUTES).split("/"))

@@ -140,6 +140,7 @@ public final class ObjectMachine implements ReplicatedMachine {
     private static boolean addsClientsData(Command command) {
         Write write = command.getWrite();
         return write.getNeedsRoom()
+                || write.hasSetAttribute()
                 || ((write.hasPut() || write.hasAppend()) && !write.hasNumbered())
                 || command.getSeveral().getCommandsList().stream().anyMatch(ObjectMachine::addsClientsData);
     }

@@ -11,6 +11,7 @@ import dev.driftwood.store.object.ObjectName;
 import dev.driftwood.store.object.PutRequest;
 import dev.driftwood.store.object.WriteId;
 import dev.driftwood.store.object.WriteResult;
+import dev.driftwood.store.wire.Attribute;
 import dev.driftwood.store.wire.Command;
 import dev.driftwood.store.wire.Content;
 import dev.driftwood.store.wire.KeyStamp;
@@ -44,6 +45,10 @@ public final class WriteCommands {
                 to(append.name(), Condition.ALWAYS, now)
                         .setAppend(inline(append.bytes()))
                         .mergeFrom(causedBy(append.causes()));
+            case Mutation.SetAttribute(var name, String attribute, String value) ->
+                to(name, new Condition.Present(), now)
+                        .setSetAttribute(
+                                Attribute.newBuilder().setName(attribute).setValue(value));
             case Mutation.Delete delete ->
                 to(delete.name(), delete.condition(), now).setDelete(true);
         };
@@ -53,7 +58,8 @@ public final class WriteCommands {
         Write.Builder write = to(request.name(), request.condition(), now)
                 .setPut(content)
                 .setContentType(request.metadata().contentType())
-                .putAllUserMetadata(request.metadata().user());
+                .putAllUserMetadata(request.metadata().user())
+                .putAllUserMetadata(request.trailer().get());
         request.completion().ifPresent(completion -> write.setCompletes(ticketOf(completion.upload())));
         return write;
     }
