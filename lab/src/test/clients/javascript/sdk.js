@@ -227,12 +227,13 @@ const SUPPORTED = {
   ListObjectVersions: () => {}, GetObjectAcl: () => {}, GetBucketAcl: () => {}, GetBucketAccelerateConfiguration: () => {},
   GetBucketLogging: () => {}, GetBucketNotificationConfiguration: () => {}, GetBucketOwnershipControls: () => {},
   GetBucketRequestPayment: () => {},
+  PutBucketLifecycleConfiguration: () => ({LifecycleConfiguration: {Rules: [{Status: "Enabled", Filter: {}, Expiration: {Days: 9}}]}}),
+  GetBucketLifecycleConfiguration: () => {}, DeleteBucketLifecycle: () => {},
 };
 
 // What S3 answers for a bucket without that configuration.
 const NEVER_CONFIGURED = {
   GetBucketEncryption: "ServerSideEncryptionConfigurationNotFoundError",
-  GetBucketLifecycleConfiguration: "NoSuchLifecycleConfiguration",
   GetBucketReplication: "ReplicationConfigurationNotFoundError",
   GetBucketWebsite: "NoSuchWebsiteConfiguration",
   GetObjectLockConfiguration: "ObjectLockConfigurationNotFoundError",

@@ -13,6 +13,7 @@ import dev.driftwood.store.object.PutRequest;
 import dev.driftwood.store.object.StoreException;
 import dev.driftwood.store.object.WriteResult;
 import dev.driftwood.store.read.ObjectReader;
+import dev.driftwood.store.wire.LifecycleRules;
 import java.io.IOException;
 import java.nio.channels.ReadableByteChannel;
 import java.time.Duration;
@@ -83,6 +84,9 @@ public interface ObjectStore extends ObjectCalls {
     boolean bucketExists(String bucket, Deadline deadline);
 
     BucketRemoval deleteBucket(String bucket, Deadline deadline);
+
+    /** Sets or removes a bucket's rules, and returns once the old ones can delete nothing. Returns false if there is no such bucket. */
+    boolean setLifecycle(String bucket, Optional<LifecycleRules> rules, Deadline deadline);
 
     enum BucketRemoval {
         REMOVED,

@@ -31,6 +31,8 @@ import dev.driftwood.store.file.BlobStore;
 import dev.driftwood.store.file.BufferPool;
 import dev.driftwood.store.file.DeletionFence;
 import dev.driftwood.store.heat.ObjectHeat;
+import dev.driftwood.store.lifecycle.LifecycleEnforcer;
+import dev.driftwood.store.lifecycle.MajorityClock;
 import dev.driftwood.store.meter.StoreCounter;
 import dev.driftwood.store.object.Bucket;
 import dev.driftwood.store.object.Listing;
@@ -54,6 +56,7 @@ import dev.driftwood.store.shard.ObjectMachine;
 import dev.driftwood.store.turn.TurnService;
 import dev.driftwood.store.upkeep.StaleRowResolver;
 import dev.driftwood.store.upkeep.StoreMaintenance;
+import dev.driftwood.store.wire.LifecycleRules;
 import dev.driftwood.store.write.ClusterShardPort;
 import dev.driftwood.store.write.ObjectWriter;
 import dev.driftwood.store.write.UploadResources;
@@ -66,6 +69,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.ReadableByteChannel;
 import java.time.Duration;
+import java.time.InstantSource;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.LongSupplier;
@@ -91,6 +95,9 @@ public final class ReplicatedStore implements ObjectStore, AutoCloseable {
     private final Commits commits;
     private final TurnService turns;
     private final PeriodicTask staleRows;
+    private final BucketLifecycles lifecycles;
+    private final LifecycleEnforcer enforcer;
+    private final PeriodicTask expiry;
 
     public ReplicatedStore(
             StoreSettings settings,
@@ -141,6 +148,10 @@ public final class ReplicatedStore implements ObjectStore, AutoCloseable {
                 upkeep,
                 StoreCounter.READ.in(meters, "from", "here"));
         buckets = new Buckets(this, shards, rows, catalog);
+        lifecycles = new BucketLifecycles(catalog, shards);
+        var time = new MajorityClock(transport, InstantSource.system());
+        enforcer = new LifecycleEnforcer(shards, lifecycles, time, MonotonicClock.SYSTEM);
+        expiry = new PeriodicTask("store-expiry", LifecycleEnforcer.INTERVAL, enforcer);
         var permits = new BucketWritePermits(catalog);
         writer = new ObjectWriter(uploads, settings.uploadLife(), permits, rows, catalog::leased);
         encoder = new UploadingEncoder(writer, uploads, permits, readers::ofUpload);
@@ -173,9 +184,14 @@ public final class ReplicatedStore implements ObjectStore, AutoCloseable {
         groups.behindWhen(upkeep::lacksFiles);
     }
 
+    LifecycleEnforcer lifecycleEnforcer() {
+        return enforcer;
+    }
+
     public void start() {
         upkeep.start();
         staleRows.start();
+        expiry.start();
         readers.remote().start();
     }
 
@@ -381,6 +397,11 @@ public final class ReplicatedStore implements ObjectStore, AutoCloseable {
     }
 
     @Override
+    public boolean setLifecycle(String bucket, Optional<LifecycleRules> rules, Deadline deadline) {
+        return lifecycles.set(bucket, rules, deadline);
+    }
+
+    @Override
     public List<Bucket> buckets(Deadline deadline) {
         return new BucketEntries(catalog).list(deadline);
     }
@@ -389,6 +410,7 @@ public final class ReplicatedStore implements ObjectStore, AutoCloseable {
     public void close() {
         readers.remote().close();
         staleRows.close();
+        expiry.close();
         upkeep.close();
         // A successor in this process has a pool of its own.
         pool.lend(Long.MAX_VALUE);

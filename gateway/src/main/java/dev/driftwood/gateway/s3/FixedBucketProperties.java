@@ -12,8 +12,6 @@ final class FixedBucketProperties {
     private static final Map<String, ErrorCode> ABSENT = Map.of(
             "encryption",
             ErrorCode.NO_SUCH_ENCRYPTION,
-            "lifecycle",
-            ErrorCode.NO_SUCH_LIFECYCLE,
             "object-lock",
             ErrorCode.NO_SUCH_OBJECT_LOCK,
             "publicAccessBlock",

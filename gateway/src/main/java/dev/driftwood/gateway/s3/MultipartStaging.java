@@ -9,7 +9,6 @@ import dev.driftwood.gateway.auth.Caller;
 import dev.driftwood.gateway.http.ErrorCode;
 import dev.driftwood.gateway.http.RequestFailure;
 import dev.driftwood.gateway.route.Api;
-import dev.driftwood.replication.map.KeyHash;
 import dev.driftwood.store.ObjectStore;
 import dev.driftwood.store.object.Bucket;
 import dev.driftwood.store.object.Condition;
@@ -25,16 +24,13 @@ import java.time.Duration;
 import java.time.Instant;
 import java.time.InstantSource;
 import java.util.HashMap;
-import java.util.HexFormat;
 import java.util.Locale;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
-import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
-import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -57,11 +53,10 @@ final class MultipartStaging {
 
     private static final Logger log = LoggerFactory.getLogger(MultipartStaging.class);
     private static final Duration SWEEP_INTERVAL = Duration.ofHours(6);
-    private static final int DIGITS_PER_NUMBER = 16;
-    private static final int ID_DIGITS = 4 * DIGITS_PER_NUMBER;
+
     private static final long RANDOM_BITS_OF_NONCE = (1L << 40) - 1;
-    private static final String PREFIX = "uploads/1/";
-    private static final String TARGET = ObjectHeaders.NOTE_PREFIX + "target";
+    private static final String PREFIX = MultipartId.KEY_PREFIX;
+    private static final String TARGET = MultipartId.TARGET_NOTE;
     private static final String BUCKET = ObjectHeaders.NOTE_PREFIX + "bucket";
     private static final String CREATOR = ObjectHeaders.NOTE_PREFIX + "creator";
 
@@ -77,7 +72,7 @@ final class MultipartStaging {
     String create(Bucket bucket, ObjectName target, Metadata metadata, Caller creator, Deadline deadline)
             throws RequestFailure {
         sweepIfDue();
-        String id = format(clock.instant(), markedFor(creator, store.beginMultipart(target, deadline)));
+        String id = markedFor(creator, store.beginMultipart(target, deadline)).format(clock.instant());
         var fields = new HashMap<>(metadata.user());
         fields.put(TARGET, target.toString());
         fields.put(BUCKET, Long.toString(bucket.id()));
@@ -114,25 +109,25 @@ final class MultipartStaging {
 
     /** An upload's end has its ETag, so it is hidden from those from whom the upload was. */
     Optional<WriteResult> endSeenBy(Caller caller, ObjectName target, String id, Deadline deadline) {
-        boolean isCreator = isId(id) && markedFor(caller, parse(id)).equals(parse(id));
+        boolean isCreator = isId(id) && markedFor(caller, MultipartId.parse(id)).equals(MultipartId.parse(id));
         return isCreator || caller.grants().mayRead(target.toString()) ? endOf(target, id, deadline) : Optional.empty();
     }
 
     /** Nothing if the upload has not ended, or if the id names none of this object. */
     private Optional<WriteResult> endOf(ObjectName target, String id, Deadline deadline) {
-        return isId(id) && parse(id).key().equals(target.hash())
-                ? store.endOfMultipart(parse(id), deadline)
+        return isId(id) && MultipartId.parse(id).key().equals(target.hash())
+                ? store.endOfMultipart(MultipartId.parse(id), deadline)
                 : Optional.empty();
     }
 
     boolean hasEnded(String id) {
-        return store.endOfMultipart(parse(id), Api.deadline()).isPresent();
+        return store.endOfMultipart(MultipartId.parse(id), Api.deadline()).isPresent();
     }
 
     void abort(ObjectName target, String id, Caller caller) throws RequestFailure {
         Deadline deadline = Api.deadline();
         MultipartUpload upload = find(target, id, caller, deadline).orElseThrow(MultipartStaging::noSuchUpload);
-        if (store.abortMultipart(parse(id), deadline) instanceof WriteResult.Written) {
+        if (store.abortMultipart(MultipartId.parse(id), deadline) instanceof WriteResult.Written) {
             throw noSuchUpload();
         }
         remove(upload, () -> parts(upload, 0));
@@ -190,7 +185,7 @@ final class MultipartStaging {
         var latest = new HashMap<String, Boolean>();
         try {
             deleteAll(scan(PREFIX, "", "").filter(object -> {
-                String id = object.name().key().substring(PREFIX.length(), PREFIX.length() + ID_DIGITS);
+                String id = object.name().key().substring(PREFIX.length(), PREFIX.length() + MultipartId.DIGITS);
                 latest.keySet().retainAll(Set.of(id));
                 return latest.computeIfAbsent(id, this::hasEnded);
             }));
@@ -215,7 +210,7 @@ final class MultipartStaging {
     }
 
     private static boolean isId(String text) {
-        return text.matches("[0-9a-f]{" + ID_DIGITS + "}");
+        return text.matches("[0-9a-f]{" + MultipartId.DIGITS + "}");
     }
 
     private static MultipartId markedFor(Caller creator, MultipartId upload) {
@@ -223,20 +218,6 @@ final class MultipartStaging {
         byte[] digest = HashAlgorithm.SHA_256.begin().digest((random + " " + creator.accessKey()).getBytes(UTF_8));
         long mark = ByteBuffer.wrap(digest).getLong() & ~RANDOM_BITS_OF_NONCE;
         return new MultipartId(upload.key(), upload.begunAt(), mark | random);
-    }
-
-    private static String format(Instant created, MultipartId upload) {
-        return LongStream.of(created.toEpochMilli(), upload.key().value(), upload.begunAt(), upload.nonce())
-                .mapToObj(HexFormat.of()::toHexDigits)
-                .collect(Collectors.joining());
-    }
-
-    static MultipartId parse(String id) {
-        return new MultipartId(new KeyHash(numberIn(id, 1)), numberIn(id, 2), numberIn(id, 3));
-    }
-
-    private static long numberIn(String id, int place) {
-        return HexFormat.fromHexDigitsToLong(id, place * DIGITS_PER_NUMBER, (place + 1) * DIGITS_PER_NUMBER);
     }
 
     private static MultipartUpload toUpload(ObjectVersion manifest) {

@@ -13,6 +13,7 @@ import dev.driftwood.gateway.route.Api;
 import dev.driftwood.store.object.Bucket;
 import dev.driftwood.store.object.Condition;
 import dev.driftwood.store.object.Metadata;
+import dev.driftwood.store.object.MultipartId;
 import dev.driftwood.store.object.ObjectName;
 import dev.driftwood.store.object.ObjectVersion;
 import dev.driftwood.store.object.PutRequest;
@@ -149,7 +150,7 @@ final class MultipartUploads {
         request.hold(DeleteOperations.bytesWhileDeleting(parts.size()));
         var checksums = new MultipartChecksums(
                 request, named.stream().map(NamedPart::elements).toList(), parts);
-        var completion = new PutRequest.Completion(MultipartStaging.parse(upload.id()), upload.bucketId(), etag);
+        var completion = new PutRequest.Completion(MultipartId.parse(upload.id()), upload.bucketId(), etag);
         Metadata metadata =
                 upload.metadata().with(ObjectParts.attributeOf(parts)).with(checksums.attribute());
         var put = new PutRequest(name, metadata, guarded, Optional.of(completion));

@@ -32,6 +32,7 @@ public final class S3Api implements Api {
     private final BucketPolicies policies;
     private final FormUploads forms;
     private final TagOperations tags;
+    private final LifecycleOperations lifecycles;
     private final S3StoreAdapter storage;
 
     /** @param mayAnswer false while a key's shard is known to be down */
@@ -53,6 +54,7 @@ public final class S3Api implements Api {
         this.uploadListings = new UploadListings(storage, staging);
         this.cors = new CorsRules(storage);
         this.policies = new BucketPolicies(storage);
+        this.lifecycles = new LifecycleOperations(storage);
         this.tags = new TagOperations(storage);
         this.forms = new FormUploads(storage, authenticator);
     }
@@ -122,6 +124,8 @@ public final class S3Api implements Api {
         switch (operation) {
             case LIST_BUCKETS, POST_OBJECT -> {}
             case DELETE_BUCKET,
+                    PUT_BUCKET_LIFECYCLE,
+                    DELETE_BUCKET_LIFECYCLE,
                     PUT_BUCKET_TAGGING,
                     DELETE_BUCKET_TAGGING,
                     PUT_BUCKET_CORS,
@@ -178,7 +182,6 @@ public final class S3Api implements Api {
                     GET_BUCKET_ACCELERATE,
                     GET_BUCKET_ACL,
                     GET_BUCKET_ENCRYPTION,
-                    GET_BUCKET_LIFECYCLE,
                     GET_BUCKET_LOGGING,
                     GET_BUCKET_NOTIFICATION,
                     GET_BUCKET_OBJECT_LOCK,
@@ -187,6 +190,9 @@ public final class S3Api implements Api {
                     GET_BUCKET_REPLICATION,
                     GET_BUCKET_REQUEST_PAYMENT,
                     GET_BUCKET_WEBSITE -> buckets.fixedProperty(bucket, request.target());
+            case PUT_BUCKET_LIFECYCLE -> lifecycles.put(bucket, request);
+            case GET_BUCKET_LIFECYCLE -> lifecycles.get(bucket);
+            case DELETE_BUCKET_LIFECYCLE -> lifecycles.delete(bucket);
             case PUT_BUCKET_TAGGING -> tags.putOnBucket(bucket, request);
             case GET_BUCKET_TAGGING -> tags.getOfBucket(bucket);
             case DELETE_BUCKET_TAGGING -> tags.deleteFromBucket(bucket);

@@ -11,11 +11,13 @@ import dev.driftwood.lab.cluster.LocalCluster;
 import dev.driftwood.tooling.ClusterFile;
 import java.net.URI;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import org.awaitility.Awaitility;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -34,6 +36,7 @@ import software.amazon.awssdk.services.s3.model.ChecksumType;
 import software.amazon.awssdk.services.s3.model.CommonPrefix;
 import software.amazon.awssdk.services.s3.model.GetObjectRequest;
 import software.amazon.awssdk.services.s3.model.GetObjectResponse;
+import software.amazon.awssdk.services.s3.model.LifecycleRule;
 import software.amazon.awssdk.services.s3.model.MultipartUpload;
 import software.amazon.awssdk.services.s3.model.ObjectAttributes;
 import software.amazon.awssdk.services.s3.model.ObjectIdentifier;
@@ -202,6 +205,44 @@ class JavaSdkTest {
                 .join();
 
         assertThat(listed).containsExactly("open/a", "open/a", "open/m/", "open/z");
+    }
+
+    @Test
+    void aRuleWhoseDateHasPassedDeletesWhatItsFilterSelectsAndAnUnsupportedFilterIsRefused() {
+        List.of("tmp/large", "kept/large").forEach(key -> put(key, DIGITS));
+        put("tmp/small", new byte[8]);
+        LifecycleRule rule = LifecycleRule.builder()
+                .id("tmp")
+                .status("Enabled")
+                .filter(filter -> filter.and(and -> and.prefix("tmp/").objectSizeGreaterThan(8L)))
+                .expiration(when -> when.date(Instant.parse("2020-01-01T00:00:00Z")))
+                .build();
+
+        assertFails(
+                501,
+                setRule(rule.toBuilder()
+                        .filter(filter -> filter.tag(tag -> tag.key("a").value("b")))
+                        .build()));
+        assertFails(
+                400, setRule(rule.toBuilder().expiration(when -> when.days(0)).build()));
+        assertFails(404, s3.getBucketLifecycleConfiguration(get -> get.bucket(BUCKET)));
+        setRule(rule).join();
+        assertThat(s3.getBucketLifecycleConfiguration(get -> get.bucket(BUCKET))
+                        .join()
+                        .rules())
+                .containsExactly(rule);
+        Awaitility.await()
+                .atMost(Duration.ofMinutes(2))
+                .untilAsserted(() -> assertFails(
+                        404, s3.headObject(head -> head.bucket(BUCKET).key("tmp/large"))));
+        s3.deleteBucketLifecycle(delete -> delete.bucket(BUCKET)).join();
+        assertThat(get("tmp/small", _ -> {}).asByteArray()).hasSize(8);
+        assertThat(get("kept/large", _ -> {}).asByteArray()).isEqualTo(DIGITS);
+    }
+
+    private static CompletableFuture<?> setRule(LifecycleRule rule) {
+        return s3.putBucketLifecycleConfiguration(
+                put -> put.bucket(BUCKET).lifecycleConfiguration(all -> all.rules(rule)));
     }
 
     private static void put(String key, byte[] body) {

@@ -292,7 +292,8 @@ class KeysAndGrantsTest {
             assertThat(api.check("render", 403, fetch(node, forged)).header("Cache-Control"))
                     .contains("no-store");
         }
-        assertThat(api.check("render", 200, fetch(node, url + "&response-content-type=text/html"))
+        assertThat(fetch(node, url + "&response-content-type=text/html")
+                        .orThrow()
                         .header("Content-Type"))
                 .isEqualTo(fetch(node, url).header("Content-Type"));
     }

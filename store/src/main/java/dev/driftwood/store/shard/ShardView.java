@@ -18,7 +18,7 @@ import dev.driftwood.store.wire.Ticket;
 import dev.driftwood.store.wire.Version;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -39,11 +39,11 @@ public final class ShardView {
     public record Arrival(long serial, StoredFile file) {}
 
     /**
-     * The current versions that may be {@link OrphanedObjects}, by name.
+     * Some current versions, in the order of their names.
      *
      * @param lastSeen where to go on from, unless no name is left
      */
-    public record Suspects(Map<String, Version> versions, Optional<ByteString> lastSeen) {}
+    public record Heads(Map<String, Version> versions, Optional<ByteString> lastSeen) {}
 
     /** @param range the shard's own hashes. For a while after a split, the table has the other half's rows too */
     public ShardView(TableView table, HashRange range, RecoveryEpoch era) {
@@ -121,20 +121,22 @@ public final class ShardView {
     }
 
     /** Looks at so many of the names that follow. */
-    public Suspects suspectsAfter(ByteString after, int limit) {
-        var suspects = new HashMap<String, Version>();
+    public Heads headsAfter(String prefix, ByteString after, int limit) {
+        var heads = new LinkedHashMap<String, Version>();
+        ByteString first = RowKeys.head(ByteString.copyFromUtf8(prefix));
         int seen = 0;
-        for (var row : table.scan(RowKeys.head(after.concat(RowKeys.LOWEST)), TableView.endOf(RowKeys.HEADS))) {
+        for (var row : table.scan(
+                after.isEmpty() ? first : RowKeys.head(after.concat(RowKeys.LOWEST)),
+                first.concat(RowKeys.AFTER_TEXT))) {
             ByteString name = row.key().substring(RowKeys.HEADS.size());
-            Version version = RowDecoder.parse(row.value(), Version.parser());
-            if (version.getBucketId() != 0 && range.contains(KeyHash.of(name.toByteArray()))) {
-                suspects.put(name.toStringUtf8(), version);
+            if (range.contains(KeyHash.of(name.toByteArray()))) {
+                heads.put(name.toStringUtf8(), RowDecoder.parse(row.value(), Version.parser()));
             }
             if (++seen == limit) {
-                return new Suspects(suspects, Optional.of(name));
+                return new Heads(heads, Optional.of(name));
             }
         }
-        return new Suspects(suspects, Optional.empty());
+        return new Heads(heads, Optional.empty());
     }
 
     public static long endOf(Extent extent) {

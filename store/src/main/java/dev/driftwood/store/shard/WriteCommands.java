@@ -31,6 +31,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.ThreadLocalRandom;
 
 /** Writes as {@link ObjectMachine} takes them. They come without an id, and with any content still inline. */
 public final class WriteCommands {
@@ -127,6 +128,17 @@ public final class WriteCommands {
                 .setNonce(upload.nonce())
                 .setKeyHash(upload.key().value())
                 .build();
+    }
+
+    /** A delete of just this version, with a ticket from that reading of the shard's clock. */
+    public static Write.Builder deletionOf(String name, Version version, long clock) {
+        return Write.newBuilder()
+                .setName(name)
+                .setTicket(Ticket.newBuilder()
+                        .setIssuedAt(clock)
+                        .setNonce(ThreadLocalRandom.current().nextLong()))
+                .setDelete(true)
+                .setPrecondition(Precondition.newBuilder().setVersionIs(version.getNumber()));
     }
 
     public static Command abort(MultipartId upload) {

@@ -11,19 +11,16 @@ import dev.driftwood.store.peer.BucketIds;
 import dev.driftwood.store.peer.ShardClient;
 import dev.driftwood.store.shard.OrphanedObjects;
 import dev.driftwood.store.shard.ShardView;
+import dev.driftwood.store.shard.WriteCommands;
 import dev.driftwood.store.wire.Applied;
 import dev.driftwood.store.wire.BucketSighting;
 import dev.driftwood.store.wire.Command;
-import dev.driftwood.store.wire.Precondition;
 import dev.driftwood.store.wire.Several;
-import dev.driftwood.store.wire.Ticket;
 import dev.driftwood.store.wire.Version;
-import dev.driftwood.store.wire.Write;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.BiPredicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -50,7 +47,7 @@ final class OrphanCollector implements PeriodicTask.Round {
         static final Cursor NEVER_REVIVED = new Cursor(new RecoveryEpoch(0), Optional.empty());
     }
 
-    private record Batch(ShardView.Suspects suspects, long clock) {}
+    private record Batch(ShardView.Heads suspects, long clock) {}
 
     /** @param recover copies an object whose bucket is lost, and returns whether it did */
     OrphanCollector(ShardClient shards, BucketIds buckets, BiPredicate<String, Version> recover) {
@@ -85,7 +82,7 @@ final class OrphanCollector implements PeriodicTask.Round {
             Optional<Batch> batch = shards.readHere(
                     shard,
                     (view, _) -> new Batch(
-                            view.suspectsAfter(after, BATCH), view.state().getClock()));
+                            view.headsAfter("", after, BATCH), view.state().getClock()));
             if (batch.isEmpty() || !deleteOrphans(shard, batch.get())) {
                 return;
             }
@@ -99,11 +96,15 @@ final class OrphanCollector implements PeriodicTask.Round {
         var sightings = new HashMap<String, BucketSighting>();
         Several.Builder deletes = Several.newBuilder();
         batch.suspects().versions().forEach((name, version) -> {
+            if (version.getBucketId() == 0) {
+                return;
+            }
             BucketSighting bucket = sightings.computeIfAbsent(
                     BucketIds.bucketOf(name), each -> buckets.sight(each, Deadline.after(PATIENCE)));
             if (OrphanedObjects.isOfADeletedBucket(version, bucket)
                     || (OrphanedObjects.isHidden(version, bucket) && recover.test(name, version))) {
-                deletes.addCommands(deletionOf(name, version, batch.clock()));
+                deletes.addCommands(
+                        Command.newBuilder().setWrite(WriteCommands.deletionOf(name, version, batch.clock())));
             }
         });
         if (deletes.getCommandsCount() == 0) {
@@ -112,16 +113,5 @@ final class OrphanCollector implements PeriodicTask.Round {
         Applied applied =
                 shards.propose(shard, Command.newBuilder().setSeveral(deletes).build(), Deadline.after(PATIENCE));
         return applied.getEachList().stream().filter(Applied::hasResult).count() == deletes.getCommandsCount();
-    }
-
-    private static Command.Builder deletionOf(String name, Version version, long clock) {
-        return Command.newBuilder()
-                .setWrite(Write.newBuilder()
-                        .setName(name)
-                        .setTicket(Ticket.newBuilder()
-                                .setIssuedAt(clock)
-                                .setNonce(ThreadLocalRandom.current().nextLong()))
-                        .setDelete(true)
-                        .setPrecondition(Precondition.newBuilder().setVersionIs(version.getNumber())));
     }
 }

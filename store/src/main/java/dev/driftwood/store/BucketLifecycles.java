@@ -1,0 +1,76 @@
+package dev.driftwood.store;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import dev.driftwood.base.Deadline;
+import dev.driftwood.store.catalog.Catalog;
+import dev.driftwood.store.catalog.CatalogSnapshot;
+import dev.driftwood.store.lifecycle.BucketLifecycle;
+import dev.driftwood.store.lifecycle.LifecycleSource;
+import dev.driftwood.store.object.StoreException;
+import dev.driftwood.store.peer.ShardClient;
+import dev.driftwood.store.wire.LifecycleRule;
+import dev.driftwood.store.wire.LifecycleRules;
+import dev.driftwood.store.wire.SegmentRevision;
+import java.util.List;
+import java.util.Optional;
+
+/** Keeps each bucket's lifecycle rules as one of its {@link BucketSettings}. */
+public record BucketLifecycles(Catalog catalog, ShardClient shards) implements LifecycleSource {
+    public static final String SETTING = "lifecycle";
+
+    /** Returns false if there is no such bucket, and otherwise once no shard would apply a delete that the old rules ordered. */
+    boolean set(String bucket, Optional<LifecycleRules> rules, Deadline deadline) {
+        if (!new BucketSettings(catalog).set(bucket, SETTING, rules.map(LifecycleRules::toByteString), deadline)) {
+            return false;
+        }
+        try {
+            shards.fence(
+                    catalog.latest(deadline)
+                            .get(BucketEntries.BUCKETS, bucket)
+                            .map(BucketEntries.BUCKETS::revisionOf)
+                            .orElse(SegmentRevision.getDefaultInstance()),
+                    deadline);
+            return true;
+        } catch (StoreException.Unavailable failure) {
+            throw new StoreException.OutcomeUnknown(
+                    "the rules are saved, but a shard may still apply deletes that the old ones had ordered", failure);
+        }
+    }
+
+    @Override
+    public List<BucketLifecycle> recent(Deadline deadline) {
+        catalog.renewIfQuick(deadline);
+        CatalogSnapshot snapshot = catalog.lastKnown();
+        return snapshot.list(BucketEntries.BUCKETS).stream()
+                .map(entry -> in(snapshot, entry.name()))
+                .filter(lifecycle -> !lifecycle.rules().isEmpty())
+                .toList();
+    }
+
+    @Override
+    public BucketLifecycle current(String bucket, Deadline deadline) {
+        return in(catalog.leased().orElseGet(() -> catalog.latest(deadline)), bucket);
+    }
+
+    @Override
+    public List<SegmentRevision> latestFences(Deadline deadline) {
+        return catalog.latest(deadline).revisions();
+    }
+
+    private static BucketLifecycle in(CatalogSnapshot snapshot, String bucket) {
+        ByteString stored = BucketEntries.liveIn(snapshot, bucket)
+                .map(entry -> entry.value().getSettingsMap().get(SETTING))
+                .orElse(ByteString.EMPTY);
+        try {
+            return new BucketLifecycle(
+                    bucket,
+                    BucketEntries.sightIn(snapshot, bucket),
+                    LifecycleRules.parseFrom(stored).getRulesList().stream()
+                            .filter(LifecycleRule::getIsEnabled)
+                            .toList());
+        } catch (InvalidProtocolBufferException e) {
+            throw new IllegalStateException("the lifecycle rules of " + bucket + " are malformed", e);
+        }
+    }
+}

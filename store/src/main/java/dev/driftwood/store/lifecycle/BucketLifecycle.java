@@ -1,0 +1,57 @@
+package dev.driftwood.store.lifecycle;
+
+import dev.driftwood.store.shard.OrphanedObjects;
+import dev.driftwood.store.wire.BucketSighting;
+import dev.driftwood.store.wire.LifecycleRule;
+import dev.driftwood.store.wire.Version;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.List;
+import java.util.stream.Stream;
+
+/**
+ * The enabled rules of a bucket, in one state of the catalog.
+ *
+ * @param sighting names that state to a shard
+ */
+public record BucketLifecycle(String bucket, BucketSighting sighting, List<LifecycleRule> rules) {
+    boolean expires(String name, Version version, Instant now) {
+        return !OrphanedObjects.isHidden(version, sighting)
+                && rulesFor(name).anyMatch(rule -> fits(rule, version.getSize()) && isDue(rule, version, now));
+    }
+
+    boolean aborts(String target, long begunMillis, Instant now) {
+        return rulesFor(target)
+                .anyMatch(rule -> rule.hasAbortAfterDays() && havePassed(rule.getAbortAfterDays(), begunMillis, now));
+    }
+
+    String prefixOf(LifecycleRule rule) {
+        return bucket + "/" + rule.getPrefix();
+    }
+
+    static boolean hasDatePassed(LifecycleRule rule, Instant now) {
+        return rule.hasExpireAtMillis() && rule.getExpireAtMillis() <= now.toEpochMilli();
+    }
+
+    private Stream<LifecycleRule> rulesFor(String name) {
+        return rules.stream().filter(rule -> name.startsWith(prefixOf(rule)));
+    }
+
+    private static boolean fits(LifecycleRule rule, long size) {
+        return (!rule.hasLargerThan() || size > rule.getLargerThan())
+                && (!rule.hasSmallerThan() || size < rule.getSmallerThan());
+    }
+
+    private static boolean isDue(LifecycleRule rule, Version version, Instant now) {
+        return hasDatePassed(rule, now)
+                || (rule.hasExpireAfterDays()
+                        && havePassed(rule.getExpireAfterDays(), version.getModifiedMillis(), now));
+    }
+
+    /** As in S3, the days count from the next midnight in UTC. */
+    private static boolean havePassed(int days, long sinceMillis, Instant now) {
+        return !now.isBefore(
+                Instant.ofEpochMilli(sinceMillis).truncatedTo(ChronoUnit.DAYS).plus(Duration.ofDays(days + 1L)));
+    }
+}

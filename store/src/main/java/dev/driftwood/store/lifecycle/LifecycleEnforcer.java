@@ -1,0 +1,193 @@
+package dev.driftwood.store.lifecycle;
+
+import com.google.protobuf.ByteString;
+import dev.driftwood.base.Deadline;
+import dev.driftwood.base.MonotonicClock;
+import dev.driftwood.base.PeriodicTask;
+import dev.driftwood.replication.GroupFailure;
+import dev.driftwood.replication.map.ShardId;
+import dev.driftwood.store.object.MultipartId;
+import dev.driftwood.store.object.StoreException;
+import dev.driftwood.store.peer.BucketIds;
+import dev.driftwood.store.peer.ShardClient;
+import dev.driftwood.store.shard.ShardView;
+import dev.driftwood.store.shard.WriteCommands;
+import dev.driftwood.store.wire.Applied;
+import dev.driftwood.store.wire.Command;
+import dev.driftwood.store.wire.LifecycleRule;
+import dev.driftwood.store.wire.RestoreFences;
+import dev.driftwood.store.wire.Version;
+import dev.driftwood.store.wire.Write;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Has the leader of each shard apply the rules to the keys in its own table.
+ *
+ * <p><b>Why it deletes nothing wrongly.</b> The time is a {@link MajorityClock}'s. A delete names the version that was judged, so it hits no later one.
+ * It also names the state of the catalog that had the rule, and a change of rules returns only when every shard refuses earlier states. So however
+ * long a delete is held up, it does not outlive its rule. Nothing depends on there being only one leader.
+ */
+public final class LifecycleEnforcer implements PeriodicTask.Round {
+    public static final Duration INTERVAL = Duration.ofSeconds(15);
+
+    private static final Logger log = LoggerFactory.getLogger(LifecycleEnforcer.class);
+    private static final Duration PATIENCE = Duration.ofSeconds(5);
+    private static final Duration PATIENCE_FOR_CLOCKS = Duration.ofSeconds(2);
+    private static final int BATCH = 64;
+
+    private final ShardClient shards;
+    private final LifecycleSource source;
+    private final MajorityClock time;
+    private final MonotonicClock clock;
+
+    /** The last name that each pass has dealt with, or nothing once it has ended. */
+    private final Map<Pass, Optional<ByteString>> cursors = new HashMap<>();
+
+    /** Objects come of age at midnight, so one pass a day finds them all. Other rules make another pass. */
+    private record Pass(ShardId shard, String prefix, List<?> rules, Instant period) {}
+
+    private record Batch(ShardId shard, ShardView.Heads heads, long shardsClock) {}
+
+    private interface Action {
+        /** Returns whether nothing is left to do in the batch. */
+        boolean applyTo(Batch batch) throws GroupFailure;
+    }
+
+    public LifecycleEnforcer(ShardClient shards, LifecycleSource source, MajorityClock time, MonotonicClock clock) {
+        this.shards = shards;
+        this.source = source;
+        this.time = time;
+        this.clock = clock;
+    }
+
+    @Override
+    public void run() {
+        List<ShardId> led = shards.here().stream().filter(shards::isLedHere).toList();
+        List<BucketLifecycle> buckets = led.isEmpty() ? List.of() : source.recent(deadline());
+        cursors.keySet().removeIf(pass -> buckets.isEmpty() || !led.contains(pass.shard()));
+        if (!buckets.isEmpty()) {
+            led.forEach(shard -> shards.readHere(shard, (_, context) -> context.roster())
+                    .flatMap(members -> time.read(members, Deadline.after(clock, PATIENCE_FOR_CLOCKS)))
+                    .ifPresent(now -> enforce(shard, buckets, now)));
+        }
+    }
+
+    private void enforce(ShardId shard, List<BucketLifecycle> buckets, Instant now) {
+        Instant today = now.truncatedTo(ChronoUnit.DAYS);
+        var passes = new LinkedHashMap<Pass, Action>();
+        var aborting = new ArrayList<Map.Entry<String, LifecycleRule>>();
+        for (BucketLifecycle bucket : buckets) {
+            for (LifecycleRule rule : bucket.rules()) {
+                var pass = new Pass(shard, bucket.prefixOf(rule), List.of(rule), today);
+                // Such a rule also covers what has been written since its last pass.
+                boolean repeats = BucketLifecycle.hasDatePassed(rule, now);
+                if (repeats) {
+                    cursors.remove(pass, Optional.empty());
+                }
+                if (repeats || rule.hasExpireAfterDays()) {
+                    passes.put(pass, batch -> expire(batch, bucket.bucket(), now));
+                }
+                if (rule.hasAbortAfterDays()) {
+                    aborting.add(Map.entry(bucket.bucket(), rule));
+                }
+            }
+        }
+        if (!aborting.isEmpty()) {
+            // An upload's parts are in other shards, which find in a later pass that it has ended.
+            passes.put(
+                    new Pass(shard, MultipartId.STORED_UNDER, aborting, now.truncatedTo(ChronoUnit.HOURS)),
+                    batch -> abort(batch, now));
+        }
+        cursors.keySet().removeIf(pass -> pass.shard().equals(shard) && !passes.containsKey(pass));
+        passes.forEach(this::advance);
+    }
+
+    /** A long pass goes on in the next round, so that it holds up no other. */
+    private void advance(Pass pass, Action action) {
+        Deadline turn = deadline();
+        Optional<ByteString> cursor = cursors.getOrDefault(pass, Optional.of(ByteString.EMPTY));
+        try {
+            while (cursor.isPresent()
+                    && !turn.hasPassed()
+                    && !Thread.currentThread().isInterrupted()) {
+                ByteString after = cursor.get();
+                Optional<Batch> batch = shards.readHere(
+                        pass.shard(),
+                        (view, _) -> new Batch(
+                                pass.shard(),
+                                view.headsAfter(pass.prefix(), after, BATCH),
+                                view.state().getClock()));
+                if (batch.isEmpty() || !action.applyTo(batch.get())) {
+                    return;
+                }
+                cursor = batch.get().heads().lastSeen();
+                cursors.put(pass, cursor);
+            }
+        } catch (GroupFailure | StoreException failure) {
+            log.debug("Expiry in {} is left to the next round: {}", pass.shard(), failure.getMessage());
+        }
+    }
+
+    private boolean expire(Batch batch, String bucket, Instant now) throws GroupFailure {
+        BucketLifecycle rules = source.current(bucket, deadline());
+        var deletes = new ArrayList<Write.Builder>();
+        batch.heads().versions().forEach((name, version) -> {
+            if (rules.expires(name, version, now)) {
+                deletes.add(WriteCommands.deletionOf(name, version, batch.shardsClock())
+                        .setBucketId(rules.sighting().getId())
+                        .setAdmittedBy(rules.sighting().getSeenIn()));
+            }
+        });
+        return send(batch.shard(), deletes);
+    }
+
+    private boolean abort(Batch batch, Instant now) throws GroupFailure {
+        var deletes = new ArrayList<Write.Builder>();
+        for (var stored : batch.heads().versions().entrySet()) {
+            MultipartId upload = MultipartId.parse(stored.getKey().substring(MultipartId.STORED_UNDER.length()));
+            Version version = stored.getValue();
+            String target = version.getUserMetadataMap().get(MultipartId.TARGET_NOTE);
+            if (target != null
+                    && source.current(BucketIds.bucketOf(target), deadline())
+                            .aborts(target, version.getModifiedMillis(), now)) {
+                var _ = shards.propose(upload.key(), WriteCommands.abort(upload), deadline());
+            }
+            if (shards.endOf(upload, deadline()).isPresent()) {
+                deletes.add(WriteCommands.deletionOf(stored.getKey(), version, batch.shardsClock()));
+            }
+        }
+        return send(batch.shard(), deletes);
+    }
+
+    private boolean send(ShardId shard, List<Write.Builder> deletes) throws GroupFailure {
+        if (deletes.isEmpty()) {
+            return true;
+        }
+        Command.Builder all = Command.newBuilder();
+        deletes.forEach(delete ->
+                all.getSeveralBuilder().addCommands(Command.newBuilder().setWrite(delete)));
+        List<Applied> results = shards.propose(shard, all.build(), deadline()).getEachList();
+        if (results.getFirst().hasUnfencedEra()) {
+            var fences = RestoreFences.newBuilder()
+                    .setEra(results.getFirst().getUnfencedEra())
+                    .addAllLeast(source.latestFences(deadline()));
+            var _ = shards.propose(
+                    shard, Command.newBuilder().setRestoreFences(fences).build(), deadline());
+        }
+        return results.stream().filter(Applied::hasResult).count() == deletes.size();
+    }
+
+    private Deadline deadline() {
+        return Deadline.after(clock, PATIENCE);
+    }
+}
