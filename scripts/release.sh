@@ -9,8 +9,7 @@ staging=$(mktemp -d)
 trap 'rm -rf "$staging"' EXIT
 cp -r "$root/release" "$staging/$name"
 mkdir "$staging/$name"/{lib,functions}
-# The cache knows the jars by their times.
-cp --preserve=timestamps -t "$staging/$name/lib" "$jars"/{*.jar,node.aot} "$root/jvm.options" "$root/scripts/size_node.sh"
+cp -t "$staging/$name/lib" "$jars"/*.jar "$root/jvm.options" "$root/scripts/size_node.sh"
 cp -rt "$staging/$name/functions" "$build"/functions/*.{wasm,copyright} "$root"/functions/{sdk,examples}
 cp -rt "$staging/$name/functions/sdk" "$build"/sdk/libdriftwood_picture.{a,copyright} "$build"/sdk/javascript*
 cp -rt "$staging/$name" "$root"/{LICENSE,NOTICE,CHANGELOG.md,SECURITY.md,docs,journal}

@@ -16,9 +16,3 @@ size_node() {
   # A node keeps code in temporary files so that it takes no memory.
   if [ "$(stat -fc %T /tmp)" = tmpfs ] && [ -w /var/tmp ]; then options+=(-Djava.io.tmpdir=/var/tmp); fi
 }
-
-# class_path FOLDER: prints its jars in one order on every machine, which a node's ahead-of-time cache needs.
-class_path() (LC_ALL=C IFS=: && set -- "$1"/*.jar && echo "$*")
-
-# start_warm FOLDER: adds that cache to $options, if it is among those jars.
-start_warm() { [ ! -f "$1/node.aot" ] || options+=("-XX:AOTCache=$1/node.aot"); }

@@ -66,8 +66,6 @@ DRIFTWOOD_CA=certs/ca.pem bin/driftwood deploy sample functions/sample.wasm >/de
 kill -TERM "${pids[0]}"
 wait "${pids[0]}" || [ $? -eq 143 ]
 grep -q '"Stopped"' s1/log
-# A JVM that finds its cache unfit carries on without it.
-grep -q node.aot "/proc/${pids[1]}/maps"
 
 ask 3 /photos/original -o copy
 cmp original copy

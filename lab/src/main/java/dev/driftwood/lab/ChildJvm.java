@@ -15,20 +15,17 @@ import java.util.List;
 public final class ChildJvm {
     private ChildJvm() {}
 
-    public static List<String> classPath() {
-        return Arrays.stream(System.getProperty("java.class.path").split(File.pathSeparator))
-                .map(entry -> Path.of(entry).toAbsolutePath().toString())
-                .toList();
-    }
-
     public static ExternalCommand command(List<String> options, String main, String... arguments) {
+        String classPath = Arrays.stream(System.getProperty("java.class.path").split(File.pathSeparator))
+                .map(entry -> Path.of(entry).toAbsolutePath().toString())
+                .collect(joining(File.pathSeparator));
         var command = new ArrayList<String>();
         command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
         command.add("@" + Checkout.root().resolve("jvm.options"));
         command.add("-Ddriftwood.home=" + Checkout.root());
         command.add("-D" + PreparedCache.PROPERTY + "=" + PreparedCode.cache().folder());
         command.addAll(options);
-        command.addAll(List.of("-cp", String.join(File.pathSeparator, classPath()), main));
+        command.addAll(List.of("-cp", classPath, main));
         command.addAll(List.of(arguments));
         return new ExternalCommand(command);
     }

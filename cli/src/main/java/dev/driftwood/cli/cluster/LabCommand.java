@@ -3,7 +3,6 @@ package dev.driftwood.cli.cluster;
 import dev.driftwood.cli.DirOption;
 import dev.driftwood.cli.Output;
 import dev.driftwood.cli.Table;
-import dev.driftwood.lab.cluster.AotTraining;
 import dev.driftwood.lab.cluster.LabNode;
 import dev.driftwood.lab.cluster.LocalCluster;
 import dev.driftwood.lab.cluster.NetworkCut;
@@ -64,11 +63,6 @@ public final class LabCommand {
 
         @Option(names = "--one-way", paramLabel = "outbound|inbound", description = "Lose only these packets.")
         NetworkCut.Direction direction = NetworkCut.Direction.BOTH;
-    }
-
-    @Command(header = "Train the cache with which this build's nodes start warm.")
-    void train() {
-        AotTraining.run();
     }
 
     @Command(header = "SIGKILL a node.")

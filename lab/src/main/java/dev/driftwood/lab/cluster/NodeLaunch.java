@@ -14,7 +14,6 @@ import dev.driftwood.tooling.Folders;
 import java.io.IOException;
 import java.io.StringWriter;
 import java.lang.ProcessBuilder.Redirect;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -23,7 +22,7 @@ import java.util.Properties;
 
 /** Turns a member of the lab into a configuration file and a running JVM. */
 record NodeLaunch(LabFolder folder, LabRecord lab, Member member) {
-    static final String NODE_MAIN = "dev.driftwood.node.Main";
+    private static final String NODE_MAIN = "dev.driftwood.node.Main";
     private static final int FOUNDING_SEEDS = 3;
     /**
      * The child waits for a line before it becomes the node. By then its id is on disk and it is inside its limits,
@@ -75,9 +74,6 @@ record NodeLaunch(LabFolder folder, LabRecord lab, Member member) {
         if (isCrowded()) {
             options.add("@" + Checkout.root().resolve("lab/crowded.options"));
             options.add("-XX:CompilerDirectivesFile=" + Checkout.root().resolve("lab/crowded.json"));
-        }
-        if (Files.exists(AotTraining.cache())) {
-            options.add("-XX:AOTCache=" + AotTraining.cache());
         }
         options.addAll(spec.jvmOptions());
         options.addAll(jvmOptions);
