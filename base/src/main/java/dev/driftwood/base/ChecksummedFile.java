@@ -102,17 +102,6 @@ public record ChecksummedFile(Path path, int format, List<Integer> earlierFormat
         syncFolder(path.toAbsolutePath().resolveSibling(""));
     }
 
-    /** The same for a file in memory, which needs no sync. */
-    public void replaceInMemory(byte[] contents) throws IOException {
-        var file = ByteBuffer.allocate(contents.length + 2 * Integer.BYTES);
-        file.putInt(format).put(contents).putInt(checksum(file.array(), file.position()));
-        Path draft = path.resolveSibling(path.getFileName() + ".draft");
-        try (var out = new FileOutputStream(draft.toFile())) {
-            out.write(file.array());
-        }
-        Files.move(draft, path, ATOMIC_MOVE);
-    }
-
     /** Makes the creation, renaming or deletion of the folder's entries survive a power cut. */
     public static void syncFolder(Path folder) throws IOException {
         try (var channel = FileChannel.open(folder, READ)) {

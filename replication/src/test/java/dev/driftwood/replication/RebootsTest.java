@@ -8,7 +8,6 @@ import static org.awaitility.Awaitility.await;
 
 import com.google.protobuf.ByteString;
 import dev.driftwood.base.FileTree;
-import dev.driftwood.net.identity.UntilRebootFile;
 import dev.driftwood.net.transport.CallFailed;
 import dev.driftwood.net.transport.Rpc;
 import dev.driftwood.net.transport.Tap;
@@ -20,6 +19,7 @@ import dev.driftwood.replication.wire.RecallRequest;
 import dev.driftwood.replication.wire.Recollection;
 import dev.driftwood.replication.wire.Testify;
 import dev.driftwood.replication.wire.Witnessed;
+import dev.driftwood.replication.witness.UntilRebootFile;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -11,7 +11,7 @@ import dev.driftwood.lab.host.ExternalCommand;
 import dev.driftwood.lab.host.HostProcess;
 import dev.driftwood.lab.host.PageCache;
 import dev.driftwood.lab.network.Racks;
-import dev.driftwood.net.identity.UntilRebootFile;
+import dev.driftwood.replication.witness.UntilRebootFile;
 import dev.driftwood.tooling.CommandException;
 import dev.driftwood.tooling.Folders;
 import java.io.IOException;

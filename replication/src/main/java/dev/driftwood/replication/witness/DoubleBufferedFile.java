@@ -21,13 +21,14 @@ import java.util.zip.CRC32C;
  * slot, 32 KiB:  | CRC-32C of the rest: 4 | format: 4 | sequence: 8 | length: 4 | value |
  * </pre>
  */
-final class DoubleBufferedFile {
+final class DoubleBufferedFile implements AutoCloseable {
     private static final int FORMAT = 1;
     private static final int SLOT_BYTES = 32 << 10;
     private static final int FILE_BYTES = 2 * SLOT_BYTES;
     private static final int HEADER_BYTES = 20;
 
     private final Path path;
+    private @Nullable RandomAccessFile writing;
     private boolean hasFullSize;
     private long sequence;
     private byte[] value = new byte[0];
@@ -83,9 +84,12 @@ final class DoubleBufferedFile {
         var slot = ByteBuffer.allocate(HEADER_BYTES + next.length);
         slot.putInt(0).putInt(FORMAT).putLong(sequence + 1).putInt(next.length).put(next);
         slot.putInt(0, checksum(slot, next.length));
-        try (var file = new RandomAccessFile(path.toFile(), "rwd")) {
-            file.seek((sequence + 1) % 2 * SLOT_BYTES);
-            file.write(slot.array());
+        try {
+            if (writing == null) {
+                writing = new RandomAccessFile(path.toFile(), "rwd");
+            }
+            writing.seek((sequence + 1) % 2 * SLOT_BYTES);
+            writing.write(slot.array());
         } catch (IOException e) {
             if (OutOfSpaceException.isShownBy(e)) {
                 throw e;
@@ -94,6 +98,17 @@ final class DoubleBufferedFile {
         }
         sequence++;
         value = next;
+    }
+
+    @Override
+    public void close() {
+        try {
+            if (writing != null) {
+                writing.close();
+            }
+        } catch (IOException e) {
+            throw FatalError.stop("cannot close " + path, e);
+        }
     }
 
     private void adoptIfNewer(ByteBuffer slot) throws IOException {

@@ -7,7 +7,6 @@ import dev.driftwood.base.FatalError;
 import dev.driftwood.base.TimeoutScheduler;
 import dev.driftwood.net.identity.Identity;
 import dev.driftwood.net.identity.NodeId;
-import dev.driftwood.net.identity.UntilRebootFile;
 import dev.driftwood.net.transport.Address;
 import dev.driftwood.net.transport.CallFailed;
 import dev.driftwood.net.transport.Rpc;
@@ -101,7 +100,11 @@ final class RealWitnessEnvironment implements WitnessEnvironment, AutoCloseable 
         isOpen = false;
         running.writeLock().lock();
         try {
+            registers.values().forEach(DoubleBufferedFile::close);
             registers.clear();
+            synchronized (bootFile) {
+                bootFile.close();
+            }
         } finally {
             running.writeLock().unlock();
         }

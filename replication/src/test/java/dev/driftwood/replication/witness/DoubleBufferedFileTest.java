@@ -19,6 +19,7 @@ class DoubleBufferedFileTest {
             var register = new DoubleBufferedFile(path);
             register.write(new byte[] {7});
             register.write(unsynced);
+            register.close();
             disk.lose(path, unsynced);
 
             assertThat(new DoubleBufferedFile(path).value()).contains(new byte[] {7});

@@ -1,8 +1,8 @@
-package dev.driftwood.net.identity;
+package dev.driftwood.replication.witness;
 
-import dev.driftwood.base.ChecksummedFile;
 import dev.driftwood.base.FatalError;
 import dev.driftwood.base.FormatVersion;
+import dev.driftwood.net.identity.NodeId;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -12,6 +12,7 @@ import java.nio.file.attribute.PosixFilePermissions;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -26,15 +27,16 @@ public final class UntilRebootFile {
     private static final int OWNER_ONLY = 0700;
     private static final int PERMISSION_BITS = 0777;
 
-    private final ChecksummedFile file;
-    private boolean isUsable;
+    private final Path path;
 
-    public UntilRebootFile(NodeId member) {
-        Path path = pathOf(member.toString());
-        this.file = FormatVersion.checksummedFile(path);
+    /** Null if it cannot be used. */
+    private @Nullable DoubleBufferedFile file;
+
+    UntilRebootFile(NodeId member) {
+        path = pathOf(member.toString());
         try {
             prepare(path.resolveSibling(""));
-            isUsable = true;
+            file = new DoubleBufferedFile(path);
         } catch (IOException e) {
             warn(e);
         }
@@ -47,9 +49,15 @@ public final class UntilRebootFile {
     }
 
     /** Empty if it is absent or in doubt. */
-    public Optional<byte[]> read() {
+    Optional<byte[]> read() {
         try {
-            return isUsable ? file.read() : Optional.empty();
+            if (file == null) {
+                return Optional.empty();
+            }
+            // V37 wrote the whole file anew each time.
+            return file.value().isPresent()
+                    ? file.value()
+                    : FormatVersion.checksummedFile(path).read();
         } catch (IOException e) {
             warn(e);
             return Optional.empty();
@@ -57,10 +65,10 @@ public final class UntilRebootFile {
     }
 
     /** Afterwards the file has these contents, or is gone. It never keeps older ones. */
-    public void replace(byte[] contents) {
+    void replace(byte[] contents) {
         try {
-            if (isUsable) {
-                file.replaceInMemory(contents);
+            if (file != null) {
+                file.write(contents);
             }
         } catch (IOException e) {
             warn(e);
@@ -69,14 +77,22 @@ public final class UntilRebootFile {
     }
 
     /** Nothing more is written. */
-    public void delete() {
+    void delete() {
         try {
-            if (isUsable) {
-                isUsable = false;
-                Files.deleteIfExists(file.path());
+            if (file != null) {
+                close();
+                Files.deleteIfExists(path);
             }
         } catch (IOException e) {
-            throw FatalError.stop("cannot delete " + file.path(), e);
+            throw FatalError.stop("cannot delete " + path, e);
+        }
+    }
+
+    /** Leaves the file for the next process. */
+    void close() {
+        if (file != null) {
+            file.close();
+            file = null;
         }
     }
 
@@ -105,6 +121,6 @@ public final class UntilRebootFile {
     }
 
     private void warn(IOException cause) {
-        log.warn("Cannot use {}, so a restart of this node will count as a reboot: {}", file.path(), cause.toString());
+        log.warn("Cannot use {}, so a restart of this node will count as a reboot: {}", path, cause.toString());
     }
 }
