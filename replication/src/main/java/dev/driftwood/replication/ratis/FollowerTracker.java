@@ -261,8 +261,11 @@ final class FollowerTracker {
 
     /** Nothing is put off while the group's members are changing. */
     boolean isBatching(RaftServer.Division division) {
-        return host.batching().batchesForFollowers()
-                && division.getRaftConf().getLogEntryIndex() <= state.context().index();
+        return host.batching().batchesForFollowers() && hasSettledMembers(division);
+    }
+
+    private boolean hasSettledMembers(RaftServer.Division division) {
+        return division.getRaftConf().getLogEntryIndex() <= state.context().index();
     }
 
     private final class Place implements AppenderScheduler.Spare {
@@ -277,17 +280,21 @@ final class FollowerTracker {
         @Override
         public boolean mayLag() {
             var roster = state.context().roster();
-            return isBatching(division)
+            return hasSettledMembers(division)
                     && roster.voters().size() > roster.majority()
                     && roster.voters().contains(node)
                     && node.equals(spare.updateAndGet(chosen -> chosen == null ? node : chosen));
         }
 
         @Override
+        public boolean mayBatch() {
+            return host.batching().batchesForFollowers();
+        }
+
+        @Override
         public boolean mayRest() {
             return host.liveness().isStarved(node)
-                    && division.getRaftConf().getLogEntryIndex()
-                            <= state.context().index()
+                    && hasSettledMembers(division)
                     && host.liveness().hasWellMajority(state.context().roster().voters());
         }
 

@@ -181,6 +181,8 @@ final class InboundRaftGate {
         if (request.getLeaderTerm() < voteGuard.lastDoubtfulTerm()) {
             throw new Refused("this replica may have voted in a later term");
         }
+        // A heartbeat's reply acknowledges earlier entries too.
+        long reach = RatisConversions.lastIndexOf(request);
         var promise = new AtomicReference<Optional<Progress>>(Optional.empty());
         AppendEntriesReplyProto reply = alone(() -> {
             pause.beginIfLeftAloneBy(request.getEntriesList());
@@ -197,11 +199,7 @@ final class InboundRaftGate {
             }
 
             if (appended.getResult() == AppendResult.SUCCESS) {
-                // A heartbeat's reply acknowledges earlier entries too.
-                long previous =
-                        request.hasPreviousLog() ? request.getPreviousLog().getIndex() : -1;
-                promise.set(voteGuard.acknowledge(
-                        request.getLeaderTerm(), hasEntries ? appended.getMatchIndex() : previous, deadline));
+                promise.set(voteGuard.acknowledge(request.getLeaderTerm(), reach, deadline));
             }
             return appended;
         });
@@ -209,7 +207,8 @@ final class InboundRaftGate {
             nextAppend.getAndSet(new CompletableFuture<>()).complete(null);
         }
         if (reply.getResult() == AppendResult.SUCCESS
-                ? !voteGuard.awaitWitnessed(Objects.requireNonNull(promise.get()), deadline)
+                ? !voteGuard.awaitMayAcknowledge(
+                        Objects.requireNonNull(promise.get()), request.getLeaderCommit(), deadline)
                 : !host.witnesses().awaitVouchedFor()) {
             throw new Refused("no witnesses vouch for this disk");
         }

@@ -82,9 +82,7 @@ final class OutboundRaftRpc implements RaftServerRpc, ServerFactory {
             request.clearEntries().addAllEntries(entries);
         }
         long matched = (request.hasPreviousLog() ? request.getPreviousLog().getIndex() : -1);
-        long reach = request.getEntriesCount() > 0
-                ? request.getEntries(request.getEntriesCount() - 1).getIndex()
-                : matched;
+        long reach = RatisConversions.lastIndexOf(request);
         if (request.getEntriesCount() > 0 && follower.isLeaving() && !followers.hasReachedOneWhoStays(reach)) {
             throw new Undelivered(node + " is leaving, and must not get ahead of those who stay");
         }
@@ -94,7 +92,8 @@ final class OutboundRaftRpc implements RaftServerRpc, ServerFactory {
         if (SoleVoterCommitGuard.isAlone(host.self(), follower.division(), state)) {
             committed = Math.min(committed, state.applied().getIndex());
         }
-        boolean canWait = request.getEntriesCount() > 0 && followers.isBatching(follower.division());
+        boolean canWait =
+                request.getEntriesCount() > 0 && committed < reach && followers.isBatching(follower.division());
         request.setLeaderCommit(follower.cadence().commitToTell(committed, canWait));
 
         Envelope answer = append(node, follower, request.build());

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.UUID;
 import java.util.stream.Collectors;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProtoOrBuilder;
 import org.apache.ratis.proto.RaftProtos.RaftPeerProto;
 import org.apache.ratis.proto.RaftProtos.RaftPeerRole;
 import org.apache.ratis.proto.RaftProtos.TermIndexProto;
@@ -61,5 +62,13 @@ public final class RatisConversions {
 
     static ByteString bytes(MessageLite message) {
         return unsafeWrap(message.toByteArray());
+    }
+
+    /** The last entry that a follower holds once it has accepted the request, or -1. */
+    static long lastIndexOf(AppendEntriesRequestProtoOrBuilder request) {
+        if (request.getEntriesCount() > 0) {
+            return request.getEntries(request.getEntriesCount() - 1).getIndex();
+        }
+        return request.hasPreviousLog() ? request.getPreviousLog().getIndex() : -1;
     }
 }

@@ -180,6 +180,18 @@ public final class VoteGuard {
         return awaitTold(promise, deadline) && host.witnesses().awaitVouchedFor();
     }
 
+    /**
+     * Waits until a follower may give its acknowledgement. One that covers only committed entries can count towards no majority,
+     * since a witnessed one has them already. So it needs no round of its own, and the witnesses hear of it with the next.
+     */
+    boolean awaitMayAcknowledge(Optional<Progress> promise, long committed, Deadline deadline) {
+        if (promise.isEmpty() || promise.get().getAcknowledged() > committed) {
+            return awaitWitnessed(promise, deadline);
+        }
+        host.witnesses().tellLater(promise.get());
+        return finishSavingVote() && host.witnesses().awaitVouchedFor();
+    }
+
     /** Has the witnesses told of what this leader has synced, so that their round does not follow its follower's. */
     void beginTellingOfOwnLog(long term) {
         acknowledge(term, division.getRaftLog().getFlushIndex(), Deadline.after(Duration.ZERO))

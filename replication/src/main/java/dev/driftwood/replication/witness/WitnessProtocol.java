@@ -169,6 +169,11 @@ public final class WitnessProtocol {
         return reporter.promise(synced);
     }
 
+    /** Has the next round tell of something that nobody counts on, and begins none for it. */
+    public void tellLater(Progress synced) {
+        reporter.tellLater(synced);
+    }
+
     public boolean isConfirmed(long round) {
         return reporter.confirmedRound() >= round;
     }

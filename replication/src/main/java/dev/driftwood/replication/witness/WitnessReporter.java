@@ -167,6 +167,10 @@ final class WitnessReporter {
         return round;
     }
 
+    synchronized void tellLater(Progress synced) {
+        var _ = promises.add(synced, lastRound + 1);
+    }
+
     long confirmedRound() {
         return confirmedRound;
     }

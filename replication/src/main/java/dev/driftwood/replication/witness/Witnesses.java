@@ -105,6 +105,10 @@ public final class Witnesses implements AutoCloseable {
         var _ = protocol.promise(synced);
     }
 
+    public void tellLater(Progress synced) {
+        protocol.tellLater(synced);
+    }
+
     /** Whether the ledger is synced once more, and its witnesses told, by the deadline. A disk that keeps none passes. */
     public boolean awaitLedgerRound(Deadline deadline) {
         if (!needsWitnesses() || !isCleared()) {

@@ -13,9 +13,10 @@ import org.jspecify.annotations.Nullable;
 /**
  * Decides when Ratis's appender for one follower runs. Left alone, it is woken four times for each entry that it sends.
  *
- * <p>And a majority is enough to commit. So while the node is busy, one follower is the {@link Spare}, and gets
- * its entries a few times a second, many at once. If an entry does not commit without it, it is called on, and the
- * follower that was too slow becomes the spare. The other follower hears of commits no more often than that, so it too
+ * <p>And a majority is enough to commit. So one follower is the {@link Spare}, and is sent an entry only once that is committed, which
+ * saves it a round of its witnesses. If an entry does not commit without it, it is called on, and the
+ * follower that was too slow becomes the spare. While the node is busy the spare gets its entries a few times a second,
+ * many at once. The other follower hears of commits no more often than that, so it too
  * applies many entries at once, while the code and the rows that they need are in its caches.
  *
  * <p>A follower that is starved of CPU is sent one message every {@link #STARVED_INTERVAL}, for as long as the group has a
@@ -34,6 +35,9 @@ public final class AppenderScheduler extends AwaitForSignal {
     /** One follower's side of being the one that its group can do without. */
     public interface Spare {
         boolean mayLag();
+
+        /** Whether it may go on lagging once an entry is committed. */
+        boolean mayBatch();
 
         /** Whether it is starved, and the other voters are a majority. */
         boolean mayRest();
@@ -64,6 +68,7 @@ public final class AppenderScheduler extends AwaitForSignal {
     private enum Sleep {
         UNTIL_AN_ENTRY,
         UNTIL_AN_UNCOMMITTED_ENTRY,
+        UNTIL_A_COMMIT,
         BRIEFLY
     }
 
@@ -134,6 +139,7 @@ public final class AppenderScheduler extends AwaitForSignal {
                 || switch (sleep) {
                     case UNTIL_AN_ENTRY -> appender.hasAppendEntries();
                     case UNTIL_AN_UNCOMMITTED_ENTRY -> lastIndex() > log.getLastCommittedIndex();
+                    case UNTIL_A_COMMIT -> lacksACommittedEntry();
                     case BRIEFLY -> false;
                 };
     }
@@ -151,12 +157,16 @@ public final class AppenderScheduler extends AwaitForSignal {
             return untilHeartbeat;
         }
         long untilBatch = LONGEST_LAG.minusMillis(quietMillis).toNanos();
-        if (untilBatch <= 0 || appender.getFollower().getMatchIndex() < owed.get() || !spare.mayLag()) {
+        if (appender.getFollower().getMatchIndex() < owed.get() || !spare.mayLag()) {
             return 0;
         }
-        sleep = Sleep.UNTIL_AN_UNCOMMITTED_ENTRY;
+        boolean isDue = untilBatch <= 0 || !spare.mayBatch();
+        sleep = isDue ? Sleep.UNTIL_A_COMMIT : Sleep.UNTIL_AN_UNCOMMITTED_ENTRY;
         long last = lastIndex();
         long committed = log.getLastCommittedIndex();
+        if (isDue && lacksACommittedEntry()) {
+            return 0;
+        }
         if (committed >= last) {
             return untilBatch;
         }
@@ -167,8 +177,12 @@ public final class AppenderScheduler extends AwaitForSignal {
             spare.passOn();
             return 0;
         }
-        sleep = Sleep.BRIEFLY;
-        return Math.min(untilBatch, Math.max(1, overdue.remainingNanos()));
+        sleep = isDue ? Sleep.UNTIL_A_COMMIT : Sleep.BRIEFLY;
+        return Math.max(1, overdue.remainingNanos());
+    }
+
+    private boolean lacksACommittedEntry() {
+        return log.getLastCommittedIndex() >= appender.getFollower().getNextIndex();
     }
 
     private long lastIndex() {
