@@ -115,6 +115,7 @@ public final class RaftReplica implements AutoCloseable {
             IdleWakeUpPatch.stopPauseMonitor(server);
             IdleWakeUpPatch.stopPollingForCommits(division);
             IdleWakeUpPatch.finishAppendsInPlace(division);
+            IdleWakeUpPatch.lookForCommitsOnlyAfterReplies(division);
             checkCarriesOnFrom(applied, division.getRaftLog());
             folder.syncParents();
         } catch (IOException | RuntimeException e) {
