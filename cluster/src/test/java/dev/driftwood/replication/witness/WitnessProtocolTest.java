@@ -64,6 +64,18 @@ class WitnessProtocolTest {
     }
 
     @Test
+    void whatIsToldLaterStillNeedsARoundOnceItIsCountedOn() {
+        startAndChooseWitnesses();
+        protocol.tellLater(acknowledged(7));
+
+        long round = protocol.promise(acknowledged(7));
+
+        assertThat(protocol.isConfirmed(round)).isFalse();
+        node.runFor(A_WHILE);
+        assertThat(protocol.isConfirmed(round)).isTrue();
+    }
+
+    @Test
     void aProcessNeedsNoMoreWitnessesThanARunningOneUnlessItsMachineHasRebooted() {
         List<NodeId> witnesses = startAndChooseWitnesses();
         node.isReachable = witnesses.subList(0, 3)::contains;

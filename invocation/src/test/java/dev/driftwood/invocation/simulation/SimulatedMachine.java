@@ -201,6 +201,10 @@ final class SimulatedMachine {
     private void acknowledge() {
         NodeProcess running = Objects.requireNonNull(process);
         entries++;
+        if (entries % 2 == 0) {
+            // A later leader may count on an acknowledgement that its predecessor did not need.
+            protocol().tellLater(running.replicas().getFirst());
+        }
         running.entriesByRound.put(protocol().promise(running.replicas().getFirst()), entries);
         if (cluster.sabotage == Sabotage.COUNT_A_PROMISE_BEFORE_IT_IS_WITNESSED) {
             counted = entries;
