@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.driftwood.net.identity.NodeId;
 import dev.driftwood.net.transport.Tap;
 import dev.driftwood.replication.TestCluster.Node;
+import dev.driftwood.replication.ratis.FollowerPace;
 import dev.driftwood.replication.ratis.RaftReplica;
 import dev.driftwood.replication.replica.Gates;
 import java.nio.file.Path;
@@ -51,6 +52,9 @@ class LaggingVotersTest {
         }
         Gates.compact(leader.replica().orElseThrow());
         cluster.runUntil(() -> !TestCluster.hasFirstSegment(leader));
+        // Nobody asks about it until its silence alone shows that it is behind.
+        Thread.sleep(FollowerPace.ALLOWED_DELAY);
+        cluster.runUntil(() -> behind().equals(Set.of(poor.id())));
         // It answers all the time, and gets nowhere.
         var isStuck = new AtomicBoolean(true);
         poor.start(transport -> Tap.install(

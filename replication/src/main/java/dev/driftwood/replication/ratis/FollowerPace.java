@@ -33,6 +33,11 @@ public final class FollowerPace {
         due = Deadline.after(ALLOWED_DELAY);
     }
 
+    /** A peer that comes back has not caught up merely by answering. */
+    public synchronized void noteSilence() {
+        wasLate = true;
+    }
+
     public synchronized boolean isBehind() {
         return wasLate || (!hasReachedGoal && due.hasPassed());
     }

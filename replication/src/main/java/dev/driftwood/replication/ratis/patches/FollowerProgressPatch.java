@@ -162,7 +162,10 @@ public record FollowerProgressPatch(
     /** Whether the group could not count on it at once. In an idle group only its silence shows that. */
     public boolean isBehind() {
         notePace();
-        return pace.isBehind() || isSilentFor(FollowerPace.ALLOWED_DELAY);
+        if (isSilentFor(FollowerPace.ALLOWED_DELAY)) {
+            pace.noteSilence();
+        }
+        return pace.isBehind();
     }
 
     private void notePace() {
