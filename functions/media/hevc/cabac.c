@@ -57,8 +57,9 @@ void cabac_make_tables(void) {
   enum { LAST_STATE = 62 };
   for (int i = 0; i < 2 * (LAST_STATE + 1); i++) {
     int state = i / 2, probable_bin = i % 2;
-    cabac_state.after_mps[i] = context_of(least(state + 1, LAST_STATE), probable_bin);
-    cabac_state.after_lps[i] = context_of(STATE_AFTER_LPS[state], probable_bin ^ (state == 0));
+    cabac_state.after_mps[i] = context_of(least(state + 1, LAST_STATE), probable_bin) | (uint64_t)probable_bin << 63;
+    cabac_context after_lps = context_of(STATE_AFTER_LPS[state], probable_bin ^ (state == 0));
+    cabac_state.lps_changes[i] = (after_lps | (uint64_t)!probable_bin << 63) - cabac_state.after_mps[i];
   }
 }
 

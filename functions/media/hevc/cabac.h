@@ -29,7 +29,7 @@ enum {
 // The range's nine bits are at the top of a word.
 enum { RANGE_SHIFT = 55, PEEKED_BINS = 48 };
 
-//   0 (1 bit) | the range of the LPS for each quarter of the whole range (4 x 8) | zeros | state (7) | MPS (1)
+//   its last bin (1 bit) | the range of the LPS for each quarter of the range (4 x 8) | zeros | state (7) | MPS (1)
 //
 // So a shift takes the place of the standard's look-up.
 typedef uint64_t cabac_context;
@@ -41,10 +41,11 @@ typedef struct {
   const uint8_t *next;
 } cabac;
 
-// A byte can index each array, which spares the bounds checks.
+// A byte can index each array, which spares the bounds checks. What follows an LPS is kept as its difference from what
+// follows an MPS. Of two plain tables, the compiler would choose one first and load from it afterwards.
 typedef struct {
   cabac decoder;
-  cabac_context contexts[256], after_mps[256], after_lps[256];
+  cabac_context contexts[256], after_mps[256], lps_changes[256];
 } cabac_memory;
 
 extern cabac_memory cabac_state;
@@ -65,33 +66,38 @@ INLINE const uint8_t *cabac_position(const cabac *self) { return self->next - (s
 
 INLINE void cabac_refill(cabac *self) {
   int64_t room = RANGE_SHIFT - self->spare;
-  self->gap |= ~load8_big_endian(self->next) >> (9 + self->spare - 1) >> 1;
+  self->gap |= ~load8_big_endian(self->next) >> (8 + self->spare) >> 1;
   self->next += room >> 3;
   self->spare += room & ~7;
+}
+
+INLINE void cabac_refill_if_short(cabac *self) {
+  if (__builtin_expect(self->spare < 0, false)) cabac_refill(self);
 }
 
 INLINE void cabac_renormalise(cabac *self, uint64_t range, uint64_t gap) {
   int64_t shift = __builtin_clzll(range);
   self->range = range << shift, self->gap = gap << shift, self->spare -= shift;
-  if (__builtin_expect(self->spare < 0, false)) cabac_refill(self);
 }
 
 INLINE uint32_t cabac_bin_in(cabac *self, cabac_context *context) {
-  cabac_context old = *context, if_lps = cabac_state.after_lps[(uint8_t)old],
-                if_mps = cabac_state.after_mps[(uint8_t)old];
-  uint64_t lps_range = old << (self->range >> 58 & 24) & UINT64_C(255) << RANGE_SHIFT;
+  cabac_refill_if_short(self);
+  uint8_t state = *context;
+  cabac_context if_mps = cabac_state.after_mps[state], if_lps = if_mps + cabac_state.lps_changes[state];
+  uint64_t lps_range = *context << (self->range >> 58 & 24) & UINT64_C(255) << RANGE_SHIFT;
   uint64_t mps_range = self->range - lps_range, lps_gap = self->gap, mps_gap = lps_gap - lps_range;
   bool is_lps = lps_gap < lps_range;
-  *context = __builtin_unpredictable(is_lps) ? if_lps : if_mps;
+  cabac_context next = *context = __builtin_unpredictable(is_lps) ? if_lps : if_mps;
   cabac_renormalise(self, __builtin_unpredictable(is_lps) ? lps_range : mps_range,
                     __builtin_unpredictable(is_lps) ? lps_gap : mps_gap);
-  return (is_lps ^ old) & 1;
+  return next >> 63;
 }
 
 INLINE uint32_t cabac_bin(cabac *self, uint8_t context) { return cabac_bin_in(self, &cabac_state.contexts[context]); }
 
 INLINE bool cabac_terminates(cabac *self) {
   uint64_t two = UINT64_C(2) << RANGE_SHIFT;
+  cabac_refill_if_short(self);
   if (self->gap < two) return true;
   cabac_renormalise(self, self->range - two, self->gap - two);
   return false;

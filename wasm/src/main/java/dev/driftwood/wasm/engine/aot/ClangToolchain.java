@@ -51,6 +51,9 @@ final class ClangToolchain {
             // Otherwise one pass starts again after each change, and can take ten seconds over a long function.
             "-mllvm",
             "-cgpp-huge-func=0",
+            // A guest's compiler has already chosen between a branch and a select, and knew more.
+            "-mllvm",
+            "-x86-cmov-converter=false",
             "-fPIC",
             "-fvisibility=hidden",
             "-fno-strict-aliasing",
