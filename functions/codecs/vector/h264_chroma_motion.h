@@ -1,43 +1,42 @@
-// H.264's bilinear prediction of 8-bit chroma, for blocks that are 8 wide. Those rows are too short for a vector loop,
-// but no sum needs more than 16 bits, so a 64-bit word holds the even or the odd pixels of a whole row.
+// H.264's bilinear prediction of 8-bit chroma, for blocks that are 4 or 8 wide (section 8.4.2.2.2 of the standard).
 #include "loops.h"
 
-static const uint64_t LOW_BYTES = 0x00FF00FF00FF00FF, ROUNDING = 0x0020002000200020;
-
-typedef struct {
-  uint64_t even, odd;
-} row_sums;
-
-INLINE row_sums blend_across(const uint8_t *from, uint64_t x) {
-  uint64_t left = load8(from), right = load8(from + 1);
-  return (row_sums){(8 - x) * (left & LOW_BYTES) + x * (right & LOW_BYTES),
-                    (8 - x) * (right & LOW_BYTES) + x * (right >> 8 & LOW_BYTES)};
+INLINE v128_t load_row(const uint8_t *from, int width) {
+  return width == 8 ? wasm_v128_load64_zero(from) : wasm_v128_load32_zero(from);
+}
+INLINE v128_t with_next(const uint8_t *from, int width) {
+  return zip_low8(load_row(from, width), load_row(from + 1, width));
 }
 
-INLINE void predict_chroma(uint8_t *to, const uint8_t *from, ptrdiff_t stride, int height, uint64_t x, uint64_t y, int blend) {
+INLINE void predict_chroma(uint8_t *to, const uint8_t *from, ptrdiff_t stride, int width, int height, int x, int y,
+                           bool blends) {
   // At a whole row, the one below the block has no weight, and may lie outside the frame.
-  row_sums above = blend_across(from, x);
   const uint8_t *next = y == 0 ? from : from + stride;
-  uint64_t weight = y == 0 ? 8 : y;
-  VECTOR_LOOP(int row = 0; row < height; row++, to += stride, next += stride) {
-    row_sums below = blend_across(next, x);
-    uint64_t even = ((8 - weight) * above.even + weight * below.even + ROUNDING) >> 6 & LOW_BYTES;
-    uint64_t odd = ((8 - weight) * above.odd + weight * below.odd + ROUNDING) >> 6 & LOW_BYTES;
-    store8(to, blend ? average8(load8(to), even | odd << 8) : even | odd << 8);
+  int lower_weight = y == 0 ? 8 : y, across = (8 - x) | x << 8;
+  v128_t upper = wasm_i16x8_splat((8 - lower_weight) * across), lower = wasm_i16x8_splat(lower_weight * across),
+         above = with_next(from, width);
+  ROLLED (int row = 0; row < height; row++, to += stride, next += stride) {
+    v128_t below = with_next(next, width),
+           sums = rounded_shift(wasm_i16x8_add(weigh_pairs(above, upper), weigh_pairs(below, lower)), 6);
+    v128_t pixels = wasm_u8x16_narrow_i16x8(sums, sums);
+    store_first(to, blends ? wasm_u8x16_avgr(pixels, load_row(to, width)) : pixels, width);
     above = below;
   }
 }
 
-static void put_chroma(uint8_t *to, const uint8_t *from, ptrdiff_t stride, int height, int x, int y) {
-  predict_chroma(to, from, stride, height, x, y, 0);
-}
+#define PREDICTOR(name, width, blends)                                                             \
+  static void name(uint8_t *to, const uint8_t *from, ptrdiff_t stride, int height, int x, int y) { \
+    predict_chroma(to, from, stride, width, height, x, y, blends);                                 \
+  }
+PREDICTOR(put_chroma8, 8, false)
+PREDICTOR(put_chroma4, 4, false)
+PREDICTOR(avg_chroma8, 8, true)
+PREDICTOR(avg_chroma4, 4, true)
 
-static void avg_chroma(uint8_t *to, const uint8_t *from, ptrdiff_t stride, int height, int x, int y) {
-  predict_chroma(to, from, stride, height, x, y, 1);
-}
-
-INLINE void use_vector_loops(H264ChromaContext *context, int depth) {
+INLINE void use_h264_chroma_motion(H264ChromaContext *context, int depth) {
   if (depth != 8) return;
-  context->put_h264_chroma_pixels_tab[0] = (void *)put_chroma;
-  context->avg_h264_chroma_pixels_tab[0] = (void *)avg_chroma;
+  context->put_h264_chroma_pixels_tab[0] = (void *)put_chroma8;
+  context->put_h264_chroma_pixels_tab[1] = (void *)put_chroma4;
+  context->avg_h264_chroma_pixels_tab[0] = (void *)avg_chroma8;
+  context->avg_h264_chroma_pixels_tab[1] = (void *)avg_chroma4;
 }

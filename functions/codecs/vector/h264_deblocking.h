@@ -1,113 +1,78 @@
-// H.264's deblocking of 8-bit edges whose strength is below 4 (section 8.7.2.3 of the standard, whose names p and q are
-// kept). An edge is first copied into one small structure, so that the native compiler can see that nothing overlaps.
-#include "loops.h"
+// H.264's deblocking of 8-bit edges (sections 8.7.2.3 and 8.7.2.4 of the standard).
+#include "lanes.h"
 
-typedef struct {
-  int p1, p0, q0, q1;
-} filtered;
+INLINE lanes is_near(lanes a, lanes b, int limit) { return magnitude(a - b) < all(limit); }
 
-// Each test gives a mask of all ones or all zeros.
-INLINE int is_below(int value, int limit) { return (value - limit) >> 31; }
-
-INLINE int is_block_edge(int p1, int p0, int q0, int q1, int alpha, int beta) {
-  return is_below(distance(p0, q0), alpha) & is_below(most(distance(p1, p0), distance(q1, q0)), beta);
+// `p` points at the line next to the edge, and `away` leads from the edge.
+INLINE lanes second_line(const lanes *p, int away, lanes limit, lanes applies) {
+  return p[away] + (applies & within(((p[2 * away] + ((p[0] + p[-away] + 1) >> 1)) >> 1) - p[away], limit));
 }
 
-INLINE int step_across(int p1, int p0, int q0, int q1, int limit) {
-  return clamp(((q0 - p0) * 4 + p1 - q1 + 4) >> 3, -limit, limit);
+INLINE void filter_luma(lanes lines[EDGE_LINES], lanes applies, int beta, lanes limit) {
+  lanes p_is_smooth = is_near(lines[P2], lines[P0], beta), q_is_smooth = is_near(lines[Q2], lines[Q0], beta);
+  lanes p1 = second_line(lines + P0, -1, limit, applies & p_is_smooth),
+        q1 = second_line(lines + Q0, 1, limit, applies & q_is_smooth);
+  soften_step(lines, limit - p_is_smooth - q_is_smooth, applies, applies);
+  lines[P1] = p1, lines[Q1] = q1;
 }
 
-// A negative `tc0` leaves the pixels as they are.
-INLINE filtered filter_luma(int p2, int p1, int p0, int q0, int q1, int q2, int alpha, int beta, int tc0) {
-  int applies = is_block_edge(p1, p0, q0, q1, alpha, beta) & ~(tc0 >> 31), middle = (p0 + q0 + 1) >> 1;
-  int p_is_smooth = is_below(distance(p2, p0), beta), q_is_smooth = is_below(distance(q2, q0), beta);
-  int step = applies & step_across(p1, p0, q0, q1, tc0 - p_is_smooth - q_is_smooth);
-  return (filtered){p1 + (applies & p_is_smooth & clamp(((p2 + middle) >> 1) - p1, -tc0, tc0)), clamp(p0 + step, 0, 255),
-                    clamp(q0 - step, 0, 255), q1 + (applies & q_is_smooth & clamp(((q2 + middle) >> 1) - q1, -tc0, tc0))};
+INLINE void filter_intra_side(lanes *to, const lanes *p, int away, lanes applies, int alpha, int beta, bool is_luma) {
+  lanes p0 = p[0], p1 = p[away], q0 = p[-away], q1 = p[-2 * away], inner = p1 + p0 + q0;
+  to[0] = choose(applies, (2 * p1 + p0 + q1 + 2) >> 2, p0);
+  if (!is_luma) return;
+  lanes p2 = p[2 * away], is_flat = applies & is_near(p0, q0, (alpha >> 2) + 2) & is_near(p2, p0, beta);
+  to[0] = choose(is_flat, (p2 + 2 * inner + q1 + 4) >> 3, to[0]);
+  to[away] = choose(is_flat, (p2 + inner + 2) >> 2, p1);
+  to[2 * away] = choose(is_flat, (2 * p[3 * away] + 3 * p2 + inner + 4) >> 3, p2);
 }
 
-INLINE filtered filter_chroma(int p1, int p0, int q0, int q1, int alpha, int beta, int tc) {
-  int step = is_block_edge(p1, p0, q0, q1, alpha, beta) & step_across(p1, p0, q0, q1, most(tc, 0));
-  return (filtered){p1, clamp(p0 + step, 0, 255), clamp(q0 - step, 0, 255), q1};
-}
-
-// Each of an edge's four limits applies to a quarter of its pixels.
-INLINE void spread_limits(int8_t *to, const int8_t *tc0, int length) {
-  uint64_t a = (uint8_t)tc0[0], b = (uint8_t)tc0[1], c = (uint8_t)tc0[2], d = (uint8_t)tc0[3];
-  store8(to, length == 16 ? (a | b << 32) * 0x01010101 : (a | b << 16 | c << 32 | d << 48) * 0x0101);
-  if (length == 16) store8(to + 8, (c | d << 32) * 0x01010101);
-}
-
-static void luma_between_rows(uint8_t *pixels, ptrdiff_t stride, int alpha, int beta, int8_t *tc0) {
-  struct {
-    uint8_t rows[6][16];
-    int8_t tc0[16];
-  } edge;
-  spread_limits(edge.tc0, tc0, 16);
-  for (int row = 0; row < 6; row++) copy16(edge.rows[row], pixels + (row - 3) * stride);
-  VECTOR_LOOP(int i = 0; i < 16; i++) {
-    filtered result = filter_luma(edge.rows[0][i], edge.rows[1][i], edge.rows[2][i], edge.rows[3][i], edge.rows[4][i],
-                                  edge.rows[5][i], alpha, beta, edge.tc0[i]);
-    edge.rows[1][i] = result.p1;
-    edge.rows[2][i] = result.p0;
-    edge.rows[3][i] = result.q0;
-    edge.rows[4][i] = result.q1;
+// Each of the four `limits` is for a quarter of the edge, and a negative one leaves that as it is. An intra edge has
+// none.
+INLINE void deblock(uint8_t *at, ptrdiff_t stride, int alpha, int beta, const int8_t *limits, bool is_intra,
+                    bool is_luma, bool is_vertical) {
+  ROLLED (int half = 0; half <= is_luma; half++, at += is_vertical ? 8 * stride : 8) {
+    lanes lines[EDGE_LINES] = {}, before[EDGE_LINES];
+    int reach = is_luma ? 3 + is_intra : 2;
+    load_edge(lines, at, stride, is_vertical, reach, 8);
+    lanes applies = is_near(lines[P0], lines[Q0], alpha) & is_near(lines[P1], lines[P0], beta) &
+                    is_near(lines[Q1], lines[Q0], beta);
+    if (is_intra) {
+      memcpy(before, lines, sizeof lines);
+      filter_intra_side(lines + P0, before + P0, -1, applies, alpha, beta, is_luma);
+      filter_intra_side(lines + Q0, before + Q0, 1, applies, alpha, beta, is_luma);
+    } else if (is_luma) {
+      lanes limit = halves(limits[2 * half], limits[2 * half + 1]);
+      filter_luma(lines, applies & (limit >= 0), beta, limit);
+    } else {
+      v128_t four = wasm_i16x8_extend_low_i8x16(wasm_v128_load32_zero(limits));
+      lanes limit = (lanes)zip_low16(four, four);
+      soften_step(lines, limit & (limit > 0), applies, applies);
+    }
+    store_edge(lines, at, stride, is_vertical, reach - 1, 8);
   }
-  for (int row = 1; row < 5; row++) copy16(pixels + (row - 3) * stride, edge.rows[row]);
 }
 
-static void chroma_between_rows(uint8_t *pixels, ptrdiff_t stride, int alpha, int beta, int8_t *tc0) {
-  struct {
-    uint8_t rows[4][8];
-    int8_t tc[8];
-  } edge;
-  spread_limits(edge.tc, tc0, 8);
-  for (int row = 0; row < 4; row++) store8(edge.rows[row], load8(pixels + (row - 2) * stride));
-  VECTOR_LOOP(int i = 0; i < 8; i++) {
-    filtered result =
-        filter_chroma(edge.rows[0][i], edge.rows[1][i], edge.rows[2][i], edge.rows[3][i], alpha, beta, edge.tc[i]);
-    edge.rows[1][i] = result.p0;
-    edge.rows[2][i] = result.q0;
+#define DEBLOCKERS(name, is_luma, is_vertical)                                           \
+  static void name(uint8_t *at, ptrdiff_t stride, int alpha, int beta, int8_t *limits) { \
+    deblock(at, stride, alpha, beta, limits, false, is_luma, is_vertical);               \
+  }                                                                                      \
+  static void intra_##name(uint8_t *at, ptrdiff_t stride, int alpha, int beta) {         \
+    deblock(at, stride, alpha, beta, NULL, true, is_luma, is_vertical);                  \
   }
-  for (int row = 1; row < 3; row++) store8(pixels + (row - 2) * stride, load8(edge.rows[row]));
-}
+DEBLOCKERS(luma_between_rows, true, false)
+DEBLOCKERS(luma_between_columns, true, true)
+DEBLOCKERS(chroma_between_rows, false, false)
+DEBLOCKERS(chroma_between_columns, false, true)
 
-// Across columns, the four pixels of a row that may change are one word, so that nothing needs to be transposed.
-INLINE int byte_of(uint32_t word, int index) { return word >> 8 * index & 255; }
-INLINE uint32_t word_of(filtered pixels) { return pixels.p1 | pixels.p0 << 8 | pixels.q0 << 16 | (uint32_t)pixels.q1 << 24; }
-
-INLINE void between_columns(uint8_t *pixels, ptrdiff_t stride, int alpha, int beta, int8_t *tc0, int is_luma) {
-  struct {
-    uint32_t inner[16], outer[16];
-  } edge;
-  int length = is_luma ? 16 : 8;
-#pragma clang loop unroll(full)
-  for (int i = 0; i < length; i++) {
-    uint64_t row = load8(pixels + i * stride - (is_luma ? 3 : 2));
-    edge.inner[i] = is_luma ? row >> 8 : row;
-    edge.outer[i] = (is_luma ? (row & 0xFF) | (row >> 32 & 0xFF00) : 0) | (uint32_t)tc0[i * 4 / length] << 24;
-  }
-  VECTOR_LOOP(int i = 0; i < length; i++) {
-    uint32_t inner = edge.inner[i], outer = edge.outer[i];
-    int p1 = byte_of(inner, 0), p0 = byte_of(inner, 1), q0 = byte_of(inner, 2), q1 = byte_of(inner, 3), tc = (int)outer >> 24;
-    edge.inner[i] = word_of(is_luma ? filter_luma(byte_of(outer, 0), p1, p0, q0, q1, byte_of(outer, 1), alpha, beta, tc)
-                                    : filter_chroma(p1, p0, q0, q1, alpha, beta, tc));
-  }
-  VECTOR_LOOP(int i = 0; i < length; i++) memcpy(pixels + i * stride - 2, &edge.inner[i], sizeof(uint32_t));
-}
-
-static void luma_between_columns(uint8_t *pixels, ptrdiff_t stride, int alpha, int beta, int8_t *tc0) {
-  between_columns(pixels, stride, alpha, beta, tc0, 1);
-}
-
-static void chroma_between_columns(uint8_t *pixels, ptrdiff_t stride, int alpha, int beta, int8_t *tc0) {
-  between_columns(pixels, stride, alpha, beta, tc0, 0);
-}
-
-INLINE void use_vector_loops(H264DSPContext *context, int depth, int chroma_format) {
+INLINE void use_h264_deblocking(H264DSPContext *context, int depth, int chroma_format) {
   if (depth != 8) return;
   context->h264_v_loop_filter_luma = luma_between_rows;
   context->h264_h_loop_filter_luma = luma_between_columns;
   context->h264_v_loop_filter_chroma = chroma_between_rows;
-  if (chroma_format <= 1) context->h264_h_loop_filter_chroma = chroma_between_columns;
+  context->h264_v_loop_filter_luma_intra = intra_luma_between_rows;
+  context->h264_h_loop_filter_luma_intra = intra_luma_between_columns;
+  context->h264_v_loop_filter_chroma_intra = intra_chroma_between_rows;
+  if (chroma_format > 1) return;
+  context->h264_h_loop_filter_chroma = chroma_between_columns;
+  context->h264_h_loop_filter_chroma_intra = intra_chroma_between_columns;
 }

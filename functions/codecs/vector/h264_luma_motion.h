@@ -93,7 +93,19 @@ PREDICTOR(put, 8, 0)
 PREDICTOR(avg, 16, 1)
 PREDICTOR(avg, 8, 1)
 
-INLINE void use_vector_loops(H264QpelContext *context, int depth) {
+static void put_whole(uint8_t *to, const uint8_t *from, ptrdiff_t stride) {
+  ROLLED(int row = 0; row < 16; row++, to += stride, from += stride) wasm_v128_store(to, wasm_v128_load(from));
+}
+
+static void avg_whole(uint8_t *to, const uint8_t *from, ptrdiff_t stride) {
+  ROLLED(int row = 0; row < 16; row++, to += stride, from += stride) {
+    wasm_v128_store(to, wasm_u8x16_avgr(wasm_v128_load(to), wasm_v128_load(from)));
+  }
+}
+
+INLINE void use_h264_luma_motion(H264QpelContext *context, int depth) {
   if (depth != 8) return;
+  context->put_h264_qpel_pixels_tab[0][0] = put_whole;
+  context->avg_h264_qpel_pixels_tab[0][0] = avg_whole;
   POSITIONS(INSTALL, put, 16) POSITIONS(INSTALL, put, 8) POSITIONS(INSTALL, avg, 16) POSITIONS(INSTALL, avg, 8)
 }

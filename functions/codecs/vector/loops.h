@@ -1,29 +1,16 @@
-// The files in this folder replace the hottest loops of FFmpeg and dav1d, where their native builds have assembly. They are scalar,
-// and give the same bytes, but have the shape that the native engine turns into vector instructions: no branches, no
-// calls, no tables indexed by data, and equal steps through memory. journal/90 has the measurements.
+// The files in this folder replace the hottest loops of FFmpeg and dav1d, where their native builds have assembly, and give the
+// same bytes. Most use WebAssembly SIMD (journal 1644). The others are plain loops of the shape that the native engine turns into
+// vector instructions: no branches, no calls, no tables indexed by data, and equal steps through memory (journal 90).
 #pragma once
 
 #include <stddef.h>
-#include <stdint.h>
-#include <string.h>
 
-#define INLINE static inline __attribute__((always_inline))
+#include "../../media/io/vectors.h"
 
 // A loop that is unrolled in the module can no longer be vectorised.
 #define VECTOR_LOOP _Pragma("clang loop unroll(disable)") for
 
-INLINE int least(int a, int b) { return a < b ? a : b; }
-INLINE int most(int a, int b) { return a > b ? a : b; }
-INLINE int clamp(int value, int low, int high) { return most(low, least(value, high)); }
 INLINE int distance(int a, int b) { return most(a - b, b - a); }
-
-INLINE uint64_t load8(const void *from) {
-  uint64_t word;
-  memcpy(&word, from, sizeof word);
-  return word;
-}
-
-INLINE void store8(void *to, uint64_t word) { memcpy(to, &word, sizeof word); }
 
 // Loading both halves first lets the native compiler move them as one.
 INLINE void copy16(void *to, const void *from) {

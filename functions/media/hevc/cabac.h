@@ -3,7 +3,7 @@
 // symbol.
 #pragma once
 
-#include "hevc/kernels.h"
+#include "io/vectors.h"
 
 // Where the contexts of each syntax element begin.
 enum {

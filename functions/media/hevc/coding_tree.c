@@ -107,7 +107,7 @@ static void transform_tree(int x, int y, int log, int depth, int neighbours, int
   int has_cr = coded_chroma & CR_CODED ? cabac_bin(in, CHROMA_CODED_CONTEXTS + depth) : 0;
   coded_chroma = has_cb * CB_CODED + has_cr * CR_CODED;
   if (splits) {
-    ROLLED(int i = 0, inner = neighbours_of_quarters(neighbours); i < 4; i++, inner >>= 4) {
+    ROLLED (int i = 0, inner = neighbours_of_quarters(neighbours); i < 4; i++, inner >>= 4) {
       int inner_x = x + (i % 2 << (log - 1)), inner_y = y + (i / 2 << (log - 1));
       if (splits_modes) mode = tree.luma_modes[i];
       if (log == 3) decode_luma(inner_x, inner_y, 2, 1, inner & 15, mode, coded_chroma);
@@ -142,10 +142,10 @@ INLINE int luma_mode(int left, int upper, bool is_probable, int five_bins) {
 
 INLINE void read_luma_modes(int x, int y, int side, int parts) {
   bool is_probable[4];
-  UNROLLED(int i = 0; i < parts; i++) is_probable[i] = cabac_bin(in, PROBABLE_MODE_CONTEXT);
+  UNROLLED (int i = 0; i < parts; i++) is_probable[i] = cabac_bin(in, PROBABLE_MODE_CONTEXT);
   uint64_t peeked = cabac_peek(in);
   int used = 0;
-  UNROLLED(int i = 0; i < parts; i++) {
+  UNROLLED (int i = 0; i < parts; i++) {
     uint8_t *left = &tree.left_modes[(y + i / 2 * side) >> 2 & 15],
             *upper = &tree.upper_modes[(x + i % 2 * side) >> 2 & 15];
     int five_bins = peeked_number(peeked << used, 5), mode = luma_mode(*left, *upper, is_probable[i], five_bins);
@@ -191,7 +191,7 @@ static void coding_quadtree(int x, int y, int log, int depth, int neighbours) {
     tree.expects_qp_delta = true;
   }
   if (splits) {
-    ROLLED(int i = 0, inner = neighbours_of_quarters(neighbours); i < 4; i++, inner >>= 4) {
+    ROLLED (int i = 0, inner = neighbours_of_quarters(neighbours); i < 4; i++, inner >>= 4) {
       coding_quadtree(x + (i % 2 << (log - 1)), y + (i / 2 << (log - 1)), log - 1, depth + 1, inner & 15);
     }
   } else {

@@ -2,7 +2,7 @@
 
 #include "hevc/headers.h"
 
-#include "hevc/kernels.h"
+#include "io/vectors.h"
 #include "picture/code_points.h"
 
 enum { MAX_CHROMA_QP_OFFSET = 12, MAX_REFERENCES = 16 };

@@ -58,10 +58,10 @@ static void make_small_mode(small_mode *self, int log, int mode) {
 }
 
 void hevc_prediction_make_tables(void) {
-  ROLLED(int mode = DC_MODE + 1; mode < MODES; mode++) {
-    ROLLED(int size = 0; size < 2; size++) make_small_mode(&work.small_modes[size][mode], size + 2, mode);
-    ROLLED(int i = 0; i < 32 && ANGLES[mode] < 0; i++)
-    work.projections[mode][i] = least(projected(ANGLES[mode], i - 32), 31);
+  ROLLED (int mode = DC_MODE + 1; mode < MODES; mode++) {
+    ROLLED (int size = 0; size < 2; size++) make_small_mode(&work.small_modes[size][mode], size + 2, mode);
+    ROLLED (int i = 0; i < 32 && ANGLES[mode] < 0; i++)
+      work.projections[mode][i] = least(projected(ANGLES[mode], i - 32), 31);
   }
 }
 
@@ -79,7 +79,7 @@ INLINE int vectors_in_edge(int n) { return (2 * n + LANES - 1) / LANES; }
 
 INLINE uint64_t column_of_8(const uint8_t *top) {
   uint64_t column = 0;
-  UNROLLED(int y = 0; y < 8; y++) column |= (uint64_t)top[y * CANVAS_STRIDE] << 8 * y;
+  UNROLLED (int y = 0; y < 8; y++) column |= (uint64_t)top[y * CANVAS_STRIDE] << 8 * y;
   return column;
 }
 
@@ -93,7 +93,7 @@ INLINE neighbours gather(const uint8_t *block, int n, int left_count, int upper_
     if (left_count == 0) last_left = self.corner;
     if (upper_count == 0) last_upper = self.corner;
   }
-  UNROLLED(int i = 0; i < vectors_in_edge(n); i++) {
+  UNROLLED (int i = 0; i < vectors_in_edge(n); i++) {
     const uint8_t *top = block + i * LANES * CANVAS_STRIDE - 1;
     v128_t left = wasm_u64x2_make(column_of_8(top), n > 4 ? column_of_8(top + 8 * CANVAS_STRIDE) : 0);
     v128_t upper = wasm_v128_load(corner + 1 + i * LANES);
@@ -111,9 +111,9 @@ INLINE neighbours gather(const uint8_t *block, int n, int left_count, int upper_
 INLINE void smooth(neighbours *self, int n, bool applies) {
   int firsts =
       wasm_u8x16_extract_lane(self->edges[LEFT_EDGE][0], 0) + wasm_u8x16_extract_lane(self->edges[UPPER_EDGE][0], 0);
-  UNROLLED(int edge = 0; edge < EDGES; edge++) {
+  UNROLLED (int edge = 0; edge < EDGES; edge++) {
     v128_t previous = wasm_u8x16_splat(self->corner);
-    UNROLLED(int i = 0; i < vectors_in_edge(n); i++) {
+    UNROLLED (int i = 0; i < vectors_in_edge(n); i++) {
       bool is_last = i + 1 == vectors_in_edge(n);
       v128_t own = self->edges[edge][i], next = self->edges[edge][i + !is_last];
       v128_t before = wasm_i8x16_shuffle(previous, own, 15, 16, 17, 18, 19, 20, 21, 22, 23, 24, 25, 26, 27, 28, 29, 30);
@@ -134,14 +134,15 @@ INLINE v128_t counting_from(int first) {
 // If both edges of a block of 32 x 32 are nearly straight ramps, they are made so.
 INLINE bool smooth_strongly(neighbours *self) {
   int ends[EDGES];
-  UNROLLED(int edge = 0; edge < EDGES; edge++) {
+  UNROLLED (int edge = 0; edge < EDGES; edge++) {
     ends[edge] = wasm_u8x16_extract_lane(self->edges[edge][3], 15);
     if (abs(self->corner + ends[edge] - 2 * wasm_u8x16_extract_lane(self->edges[edge][1], 15)) >= 8) return false;
   }
-  UNROLLED(int i = 0; i < EDGES * 4; i++) {
+  UNROLLED (int i = 0; i < EDGES * 4; i++) {
     v128_t halves[2], rise = wasm_i16x8_splat(ends[i / 4] - self->corner), start = wasm_i16x8_splat(self->corner);
-    UNROLLED(int h = 0; h < 2; h++)
-    halves[h] = wasm_i16x8_add(start, rounded_shift(wasm_i16x8_mul(rise, counting_from(i % 4 * LANES + 8 * h + 1)), 6));
+    UNROLLED (int h = 0; h < 2; h++)
+      halves[h] =
+          wasm_i16x8_add(start, rounded_shift(wasm_i16x8_mul(rise, counting_from(i % 4 * LANES + 8 * h + 1)), 6));
     self->edges[i / 4][i % 4] = wasm_u8x16_narrow_i16x8(halves[0], halves[1]);
   }
   return true;
@@ -155,10 +156,10 @@ INLINE bool is_smoothed(int n, int mode) {
 INLINE void predict_small_angular(uint8_t *block, int n, int mode, const neighbours *around) {
   const small_mode *table = &work.small_modes[n / 8][mode & 63];
   v128_t used = wasm_u32x4_make(around->corner, 0, 0, 0);
-  UNROLLED(int edge = 0; edge < EDGES; edge++)
-  used |= wasm_i8x16_relaxed_swizzle(around->edges[edge][0], wasm_v128_load(table->gathered[edge]));
+  UNROLLED (int edge = 0; edge < EDGES; edge++)
+    used |= wasm_i8x16_relaxed_swizzle(around->edges[edge][0], wasm_v128_load(table->gathered[edge]));
   v128_t eights[8];
-  UNROLLED(int i = 0; i < n * n / 8; i++) {
+  UNROLLED (int i = 0; i < n * n / 8; i++) {
     v128_t pairs = wasm_i8x16_relaxed_swizzle(used, wasm_v128_load(table->eights[i].picks));
     eights[i] = rounded_shift(weigh_pairs(pairs, wasm_v128_load(table->eights[i].weights)), FRACTION_BITS);
     if (n == 8) store_as_pixels(block + i * CANVAS_STRIDE, eights[i], 8);
@@ -168,9 +169,10 @@ INLINE void predict_small_angular(uint8_t *block, int n, int mode, const neighbo
 
 INLINE void transpose_8x8(uint8_t *block, const uint8_t *from, int stride) {
   v128_t twos[4];
-  UNROLLED(int i = 0; i < 4; i++)
-  twos[i] = zip_low8(wasm_v128_load64_zero(from + 2 * i * stride), wasm_v128_load64_zero(from + (2 * i + 1) * stride));
-  UNROLLED(int i = 0; i < 4; i++) {
+  UNROLLED (int i = 0; i < 4; i++)
+    twos[i] =
+        zip_low8(wasm_v128_load64_zero(from + 2 * i * stride), wasm_v128_load64_zero(from + (2 * i + 1) * stride));
+  UNROLLED (int i = 0; i < 4; i++) {
     v128_t upper = (i < 2 ? zip_low16 : zip_high16)(twos[0], twos[1]),
            lower = (i < 2 ? zip_low16 : zip_high16)(twos[2], twos[3]);
     v128_t rows = (i % 2 ? zip_high32 : zip_low32)(upper, lower);
@@ -185,16 +187,16 @@ INLINE void predict_large_angular(uint8_t *block, int n, int mode) {
   uint8_t *corner = (uint8_t *)&work.edges[is_vertical] + sizeof work.edges->before,
           *row = is_vertical ? block : work.transposed;
   const uint8_t *other = work.edges[!is_vertical].pixels;
-  UNROLLED(int i = 32 - n; i < 32; i += LANES) {
+  UNROLLED (int i = 32 - n; i < 32; i += LANES) {
     v128_t picks = wasm_v128_load(work.projections[mode] + i), taken = wasm_i8x16_swizzle(wasm_v128_load(other), picks);
     if (n > LANES) taken |= wasm_i8x16_swizzle(wasm_v128_load(other + LANES), picks ^ wasm_i8x16_splat(LANES));
     wasm_v128_store(corner - 32 + i, taken);
   }
-  ROLLED(int y = 0, angle = ANGLES[mode], moved = angle; y < n;
-         y++, moved += angle, row += is_vertical ? CANVAS_STRIDE : n) {
+  ROLLED (int y = 0, angle = ANGLES[mode], moved = angle; y < n;
+          y++, moved += angle, row += is_vertical ? CANVAS_STRIDE : n) {
     const uint8_t *from = corner + (moved >> FRACTION_BITS) + 1;
     v128_t weights = wasm_i16x8_splat(WHOLE + 255 * (moved & (WHOLE - 1)));
-    UNROLLED(int x = 0; x < n; x += LANES) {
+    UNROLLED (int x = 0; x < n; x += LANES) {
       v128_t near = wasm_v128_load(from + x), far = wasm_v128_load(from + x + 1);
       wasm_v128_store(
           row + x, wasm_u8x16_narrow_i16x8(rounded_shift(weigh_pairs(zip_low8(near, far), weights), FRACTION_BITS),
@@ -202,22 +204,23 @@ INLINE void predict_large_angular(uint8_t *block, int n, int mode) {
     }
   }
   if (is_vertical) return;
-  ROLLED(int i = 0; i < n * n / 8; i += 8)
-  transpose_8x8(block + i / n * 8 * CANVAS_STRIDE + i % n, work.transposed + i % n * n + i / n * 8, n);
+  ROLLED (int i = 0; i < n * n / 8; i += 8)
+    transpose_8x8(block + i / n * 8 * CANVAS_STRIDE + i % n, work.transposed + i % n * n + i / n * 8, n);
 }
 
 INLINE void predict_planar(uint8_t *block, int log) {
   const uint8_t *left = work.edges[LEFT_EDGE].pixels, *upper = work.edges[UPPER_EDGE].pixels;
-  ROLLED(int x = 0, n = 1 << log; x < n; x += 8) {
+  ROLLED (int x = 0, n = 1 << log; x < n; x += 8) {
     v128_t above = wasm_u16x8_load8x8(upper + x), step = wasm_i16x8_sub(wasm_i16x8_splat(left[n]), above);
     v128_t sums =
         wasm_i16x8_add(wasm_i16x8_shl(above, log), wasm_i16x8_mul(counting_from(x + 1), wasm_i16x8_splat(upper[n])));
     v128_t shares = wasm_i16x8_sub(wasm_i16x8_splat(n - 1), counting_from(x));
-    ROLLED(int top = 0; top < n; top += 4) UNROLLED(int y = top; y < top + 4; y++) {
-      sums = wasm_i16x8_add(sums, step);
-      v128_t row = wasm_i16x8_add(sums, wasm_i16x8_mul(shares, wasm_i16x8_splat(left[y])));
-      store_as_pixels(block + y * CANVAS_STRIDE + x, rounded_shift(row, log + 1), least(n, 8));
-    }
+    ROLLED (int top = 0; top < n; top += 4)
+      UNROLLED (int y = top; y < top + 4; y++) {
+        sums = wasm_i16x8_add(sums, step);
+        v128_t row = wasm_i16x8_add(sums, wasm_i16x8_mul(shares, wasm_i16x8_splat(left[y])));
+        store_as_pixels(block + y * CANVAS_STRIDE + x, rounded_shift(row, log + 1), least(n, 8));
+      }
   }
 }
 
@@ -225,20 +228,20 @@ INLINE void predict_mean(uint8_t *block, int log, bool blends_edges) {
   const uint8_t *left = work.edges[LEFT_EDGE].pixels, *upper = work.edges[UPPER_EDGE].pixels;
   int n = 1 << log;
   v128_t sums = wasm_i16x8_splat(0);
-  UNROLLED(int i = 0; i < n; i += 8)
-  sums = wasm_i16x8_add(sums, wasm_i16x8_add(wasm_u16x8_load8x8(left + i), wasm_u16x8_load8x8(upper + i)));
+  UNROLLED (int i = 0; i < n; i += 8)
+    sums = wasm_i16x8_add(sums, wasm_i16x8_add(wasm_u16x8_load8x8(left + i), wasm_u16x8_load8x8(upper + i)));
   uint64_t four_sums = wasm_u64x2_extract_lane(sums, 0) + (n > 4 ? wasm_u64x2_extract_lane(sums, 1) : 0);
   int mean = ((four_sums * UINT64_C(0x0001000100010001) >> 48) + n) >> (log + 1);
-  UNROLLED(int y = 0; y < n; y++)
-  UNROLLED(int x = 0; x < n; x += LANES)
+  UNROLLED (int y = 0; y < n; y++)
+    UNROLLED (int x = 0; x < n; x += LANES)
       store_first(block + y * CANVAS_STRIDE + x, wasm_u8x16_splat(mean), least(n, LANES));
   if (!blends_edges) return;
-  UNROLLED(int x = 0; x < n; x += 8) {
+  UNROLLED (int x = 0; x < n; x += 8) {
     store_as_pixels(block + x,
                     rounded_shift(wasm_i16x8_add(wasm_u16x8_load8x8(upper + x), wasm_i16x8_splat(3 * mean)), 2),
                     least(n, 8));
   }
-  UNROLLED(int y = 1; y < n; y++) block[y * CANVAS_STRIDE] = (left[y] + 3 * mean + 2) >> 2;
+  UNROLLED (int y = 1; y < n; y++) block[y * CANVAS_STRIDE] = (left[y] + 3 * mean + 2) >> 2;
   block[0] = (left[0] + upper[0] + 2 * mean + 2) >> 2;
 }
 
@@ -246,7 +249,7 @@ INLINE void predict_mean(uint8_t *block, int log, bool blends_edges) {
 // row.
 INLINE void follow_other_edge(uint8_t *block, int n, bool is_vertical) {
   int first = work.edges[is_vertical].pixels[0], corner = work.edges[is_vertical].corner;
-  ROLLED(int i = 0; i < n; i++, block += is_vertical ? CANVAS_STRIDE : 1) {
+  ROLLED (int i = 0; i < n; i++, block += is_vertical ? CANVAS_STRIDE : 1) {
     *block = clamp(first + ((work.edges[!is_vertical].pixels[i] - corner) >> 1), 0, UINT8_MAX);
   }
 }
@@ -259,10 +262,10 @@ INLINE void predict(int at, int log, int mode, int left_count, int upper_count, 
   bool smooths = is_smoothed(n, mode), blends_edges = is_luma && n < 32;
   if (n > 4 && is_luma && !(n == 32 && smooths && may_smooth_strongly && smooth_strongly(&around)))
     smooth(&around, n, smooths);
-  UNROLLED(int edge = 0; edge < EDGES; edge++) {
+  UNROLLED (int edge = 0; edge < EDGES; edge++) {
     work.edges[edge].corner = around.corner;
-    UNROLLED(int i = 0; i < vectors_in_edge(n); i++)
-    wasm_v128_store(work.edges[edge].pixels + i * LANES, around.edges[edge][i]);
+    UNROLLED (int i = 0; i < vectors_in_edge(n); i++)
+      wasm_v128_store(work.edges[edge].pixels + i * LANES, around.edges[edge][i]);
   }
   if (mode == PLANAR_MODE) return predict_planar(block, log);
   if (mode == DC_MODE) return predict_mean(block, log, blends_edges);

@@ -1,7 +1,7 @@
 // Predicts a block from the pixels to its left and above it (section 8.4.4.2).
 #pragma once
 
-#include "hevc/kernels.h"
+#include "io/vectors.h"
 
 enum { PLANAR_MODE, DC_MODE, HORIZONTAL_MODE = 10, FIRST_VERTICAL_MODE = 18, VERTICAL_MODE = 26, MODES = 35 };
 

@@ -34,7 +34,7 @@ static void make_scans(int log) {
       tables.cells[DIAGONAL_SCAN][log][step++] = 8 * x + diagonal - x;
     }
   }
-  ROLLED(step = 0; step < side * side; step++) {
+  ROLLED (step = 0; step < side * side; step++) {
     tables.cells[HORIZONTAL_SCAN][log][step] = step % side * 8 + step / side;
     tables.cells[VERTICAL_SCAN][log][step] = step / side * 8 + step % side;
     for (int scan = 0; scan < SCANS; scan++) tables.steps[scan][log][tables.cells[scan][log][step]] = step;
@@ -43,19 +43,19 @@ static void make_scans(int log) {
 
 void hevc_residual_make_tables(void) {
   static const uint8_t LONE_CONTEXTS[4][4] = {{0, 1, 4, 5}, {2, 3, 4, 5}, {6, 6, 8, 8}, {7, 7, 8, 8}};
-  ROLLED(int log = 0; log < 4; log++) make_scans(log);
-  ROLLED(int i = 0; i < SCANS * GROUP; i++) {
+  ROLLED (int log = 0; log < 4; log++) make_scans(log);
+  ROLLED (int i = 0; i < SCANS * GROUP; i++) {
     int scan = i / GROUP, step = i % GROUP, x = tables.cells[scan][2][step] / 8, y = tables.cells[scan][2][step] % 8;
     uint8_t contexts[PATTERNS] = {x + y == 0 ? 2 : x + y < 3, most(2 - y, 0), most(2 - x, 0), 2, LONE_CONTEXTS[y][x]};
     for (int pattern = 0; pattern < PATTERNS; pattern++) tables.contexts[scan][pattern][step] = contexts[pattern];
     tables.step_of_lane[scan][4 * x + y] = step;
   }
-  ROLLED(int i = 0; i < 256 * 8; i++) {
+  ROLLED (int i = 0; i < 256 * 8; i++) {
     int from_bit = i / 8 >> i % 8;
     tables.ranks[i / 8] |= (uint64_t)(from_bit & 1 ? __builtin_popcount(from_bit) - 1 : NO_LANE) << i % 8 * 8;
   }
-  ROLLED(int size = 1; size < 4; size++) {
-    ROLLED(int i = 0, side = 4 << size; i < side * side; i++) {
+  ROLLED (int size = 1; size < 4; size++) {
+    ROLLED (int i = 0, side = 4 << size; i < side * side; i++) {
       int x = i >> (size + 2), y = i & (side - 1);
       tables.weights[size][x / 4 * 8 + y / 4][x % 4 * 4 + y % 4] = DEFAULT_WEIGHTS[y >> (size - 1)][x >> (size - 1)];
     }
@@ -68,7 +68,7 @@ INLINE int read_last_prefix(cabac *in, int contexts, int log, bool is_chroma) {
   int first = contexts + (is_chroma ? 15 : 3 * (log - 2) + ((log - 1) >> 2)),
       shift = is_chroma ? log - 2 : (log + 1) >> 2;
   int prefix = 0;
-  ROLLED(; prefix < 2 * log - 1 && cabac_bin(in, first + (prefix >> shift));) prefix++;
+  ROLLED (; prefix < 2 * log - 1 && cabac_bin(in, first + (prefix >> shift));) prefix++;
   return prefix;
 }
 
@@ -94,12 +94,12 @@ INLINE uint32_t read_significance(cabac *in, uint32_t mask, int step, hevc_scan 
   if (pattern == BOTH_CODED) {
     // One context serves every flag. In memory, it would be ready later than the range.
     cabac_context *stored = &cabac_state.contexts[first_context + 2], context = *stored;
-    ROLLED(int i = 1; i < GROUP; i++) mask = 2 * mask + cabac_bin_in(in, &context);
+    ROLLED (int i = 1; i < GROUP; i++) mask = 2 * mask + cabac_bin_in(in, &context);
     *stored = context;
     return mask;
   }
   const uint8_t *contexts = tables.contexts[scan][pattern & 7];
-  ROLLED(; step > 0; step--) mask = 2 * mask + cabac_bin(in, first_context + contexts[step & 15]);
+  ROLLED (; step > 0; step--) mask = 2 * mask + cabac_bin(in, first_context + contexts[step & 15]);
   return mask;
 }
 
@@ -111,12 +111,12 @@ typedef struct {
 INLINE level_flags read_level_flags(cabac *in, int count, int set) {
   uint32_t end = 1 << least(count, FLAGGED_LEVELS), bit = 1;
   uint8_t first_context = ABOVE_ONE_CONTEXTS + 4 * set;
-  ROLLED(int context = 1; !cabac_bin(in, first_context + context); context += context < 3) {
+  ROLLED (int context = 1; !cabac_bin(in, first_context + context); context += context < 3) {
     if ((bit *= 2) == end) return (level_flags){0, 0};
   }
   uint32_t first = bit, above_one = bit;
   cabac_context context = cabac_state.contexts[first_context];
-  ROLLED(bit *= 2; bit != end; bit *= 2) above_one |= bit & -cabac_bin_in(in, &context);
+  ROLLED (bit *= 2; bit != end; bit *= 2) above_one |= bit & -cabac_bin_in(in, &context);
   cabac_state.contexts[first_context] = context;
   return (level_flags){above_one, first & -cabac_bin(in, ABOVE_TWO_CONTEXTS + set)};
 }

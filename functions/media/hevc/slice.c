@@ -20,7 +20,7 @@ static void skip_sample_offsets(const hevc_headers *headers, int x, int y) {
 }
 
 INLINE void copy_rows(uint8_t *to, int stride, const uint8_t *from, int width, int height) {
-  ROLLED(int y = 0; y < height; y++, to += stride, from += CANVAS_STRIDE) memcpy(to, from, width);
+  ROLLED (int y = 0; y < height; y++, to += stride, from += CANVAS_STRIDE) memcpy(to, from, width);
 }
 
 // The canvas still holds the block to the left, and the picture has those above.
@@ -28,8 +28,8 @@ static void fetch_neighbours(const hevc_picture *picture, int plane, int x, int 
   uint8_t *block = hevc_canvas + canvas_offset(plane, 0, 0);
   int stride = picture->strides[plane], corner = x > 0;
   for (int top = 0; top < side; top += 8) {
-    UNROLLED(int row = top; row < top + 8; row++)
-    block[row * CANVAS_STRIDE - 1] = block[row * CANVAS_STRIDE + side - 1];
+    UNROLLED (int row = top; row < top + 8; row++)
+      block[row * CANVAS_STRIDE - 1] = block[row * CANVAS_STRIDE + side - 1];
   }
   if (y == 0) return;
   int reach = least(side + least(side, plane == 0 ? 32 : 16), stride - x);
@@ -50,11 +50,11 @@ static void keep_block(const hevc_picture *picture, int plane, int x, int y, int
 static bool decode_block(const hevc_headers *headers, const hevc_picture *picture, int x, int y) {
   int side = 1 << headers->tree_log, width = least(side, headers->width - x), height = least(side, headers->height - y);
   if (headers->offsets_luma || headers->offsets_chroma) skip_sample_offsets(headers, x, y);
-  ROLLED(int plane = 0, half = 0; plane < HEVC_PLANES; plane++, half = 1) {
+  ROLLED (int plane = 0, half = 0; plane < HEVC_PLANES; plane++, half = 1) {
     fetch_neighbours(picture, plane, x >> half, y >> half, side >> half);
   }
   if (!hevc_tree_decode(x, y)) return false;
-  ROLLED(int plane = 0, half = 0; plane < HEVC_PLANES; plane++, half = 1) {
+  ROLLED (int plane = 0, half = 0; plane < HEVC_PLANES; plane++, half = 1) {
     keep_block(picture, plane, x >> half, y >> half, width >> half, height >> half);
   }
   return true;

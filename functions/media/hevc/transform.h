@@ -1,7 +1,7 @@
 // The inverse transforms (section 8.6.4.2).
 #pragma once
 
-#include "hevc/kernels.h"
+#include "io/vectors.h"
 
 // A block of numbers of 16 bits, in groups of 4 x 4. Both the groups and the numbers in each go column by column, so
 // the one at (x, y) is number  x % 4 * 4 + y % 4  of the group  x / 4 * 8 + y / 4.

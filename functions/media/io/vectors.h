@@ -1,4 +1,4 @@
-// What the decoder's inner loops share.
+// What the kernels for WebAssembly SIMD share.
 #pragma once
 
 #include <stdbool.h>

@@ -1,0 +1,53 @@
+package dev.driftwood.lab.functions;
+
+import dev.driftwood.lab.media.synthesis.Photos;
+import java.nio.file.Path;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/**
+ * The sandbox's FFmpeg has our kernels, and the native build's has its own. A frame that is predicted through several others
+ * must come out the same from both, at full size and without loss.
+ */
+class ClipKernelsTest {
+    private static Workbench bench;
+
+    /** Turning moves the parts of a picture by every fraction of a pixel. One side has grain, and the other is smooth. */
+    @BeforeAll
+    static void makeScene(@TempDir Path folder) {
+        bench = new Workbench(folder);
+        Photos.writeForViewing(bench.file("photo.jpg"), 2, 480);
+        bench.ffmpeg("-i photo.jpg -vf 'format=yuv420p,drawgrid=w=61:h=47:t=3:c=red,loop=-1:1,rotate=n/97,crop=328:200,"
+                + "split[whole][part];[part]crop=120:200:0:0,noise=alls=20:allf=t[grain];[whole][grain]overlay'"
+                + " -frames:v 12 scene.y4m");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            libx264 -crf 12
+            libx264 -crf 27 -preset slow
+            libx264 -crf 38 -x264-params deblock=3,3:weightb=0
+            libx264 -crf 24 -profile:v baseline
+            libx264 -crf 27 -x264-params interlaced=1
+            libx264 -crf 27 -pix_fmt yuv422p
+            libx264 -crf 27 -pix_fmt yuv444p
+            libx264 -crf 27 -pix_fmt yuv420p10
+            libx264 -qp 0
+            libx265 -crf 10 -x265-params log-level=none:pools=2
+            libx265 -crf 26 -x265-params log-level=none:pools=2:rect=1:amp=1:tu-inter-depth=3:tskip=1
+            libx265 -crf 38 -x265-params log-level=none:pools=2:deblock=4,4
+            libx265 -crf 20 -x265-params log-level=none:pools=2:cu-lossless=1
+            libx265 -crf 18 -x265-params log-level=none:pools=2:rect=1:amp=1 -pix_fmt yuv420p10
+            libx265 -crf 34 -x265-params log-level=none:pools=2 -pix_fmt yuv422p10
+            libx265 -crf 28 -x265-params log-level=none:pools=2 -pix_fmt yuv444p
+            libvpx-vp9 -crf 15 -b:v 0 -cpu-used 2
+            libvpx-vp9 -crf 45 -b:v 0 -cpu-used 2
+            libvpx-vp9 -b:v 300k -deadline realtime -cpu-used 5 -auto-alt-ref 1 -lag-in-frames 10
+            """)
+    void aLateFrameIsWhatFfmpegsOwnKernelsGive(String encoder) {
+        bench.ffmpeg("-i scene.y4m -threads 1 -c:v " + encoder + " clip.mkv");
+        bench.runLikeNative("preview", "'source': 'b/clip.mkv', 'max_side': 328, 'at_ms': 400", "out.png");
+    }
+}
