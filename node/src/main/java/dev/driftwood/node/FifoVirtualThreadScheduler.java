@@ -1,16 +1,18 @@
 package dev.driftwood.node;
 
+import dev.driftwood.base.DirectHandOff;
+import dev.driftwood.base.TimeoutScheduler;
 import java.lang.reflect.Constructor;
 import java.lang.reflect.Field;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentLinkedDeque;
+import java.util.concurrent.Executor;
 import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.ForkJoinTask;
 import java.util.concurrent.ForkJoinWorkerThread;
 import java.util.concurrent.ScheduledFuture;
-import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -23,6 +25,8 @@ import java.util.concurrent.TimeUnit;
  * <p>So the pool's own queues hold only tokens here, and whichever token comes up runs the thread that has waited
  * longest. Lock hand-overs are the exception. A lock wakes one waiter at a time, so if each went to the back, a thousand
  * waiters would need a thousand trips through the queue. Carriers are still started, parked and replaced as the JDK does it.
+ *
+ * <p>While nothing waits here, a thread may be run by the platform thread that woke it: see {@link DirectHandOff}.
  */
 final class FifoVirtualThreadScheduler extends ForkJoinPool {
     /** These two are as in the scheduler that this one replaces. */
@@ -34,8 +38,7 @@ final class FifoVirtualThreadScheduler extends ForkJoinPool {
     private static final String UNBLOCKER = "VirtualThread-unblocker";
 
     private final Deque<Runnable> ready = new ConcurrentLinkedDeque<>();
-    private final ScheduledThreadPoolExecutor timeouts = new ScheduledThreadPoolExecutor(
-            1, Thread.ofPlatform().daemon().name("timeouts").factory());
+    private final Executor toTheBack = this::addLast;
 
     FifoVirtualThreadScheduler(int cores, ForkJoinWorkerThreadFactory carriers) {
         super(
@@ -49,11 +52,14 @@ final class FifoVirtualThreadScheduler extends ForkJoinPool {
                 _ -> true,
                 IDLE_CARRIER_SECONDS,
                 TimeUnit.SECONDS);
-        timeouts.setRemoveOnCancelPolicy(true);
     }
 
     /** Call this before the first virtual thread is made. JDK 25 has no public way to choose their scheduler. */
     static void install() throws ReflectiveOperationException {
+        // Loading and linking their code takes locks, which must not happen while a virtual thread is being scheduled.
+        carry(() -> {
+            var _ = DirectHandOff.offer(() -> {}, Runnable::run);
+        });
         Constructor<? extends ForkJoinWorkerThread> carrier = Class.forName("jdk.internal.misc.CarrierThread")
                 .asSubclass(ForkJoinWorkerThread.class)
                 .getConstructor(ForkJoinPool.class);
@@ -77,10 +83,13 @@ final class FifoVirtualThreadScheduler extends ForkJoinPool {
 
     @Override
     public void execute(Runnable thread) {
+        if (isHandedOff(thread)) {
+            return;
+        }
         Thread waker = Thread.currentThread();
         if (waker.isVirtual()) {
             // To its carrier's own queue, which is served first.
-            super.execute(thread);
+            super.execute(() -> carry(thread));
             return;
         }
         if (waker.getName().equals(UNBLOCKER)) {
@@ -91,15 +100,32 @@ final class FifoVirtualThreadScheduler extends ForkJoinPool {
         super.execute(this::runOldest);
     }
 
+    private boolean isHandedOff(Runnable thread) {
+        return ready.isEmpty() && DirectHandOff.offer(thread, toTheBack);
+    }
+
+    private void addLast(Runnable thread) {
+        ready.addLast(thread);
+        super.execute(this::runOldest);
+    }
+
     private void runOldest() {
-        Objects.requireNonNull(ready.poll()).run();
+        carry(Objects.requireNonNull(ready.poll()));
+    }
+
+    private static void carry(Runnable thread) {
+        // The pool has other carriers, so this one needs no successor.
+        DirectHandOff handOff = DirectHandOff.begin(() -> {});
+        thread.run();
+        var _ = handOff.finish();
     }
 
     /** How a virtual thread that yields, or is started by another, gets here. */
     @Override
     public <T> ForkJoinTask<T> externalSubmit(ForkJoinTask<T> thread) {
-        ready.addLast(thread::quietlyInvoke);
-        super.execute(this::runOldest);
+        if (!Thread.currentThread().isVirtual() || !isHandedOff(thread::quietlyInvoke)) {
+            addLast(thread::quietlyInvoke);
+        }
         return thread;
     }
 
@@ -118,6 +144,6 @@ final class FifoVirtualThreadScheduler extends ForkJoinPool {
     /** A timeout only wakes a thread. The pool's own timer would make even that wait in a queue. */
     @Override
     public ScheduledFuture<?> schedule(Runnable wake, long delay, TimeUnit unit) {
-        return timeouts.schedule(wake, delay, unit);
+        return TimeoutScheduler.schedule(wake, unit.toNanos(delay));
     }
 }

@@ -53,18 +53,11 @@ final class GuestTurn {
                 && cpuNanos() > 2 * expectedNanos + FORECAST_SLACK.toNanos();
     }
 
-    /** Runs it on this thread, and hands its step to whoever waits. Returns whether that ended the function. */
-    boolean run() {
+    /** Runs it on this thread. Whoever waits for its step is not told yet. */
+    CompletableFuture<Step> run() {
         cpuBefore = THREADS.getCurrentThreadCpuTime();
         thread = Thread.currentThread();
-        try {
-            Step step = guest.get();
-            next.complete(step);
-            return step instanceof Step.Finished;
-        } catch (RuntimeException | Error e) {
-            next.completeExceptionally(e);
-            return false;
-        }
+        return CompletableFuture.supplyAsync(guest, Runnable::run);
     }
 
     long cpuNanos() {
