@@ -19,8 +19,8 @@ import java.util.List;
  * | on reset    | kernel on reset     | being unwound |                     |                    |
  * </pre>
  *
- * <p>No run sees a byte of the one before: a guest can write only below {@code size + scratch}, the size never
- * shrinks during a run, and {@link #reset} returns all of that to the image. The windows are the host's alone.
+ * <p>No run sees a byte of the one before: a guest can write only below its size, or in the scratch that it was
+ * given, and {@link #reset} returns all of that to the image. The windows are the host's alone.
  */
 public final class GuestMemorySlot implements AutoCloseable {
     public static final int SCRATCH_BYTES = 16 << 20;
@@ -28,34 +28,50 @@ public final class GuestMemorySlot implements AutoCloseable {
     public static final int WINDOW_BYTES = 1 << 20;
 
     private static final long GUEST_BYTES = Limits.MAX_MEMORY_BYTES + SCRATCH_BYTES;
-    /** Kept resident between runs, since a page fault costs many times more than overwriting the page. */
+    /** The least that may stay resident between runs, since a page fault costs many times more than overwriting the page. */
     private static final long WARM_BYTES = 4 << 20;
     /** The warm part always reaches this far past the image. */
     private static final long LEAST_WARM_HEAP_BYTES = 2 << 20;
-    /** If more than this is resident in the warm part, however large the image makes that, all of it is given back. */
+    /** If more than this is resident in the least warm part, however large the image makes that, all of it is given back. */
     private static final long MAX_WARM_BYTES = 16 << 20;
     /** Every later run would compare a slot's own copies of shared pages, so more than these are given back too. */
     private static final long MAX_COPIED_BYTES = 1 << 20;
 
     /** A heap that passes this is given huge pages, which are far cheaper to fault in and to scan. */
     private static final long HUGE_PAGES_FROM = 8 << 20;
+
+    private static final long HUGE_PAGE_BYTES = 2 << 20;
     /** Less than this is cheaper to fill with zeros than to give back and fault in again. */
     private static final long RELEASE_FROM_BYTES = 2 << 20;
+
+    private static final int LEAST_GLANCES = 64;
 
     private final AnonymousMapping mapping = new AnonymousMapping(GUEST_BYTES + (long) WINDOWS * WINDOW_BYTES);
     private final MemorySegment bytes = mapping.bytes().asSlice(0, GUEST_BYTES);
     private final InitialMemoryImage image;
     private final WrittenPages written;
+    private final WarmMemoryAllowance allowance;
+    private final long leastWarmEnd;
     private final long warmEnd;
     private long size;
+
+    /** The end of all that this run could have written. What is resident above it still holds zeros. */
+    private long reach;
+
+    /** What stayed resident at the last reset. */
+    private List<AddressRange> warm = List.of();
+
     private boolean hugePages;
     private long warmBytes;
+    private long allowedBytes;
     private int windowsUsed;
 
-    public GuestMemorySlot(InitialMemoryImage image, WrittenPages written) {
+    public GuestMemorySlot(InitialMemoryImage image, WrittenPages written, WarmMemoryAllowance allowance) {
+        this.allowance = allowance;
         this.image = image;
         this.written = written;
-        this.warmEnd = roundUp(Math.clamp(image.end() + LEAST_WARM_HEAP_BYTES, WARM_BYTES, GUEST_BYTES));
+        this.leastWarmEnd = roundUp(Math.clamp(image.end() + LEAST_WARM_HEAP_BYTES, WARM_BYTES, GUEST_BYTES));
+        this.warmEnd = Math.clamp(allowance.mostForOne() & -KERNEL_PAGE_BYTES, leastWarmEnd, GUEST_BYTES);
         image.install(mapping);
     }
 
@@ -76,12 +92,20 @@ public final class GuestMemorySlot implements AutoCloseable {
     public void growTo(long newSize) {
         assert newSize >= size && newSize <= Limits.MAX_MEMORY_BYTES;
         size = newSize;
+        reach = Math.max(reach, size);
         // Never under the image, where laying out one page of data would make two megabytes resident.
         long hugeFrom = roundUp(Math.max(HUGE_PAGES_FROM, image.end()));
         if (size > hugeFrom && !hugePages) {
             hugePages = true;
             mapping.preferHugePages(new AddressRange(hugeFrom, GUEST_BYTES));
         }
+    }
+
+    /** Returns at least so much of the scratch, or all of it, for the guest to use. */
+    public MemorySegment scratch(long leastBytes) {
+        long length = Math.min(SCRATCH_BYTES, roundUp(leastBytes));
+        reach = Math.max(reach, size + length);
+        return bytes.asSlice(size, length);
     }
 
     /** A superset of the pages that differ from the image, found without reading them. */
@@ -108,15 +132,24 @@ public final class GuestMemorySlot implements AutoCloseable {
         return changed;
     }
 
-    /** The bytes of those candidates whose first words differ. */
+    /** About how many bytes of the candidates have first words that differ. Of many it looks at a sample. */
     public long changedAtAGlance(List<AddressRange> candidates) {
+        long stride = Math.max(1, AddressRange.totalLength(candidates) / PAGE_BYTES / LEAST_GLANCES) * PAGE_BYTES;
         long changed = 0;
+        long skipped = 0;
         for (AddressRange candidate : candidates) {
-            for (long page = candidate.start(); page < candidate.end(); page += PAGE_BYTES) {
-                changed += image.beginsAlike(bytes, page) ? 0 : PAGE_BYTES;
+            long page = candidate.start() + skipped;
+            for (; page < candidate.end(); page += stride) {
+                changed += image.beginsAlike(bytes, page) ? 0 : stride;
             }
+            skipped = page - candidate.end();
         }
         return changed;
+    }
+
+    /** How much of the candidates may be there only because earlier runs used it. */
+    public long inheritedBytes() {
+        return AddressRange.totalLength(within(warm, leastWarmEnd, size));
     }
 
     /** Fills a range with zeros, giving the memory of a large one back. */
@@ -134,25 +167,61 @@ public final class GuestMemorySlot implements AutoCloseable {
 
     /** Makes it as it was when new. */
     public void reset() {
-        List<AddressRange> candidates = candidatesBelow(size + SCRATCH_BYTES);
-        long keptEnd = isWorthKeepingWarm(candidates) ? warmEnd : 0;
-        warmBytes = 0;
-        for (AddressRange candidate : candidates) {
-            for (long page = candidate.start(); page < Math.min(candidate.end(), keptEnd); page += PAGE_BYTES) {
-                warmBytes += PAGE_BYTES;
-                if (!image.matches(bytes, page)) {
-                    image.restore(bytes, page);
-                }
-            }
-        }
-        if (!candidates.isEmpty() && candidates.getLast().end() > keptEnd) {
+        // One write makes a whole huge page resident, which may reach further than the guest could.
+        long scanned = Math.min(
+                GUEST_BYTES,
+                Math.max(roundUp(image.end()), reach + (hugePages && reach > HUGE_PAGES_FROM ? HUGE_PAGE_BYTES : 0)));
+        List<AddressRange> candidates = candidatesBelow(scanned);
+        var resident = new ArrayList<>(candidates);
+        resident.addAll(within(warm, scanned, GUEST_BYTES));
+        boolean staysWarm = isWorthKeepingWarm(candidates);
+        List<AddressRange> wanted = staysWarm ? within(resident, leastWarmEnd, warmEnd) : List.of();
+        allowedBytes = allowance.exchange(allowedBytes, AddressRange.totalLength(wanted));
+        long keptEnd = staysWarm ? endOfAllowed(wanted) : 0;
+        within(candidates, 0, Math.min(keptEnd, reach)).forEach(this::restore);
+        warm = within(resident, 0, keptEnd);
+        warmBytes = AddressRange.totalLength(within(warm, 0, leastWarmEnd));
+        if (!resident.isEmpty() && resident.getLast().end() > keptEnd) {
             mapping.release(new AddressRange(keptEnd, GUEST_BYTES));
             warmBytes += image.layOut(bytes, keptEnd);
         }
         size = 0;
+        reach = 0;
     }
 
-    /** The most that it can have kept resident at its last {@link #reset}. */
+    private long endOfAllowed(List<AddressRange> wanted) {
+        long left = allowedBytes;
+        for (AddressRange range : wanted) {
+            if (range.length() > left) {
+                return (range.start() + left) & -KERNEL_PAGE_BYTES;
+            }
+            left -= range.length();
+        }
+        return warmEnd;
+    }
+
+    private void restore(AddressRange range) {
+        long zerosFrom = Math.clamp(image.end(), range.start(), range.end());
+        for (long page = range.start(); page < zerosFrom; page += PAGE_BYTES) {
+            if (!image.matches(bytes, page)) {
+                image.restore(bytes, page);
+            }
+        }
+        fillWithZeros(zerosFrom, range.end());
+    }
+
+    private static List<AddressRange> within(List<AddressRange> ranges, long start, long end) {
+        var parts = new ArrayList<AddressRange>();
+        for (AddressRange range : ranges) {
+            var part = new AddressRange(Math.max(start, range.start()), Math.min(end, range.end()));
+            if (part.length() > 0) {
+                parts.add(part);
+            }
+        }
+        return parts;
+    }
+
+    /** The most that it can have kept resident at its last {@link #reset}, beside its part of the allowance. */
     public long idleBytes() {
         return warmBytes + (long) windowsUsed * WINDOW_BYTES;
     }
@@ -160,6 +229,7 @@ public final class GuestMemorySlot implements AutoCloseable {
     @Override
     public void close() {
         mapping.close();
+        allowedBytes = allowance.exchange(allowedBytes, 0);
     }
 
     /** The image's copied pages are always among them, since laying them out wrote to them, as every reset does again. */
@@ -171,7 +241,7 @@ public final class GuestMemorySlot implements AutoCloseable {
         long resident = 0;
         long copied = 0;
         for (AddressRange candidate : candidates) {
-            for (long page = candidate.start(); page < Math.min(candidate.end(), warmEnd); page += PAGE_BYTES) {
+            for (long page = candidate.start(); page < Math.min(candidate.end(), leastWarmEnd); page += PAGE_BYTES) {
                 resident += PAGE_BYTES;
                 copied += image.isShared(page) ? PAGE_BYTES : 0;
             }

@@ -1,7 +1,6 @@
 package dev.driftwood.continuation.memory;
 
 import static java.lang.foreign.ValueLayout.ADDRESS;
-import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
@@ -12,7 +11,6 @@ import java.lang.foreign.MemorySegment;
 import java.lang.invoke.MethodHandle;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
 
 /**
  * Asks the kernel which pages have memory of their own, with the {@code PAGEMAP_SCAN} ioctl of Linux 6.7.
@@ -25,7 +23,7 @@ import java.util.Optional;
  */
 final class PagemapScan implements WrittenPages {
     private static final long PAGEMAP_SCAN = 0xC060_6610L;
-    private static final int O_RDONLY_CLOEXEC = 0x80000;
+
     private static final long OF_A_FILE = 1 << 2;
     private static final long PRESENT = 1 << 3;
     private static final long SWAPPED = 1 << 4;
@@ -34,36 +32,13 @@ final class PagemapScan implements WrittenPages {
     private static final int REGION_WORDS = 3;
     private static final int REGIONS_PER_CALL = 32;
 
-    private static final MethodHandle OPEN = AnonymousMapping.libc(
-            "open", FunctionDescriptor.of(JAVA_INT, ADDRESS, JAVA_INT), Linker.Option.firstVariadicArg(2));
     private static final MethodHandle IOCTL = AnonymousMapping.libc(
             "ioctl", FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_LONG, ADDRESS), Linker.Option.firstVariadicArg(2));
 
-    static final Optional<WrittenPages> WHERE_SUPPORTED = probe();
-
     private final int pagemap;
 
-    private PagemapScan(int pagemap) {
+    PagemapScan(int pagemap) {
         this.pagemap = pagemap;
-    }
-
-    /** Trusts the kernel only if it finds exactly the pages that were written, and none that was only read. */
-    private static Optional<WrittenPages> probe() {
-        long half = AnonymousMapping.KERNEL_PAGE_BYTES;
-        try (var arena = Arena.ofConfined();
-                var mapping = new AnonymousMapping(2 * half);
-                var file = new MemoryFile(2 * half)) {
-            var scan = new PagemapScan(open(arena.allocateFrom("/proc/self/pagemap")));
-            mapping.copyOnWrite(file, new AddressRange(half, 2 * half));
-            byte one = (byte)
-                    (1 + mapping.bytes().get(JAVA_BYTE, half) + mapping.bytes().get(JAVA_BYTE, 2 * half - 1));
-            mapping.bytes().set(JAVA_BYTE, 0, one);
-            mapping.bytes().set(JAVA_BYTE, half, one);
-            var written = List.of(
-                    new AddressRange(0, AddressRange.PAGE_BYTES),
-                    new AddressRange(half, half + AddressRange.PAGE_BYTES));
-            return scan.candidates(mapping.bytes(), 2 * half).equals(written) ? Optional.of(scan) : Optional.empty();
-        }
     }
 
     @Override
@@ -99,14 +74,6 @@ final class PagemapScan implements WrittenPages {
             return (int) IOCTL.invokeExact(pagemap, PAGEMAP_SCAN, request);
         } catch (Throwable e) {
             throw new LinkageError("ioctl", e);
-        }
-    }
-
-    private static int open(MemorySegment path) {
-        try {
-            return (int) OPEN.invokeExact(path, O_RDONLY_CLOEXEC);
-        } catch (Throwable e) {
-            throw new LinkageError("open", e);
         }
     }
 }

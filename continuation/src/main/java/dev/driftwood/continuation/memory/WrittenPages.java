@@ -2,6 +2,7 @@ package dev.driftwood.continuation.memory;
 
 import java.lang.foreign.MemorySegment;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** Narrows down which pages are worth comparing with the image. */
 public interface WrittenPages {
@@ -12,6 +13,11 @@ public interface WrittenPages {
     List<AddressRange> candidates(MemorySegment memory, long length);
 
     static WrittenPages best() {
-        return PagemapScan.WHERE_SUPPORTED.orElse(ALL);
+        return available().getFirst();
+    }
+
+    /** Every way that works on this kernel, the quickest first. */
+    static List<WrittenPages> available() {
+        return Stream.concat(PagemapProbe.WORKING.stream(), Stream.of(ALL)).toList();
     }
 }

@@ -36,11 +36,12 @@ final class CapturedRun {
 
     long estimatedBytes() {
         long pageBytes = AddressRange.totalLength(candidates) - run.environment.mappedBytes();
+        long exactBytes = EXACT_ESTIMATE_BYTES + run.sandbox.slot.inheritedBytes();
         long ownedBytes = run.environment.ownedBytes() + run.stack.size();
-        if (value != null || AddressRange.totalLength(candidates) + ownedBytes <= EXACT_ESTIMATE_BYTES) {
+        if (value != null || AddressRange.totalLength(candidates) + ownedBytes <= exactBytes) {
             return encodedBytes();
         }
-        if (pageBytes <= EXACT_ESTIMATE_BYTES) {
+        if (pageBytes <= exactBytes) {
             pageBytes = AddressRange.totalLength(run.sandbox.slot.changedAmong(candidates, List.of()))
                     - run.environment.mappedBytes();
         }
@@ -48,7 +49,8 @@ final class CapturedRun {
     }
 
     long roughBytes() {
-        if (value != null || AddressRange.totalLength(candidates) > EXACT_ESTIMATE_BYTES) {
+        if (value != null
+                || AddressRange.totalLength(candidates) > EXACT_ESTIMATE_BYTES + run.sandbox.slot.inheritedBytes()) {
             return estimatedBytes();
         }
         long pageBytes = run.sandbox.slot.changedAtAGlance(candidates) - run.environment.mappedBytes();

@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * thread patrols all of them. The lock ensures that a stop meant for one run never reaches the sandbox's next.
  */
 final class CpuTimeWatchdog {
-    private static final Duration PATROL_INTERVAL = Duration.ofMillis(25);
+    private static final Duration PATROL_INTERVAL = Duration.ofMillis(100);
     private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
     private static final Set<CpuTimeWatchdog> ALL = ConcurrentHashMap.newKeySet();
     private static final ThreadLocal<CpuTimeWatchdog> OF_THREAD = ThreadLocal.withInitial(() -> {
@@ -26,9 +26,11 @@ final class CpuTimeWatchdog {
         return watchdog;
     });
 
-    static {
-        Thread.ofPlatform().name("guest-watchdog").daemon().start(CpuTimeWatchdog::patrol);
-    }
+    /** A guest that is near its limit is looked at when that could be reached, but not more often than this. */
+    private static final Duration SHORTEST_INTERVAL = Duration.ofMillis(5);
+
+    private static final Thread PATROL =
+            Thread.ofPlatform().name("guest-watchdog").daemon().start(CpuTimeWatchdog::patrol);
 
     private record Watch(Guest guest, RunSupervisor supervisor, long startNanos, long allowedNanos) {}
 
@@ -47,6 +49,9 @@ final class CpuTimeWatchdog {
 
     synchronized void begin(Guest guest, RunSupervisor supervisor, long allowedNanos) {
         watch = new Watch(guest, supervisor, THREADS.getCurrentThreadCpuTime(), allowedNanos);
+        if (allowedNanos < PATROL_INTERVAL.toNanos()) {
+            LockSupport.unpark(PATROL);
+        }
     }
 
     /** Returns the CPU time since {@link #begin}. */
@@ -57,19 +62,26 @@ final class CpuTimeWatchdog {
         return THREADS.getCurrentThreadCpuTime() - ended.startNanos;
     }
 
-    private synchronized void check() {
-        if (watch != null
-                && (watch.supervisor.isCancelled()
-                        || THREADS.getThreadCpuTime(thread.threadId()) - watch.startNanos > watch.allowedNanos)) {
+    /** Returns how long the guest can go unwatched. */
+    private synchronized long check() {
+        if (watch == null) {
+            return Long.MAX_VALUE;
+        }
+        long leftNanos = watch.allowedNanos - (THREADS.getThreadCpuTime(thread.threadId()) - watch.startNanos);
+        if (leftNanos < 0 || watch.supervisor.isCancelled()) {
             watch.guest.setStopped(true);
         }
+        return leftNanos;
     }
 
     private static void patrol() {
         while (true) {
-            LockSupport.parkNanos(PATROL_INTERVAL.toNanos());
             ALL.removeIf(watchdog -> !watchdog.thread.isAlive());
-            ALL.forEach(CpuTimeWatchdog::check);
+            long nanos = PATROL_INTERVAL.toNanos();
+            for (CpuTimeWatchdog watchdog : ALL) {
+                nanos = Math.min(nanos, watchdog.check());
+            }
+            LockSupport.parkNanos(Math.max(nanos, SHORTEST_INTERVAL.toNanos()));
         }
     }
 }

@@ -1,5 +1,6 @@
 package dev.driftwood.continuation.run;
 
+import dev.driftwood.continuation.memory.WarmMemoryAllowance;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -45,6 +46,9 @@ final class IdleSandboxes {
         }
     }
 
+    /** It counts against the capacity, and leaves a quarter for sandboxes that are small. */
+    final WarmMemoryAllowance largeHeaps;
+
     private final long capacityBytes;
     private final LongSupplier nanoClock;
     private final SequencedSet<Entry> oldestFirst = new LinkedHashSet<>();
@@ -53,6 +57,7 @@ final class IdleSandboxes {
 
     IdleSandboxes(long capacityBytes, LongSupplier nanoClock) {
         this.capacityBytes = capacityBytes;
+        largeHeaps = new WarmMemoryAllowance(capacityBytes / 4 * 3);
         this.nanoClock = nanoClock;
     }
 
@@ -94,7 +99,7 @@ final class IdleSandboxes {
     }
 
     synchronized long usedBytes() {
-        return usedBytes;
+        return usedBytes + largeHeaps.usedBytes();
     }
 
     /** Returns the entries that had to make room. */
@@ -102,7 +107,7 @@ final class IdleSandboxes {
         oldestFirst.addLast(entry);
         newestFirstByPool.computeIfAbsent(entry.pool, _ -> new ArrayDeque<>()).addFirst(entry);
         usedBytes += entry.bytes;
-        return usedBytes > capacityBytes ? removeOldestWhile(_ -> usedBytes > capacityBytes) : List.of();
+        return usedBytes() > capacityBytes ? removeOldestWhile(_ -> usedBytes() > capacityBytes) : List.of();
     }
 
     private synchronized List<Entry> removeOldestWhile(Predicate<Entry> mustGo) {

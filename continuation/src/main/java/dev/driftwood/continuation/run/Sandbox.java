@@ -108,13 +108,13 @@ final class Sandbox implements GuestImports {
 
     /** From within a host call: once that returns, every frame saves itself and returns too. */
     void beginUnwinding() {
-        openScratch(0);
+        openScratch(0, Integer.toUnsignedLong(guest.global(control.depth())));
         unwinding = true;
     }
 
     /** The next {@link #run} rebuilds these frames, and repeats the host call that they were in. */
     void beginRewinding(ByteString stack) {
-        stack.copyTo(openScratch(stack.size()).asByteBuffer());
+        stack.copyTo(openScratch(stack.size(), stack.size()).asByteBuffer());
         rewinding = true;
         rewoundBytes = stack.size();
     }
@@ -182,11 +182,12 @@ final class Sandbox implements GuestImports {
         return stack;
     }
 
-    private MemorySegment openScratch(int stackBytes) {
+    private MemorySegment openScratch(int stackBytes, long roomBytes) {
+        MemorySegment scratch = slot.scratch(roomBytes + 1);
         guest.setGlobal(control.flag(), 1);
         guest.setGlobal(control.top(), (int) slot.size() + stackBytes);
-        guest.setAccessibleBytes(slot.size() + GuestMemorySlot.SCRATCH_BYTES);
-        return slot.bytes().asSlice(slot.size(), GuestMemorySlot.SCRATCH_BYTES);
+        guest.setAccessibleBytes(slot.size() + scratch.byteSize());
+        return scratch;
     }
 
     /** Zeroed, because the guest's memory may grow over it. */

@@ -47,7 +47,7 @@ final class SandboxPool {
             return used;
         }
         try {
-            return new Sandbox(this, new GuestMemorySlot(image, writtenPages), code);
+            return new Sandbox(this, new GuestMemorySlot(image, writtenPages, idle.largeHeaps), code);
         } catch (RuntimeException | Error e) {
             release();
             throw e;

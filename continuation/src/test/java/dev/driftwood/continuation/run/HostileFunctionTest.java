@@ -16,7 +16,6 @@ import dev.driftwood.continuation.local.LocalRunner.Result;
 import dev.driftwood.continuation.memory.WrittenPages;
 import dev.driftwood.wasm.engine.Guest;
 import java.time.Duration;
-import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -239,7 +238,7 @@ class HostileFunctionTest {
                                      (i32.shl (memory.size) (i32.const 16)))))""";
         byte[] prepared = Guests.prepare(Guests.assemble(module(start + ending, "(data (i32.const 0) \"A\")")));
 
-        for (WrittenPages pages : List.of(WrittenPages.best(), WrittenPages.ALL)) {
+        for (WrittenPages pages : WrittenPages.available()) {
             BothEngines soiler = Guests.load(prepared, pages);
             for (int grownPages : new int[] {0, 3, 200, 1, 70, 300, 300}) {
                 assertThat(bothWays(soiler, Runs.inputs(" ".repeat(grownPages)))

@@ -115,6 +115,22 @@ class IdleSandboxesTest {
         assertThat(idle.usedBytes()).isZero();
     }
 
+    @Test
+    void largeHeapsStayResidentWithinTheBoundAndStillCountWhileTheyAreLent() throws Exception {
+        LoadedFunction function = load(new JvmEngine(), Guests.prepare(Guests.assemble(FILLS_ITS_MEMORY.formatted(128, 100))));
+        long before = residentSlotBytes();
+
+        succeeds(function);
+        assertThat(residentSlotBytes() - before).isGreaterThan(7 * MIB);
+        var paused = IntStream.range(0, 12).mapToObj(_ -> Runs.start(function, Runs.inputs("{}"), RunSupervisor.UNBOUNDED)).toList();
+        assertThat(idle.usedBytes()).isEqualTo(4 * MIB);
+        paused.forEach(step -> assertThat(Runs.finish(step, Runs.objects())).isInstanceOf(Step.Finished.class));
+
+        assertThat(residentSlotBytes() - before).isLessThanOrEqualTo(CAPACITY_BYTES);
+        function.unload();
+        assertThat(idle.usedBytes()).isZero();
+    }
+
     private LoadedFunction load(Engine engine, byte[] prepared) throws InvalidModuleException {
         return new FunctionRuntime(engine, WrittenPages.best(), idle).load(prepared);
     }
