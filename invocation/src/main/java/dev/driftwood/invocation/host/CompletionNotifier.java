@@ -42,7 +42,7 @@ public final class CompletionNotifier {
 
     public void announce(Entry ended) {
         try {
-            transport.call(NodeId.parse(ended.getRequest().getGateway()), ENDED, ended, Deadline.after(PATIENCE));
+            transport.tell(NodeId.parse(ended.getRequest().getGateway()), ENDED, ended, Deadline.after(PATIENCE));
         } catch (CallFailed _) {
             // If anyone still waits there, they will ask home.
         }

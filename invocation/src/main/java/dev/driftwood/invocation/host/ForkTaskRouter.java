@@ -72,14 +72,16 @@ public final class ForkTaskRouter implements TaskRunner {
     @Override
     public boolean report(Attempt task, TaskReport.Builder report) {
         TaskOrder order = task.task().orElseThrow();
+        NodeId parent = NodeId.parse(order.getParent());
+        TaskReport numbered = report.setRun(order.getRun()).build();
+        Deadline deadline = Deadline.after(InvocationRecovery.QUIET);
         try {
-            return transport
-                    .call(
-                            NodeId.parse(order.getParent()),
-                            REPORT,
-                            report.setRun(order.getRun()).build(),
-                            Deadline.after(InvocationRecovery.QUIET))
-                    .getIsWanted();
+            if (numbered.getKindCase() == TaskReport.KindCase.KIND_NOT_SET) {
+                return transport.call(parent, REPORT, numbered, deadline).getIsWanted();
+            }
+            // The task is over, so it has no use for an answer.
+            transport.tell(parent, REPORT, numbered, deadline);
+            return false;
         } catch (CallFailed _) {
             // If the parent hears nothing more, it runs the task again.
             return true;

@@ -1,5 +1,6 @@
 package dev.driftwood.invocation.host;
 
+import java.util.concurrent.CompletableFuture;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.driftwood.base.Deadline;
@@ -163,7 +164,7 @@ public final class PeerLoadTable implements ClusterLoadView {
         List<Offer> offers = new ArrayList<>(recall(byFreshness.getOrDefault(true, List.of())));
         List<Candidate> asked =
                 offers.stream().anyMatch(isGoodEnough) ? List.of() : byFreshness.getOrDefault(false, List.of());
-        asked.forEach(each -> Thread.startVirtualThread(() -> replies.add(ask(each, inquiry(read), first))));
+        asked.forEach(each -> { var _ = ask(each, inquiry(read), first).thenAccept(replies::add); });
 
         boolean hasNoChoice = offers.isEmpty() && asked.stream().anyMatch(Candidate::isHolder);
         Deadline deadline = hasNoChoice ? first : first.atMost(LATER_REPLIES);
@@ -186,19 +187,18 @@ public final class PeerLoadTable implements ClusterLoadView {
         return candidate.isHolder() && last != null && System.nanoTime() - last.atNanos() < FRESH.toNanos();
     }
 
-    private Optional<Offer> ask(Candidate candidate, Inquiry inquiry, Deadline deadline) {
-        try {
-            long sentAt = System.nanoTime();
-            Quote quote = transport.call(candidate.node(), INQUIRE, inquiry, deadline);
+    private CompletableFuture<Optional<Offer>> ask(Candidate candidate, Inquiry inquiry, Deadline deadline) {
+        long sentAt = System.nanoTime();
+        return transport.callAsync(candidate.node(), INQUIRE, inquiry, deadline).handle((quote, failure) -> {
+            if (failure != null) {
+                rememberSilence(candidate.node());
+                return Optional.empty();
+            }
             liveness.linkTo(candidate.node()).answered(Duration.ofNanos(System.nanoTime() - sentAt));
             remember(candidate.node(), quote, Duration.ZERO);
             boolean hasBytes = quote.getHasBytes() || candidate.isHolder();
-            return Optional.of(
-                    new Offer(candidate, quote.toBuilder().setHasBytes(hasBytes).build()));
-        } catch (CallFailed _) {
-            rememberSilence(candidate.node());
-            return Optional.empty();
-        }
+            return Optional.of(new Offer(candidate, quote.toBuilder().setHasBytes(hasBytes).build()));
+        });
     }
 
     @Override

@@ -1,5 +1,7 @@
 package dev.driftwood.invocation.home;
 
+import dev.driftwood.invocation.wire.Blocked;
+import dev.driftwood.invocation.wire.Verdict;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -207,6 +209,48 @@ class PendingSubmissionTest {
         home.repeatEveryProposal();
 
         assertThat(home.writes()).isEqualTo(2);
+    }
+
+    @Test
+    void aSendIsRefusedOnlyWhileNobodyElseCouldHaveItAccepted() throws HomeUnreachable {
+        PendingSubmission delegated = send("delegated", NOON);
+        PendingSubmission returned = send("returned", NOON);
+        PendingSubmission withdrawn = send("withdrawn", NOON);
+        assertThat(delegated.delegate()).isPresent();
+        assertThat(delegated.delegate()).isEmpty();
+        assertThat(returned.delegate()).isPresent();
+
+        delegated.withdraw(Blocked.getDefaultInstance());
+        returned.claim(FirstStep.newBuilder().setBlocked(Blocked.getDefaultInstance()).setReturnsDelegation(true).build());
+        withdrawn.withdraw(Blocked.getDefaultInstance());
+
+        assertThat(delegated.verdict().getGranted()).isTrue();
+        assertThat(returned.verdict().hasEntry()).isFalse();
+        assertThat(withdrawn.delegate()).isEmpty();
+    }
+
+    @Test
+    void aGatewayThatCannotProposeIsInDoubtWhileItsDelegationIsOut() {
+        PendingSubmission send = send("id", NOON);
+        assertThat(send.delegate()).isPresent();
+        now = now.plusMinutes(1);
+
+        assertThatThrownBy(send::acceptFirst)
+                .isInstanceOfSatisfying(HomeUnreachable.class, e -> assertThat(e.mayApply()).isTrue());
+    }
+
+    @Test
+    void aRivalThatClaimsDuringTheDelegatesReportDoesNotTakeThatVerdictForItsOwn() throws HomeUnreachable {
+        PendingSubmission send = send("id", NOON);
+        Verdict direct = homes.accept(send.request(), WHOLE_CALL, send.delegate().orElseThrow().getStamp());
+        FirstStep.Builder report = FirstStep.newBuilder();
+        report.getAcceptedBuilder().setVerdict(direct);
+        home.beforeTheNextCommand = () -> send.claim(report.build());
+
+        assertThat(send.claim(WHOLE_CALL).hasFirstStep()).isFalse();
+
+        assertThat(send.verdict()).isEqualTo(direct);
+        assertThat(home.writes()).isOne();
     }
 
     private PendingSubmission send(String unique, long timeMillis) {
