@@ -55,12 +55,6 @@ public final class TimeoutScheduler {
             return isCancelled;
         }
 
-        /** A wake-up that is lost could leave a thread, or a whole event loop, asleep for ever. */
-        @Override
-        protected void setException(Throwable failure) {
-            throw FatalError.stop("an alarm failed", failure);
-        }
-
         @Override
         public long getDelay(TimeUnit unit) {
             return unit.convert(due.remaining());

@@ -1,6 +1,5 @@
 package dev.driftwood.node;
 
-import dev.driftwood.base.DirectHandOff;
 import dev.driftwood.base.TimeoutScheduler;
 import java.lang.reflect.Constructor;
 import java.lang.reflect.Field;
@@ -8,7 +7,6 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentLinkedDeque;
-import java.util.concurrent.Executor;
 import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.ForkJoinTask;
 import java.util.concurrent.ForkJoinWorkerThread;
@@ -25,8 +23,6 @@ import java.util.concurrent.TimeUnit;
  * <p>So the pool's own queues hold only tokens here, and whichever token comes up runs the thread that has waited
  * longest. Lock hand-overs are the exception. A lock wakes one waiter at a time, so if each went to the back, a thousand
  * waiters would need a thousand trips through the queue. Carriers are still started, parked and replaced as the JDK does it.
- *
- * <p>While nothing waits here, a thread may be run by the platform thread that woke it: see {@link DirectHandOff}.
  */
 final class FifoVirtualThreadScheduler extends ForkJoinPool {
     /** These two are as in the scheduler that this one replaces. */
@@ -38,7 +34,6 @@ final class FifoVirtualThreadScheduler extends ForkJoinPool {
     private static final String UNBLOCKER = "VirtualThread-unblocker";
 
     private final Deque<Runnable> ready = new ConcurrentLinkedDeque<>();
-    private final Executor toTheBack = this::addLast;
 
     FifoVirtualThreadScheduler(int cores, ForkJoinWorkerThreadFactory carriers) {
         super(
@@ -56,10 +51,8 @@ final class FifoVirtualThreadScheduler extends ForkJoinPool {
 
     /** Call this before the first virtual thread is made. JDK 25 has no public way to choose their scheduler. */
     static void install() throws ReflectiveOperationException {
-        // Loading and linking their code takes locks, which must not happen while a virtual thread is being scheduled.
-        carry(() -> {
-            var _ = DirectHandOff.offer(() -> {}, Runnable::run);
-        });
+        // Loading and linking the timer takes locks, which must not happen while a virtual thread is being parked.
+        TimeoutScheduler.schedule(() -> {}, TimeUnit.MILLISECONDS.toNanos(50)).cancel(false);
         Constructor<? extends ForkJoinWorkerThread> carrier = Class.forName("jdk.internal.misc.CarrierThread")
                 .asSubclass(ForkJoinWorkerThread.class)
                 .getConstructor(ForkJoinPool.class);
@@ -83,13 +76,10 @@ final class FifoVirtualThreadScheduler extends ForkJoinPool {
 
     @Override
     public void execute(Runnable thread) {
-        if (isHandedOff(thread)) {
-            return;
-        }
         Thread waker = Thread.currentThread();
         if (waker.isVirtual()) {
             // To its carrier's own queue, which is served first.
-            super.execute(() -> carry(thread));
+            super.execute(thread);
             return;
         }
         if (waker.getName().equals(UNBLOCKER)) {
@@ -100,32 +90,15 @@ final class FifoVirtualThreadScheduler extends ForkJoinPool {
         super.execute(this::runOldest);
     }
 
-    private boolean isHandedOff(Runnable thread) {
-        return ready.isEmpty() && DirectHandOff.offer(thread, toTheBack);
-    }
-
-    private void addLast(Runnable thread) {
-        ready.addLast(thread);
-        super.execute(this::runOldest);
-    }
-
     private void runOldest() {
-        carry(Objects.requireNonNull(ready.poll()));
-    }
-
-    private static void carry(Runnable thread) {
-        // The pool has other carriers, so this one needs no successor.
-        DirectHandOff handOff = DirectHandOff.begin(() -> {});
-        thread.run();
-        var _ = handOff.finish();
+        Objects.requireNonNull(ready.poll()).run();
     }
 
     /** How a virtual thread that yields, or is started by another, gets here. */
     @Override
     public <T> ForkJoinTask<T> externalSubmit(ForkJoinTask<T> thread) {
-        if (!Thread.currentThread().isVirtual() || !isHandedOff(thread::quietlyInvoke)) {
-            addLast(thread::quietlyInvoke);
-        }
+        ready.addLast(thread::quietlyInvoke);
+        super.execute(this::runOldest);
         return thread;
     }
 

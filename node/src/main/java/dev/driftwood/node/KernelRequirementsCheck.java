@@ -54,7 +54,7 @@ record KernelRequirementsCheck(String fileSystem, String overcommitMode, boolean
         }
         if (!findsWrittenPages) {
             warnings.add(
-                    "This kernel does not tell which pages a function has written, so moving a function compares all of its memory. It needs /proc/self/pagemap, and pages of 4 KiB");
+                    "This kernel does not tell which pages a function has written, so moving a function compares all of its memory. Linux 6.7 and later do");
         }
         return warnings;
     }

@@ -21,7 +21,7 @@ class KernelRequirementsCheckTest {
         "btrfs, 0, true, cannot vote once the disk is full",
         "nfs4, 0, true, not known to keep what it has synced",
         "ext4, 2, true, vm.overcommit_memory",
-        "ext4, 0, false, /proc/self/pagemap"
+        "ext4, 0, false, Linux 6.7"
     })
     void whatANodeCanRunWithoutIsNamedWithItsCost(String fileSystem, String overcommit, boolean findsPages, String cost)
             throws IOException {

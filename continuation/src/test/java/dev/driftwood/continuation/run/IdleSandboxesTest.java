@@ -117,12 +117,15 @@ class IdleSandboxesTest {
 
     @Test
     void largeHeapsStayResidentWithinTheBoundAndStillCountWhileTheyAreLent() throws Exception {
-        LoadedFunction function = load(new JvmEngine(), Guests.prepare(Guests.assemble(FILLS_ITS_MEMORY.formatted(128, 100))));
+        LoadedFunction function =
+                load(new JvmEngine(), Guests.prepare(Guests.assemble(FILLS_ITS_MEMORY.formatted(128, 100))));
         long before = residentSlotBytes();
 
         succeeds(function);
         assertThat(residentSlotBytes() - before).isGreaterThan(7 * MIB);
-        var paused = IntStream.range(0, 12).mapToObj(_ -> Runs.start(function, Runs.inputs("{}"), RunSupervisor.UNBOUNDED)).toList();
+        var paused = IntStream.range(0, 12)
+                .mapToObj(_ -> Runs.start(function, Runs.inputs("{}"), RunSupervisor.UNBOUNDED))
+                .toList();
         assertThat(idle.usedBytes()).isEqualTo(4 * MIB);
         paused.forEach(step -> assertThat(Runs.finish(step, Runs.objects())).isInstanceOf(Step.Finished.class));
 

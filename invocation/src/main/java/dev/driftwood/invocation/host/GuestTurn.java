@@ -53,11 +53,18 @@ final class GuestTurn {
                 && cpuNanos() > 2 * expectedNanos + FORECAST_SLACK.toNanos();
     }
 
-    /** Runs it on this thread. Whoever waits for its step is not told yet. */
-    CompletableFuture<Step> run() {
+    /** Runs it on this thread, and hands its step to whoever waits. Returns whether that ended the function. */
+    boolean run() {
         cpuBefore = THREADS.getCurrentThreadCpuTime();
         thread = Thread.currentThread();
-        return CompletableFuture.supplyAsync(guest, Runnable::run);
+        try {
+            Step step = guest.get();
+            next.complete(step);
+            return step instanceof Step.Finished;
+        } catch (RuntimeException | Error e) {
+            next.completeExceptionally(e);
+            return false;
+        }
     }
 
     long cpuNanos() {

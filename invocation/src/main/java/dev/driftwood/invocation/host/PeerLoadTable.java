@@ -1,6 +1,5 @@
 package dev.driftwood.invocation.host;
 
-import java.util.concurrent.CompletableFuture;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.driftwood.base.Deadline;
@@ -12,7 +11,6 @@ import dev.driftwood.invocation.placement.LegForecast;
 import dev.driftwood.invocation.wire.Inquiry;
 import dev.driftwood.invocation.wire.Quote;
 import dev.driftwood.net.identity.NodeId;
-import dev.driftwood.net.transport.CallFailed;
 import dev.driftwood.net.transport.PeerCpuBacklog;
 import dev.driftwood.net.transport.Rpc;
 import dev.driftwood.net.transport.TrafficClass;
@@ -31,6 +29,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
@@ -164,7 +163,9 @@ public final class PeerLoadTable implements ClusterLoadView {
         List<Offer> offers = new ArrayList<>(recall(byFreshness.getOrDefault(true, List.of())));
         List<Candidate> asked =
                 offers.stream().anyMatch(isGoodEnough) ? List.of() : byFreshness.getOrDefault(false, List.of());
-        asked.forEach(each -> { var _ = ask(each, inquiry(read), first).thenAccept(replies::add); });
+        asked.forEach(each -> {
+            var _ = ask(each, inquiry(read), first).thenAccept(replies::add);
+        });
 
         boolean hasNoChoice = offers.isEmpty() && asked.stream().anyMatch(Candidate::isHolder);
         Deadline deadline = hasNoChoice ? first : first.atMost(LATER_REPLIES);
@@ -197,7 +198,8 @@ public final class PeerLoadTable implements ClusterLoadView {
             liveness.linkTo(candidate.node()).answered(Duration.ofNanos(System.nanoTime() - sentAt));
             remember(candidate.node(), quote, Duration.ZERO);
             boolean hasBytes = quote.getHasBytes() || candidate.isHolder();
-            return Optional.of(new Offer(candidate, quote.toBuilder().setHasBytes(hasBytes).build()));
+            return Optional.of(
+                    new Offer(candidate, quote.toBuilder().setHasBytes(hasBytes).build()));
         });
     }
 

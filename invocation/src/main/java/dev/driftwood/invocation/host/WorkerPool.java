@@ -1,8 +1,6 @@
 package dev.driftwood.invocation.host;
 
-import java.util.concurrent.atomic.AtomicReference;
 import dev.driftwood.base.Deadline;
-import dev.driftwood.base.DirectHandOff;
 import dev.driftwood.continuation.GuestThread;
 import dev.driftwood.continuation.Step;
 import dev.driftwood.invocation.attempt.Attempt;
@@ -12,12 +10,9 @@ import dev.driftwood.invocation.memory.GuestMemoryLease;
 import dev.driftwood.invocation.placement.ExecutionLeg;
 import dev.driftwood.invocation.placement.LegForecast;
 import java.time.Duration;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Deque;
 import java.util.List;
 import java.util.Optional;
-import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -62,10 +57,6 @@ public final class WorkerPool implements GuestExecutor, BlockingListener {
     private final EffectiveCpuShare share = new EffectiveCpuShare();
     private final List<GuestTurn> stalled = new ArrayList<>();
     private final HeldBackTurns heldBack;
-
-    /** Where each thread that is still handing its step over will look for its next turn. */
-    private final Deque<AtomicReference<@Nullable GuestTurn>> returning = new ArrayDeque<>();
-
     private boolean isTimerSet;
 
     /** When a long turn could start, as things stood at the last change. Null if it could at once. */
@@ -210,12 +201,7 @@ public final class WorkerPool implements GuestExecutor, BlockingListener {
     private void startWhatFits(TurnLane lane, long now) {
         for (GuestTurn turn = startNext(lane, now); turn != null; turn = startNext(lane, now)) {
             GuestTurn first = turn;
-            AtomicReference<@Nullable GuestTurn> inbox = returning.pollLast();
-            if (inbox == null) {
-                threads.execute(() -> takeTurns(first));
-            } else {
-                inbox.set(first);
-            }
+            threads.execute(() -> takeTurns(first));
         }
     }
 
@@ -233,7 +219,7 @@ public final class WorkerPool implements GuestExecutor, BlockingListener {
     }
 
     /** The thread that ends a turn takes the next, which saves putting one thread to sleep and waking another. */
-    private void takeTurns(@Nullable GuestTurn first) {
+    private void takeTurns(GuestTurn first) {
         GuestTurn turn = first;
         while (turn != null) {
             CURRENT.set(turn);
@@ -242,31 +228,19 @@ public final class WorkerPool implements GuestExecutor, BlockingListener {
         CURRENT.remove();
     }
 
-    /**
-     * The thread then carries the attempt's own thread as far as that gets without waiting. So where an effect can be answered at
-     * once, its function goes on without any thread being woken.
-     */
     private @Nullable GuestTurn take(GuestTurn turn) {
         long earlierCpuNanos = turn.attempt.journey().cpuNanos();
-        CompletableFuture<Step> step = turn.run();
+        boolean hasEnded = turn.run();
         long cpuNanos = turn.cpuNanos();
-        AtomicReference<@Nullable GuestTurn> inbox = new AtomicReference<>();
         synchronized (this) {
             share.observe(cpuNanos, fairShare() * (double) (System.nanoTime() - turn.startedAt));
             turn.lane.running.remove(turn);
-            if (!step.isCompletedExceptionally() && step.join() instanceof Step.Finished) {
+            if (hasEnded) {
                 heldBack.noteEnding(turn, earlierCpuNanos + cpuNanos);
             }
-            returning.addLast(inbox);
+            GuestTurn next = startNext(turn.lane, System.nanoTime());
             dispatch();
+            return next;
         }
-        DirectHandOff handOff = DirectHandOff.begin(() -> threads.execute(() -> takeTurns(collect(inbox))));
-        var _ = turn.next.completeAsync(step::join, Runnable::run);
-        return handOff.finish() ? collect(inbox) : null;
-    }
-
-    private synchronized @Nullable GuestTurn collect(AtomicReference<@Nullable GuestTurn> inbox) {
-        returning.remove(inbox);
-        return inbox.get();
     }
 }

@@ -1,7 +1,5 @@
 package dev.driftwood.invocation.home;
 
-import dev.driftwood.invocation.wire.Blocked;
-import dev.driftwood.invocation.wire.Verdict;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -9,10 +7,12 @@ import com.google.protobuf.ByteString;
 import dev.driftwood.base.Deadline;
 import dev.driftwood.invocation.InlineEncoder;
 import dev.driftwood.invocation.trigger.SimulatedShards;
+import dev.driftwood.invocation.wire.Blocked;
 import dev.driftwood.invocation.wire.Command;
 import dev.driftwood.invocation.wire.FirstStep;
 import dev.driftwood.invocation.wire.PlannedKey;
 import dev.driftwood.invocation.wire.Request;
+import dev.driftwood.invocation.wire.Verdict;
 import dev.driftwood.replication.ApplyContext;
 import dev.driftwood.replication.GroupCalls;
 import dev.driftwood.replication.MachineId;
@@ -221,7 +221,10 @@ class PendingSubmissionTest {
         assertThat(returned.delegate()).isPresent();
 
         delegated.withdraw(Blocked.getDefaultInstance());
-        returned.claim(FirstStep.newBuilder().setBlocked(Blocked.getDefaultInstance()).setReturnsDelegation(true).build());
+        returned.claim(FirstStep.newBuilder()
+                .setBlocked(Blocked.getDefaultInstance())
+                .setReturnsDelegation(true)
+                .build());
         withdrawn.withdraw(Blocked.getDefaultInstance());
 
         assertThat(delegated.verdict().getGranted()).isTrue();
@@ -236,13 +239,15 @@ class PendingSubmissionTest {
         now = now.plusMinutes(1);
 
         assertThatThrownBy(send::acceptFirst)
-                .isInstanceOfSatisfying(HomeUnreachable.class, e -> assertThat(e.mayApply()).isTrue());
+                .isInstanceOfSatisfying(
+                        HomeUnreachable.class, e -> assertThat(e.mayApply()).isTrue());
     }
 
     @Test
     void aRivalThatClaimsDuringTheDelegatesReportDoesNotTakeThatVerdictForItsOwn() throws HomeUnreachable {
         PendingSubmission send = send("id", NOON);
-        Verdict direct = homes.accept(send.request(), WHOLE_CALL, send.delegate().orElseThrow().getStamp());
+        Verdict direct = homes.accept(
+                send.request(), WHOLE_CALL, send.delegate().orElseThrow().getStamp());
         FirstStep.Builder report = FirstStep.newBuilder();
         report.getAcceptedBuilder().setVerdict(direct);
         home.beforeTheNextCommand = () -> send.claim(report.build());

@@ -3,7 +3,6 @@ package dev.driftwood.net.transport;
 import com.google.protobuf.MessageLite;
 import dev.driftwood.base.Budget;
 import dev.driftwood.base.Deadline;
-import dev.driftwood.base.DirectHandOff;
 import dev.driftwood.net.transport.wire.Head;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
@@ -36,7 +35,6 @@ abstract sealed class PeerConnection extends SimpleChannelInboundHandler<ByteBuf
     final Channel channel;
     private final SocketWriter socketWriter;
     private final AtomicBoolean marked = new AtomicBoolean();
-    private volatile boolean isBulk;
 
     PeerConnection(Channel channel) {
         this.channel = channel;
@@ -55,7 +53,6 @@ abstract sealed class PeerConnection extends SimpleChannelInboundHandler<ByteBuf
     /** A connection serves one lane, which the end that listened learns only from the first request. */
     final void markAs(TrafficClass lane) {
         if (!marked.getAndSet(true)) {
-            isBulk = lane == TrafficClass.BULK;
             trySet(ChannelOption.IP_TOS, lane.trafficClass());
         }
     }
@@ -151,10 +148,6 @@ abstract sealed class PeerConnection extends SimpleChannelInboundHandler<ByteBuf
 
     @Override
     protected final void channelRead0(ChannelHandlerContext context, ByteBuf frame) throws IOException {
-        if (isBulk) {
-            // Its bytes are worked on by other cores while the next are read.
-            DirectHandOff.decline();
-        }
         byte kind = frame.readByte();
         long call = frame.readLong();
         switch (kind) {

@@ -15,10 +15,13 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.WriteBufferWaterMark;
+import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.handler.timeout.IdleStateHandler;
+import io.netty.util.concurrent.DefaultThreadFactory;
 import io.netty.util.concurrent.EventExecutor;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -75,7 +78,8 @@ final class Sockets implements AutoCloseable {
                 .description("Connections to the peer port that did not prove that they hold the secret")
                 .register(metrics);
         int threads = Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, MAX_EVENT_LOOPS);
-        this.loops = new EventLoops("transport", threads);
+        this.loops = new MultiThreadIoEventLoopGroup(
+                threads, new DefaultThreadFactory("transport", true), NioIoHandler.newFactory());
         Channel listener = bind(settings.listen());
         var bound = (InetSocketAddress) listener.localAddress();
         this.source = new InetSocketAddress(bound.getAddress(), 0);
