@@ -52,7 +52,7 @@ public final class StoreEffects {
     /** A large transfer gets more time, as if it could be this slow. */
     private static final long SLOWEST_BYTES_A_SECOND = 4 << 20;
 
-    private static final int MAX_READS_IN_A_TURN = 8;
+    private static final int MAX_READS_IN_A_TURN = 64;
 
     private static final long LEAST_LEAD_BYTES = 512 << 10;
     private static final long MOST_LEAD_BYTES = 3 << 20;
