@@ -4,6 +4,7 @@ import dev.driftwood.base.Deadline;
 import dev.driftwood.invocation.wire.Acceptance;
 import dev.driftwood.invocation.wire.Blocked;
 import dev.driftwood.invocation.wire.Delegation;
+import dev.driftwood.invocation.wire.Entry;
 import dev.driftwood.invocation.wire.FirstStep;
 import dev.driftwood.invocation.wire.Request;
 import dev.driftwood.invocation.wire.Stamp;
@@ -258,7 +259,17 @@ public final class PendingSubmission {
             }
             answer = homes.accept(request, first, answer.getStamp());
         }
+        if (isDelegated && !answer.getGranted() && isNoLongerOwed(answer.getEntry())) {
+            throw new HomeUnreachable(true, new NotApplied("the id's earlier record is about to expire"));
+        }
         return answer;
+    }
+
+    /** Such a record may be dropped while this send's stamp stays good, so the delegate could yet be granted. */
+    private boolean isNoLongerOwed(Entry joined) {
+        return joined.hasEnding()
+                && joined.getEndedInPeriod() + homes.retention().periodsKept() - RecordRetention.SPARE_PERIODS
+                        < stamp.getPeriod();
     }
 
     private Verdict lookUpInstead(Blocked blocked) throws HomeUnreachable {

@@ -31,6 +31,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -256,6 +257,20 @@ class PendingSubmissionTest {
 
         assertThat(send.verdict()).isEqualTo(direct);
         assertThat(home.writes()).isOne();
+    }
+
+    @Test
+    void aDelegatedResendDoesNotJoinARecordThatMayBeGoneBeforeItsDelegateArrives() {
+        send("id", NOON).claim(WHOLE_CALL);
+        long kept = RecordRetention.DEFAULT.periodsKept();
+        LongStream.range(1, kept).forEach(_ -> home.endPeriod(kept));
+        send("fetches a stamp", NOON).claim(WHOLE_CALL);
+        PendingSubmission resend = send("id", NOON + 1);
+        assertThat(resend.delegate()).isPresent();
+
+        assertThatThrownBy(resend::acceptFirst)
+                .isInstanceOfSatisfying(
+                        HomeUnreachable.class, e -> assertThat(e.mayApply()).isTrue());
     }
 
     private PendingSubmission send(String unique, long timeMillis) {
