@@ -89,13 +89,13 @@ final class HeldBackTurns {
                     .filter(turn -> turn.wasHeldBack && !turn.overstays(now))
                     .count();
             for (long room = roomToOverstay(code, now) - onTheirWay; room > 0 && !held.isEmpty(); room--) {
-                shortLane.add(held.remove());
+                shortLane.add(held.remove(), now);
             }
         });
         heldBackByCode.values().removeIf(PriorityQueue::isEmpty);
         unbegunByCode.forEach((code, held) -> {
             if (!isShortOfMemory(code)) {
-                held.element().lane.add(held.remove());
+                held.element().lane.add(held.remove(), now);
             }
         });
         unbegunByCode.values().removeIf(PriorityQueue::isEmpty);

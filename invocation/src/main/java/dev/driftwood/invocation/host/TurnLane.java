@@ -21,8 +21,8 @@ final class TurnLane {
         this.maxRunning = maxRunning;
     }
 
-    void add(GuestTurn turn) {
-        turn.queuedAt = System.nanoTime();
+    void add(GuestTurn turn, long now) {
+        turn.queuedAt = now;
         waiting.add(turn);
         waitingByArrival.add(turn);
         waitingNanos += turn.expectedNanos;

@@ -88,7 +88,7 @@ public final class WorkerPool implements GuestExecutor, BlockingListener {
             attempt.journey().joinsQueue(waitFor(rest.isShort()));
         }
         synchronized (this) {
-            lane.add(turn);
+            lane.add(turn, System.nanoTime());
             dispatch();
         }
         try {
