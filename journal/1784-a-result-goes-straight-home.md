@@ -1,4 +1,4 @@
-# A result goes straight home
+# A result that goes straight home: built, and taken out
 
 ## The problem
 
@@ -30,3 +30,11 @@ Both were found by reading, and not by the simulator. Each has a test.
 
 - A rival that claims while the delegate's report arrives would have taken the verdict on the delegate's step for its own.
 - A resend could join a record in its last minutes, and its delegate then find that gone and be accepted. The gateway now answers `unknown` there.
+
+## Why it was taken out
+
+The code is in the commit "invocation: send a result from its holder straight to its home", and the one about delegated resends. It passed the storm, contention and sabotage simulations, and six classes of
+tests on real nodes, `ExactlyOnceTest` among them. But in `OutageSimulationTest`'s seed 77001218, only 61 of 67 calls that need no dead shard were on time.
+
+That may be the known lateness of calls that share keys, met because the schedule shifted: in 40 other seeds, 4 of 4,444 calls were late. I did not show that. One message and one copy are not worth a failing fault
+test, so results go through the gateway until that lateness is understood.

@@ -172,7 +172,7 @@ public final class InvocationService implements AutoCloseable {
             completionNotifier.announce(ended);
         };
         var shipping = new ContinuationShipper(
-                transport, cluster.liveness(), memory, peerLoadTable, functionProfiles, claims, metrics);
+                transport, cluster.liveness(), memory, peerLoadTable, functionProfiles, metrics);
         var reuse = new PrefixSharing(settings.reuse(), reuseBytes, transport, store, metrics);
         placement = new SwitchablePlacement(settings.placement(), peerLoadTable);
         var drafts = new RenditionOutputTransfer(transport, memory);

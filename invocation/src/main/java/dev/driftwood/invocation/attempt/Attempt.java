@@ -14,7 +14,6 @@ import dev.driftwood.invocation.home.InvocationNumber;
 import dev.driftwood.invocation.memory.GuestMemoryLease;
 import dev.driftwood.invocation.placement.AttemptTrace;
 import dev.driftwood.invocation.wire.CaptureProgress;
-import dev.driftwood.invocation.wire.Delegation;
 import dev.driftwood.invocation.wire.Ending;
 import dev.driftwood.invocation.wire.Fault;
 import dev.driftwood.invocation.wire.Luggage;
@@ -29,7 +28,6 @@ import java.time.Instant;
 import java.util.Collection;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -54,7 +52,6 @@ public final class Attempt implements CommittingAttempt {
     private volatile @Nullable InvocationNumber number;
     private Overlay overlay;
     private volatile AttemptKeyTurns turns = new AttemptKeyTurns(this, PackedTurns.getDefaultInstance());
-    private final AtomicReference<@Nullable Delegation> delegation = new AtomicReference<>();
     private boolean hasListed;
     private CaptureProgress capture = CaptureProgress.getDefaultInstance();
     private Prefix.@Nullable Builder leading;
@@ -104,9 +101,6 @@ public final class Attempt implements CommittingAttempt {
         if (luggage.hasLeading()) {
             attempt.lead(luggage.getLeading().toBuilder());
         }
-        if (luggage.hasDelegation()) {
-            attempt.delegation.set(luggage.getDelegation());
-        }
         attempt.reused = luggage.getReused();
         attempt.turns = new AttemptKeyTurns(attempt, luggage.getTurns());
         attempt.hasListed = luggage.getHasListed();
@@ -134,31 +128,6 @@ public final class Attempt implements CommittingAttempt {
             luggage.setCapture(capture);
         }
         return leading == null ? luggage.build() : luggage.setLeading(leading).build();
-    }
-
-    /**
-     * Moves its delegation into the luggage, since both copies of it go on if nobody knows whether that has arrived.
-     *
-     * @param fromGateway the delegation that this node gives it, if this is its gateway
-     */
-    public Luggage depart(Optional<Delegation> fromGateway) {
-        Luggage luggage = pack();
-        return fromGateway
-                .or(this::takeDelegation)
-                .map(right -> luggage.toBuilder().setDelegation(right).build())
-                .orElse(luggage);
-    }
-
-    /** Call it only if it is certain that no other node has taken the luggage. */
-    public void turnBack(Luggage luggage) {
-        if (luggage.hasDelegation()) {
-            delegation.set(luggage.getDelegation());
-        }
-    }
-
-    @Override
-    public Optional<Delegation> takeDelegation() {
-        return Optional.ofNullable(delegation.getAndSet(null));
     }
 
     boolean canTravel() {

@@ -54,7 +54,7 @@ public final class CommitCoordinator {
             ShardCircuitBreaker breaker,
             MonotonicClock clock,
             LongSupplier nonces) {
-        steps = new HomeSteps(homes, gateways, clock);
+        steps = new HomeSteps(homes, gateways);
         this.store = store;
         this.breaker = breaker;
         this.clock = clock;

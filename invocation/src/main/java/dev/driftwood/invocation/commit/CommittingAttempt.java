@@ -1,9 +1,7 @@
 package dev.driftwood.invocation.commit;
 
 import dev.driftwood.invocation.home.InvocationNumber;
-import dev.driftwood.invocation.wire.Delegation;
 import dev.driftwood.invocation.wire.Request;
-import java.util.Optional;
 
 /** An attempt, as its commit sees it. One that started early learns its number from its first step at home. */
 public interface CommittingAttempt {
@@ -14,9 +12,4 @@ public interface CommittingAttempt {
     InvocationNumber number();
 
     void acceptedAs(InvocationNumber number);
-
-    /** Its gateway's delegation, if it has that. It then has it no longer. */
-    default Optional<Delegation> takeDelegation() {
-        return Optional.empty();
-    }
 }

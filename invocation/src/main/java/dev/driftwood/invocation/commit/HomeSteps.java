@@ -1,24 +1,18 @@
 package dev.driftwood.invocation.commit;
 
-import dev.driftwood.base.MonotonicClock;
 import dev.driftwood.invocation.home.HomeClient;
 import dev.driftwood.invocation.home.HomeUnreachable;
 import dev.driftwood.invocation.home.InvocationNumber;
-import dev.driftwood.invocation.home.PendingSubmission;
 import dev.driftwood.invocation.wire.Acceptance;
 import dev.driftwood.invocation.wire.Blocked;
 import dev.driftwood.invocation.wire.Command;
-import dev.driftwood.invocation.wire.Delegation;
-import dev.driftwood.invocation.wire.DirectAcceptance;
 import dev.driftwood.invocation.wire.Entry;
 import dev.driftwood.invocation.wire.FirstStep;
-import dev.driftwood.invocation.wire.Request;
 import dev.driftwood.invocation.wire.Verdict;
 import java.util.Optional;
 
-/** Commits an attempt's steps at its home. If it started early, the first goes with the acceptance, which it proposes itself
- * if that was delegated to it, and otherwise claims from its gateway. */
-record HomeSteps(HomeClient homes, WaitingGateways gateways, MonotonicClock clock) {
+/** Commits an attempt's steps at its home. If it started early, the first goes by its gateway, with the acceptance. */
+record HomeSteps(HomeClient homes, WaitingGateways gateways) {
     /** Every resend of an id runs early, and its claim is copied at the gateway and at the home, though only one is accepted. */
     private static final int MAX_CLAIMED_BYTES = 136 << 10;
 
@@ -73,45 +67,13 @@ record HomeSteps(HomeClient homes, WaitingGateways gateways, MonotonicClock cloc
     }
 
     /** Returns home's verdict on the step, if the acceptance was still due and has carried it. */
-    private Optional<Verdict> claim(CommittingAttempt attempt, FirstStep step) throws HomeUnreachable {
+    private Optional<Verdict> claim(CommittingAttempt attempt, FirstStep step) {
         if (attempt.isAccepted()) {
             return Optional.empty();
         }
-        Optional<Acceptance> acceptance = acceptanceOf(attempt, step).filter(Acceptance::hasNumber);
+        Optional<Acceptance> acceptance =
+                gateways.claim(attempt.request(), step).filter(Acceptance::hasNumber);
         acceptance.ifPresent(accepted -> attempt.acceptedAs(InvocationNumber.of(accepted.getNumber())));
         return acceptance.filter(Acceptance::hasFirstStep).map(Acceptance::getFirstStep);
-    }
-
-    private Optional<Acceptance> acceptanceOf(CommittingAttempt attempt, FirstStep step) throws HomeUnreachable {
-        Optional<Delegation> delegation = attempt.takeDelegation();
-        Optional<Acceptance> direct = delegation.isPresent() && (step.hasEnd() || step.hasPlan())
-                ? acceptDirectly(attempt.request(), step, delegation.get())
-                : Optional.empty();
-        return direct.or(() -> gateways.claim(
-                attempt.request(),
-                step.toBuilder().setReturnsDelegation(delegation.isPresent()).build()));
-    }
-
-    /** Returns nothing if home has not granted it and never will, so that the delegation can go back. A doubt is thrown. */
-    private Optional<Acceptance> acceptDirectly(Request request, FirstStep step, Delegation delegation)
-            throws HomeUnreachable {
-        long sentAt = clock.nanos();
-        Verdict verdict;
-        try {
-            verdict = homes.accept(
-                    request.toBuilder().setArguments(delegation.getArguments()).build(), step, delegation.getStamp());
-        } catch (HomeUnreachable e) {
-            if (e.mayApply()) {
-                throw e;
-            }
-            return Optional.empty();
-        }
-        if (!verdict.getGranted()) {
-            return Optional.empty();
-        }
-        var report = DirectAcceptance.newBuilder().setVerdict(verdict).setCommitMicros((clock.nanos() - sentAt) / 1000);
-        var _ = gateways.claim(
-                request, FirstStep.newBuilder().setAccepted(report).build());
-        return Optional.of(PendingSubmission.acceptanceFrom(verdict, true));
     }
 }

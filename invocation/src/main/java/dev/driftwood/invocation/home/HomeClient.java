@@ -171,7 +171,7 @@ public final class HomeClient {
     }
 
     /** Granted if this very send was accepted. The verdict holds the id's entry, unless the stamp is stale. */
-    public Verdict accept(Request request, FirstStep first, Stamp stamp) throws HomeUnreachable {
+    Verdict accept(Request request, FirstStep first, Stamp stamp) throws HomeUnreachable {
         var accept =
                 Command.Accept.newBuilder().setRequest(request).setFirst(first).setStamp(stamp);
         // The largest ending fits in a command only without its request. Its attempt then commits it next.

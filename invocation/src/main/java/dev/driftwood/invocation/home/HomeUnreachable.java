@@ -1,7 +1,6 @@
 package dev.driftwood.invocation.home;
 
 import dev.driftwood.replication.NotApplied;
-import java.util.Objects;
 
 /** A majority of an invocation's home did not answer in time, or had no room for the command. */
 public final class HomeUnreachable extends Exception {
@@ -14,10 +13,6 @@ public final class HomeUnreachable extends Exception {
                         + cause.getMessage(),
                 cause);
         this.mayApply = mayApply;
-    }
-
-    HomeUnreachable inDoubt() {
-        return new HomeUnreachable(true, (Exception) Objects.requireNonNull(getCause()));
     }
 
     boolean isForLackOfRoom() {

@@ -3,8 +3,6 @@ package dev.driftwood.invocation.home;
 import dev.driftwood.base.Deadline;
 import dev.driftwood.invocation.wire.Acceptance;
 import dev.driftwood.invocation.wire.Blocked;
-import dev.driftwood.invocation.wire.Delegation;
-import dev.driftwood.invocation.wire.Entry;
 import dev.driftwood.invocation.wire.FirstStep;
 import dev.driftwood.invocation.wire.Request;
 import dev.driftwood.invocation.wire.Stamp;
@@ -28,13 +26,9 @@ import java.util.function.Supplier;
  * <p>Its function may start first. The acceptance then waits until the attempt <em>claims</em> it, so that it can share
  * a log entry with the first step of the commit.
  *
- * <p>When the attempt leaves this node, the gateway may <em>delegate</em> the acceptance to it, so that its result goes straight to
- * home. The attempt then reports home's verdict, or gives the delegation back with its claim.
- *
- * <p><b>Why that is safe.</b> An attempt without a number can commit nothing. It gets one only if home granted this very send, so it
- * began from the accepted record. Home grants a send once, however many propose it. Only the gateway and its delegate do, and the
- * gateway says that a send will never run only while no delegation is out. Otherwise it has the send accepted, or says that it does
- * not know. So a send that was refused, or that joined another, can never be accepted later.
+ * <p><b>Why that is safe.</b> An attempt without a number can commit nothing. It gets one only here, and only if home granted
+ * this very send, so it began from the accepted record. Acceptance is proposed once, by the gateway, which replies only
+ * after that. So a send that was refused, or that joined another, can never be accepted later.
  *
  * <p>If the attempt meets an unavailable shard before any of that, the gateway's one chance to propose is spent on a
  * look-up instead. The send joins the id's invocation if there is one, and is otherwise refused. The same happens if the
@@ -52,9 +46,6 @@ public final class PendingSubmission {
 
     private static final Duration LATEST_DEFERRAL = LATEST_PROPOSAL.minus(DEFERRAL.multipliedBy(2));
 
-    /** A delegation carries the arguments. Larger ones would cost more to send along than it saves. */
-    private static final int MAX_DELEGATED_CHARS = 4096;
-
     private final HomeClient homes;
 
     private final Request request;
@@ -64,15 +55,6 @@ public final class PendingSubmission {
     private final Stamp stamp;
 
     private final AtomicBoolean isProposed = new AtomicBoolean();
-
-    /** Set under this object's lock, and only before anything is proposed here. */
-    private volatile boolean isDelegated;
-
-    private boolean wasDelegated;
-
-    /** Whether the verdict may be the delegate's, and so may be about a step other than the one that was proposed here. */
-    private volatile boolean isReported;
-
     private final CompletableFuture<Verdict> verdict = new CompletableFuture<>();
 
     private volatile Optional<Blocked> obstacle = Optional.empty();
@@ -91,34 +73,8 @@ public final class PendingSubmission {
         return request;
     }
 
-    /** For its attempt, which is about to leave. It is given only once, so a late return cannot pass for that of another. */
-    public synchronized Optional<Delegation> delegate() {
-        if (isProposed.get()
-                || wasDelegated
-                || request.getArguments().length() > MAX_DELEGATED_CHARS
-                || age.get().compareTo(LATEST_PROPOSAL) >= 0) {
-            return Optional.empty();
-        }
-        isDelegated = true;
-        wasDelegated = true;
-        return Optional.of(Delegation.newBuilder()
-                .setStamp(stamp)
-                .setArguments(request.getArguments())
-                .build());
-    }
-
     /** Has it accepted for an attempt that started early, unless that has been tried already. */
     public Acceptance claim(FirstStep first) {
-        if (first.getReturnsDelegation()) {
-            isDelegated = false;
-            return claim(first.toBuilder().clearReturnsDelegation().build());
-        } else if (first.hasAccepted()) {
-            commitLatency = Duration.ofNanos(1000 * first.getAccepted().getCommitMicros());
-            isReported = true;
-            verdict.complete(first.getAccepted().getVerdict());
-            isProposed.set(true);
-            return Acceptance.getDefaultInstance();
-        }
         if (first.hasHeldBack() && deferOrRefuse()) {
             return Acceptance.newBuilder().setIsDeferred(true).build();
         }
@@ -126,7 +82,10 @@ public final class PendingSubmission {
         try {
             Verdict answer = verdict();
             if (answer.getGranted()) {
-                return acceptanceFrom(answer, carriedStep && !isReported);
+                var accepted = Acceptance.newBuilder()
+                        .setNumber(InvocationNumber.of(answer.getEntry()).toWire());
+                return (carriedStep && answer.hasFirstStep() ? accepted.setFirstStep(answer.getFirstStep()) : accepted)
+                        .build();
             }
         } catch (HomeUnreachable _) {
             // The client is told. If the send was accepted after all, its home will start it again.
@@ -148,7 +107,7 @@ public final class PendingSubmission {
         return true;
     }
 
-    /** Makes sure that it is never accepted, unless that has been proposed already or is delegated. */
+    /** Makes sure that it is never accepted, unless that has been proposed already. */
     public void withdraw(Blocked blocked) {
         propose(FirstStep.newBuilder().setBlocked(blocked).build());
     }
@@ -226,19 +185,15 @@ public final class PendingSubmission {
     }
 
     private boolean propose(FirstStep first) {
-        synchronized (this) {
-            if (isProposed.getAndSet(true)) {
-                return false;
-            }
+        if (isProposed.getAndSet(true)) {
+            return false;
         }
         try {
             if (age.get().compareTo(LATEST_PROPOSAL) >= 0) {
                 throw new HomeUnreachable(false, new NotApplied("this node was held up for too long to ask it"));
             }
-            verdict.complete(first.hasBlocked() && !isDelegated ? lookUpInstead(first.getBlocked()) : accept(first));
-        } catch (HomeUnreachable e) {
-            verdict.completeExceptionally(isDelegated ? e.inDoubt() : e);
-        } catch (RuntimeException e) {
+            verdict.complete(first.hasBlocked() ? lookUpInstead(first.getBlocked()) : accept(first));
+        } catch (HomeUnreachable | RuntimeException e) {
             verdict.completeExceptionally(e);
         }
         return true;
@@ -259,17 +214,7 @@ public final class PendingSubmission {
             }
             answer = homes.accept(request, first, answer.getStamp());
         }
-        if (isDelegated && !answer.getGranted() && isNoLongerOwed(answer.getEntry())) {
-            throw new HomeUnreachable(true, new NotApplied("the id's earlier record is about to expire"));
-        }
         return answer;
-    }
-
-    /** Such a record may be dropped while this send's stamp stays good, so the delegate could yet be granted. */
-    private boolean isNoLongerOwed(Entry joined) {
-        return joined.hasEnding()
-                && joined.getEndedInPeriod() + homes.retention().periodsKept() - RecordRetention.SPARE_PERIODS
-                        < stamp.getPeriod();
     }
 
     private Verdict lookUpInstead(Blocked blocked) throws HomeUnreachable {
@@ -277,14 +222,6 @@ public final class PendingSubmission {
         Verdict.Builder denied = Verdict.newBuilder();
         homes.find(request.getId()).ifPresent(denied::setEntry);
         return denied.build();
-    }
-
-    /** @param hasOwnStep whether the verdict's first step, if any, is that of the attempt that gets this */
-    public static Acceptance acceptanceFrom(Verdict granted, boolean hasOwnStep) {
-        var accepted = Acceptance.newBuilder()
-                .setNumber(InvocationNumber.of(granted.getEntry()).toWire());
-        return (hasOwnStep && granted.hasFirstStep() ? accepted.setFirstStep(granted.getFirstStep()) : accepted)
-                .build();
     }
 
     public static boolean isRunnable(Verdict verdict) {

@@ -143,7 +143,6 @@ public final class AttemptHeartbeats {
 
     /** Its acceptance stands for the first report. */
     private void claim(LocalAttempt localAttempt, FirstStep.Builder first) {
-        first.setReturnsDelegation(localAttempt.attempt().takeDelegation().isPresent());
         gateways.claim(localAttempt.attempt().request(), first.build()).ifPresent(acceptance -> {
             if (acceptance.hasNumber()) {
                 localAttempt.attempt().acceptedAs(InvocationNumber.of(acceptance.getNumber()));

@@ -53,7 +53,6 @@ public final class ContinuationShipper implements AttemptShipper {
 
     private final Transport transport;
     private final Budget memory;
-    private final EarlyAttemptClaimService claims;
     private final PeerLoadTable peerLoadTable;
     private final FunctionProfiles functionProfiles;
     private final PeerSuspicion liveness;
@@ -65,9 +64,7 @@ public final class ContinuationShipper implements AttemptShipper {
             Budget memory,
             PeerLoadTable peerLoadTable,
             FunctionProfiles functionProfiles,
-            EarlyAttemptClaimService claims,
             MeterRegistry metrics) {
-        this.claims = claims;
         this.transport = transport;
         this.memory = memory;
         this.liveness = liveness;
@@ -105,26 +102,19 @@ public final class ContinuationShipper implements AttemptShipper {
         if (lease.isEmpty()) {
             return false;
         }
-        Luggage luggage =
-                attempt.depart(attempt.task().isPresent() ? Optional.empty() : claims.delegate(attempt.request()));
         ByteBuf buffer = ByteBufAllocator.DEFAULT.directBuffer(size, size);
         try {
             ByteBuffer encoded = buffer.nioBuffer(0, size);
             rest.encodeTo(MemorySegment.ofBuffer(encoded));
-            Receipt receipt = send(node, new RpcPayload<>(luggage, encoded));
+            Receipt receipt = send(node, new RpcPayload<>(attempt.pack(), encoded));
             learnFrom(node, receipt, attempt.journey());
             if (receipt.getTaken()) {
                 shipped.record(size);
-            } else {
-                attempt.turnBack(luggage);
             }
             return receipt.getTaken();
         } catch (CallFailed e) {
             log.debug("It could not go to {}: {}", node, e.getMessage());
             peerLoadTable.rememberSilence(node);
-            if (!e.mayHaveRun()) {
-                attempt.turnBack(luggage);
-            }
             return false;
         } finally {
             buffer.release();

@@ -5,7 +5,6 @@ import dev.driftwood.invocation.commit.WaitingGateways;
 import dev.driftwood.invocation.home.PendingSubmission;
 import dev.driftwood.invocation.wire.Acceptance;
 import dev.driftwood.invocation.wire.Claim;
-import dev.driftwood.invocation.wire.Delegation;
 import dev.driftwood.invocation.wire.FirstStep;
 import dev.driftwood.invocation.wire.Request;
 import dev.driftwood.net.identity.NodeId;
@@ -25,8 +24,6 @@ public final class EarlyAttemptClaimService implements WaitingGateways {
 
     /** The gateway may itself have to sit out an election. */
     private static final Duration PATIENCE = Duration.ofSeconds(7);
-
-    private static final Duration REPORT_PATIENCE = Duration.ofMillis(500);
 
     private final Transport transport;
     private final Map<SendId, PendingSubmission> sends = new ConcurrentHashMap<>();
@@ -50,11 +47,6 @@ public final class EarlyAttemptClaimService implements WaitingGateways {
         return () -> sends.remove(key);
     }
 
-    /** Empty unless the request's client waits on this node. */
-    Optional<Delegation> delegate(Request request) {
-        return Optional.ofNullable(sends.get(SendId.of(request))).flatMap(PendingSubmission::delegate);
-    }
-
     @Override
     public Optional<Acceptance> claim(Request request, FirstStep first) {
         Claim claim = Claim.newBuilder()
@@ -62,14 +54,9 @@ public final class EarlyAttemptClaimService implements WaitingGateways {
                 .setSeed(request.getSeed())
                 .setFirst(first)
                 .build();
-        NodeId gateway = NodeId.parse(request.getGateway());
         try {
-            if (first.hasAccepted()) {
-                // If this is lost, the gateway hears the same from home when it proposes the acceptance itself.
-                transport.tell(gateway, CLAIM, claim, Deadline.after(REPORT_PATIENCE));
-                return Optional.empty();
-            }
-            return Optional.of(transport.call(gateway, CLAIM, claim, Deadline.after(PATIENCE)));
+            return Optional.of(
+                    transport.call(NodeId.parse(request.getGateway()), CLAIM, claim, Deadline.after(PATIENCE)));
         } catch (CallFailed _) {
             return Optional.empty();
         }

@@ -7,12 +7,10 @@ import com.google.protobuf.ByteString;
 import dev.driftwood.base.Deadline;
 import dev.driftwood.invocation.InlineEncoder;
 import dev.driftwood.invocation.trigger.SimulatedShards;
-import dev.driftwood.invocation.wire.Blocked;
 import dev.driftwood.invocation.wire.Command;
 import dev.driftwood.invocation.wire.FirstStep;
 import dev.driftwood.invocation.wire.PlannedKey;
 import dev.driftwood.invocation.wire.Request;
-import dev.driftwood.invocation.wire.Verdict;
 import dev.driftwood.replication.ApplyContext;
 import dev.driftwood.replication.GroupCalls;
 import dev.driftwood.replication.MachineId;
@@ -31,7 +29,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
-import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -210,67 +207,6 @@ class PendingSubmissionTest {
         home.repeatEveryProposal();
 
         assertThat(home.writes()).isEqualTo(2);
-    }
-
-    @Test
-    void aSendIsRefusedOnlyWhileNobodyElseCouldHaveItAccepted() throws HomeUnreachable {
-        PendingSubmission delegated = send("delegated", NOON);
-        PendingSubmission returned = send("returned", NOON);
-        PendingSubmission withdrawn = send("withdrawn", NOON);
-        assertThat(delegated.delegate()).isPresent();
-        assertThat(delegated.delegate()).isEmpty();
-        assertThat(returned.delegate()).isPresent();
-
-        delegated.withdraw(Blocked.getDefaultInstance());
-        returned.claim(FirstStep.newBuilder()
-                .setBlocked(Blocked.getDefaultInstance())
-                .setReturnsDelegation(true)
-                .build());
-        withdrawn.withdraw(Blocked.getDefaultInstance());
-
-        assertThat(delegated.verdict().getGranted()).isTrue();
-        assertThat(returned.verdict().hasEntry()).isFalse();
-        assertThat(withdrawn.delegate()).isEmpty();
-    }
-
-    @Test
-    void aGatewayThatCannotProposeIsInDoubtWhileItsDelegationIsOut() {
-        PendingSubmission send = send("id", NOON);
-        assertThat(send.delegate()).isPresent();
-        now = now.plusMinutes(1);
-
-        assertThatThrownBy(send::acceptFirst)
-                .isInstanceOfSatisfying(
-                        HomeUnreachable.class, e -> assertThat(e.mayApply()).isTrue());
-    }
-
-    @Test
-    void aRivalThatClaimsDuringTheDelegatesReportDoesNotTakeThatVerdictForItsOwn() throws HomeUnreachable {
-        PendingSubmission send = send("id", NOON);
-        Verdict direct = homes.accept(
-                send.request(), WHOLE_CALL, send.delegate().orElseThrow().getStamp());
-        FirstStep.Builder report = FirstStep.newBuilder();
-        report.getAcceptedBuilder().setVerdict(direct);
-        home.beforeTheNextCommand = () -> send.claim(report.build());
-
-        assertThat(send.claim(WHOLE_CALL).hasFirstStep()).isFalse();
-
-        assertThat(send.verdict()).isEqualTo(direct);
-        assertThat(home.writes()).isOne();
-    }
-
-    @Test
-    void aDelegatedResendDoesNotJoinARecordThatMayBeGoneBeforeItsDelegateArrives() {
-        send("id", NOON).claim(WHOLE_CALL);
-        long kept = RecordRetention.DEFAULT.periodsKept();
-        LongStream.range(1, kept).forEach(_ -> home.endPeriod(kept));
-        send("fetches a stamp", NOON).claim(WHOLE_CALL);
-        PendingSubmission resend = send("id", NOON + 1);
-        assertThat(resend.delegate()).isPresent();
-
-        assertThatThrownBy(resend::acceptFirst)
-                .isInstanceOfSatisfying(
-                        HomeUnreachable.class, e -> assertThat(e.mayApply()).isTrue());
     }
 
     private PendingSubmission send(String unique, long timeMillis) {

@@ -35,7 +35,6 @@ import dev.driftwood.invocation.placement.PlacementDecision;
 import dev.driftwood.invocation.wire.Acceptance;
 import dev.driftwood.invocation.wire.Blocked;
 import dev.driftwood.invocation.wire.FirstStep;
-import dev.driftwood.invocation.wire.Luggage;
 import dev.driftwood.invocation.wire.Request;
 import dev.driftwood.invocation.wire.TaskReport;
 import dev.driftwood.invocation.wire.Verdict;
@@ -272,12 +271,7 @@ final class SimulatedNode implements InvocationRecovery.Runner {
             } else if (holder == this) {
                 world.time.spawn(
                         life,
-                        () -> claim(
-                                        attempt.request(),
-                                        FirstStep.newBuilder()
-                                                .setReturnsDelegation(
-                                                        attempt.takeDelegation().isPresent())
-                                                .build())
+                        () -> claim(attempt.request(), FirstStep.getDefaultInstance())
                                 .filter(Acceptance::hasNumber)
                                 .ifPresent(
                                         acceptance -> attempt.acceptedAs(InvocationNumber.of(acceptance.getNumber()))));
@@ -336,20 +330,13 @@ final class SimulatedNode implements InvocationRecovery.Runner {
     }
 
     private boolean ship(NodeId to, Attempt attempt, Continuation rest) {
-        Luggage luggage =
-                attempt.depart(Optional.ofNullable(sends.get(attempt.request().getSeed()))
-                        .filter(_ -> attempt.task().isEmpty())
-                        .flatMap(PendingSubmission::delegate));
         world.time.sleep(world.network.latency());
         SimulatedNode receiver = world.nodes[(int) to.disk()];
         if (receiver.life.killed || world.network.loses()) {
-            if (receiver.life.killed) {
-                attempt.turnBack(luggage);
-            }
             return false;
         }
         var step = new Step.Yielded(((ScriptedFunction) rest).effect(), rest);
-        receiver.run(Attempt.unpack(luggage, rest.encodedBytes(), here()), step);
+        receiver.run(Attempt.unpack(attempt.pack(), rest.encodedBytes(), here()), step);
         return receiver.isAwake() && !world.network.loses();
     }
 
