@@ -5,7 +5,6 @@ import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import dev.driftwood.base.Deadline;
-import dev.driftwood.base.Libc;
 import dev.driftwood.base.load.DiskLoad;
 import dev.driftwood.store.wire.StoredFile;
 import dev.driftwood.store.wire.Ticket;
@@ -19,41 +18,23 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.BitSet;
-import java.util.HexFormat;
 import java.util.List;
-import java.util.UUID;
 import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
-import java.util.regex.Pattern;
-import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 
 /**
  * This node's files. A file reaches its place only checked and synced, and whole unless a block is lost everywhere. It never changes there. That place
  * depends on its key's hash and not on its shard, so a split moves no file.
  *
- * <pre>
- * hash-7f/HASH-ISSUED-NONCE   a sealed file, named by its ticket in hex, under the first byte of that name
- * incoming/HASH-ISSUED-NONCE  chunks that an uploader is pushing
- * copies/RANDOM               cached copies, which do not outlive the process
- * drafts/RANDOM               files that this process is writing, or deleting
- * scrubbed/                   the bookmarks of scrubbing and repair
- * </pre>
- *
- * The folder outlives the node's identity, so a node that rejoins as a new member need not fetch what it still has.
+ * <p>The folder outlives the node's identity, so a node that rejoins as a new member need not fetch what it still has.
  */
 public final class BlobStore {
     private static final int SEAL_LOCKS = 1024;
-    private static final int BATCH = 256;
-    static final String FOLDER_PREFIX = "hash-";
-    private static final Pattern FILE_NAME = Pattern.compile("[0-9a-f]{16}-[0-9a-f]{16}-[0-9a-f]{16}");
 
-    private final Path root;
-    private final Path incoming;
-    private final Path drafts;
-    private final Path copies;
+    private final BlobFolders folders;
     private final DiskSpace space;
     private final FileSyncs syncs = new FileSyncs();
     private final AtomicLongArray stepsCheckedUnderLock = new AtomicLongArray(SEAL_LOCKS);
@@ -73,12 +54,7 @@ public final class BlobStore {
 
     public BlobStore(Path root, long reserveBytes, BufferPool pool) throws IOException {
         this.loader = new FrameLoader(pool, new DiskScheduler(new DiskThreads(), System::nanoTime));
-        this.root = root.toAbsolutePath();
-        this.incoming = Files.createDirectories(root.resolve("incoming"));
-        forgetFailedWrites(incoming);
-        this.drafts = emptied(root.resolve("drafts"));
-        this.copies = emptied(root.resolve("copies"));
-        FileSyncs.sync(this.root.resolve(".."));
+        this.folders = new BlobFolders(root);
         this.space = new DiskSpace(root, reserveBytes);
     }
 
@@ -126,12 +102,12 @@ public final class BlobStore {
     }
 
     public PartialFile draft() throws IOException {
-        return new PartialFile(unusedPath(), space, syncs);
+        return new PartialFile(folders.unusedDraft(), space, syncs);
     }
 
     /** For repair, whose syncs yield to those of uploads. */
     public PartialFile draftInBackground() throws IOException {
-        return new PartialFile(unusedPath(), space, syncs.inBackground());
+        return new PartialFile(folders.unusedDraft(), space, syncs.inBackground());
     }
 
     /** For a request. See {@link PartialFile#append(ByteBuffer, Supplier)}. */
@@ -140,12 +116,12 @@ public final class BlobStore {
     }
 
     public SparseCacheFile sparse(StoredFile file) throws IOException {
-        return new SparseCacheFile(copies.resolve(UUID.randomUUID().toString()), file, space, loader, copyWrites);
+        return new SparseCacheFile(folders.unusedCopy(), file, space, loader, copyWrites);
     }
 
     /** Stores a part of a file that another node wrote. Chunks may repeat; {@link #seal} checks the whole. */
     public void receive(Ticket ticket, long position, ByteBuffer chunk) throws IOException {
-        Path path = incoming.resolve(nameOf(ticket));
+        Path path = folders.chunksOf(ticket);
         int length = chunk.remaining();
         try (FileChannel channel = FileChannel.open(path, CREATE, WRITE)) {
             space.write(channel, chunk, position);
@@ -155,17 +131,17 @@ public final class BlobStore {
 
     /** Whether chunks of the file were received in the last {@code span}. */
     public boolean isArriving(Ticket ticket, Duration span) {
-        return changedWithin(incoming.resolve(nameOf(ticket)), span);
+        return changedWithin(folders.chunksOf(ticket), span);
     }
 
     /** Makes the received chunks a durable file, unless a sound one is here already. */
     public void seal(StoredFile file) throws IOException {
-        install(file, incoming.resolve(nameOf(file.getTicket())), syncs);
+        install(file, folders.chunksOf(file.getTicket()), syncs);
     }
 
     /** Makes a finished draft a durable file, unless a sound one is here already. The draft stays readable. */
     public void seal(StoredFile file, PartialFile draft) throws IOException {
-        install(file, Files.createLink(unusedPath(), draft.path()), draft.syncs());
+        install(file, Files.createLink(folders.unusedDraft(), draft.path()), draft.syncs());
     }
 
     /** A count that grows while the disk checks or syncs this file, or one that it has to wait for. It never blocks. */
@@ -194,7 +170,7 @@ public final class BlobStore {
     /** A file may have been put here by a copy of the disk, or by a process that died before its last sync. */
     public void makeDurable(StoredFile file) throws IOException {
         FileSyncs.sync(pathOf(file.getTicket()));
-        syncFolders(file.getTicket());
+        folders.syncFolderOf(file.getTicket());
     }
 
     private void install(StoredFile file, Path source, FileSyncs through) throws IOException {
@@ -265,24 +241,15 @@ public final class BlobStore {
 
     private void place(StoredFile file, Path source, FileSyncs through) throws IOException {
         through.syncFinished(source);
-        Files.createDirectories(folderOf(file.getTicket()));
+        folders.createFolderOf(file.getTicket());
         Files.move(source, pathOf(file.getTicket()), ATOMIC_MOVE);
         loader.pool().forget(pathOf(file.getTicket()));
-        syncFolders(file.getTicket());
+        folders.syncFolderOf(file.getTicket());
     }
 
     /** Shows every sealed file, a batch at a time. The hashes in one batch are close. */
     public void visit(Visitor visitor) throws IOException {
-        try (var folders = Files.newDirectoryStream(root, FOLDER_PREFIX + "*")) {
-            for (Path folder : folders) {
-                try (Stream<Path> paths = Files.list(folder)) {
-                    var batches = paths.flatMap(BlobStore::ticketOf).gather(Gatherers.windowFixed(BATCH));
-                    for (List<Ticket> batch : (Iterable<List<Ticket>>) batches::iterator) {
-                        visitor.see(batch);
-                    }
-                }
-            }
-        }
+        folders.visit(visitor);
     }
 
     public boolean delete(Ticket file) throws IOException {
@@ -292,15 +259,13 @@ public final class BlobStore {
 
     /** Deletes the chunks of uploads that have been silent for {@code idle}. One that wakes sends them again. */
     public void dropStalledChunks(Duration idle) throws IOException {
-        try (Stream<Path> paths = Files.list(incoming)) {
-            for (Ticket ticket : paths.flatMap(BlobStore::ticketOf).toList()) {
-                ReentrantLock lock = sealLockOf(ticket);
-                if (!isArriving(ticket, idle) && lock.tryLock()) {
-                    try {
-                        Files.deleteIfExists(incoming.resolve(nameOf(ticket)));
-                    } finally {
-                        lock.unlock();
-                    }
+        for (Ticket ticket : folders.arriving()) {
+            ReentrantLock lock = sealLockOf(ticket);
+            if (!isArriving(ticket, idle) && lock.tryLock()) {
+                try {
+                    Files.deleteIfExists(folders.chunksOf(ticket));
+                } finally {
+                    lock.unlock();
                 }
             }
         }
@@ -309,59 +274,15 @@ public final class BlobStore {
     /** Takes a file away at once, and returns where it now is. Deleting a large one takes longer. */
     Path detach(Ticket file) throws IOException {
         loader.pool().forget(pathOf(file));
-        return Files.move(pathOf(file), unusedPath(), ATOMIC_MOVE);
-    }
-
-    /** An uploader will ask for these chunks to be sealed, and their last sync may be why the last process stopped. */
-    private static void forgetFailedWrites(Path incoming) throws IOException {
-        try (var files = Files.newDirectoryStream(incoming)) {
-            for (Path file : files) {
-                try {
-                    Libc.dropCleanPages(file);
-                } catch (IOException _) {
-                    Files.deleteIfExists(file);
-                }
-            }
-        }
-    }
-
-    /** The folder itself stays, since a member that has just retired may still be adding to it and deleting from it. */
-    private static Path emptied(Path folder) throws IOException {
-        deleteChildren(Files.createDirectories(folder));
-        return folder;
-    }
-
-    private static void deleteTree(Path path) throws IOException {
-        if (Files.isDirectory(path)) {
-            deleteChildren(path);
-        }
-        Files.deleteIfExists(path);
-    }
-
-    private static void deleteChildren(Path folder) throws IOException {
-        try (var children = Files.newDirectoryStream(folder)) {
-            for (Path child : children) {
-                deleteTree(child);
-            }
-        } catch (NoSuchFileException _) {
-            // Somebody else has deleted it.
-        }
+        return Files.move(pathOf(file), folders.unusedDraft(), ATOMIC_MOVE);
     }
 
     public Path bookmarkOf(String name) throws IOException {
-        return Files.createDirectories(root.resolve("scrubbed")).resolve(name);
-    }
-
-    private Path folderOf(Ticket ticket) {
-        return root.resolve(FOLDER_PREFIX + HexFormat.of().toHexDigits((byte) (ticket.getKeyHash() >> 56)));
+        return folders.bookmarkOf(name);
     }
 
     public Path pathOf(Ticket ticket) {
-        return folderOf(ticket).resolve(nameOf(ticket));
-    }
-
-    private Path unusedPath() {
-        return drafts.resolve(UUID.randomUUID().toString());
+        return folders.pathOf(ticket);
     }
 
     ReentrantLock sealLockOf(Ticket ticket) {
@@ -370,28 +291,6 @@ public final class BlobStore {
 
     private static int sealLockNumberOf(Ticket ticket) {
         return Math.floorMod(ticket.getNonce(), SEAL_LOCKS);
-    }
-
-    private void syncFolders(Ticket file) throws IOException {
-        FileSyncs.sync(folderOf(file));
-        FileSyncs.sync(root);
-    }
-
-    private static String nameOf(Ticket ticket) {
-        HexFormat hex = HexFormat.of();
-        return hex.toHexDigits(ticket.getKeyHash()) + "-" + hex.toHexDigits(ticket.getIssuedAt()) + "-"
-                + hex.toHexDigits(ticket.getNonce());
-    }
-
-    /** Empty for any other file. */
-    private static Stream<Ticket> ticketOf(Path path) {
-        return Stream.of(path.getFileName().toString())
-                .filter(FILE_NAME.asMatchPredicate())
-                .map(hex -> Ticket.newBuilder()
-                        .setKeyHash(HexFormat.fromHexDigitsToLong(hex, 0, 16))
-                        .setIssuedAt(HexFormat.fromHexDigitsToLong(hex, 17, 33))
-                        .setNonce(HexFormat.fromHexDigitsToLong(hex, 34, 50))
-                        .build());
     }
 
     private static boolean changedWithin(Path path, Duration span) {

@@ -30,7 +30,7 @@ public final class RetiredFiles {
             Path draft = retired.resolve("objects.draft");
             FileTree.delete(draft);
             Files.createDirectory(draft);
-            try (var folders = Files.newDirectoryStream(shelf, BlobStore.FOLDER_PREFIX + "*")) {
+            try (var folders = Files.newDirectoryStream(shelf, BlobFolders.FOLDER_PREFIX + "*")) {
                 for (Path folder : folders) {
                     Path links = Files.createDirectory(draft.resolve(folder.getFileName()));
                     FileTree.link(folder, links);

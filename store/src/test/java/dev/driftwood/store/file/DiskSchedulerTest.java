@@ -122,6 +122,19 @@ class DiskSchedulerTest {
         assertThat(disk.requestBytes()).isEqualTo(STEP);
     }
 
+    @Test
+    void aHiccupDoesNotPutADiskBehindButASecondOfSlownessDoes() {
+        submit(200, "reads", now);
+        serve(1, Duration.ofMillis(500));
+        assertThat(disk.hasFallenBehind()).isFalse();
+
+        serve(50, AT_10_MIB);
+        assertThat(disk.hasFallenBehind()).isTrue();
+
+        serve(8, AT_1_GIB);
+        assertThat(disk.hasFallenBehind()).isFalse();
+    }
+
     private void submit(int reads, String name, long since) {
         for (int i = 0; i < reads; i++) {
             disk.submit(since, i, STEP, () -> served.add(name));
