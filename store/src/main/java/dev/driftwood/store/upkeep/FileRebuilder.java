@@ -188,7 +188,7 @@ final class FileRebuilder {
             pulled = puller.pullInBackground(file, offset, length, formerHolders, Deadline.after(CHUNK_PATIENCE));
             return pulled;
         } finally {
-            window.end(began, pulled.isPresent() && length == FileService.CHUNK_BYTES);
+            window.end(began, pulled.isPresent() ? length : 0);
         }
     }
 }

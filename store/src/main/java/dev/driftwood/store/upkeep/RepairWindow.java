@@ -1,5 +1,6 @@
 package dev.driftwood.store.upkeep;
 
+import dev.driftwood.store.peer.FileService;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -25,7 +26,7 @@ final class RepairWindow {
     private final LongSupplier nanoTime;
     private final List<Long> beginnings = new ArrayList<>();
     private double chunks = 1;
-    private long quickestNanos = Long.MAX_VALUE;
+    private long quickestNanos;
     private long measuringSince;
 
     RepairWindow(LongSupplier nanoTime) {
@@ -47,17 +48,19 @@ final class RepairWindow {
         return beginnings.stream().filter(began -> now - began < STALLED_NANOS).count() < (long) chunks;
     }
 
-    /** @param isWholeChunk whether a full chunk came. Anything else says nothing of the path */
-    synchronized void end(long began, boolean isWholeChunk) {
+    /** @param bytes how many came, if any */
+    synchronized void end(long began, int bytes) {
         beginnings.remove(began);
         long now = nanoTime.getAsLong();
         if (now - measuringSince > QUICKEST_REMEMBERED_NANOS) {
             // It starts again from one chunk, or it would take its own queue for a part of the path.
             measuringSince = now;
-            quickestNanos = Long.MAX_VALUE;
+            quickestNanos = 0;
             chunks = 1;
-        } else if (isWholeChunk) {
-            quickestNanos = Math.min(quickestNanos, now - began);
+        } else if (bytes > 0) {
+            if (bytes == FileService.CHUNK_BYTES && (quickestNanos == 0 || now - began < quickestNanos)) {
+                quickestNanos = now - began;
+            }
             boolean isLate = now - began - quickestNanos > TARGET_DELAY_NANOS;
             // In one round trip this halves the window, or adds one chunk to it.
             chunks = Math.clamp(chunks + (isLate ? -0.5 : 1 / chunks), 1, MOST_CHUNKS);

@@ -39,7 +39,7 @@ class RepairWindowTest {
             }
             Pull next = pulls.remove();
             now = next.arrives();
-            next.window().end(next.began(), true);
+            next.window().end(next.began(), 256 << 10);
         }
 
         assertThat((double) CHUNKS * (double) chunkNanos / (double) now).isGreaterThan(0.9);
