@@ -57,7 +57,7 @@ class ObjectApiTest {
     }
 
     @ParameterizedTest
-    @ValueSource(ints = {0, 1, 16_384, 100_000, 1 << 20, 5_000_001})
+    @ValueSource(ints = {0, 1, 16_384, 100_000, 256 << 10, (256 << 10) + 1, 1 << 20, 5_000_001})
     void whatWasPutAtOneNodeComesBackFromEveryNode(int size) throws NoSuchAlgorithmException {
         byte[] content = random(size);
         String etag =

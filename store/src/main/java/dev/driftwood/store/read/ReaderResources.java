@@ -92,7 +92,7 @@ public record ReaderResources(
     public boolean hasHere(ObjectName name, long version, long offset) {
         return shards.isHere(name.hash())
                 || versions.remembered(new VersionLookUp.Pin(name, version), offset)
-                        .filter(layout -> offset >= layout.size() || isCached(layout.extentAt(offset), offset))
+                        .filter(layout -> offset >= layout.size() || isCached(layout, offset))
                         .isPresent();
     }
 
@@ -210,7 +210,11 @@ public record ReaderResources(
                 .orElse(List.of());
     }
 
-    private boolean isCached(Extent extent, long offset) {
-        return !extent.hasFile() || remote.hasCopyAt(extent.getFile(), offset - extent.getOffset());
+    /** Inline bytes do not count if the rest of the object takes further look-ups. */
+    private boolean isCached(ExtentLayout layout, long offset) {
+        Extent extent = layout.extentAt(offset);
+        return extent.hasFile()
+                ? remote.hasCopyAt(extent.getFile(), offset - extent.getOffset())
+                : layout.explains(layout.size() - 1);
     }
 }

@@ -123,7 +123,8 @@ public final class ObjectWriter {
             long asked = sendersClock.getAsLong();
             start = start.concat(readUpTo(MAX_INLINE_BYTES + 1 - start.size(), body));
             patience.excuse(Duration.ofNanos(sendersClock.getAsLong() - asked));
-            return start.size() <= MAX_INLINE_BYTES
+            // Every holder is asked at once for a system object's extents, so each would cross the links three times.
+            return start.size() <= MAX_INLINE_BYTES && !request.name().bucket().equals(ObjectName.SYSTEM_BUCKET)
                     ? putInline(request, start, pass.get(), patience)
                     : putFile(request, start, body, sendersClock, pass.get(), patience);
         }
