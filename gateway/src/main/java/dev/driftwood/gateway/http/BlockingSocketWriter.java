@@ -16,12 +16,11 @@ import io.netty.handler.codec.http.HttpHeaderValues;
 import io.netty.handler.codec.http.HttpResponse;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpVersion;
-import io.netty.handler.codec.http.LastHttpContent;
 import io.netty.handler.ssl.SslHandler;
 import java.io.IOException;
 import java.net.SocketTimeoutException;
 import java.nio.ByteBuffer;
-import java.nio.channels.GatheringByteChannel;
+import java.nio.channels.WritableByteChannel;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.RejectedExecutionException;
@@ -39,7 +38,7 @@ final class BlockingSocketWriter {
     private final ClientMemoryAccount client;
 
     /** Null if bytes must be encrypted on their way. */
-    private final @Nullable GatheringByteChannel bareSocket;
+    private final @Nullable WritableByteChannel bareSocket;
 
     private final Duration stall;
     private ChannelFuture sent;
@@ -52,7 +51,7 @@ final class BlockingSocketWriter {
         this.channel = channel;
         this.bareSocket = channel.pipeline().get(SslHandler.class) == null
                         && channel.unsafe() instanceof NioUnsafe nio
-                        && nio.ch() instanceof GatheringByteChannel socket
+                        && nio.ch() instanceof WritableByteChannel socket
                 ? socket
                 : null;
         this.stall = stall;
@@ -99,26 +98,6 @@ final class BlockingSocketWriter {
         bytes.skipBytes(bareSocket.write(bytes.nioBuffer()));
         if (bytes.isReadable()) {
             sent = encoding.writeAndFlush(bytes);
-        }
-    }
-
-    /** Like {@link #postWhole}, but it only borrows the body, and so waits if the socket has no room for all of it. */
-    void sendWhole(HttpResponse head, ByteBuffer body) throws IOException {
-        ChannelHandlerContext encoding = channel.pipeline().context(WholeResponseEncoder.class);
-        if (bareSocket == null || encoding == null) {
-            send(head, Unpooled.wrappedBuffer(body), LastHttpContent.EMPTY_LAST_CONTENT);
-            return;
-        }
-        drain();
-        ByteBuf encoded = Unpooled.buffer(USUAL_HEAD_BYTES);
-        ((WholeResponseEncoder) encoding.handler()).encodeWhole(head, new byte[0], encoded);
-        ByteBuffer[] pieces = {encoded.nioBuffer(), body.duplicate()};
-        client.noteMoved(bareSocket.write(pieces));
-        ByteBuf rest = Unpooled.wrappedBuffer(pieces);
-        if (rest.isReadable()) {
-            uncreditedBytes += rest.readableBytes();
-            sent = encoding.writeAndFlush(rest);
-            drain();
         }
     }
 

@@ -32,9 +32,6 @@ public final class ResponseBody {
     public void write(ByteBuffer bytes) throws IOException {
         if (length == Response.UNKNOWN_LENGTH) {
             sendChunk(bytes);
-        } else if (sent == 0 && bytes.remaining() == length && length <= PIECE_BYTES) {
-            sent = length;
-            outbox.sendWhole(head.get(), bytes);
         } else if (sent > 0 && bytes.remaining() < length - sent) {
             sent += bytes.remaining();
             outbox.sendAsTheyAre(bytes.duplicate());

@@ -1,7 +1,6 @@
 package dev.driftwood.gateway.http;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
-import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -17,13 +16,11 @@ import java.nio.channels.Selector;
 import java.nio.channels.SocketChannel;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -76,24 +73,6 @@ class HttpServerTest {
                         .reply()
                         .status())
                 .isEqualTo(200);
-    }
-
-    @Test
-    void smallBodiesThatFillTheSocketArriveWholeThoughTheirMemoryIsReused() throws IOException {
-        var memory = new byte[60_000];
-        RawClient client = connect(serve(exchange -> exchange.send(Response.streamed(200, memory.length, body -> {
-            Arrays.fill(memory, (byte) exchange.rawPath().charAt(1));
-            body.write(ByteBuffer.wrap(memory));
-            Arrays.fill(memory, (byte) '!');
-        }))));
-        int count = 400;
-        client.send(IntStream.range(0, count)
-                .mapToObj(i -> "GET /" + (i % 10) + " HTTP/1.1\r\n\r\n")
-                .collect(joining()));
-
-        for (int i = 0; i < count; i++) {
-            assertThat(client.reply().body()).isEqualTo(Integer.toString(i % 10).repeat(memory.length));
-        }
     }
 
     @Test
