@@ -57,16 +57,14 @@ static colour_transform *transform_of(j_decompress_ptr jpeg, const reader *sourc
 // Returns false if it must be done again, with `reads_all`.
 static bool decode_plain(jpeg_file *file, const reader *source, decoding *decoding, bool reads_all) {
   j_decompress_ptr jpeg = &file->jpeg;
-  jpeg_scan *scan = dw_alloc(sizeof *scan);
-  scan->jpeg = jpeg;
-  scan->source = source;
+  jpeg_scan *scan = jpeg_scan_new(jpeg, source);
   jpeg_components_init(scan->components, jpeg, decoding, reads_all);
   if (!jpeg->progressive_mode) jpeg_read_sequential(scan, decoding);
   bool is_done = !jpeg->progressive_mode || jpeg_read_progressive(scan, decoding);
   file->input.is_in_doubt = jpeg->progressive_mode ? scan->has_long_filler || scan->has_had_filler
                                                    : jpeg->restart_interval > 0 && scan->has_had_filler;
   jpeg_components_free(scan->components, jpeg->num_components);
-  free(scan);
+  jpeg_scan_free(scan);
   return is_done;
 }
 
@@ -113,11 +111,9 @@ static void check_scans(jpeg_file *file, reader *source) {
   source->position = 0;
   jpeg_source_attach(&file->input, jpeg, source);
   jpeg_read_header(jpeg, TRUE);
-  jpeg_scan *scan = dw_alloc(sizeof *scan);
-  scan->jpeg = jpeg;
-  scan->source = source;
+  jpeg_scan *scan = jpeg_scan_new(jpeg, source);
   jpeg_check_scans(scan, count);
-  free(scan);
+  jpeg_scan_free(scan);
 }
 
 void jpeg_load(reader *source, decoding *decoding) {

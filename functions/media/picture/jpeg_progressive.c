@@ -27,7 +27,7 @@ static int read_averages(jpeg_scan *scan, int row, int unit, int end) {
   int count = scan->jpeg->comps_in_scan, low_bit = scan->jpeg->Al;
   bool refines = scan->jpeg->Ah != 0;
   bits in = jpeg_scan_borrow_bits(scan);
-  for (size_t last = jpeg_scan_last_start(scan); unit < end && jpeg_scan_used_bits(scan, &in) <= last; unit++) {
+  for (size_t last = jpeg_scan_last_start(scan); unit < end && jpeg_scan_used_bits(&in) <= last; unit++) {
     for (int i = 0; i < count; i++) {
       const jpeg_component *component = component_of(scan, i);
       int across = count == 1 ? 1 : component->across, down = count == 1 ? 1 : component->down, change;
@@ -46,7 +46,7 @@ static int read_averages(jpeg_scan *scan, int row, int unit, int end) {
       }
     }
   }
-  scan->used_bits = jpeg_scan_used_bits(scan, &in);
+  scan->used_bits = jpeg_scan_used_bits(&in);
   return unit;
 }
 
@@ -154,7 +154,7 @@ static inline __attribute__((always_inline)) int read_band(jpeg_scan *scan, int 
   int empty_blocks = scan->empty_blocks, batch_end = (x / BATCH_BLOCKS + 1) * BATCH_BLOCKS;
   if (batch_end < end) end = batch_end;
   bits in = jpeg_scan_borrow_bits(scan);
-  for (size_t last = jpeg_scan_last_start(scan); x < end && jpeg_scan_used_bits(scan, &in) <= last; x++, block++) {
+  for (size_t last = jpeg_scan_last_start(scan); x < end && jpeg_scan_used_bits(&in) <= last; x++, block++) {
     if (refines) {
       if (!read_next_bit(band, &in, block, &nonzero[x], &empty_blocks)) return -1;
     } else if (empty_blocks > 0) {
@@ -163,7 +163,7 @@ static inline __attribute__((always_inline)) int read_band(jpeg_scan *scan, int 
       return -1;
     }
   }
-  scan->used_bits = jpeg_scan_used_bits(scan, &in);
+  scan->used_bits = jpeg_scan_used_bits(&in);
   scan->empty_blocks = empty_blocks;
   return x;
 }
@@ -199,7 +199,7 @@ static int pass_units(jpeg_scan *scan, int row, int unit, int end) {
   j_decompress_ptr jpeg = scan->jpeg;
   bool has_average = jpeg->Ss == 0;
   bits in = jpeg_scan_borrow_bits(scan);
-  for (size_t last = jpeg_scan_last_start(scan); unit < end && jpeg_scan_used_bits(scan, &in) <= last; unit++) {
+  for (size_t last = jpeg_scan_last_start(scan); unit < end && jpeg_scan_used_bits(&in) <= last; unit++) {
     for (int i = 0; i < jpeg->comps_in_scan; i++) {
       const jpeg_component_info *info = jpeg->cur_comp_info[i];
       band band = {has_average ? 1 : jpeg->Ss, jpeg->Se, band_bits(jpeg), .places = NOWHERE, .runs = &state.runs[i]};
@@ -211,7 +211,7 @@ static int pass_units(jpeg_scan *scan, int row, int unit, int end) {
         if (has_average && jpeg->Ah != 0) bits_drop(&in, 1);
         if (has_average && jpeg->Ah == 0 && !huffman_take_change(&state.changes[i], &in, &change)) return -1;
         if (jpeg->Se > 0 && !pass_band(scan, band, &in, nonzero)) return -1;
-        scan->used_bits = jpeg_scan_used_bits(scan, &in);
+        scan->used_bits = jpeg_scan_used_bits(&in);
         // Where components share their tables, damage may have put us out of step by a block.
         if (row == NO_ROW && jpeg_scan_is_at_end(scan)) return end;
       }

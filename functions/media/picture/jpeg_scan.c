@@ -2,11 +2,27 @@
 
 #include <ctype.h>
 #include <jerror.h>
+#include <wasm_simd128.h>
 
 enum { ESCAPE = 0xFF, RESTART_MARKERS = 8, TABLES_MARKER = 0xC4, SCAN_MARKER = 0xDA };
 
 // So many of the bytes that were used last are kept, to be compared with what is left.
 enum { ENDING_BYTES = 16 };
+
+uint8_t jpeg_chunk[CHUNK_ROOM_BYTES + sizeof(uint64_t)];
+
+jpeg_scan *jpeg_scan_new(j_decompress_ptr jpeg, const reader *source) {
+  jpeg_scan *self = dw_alloc(sizeof *self);
+  self->jpeg = jpeg;
+  self->source = source;
+  return self;
+}
+
+void jpeg_scan_free(jpeg_scan *self) {
+  // Zeros do not travel.
+  memset(jpeg_chunk, 0, self->source->size < CHUNK_BYTES ? self->source->size : CHUNK_BYTES);
+  free(self);
+}
 
 static int next_byte(jpeg_scan *self) {
   struct jpeg_source_mgr *input = self->jpeg->src;
@@ -18,15 +34,18 @@ static int next_byte(jpeg_scan *self) {
   return *input->next_input_byte++;
 }
 
-// Copies whole words until one holds an escape, and returns how many bytes came before it.
+// Copies pairs of vectors until one holds an escape, and returns how many bytes came before it.
 static __attribute__((noinline)) size_t copy_until_escape(uint8_t *to, const uint8_t *from, size_t count) {
-  const uint64_t ONES = UINT64_MAX / 255;
   size_t done = 0;
-  for (uint64_t word; done + sizeof word <= count; done += sizeof word) {
-    memcpy(&word, from + done, sizeof word);
-    memcpy(to + done, &word, sizeof word);
-    uint64_t escapes = (~word - ONES) & word & ONES << 7;
-    if (escapes != 0) return done + __builtin_ctzll(escapes) / 8;
+  for (; done + 2 * sizeof(v128_t) <= count; done += 2 * sizeof(v128_t)) {
+    uint32_t escapes = 0;
+#pragma unroll
+    for (size_t at = 0; at < 2 * sizeof(v128_t); at += sizeof(v128_t)) {
+      v128_t bytes = wasm_v128_load(from + done + at);
+      wasm_v128_store(to + done + at, bytes);
+      escapes |= wasm_i8x16_bitmask(wasm_i8x16_eq(bytes, wasm_u8x16_splat(ESCAPE))) << at;
+    }
+    if (escapes != 0) return done + __builtin_ctz(escapes);
   }
   return done;
 }
@@ -40,7 +59,7 @@ static bool are_zeros(const uint8_t *bytes, size_t count) {
 static void look_for_hole(jpeg_scan *self) {
   enum { SAMPLE_BYTES = 32, STEP_BYTES = 192 };
   for (size_t at = 0; at + SAMPLE_BYTES <= self->used_bits / 8; at += STEP_BYTES) {
-    self->may_have_hole |= are_zeros(self->bytes + at, SAMPLE_BYTES);
+    self->may_have_hole |= are_zeros(jpeg_chunk + at, SAMPLE_BYTES);
   }
 }
 
@@ -48,12 +67,12 @@ static void top_up(jpeg_scan *self) {
   look_for_hole(self);
   size_t used = self->used_bits / 8, dropped = used > ENDING_BYTES ? used - ENDING_BYTES : 0;
   self->length -= dropped;
-  memmove(self->bytes, self->bytes + dropped, self->length);
+  memmove(jpeg_chunk, jpeg_chunk + dropped, self->length);
   self->used_bits -= 8 * dropped;
   struct jpeg_source_mgr *input = self->jpeg->src;
   while (self->marker == 0 && self->length < CHUNK_BYTES) {
     size_t room = CHUNK_BYTES - 1 - self->length, held = input->bytes_in_buffer;
-    size_t copied = copy_until_escape(self->bytes + self->length, input->next_input_byte, held < room ? held : room);
+    size_t copied = copy_until_escape(jpeg_chunk + self->length, input->next_input_byte, held < room ? held : room);
     self->length += copied;
     input->next_input_byte += copied;
     input->bytes_in_buffer -= copied;
@@ -63,12 +82,13 @@ static void top_up(jpeg_scan *self) {
     if (byte == ESCAPE) {
       while ((self->marker = next_byte(self)) == ESCAPE) continue;
     }
-    if (self->marker == 0) self->bytes[self->length++] = byte;
+    if (self->marker == 0) jpeg_chunk[self->length++] = byte;
   }
 }
 
 static void hold_a_unit(jpeg_scan *self) {
-  if (self->marker == 0 && self->used_bits + 8 * MAX_UNIT_BYTES > 8 * self->length) top_up(self);
+  if (self->marker == 0 && (self->wants_full_chunk || self->used_bits + 8 * MAX_UNIT_BYTES > 8 * self->length)) top_up(self);
+  self->wants_full_chunk = false;
 }
 
 static bool has_overrun(const jpeg_scan *self) { return self->used_bits > 8 * self->length; }
@@ -78,7 +98,7 @@ static size_t bytes_left(const jpeg_scan *self) { return self->length - (self->u
 // An encoder fills the last byte of a segment with ones.
 static bool is_at_padding(const jpeg_scan *self) {
   unsigned padding = (1u << -self->used_bits % 8) - 1;
-  return (self->bytes[self->used_bits / 8] & padding) == padding;
+  return (jpeg_chunk[self->used_bits / 8] & padding) == padding;
 }
 
 bool jpeg_scan_is_at_end(const jpeg_scan *self) { return self->marker != 0 && bytes_left(self) == 0 && is_at_padding(self); }
@@ -124,12 +144,12 @@ static bool is_plain_filler(const uint8_t *bytes, size_t count) {
 static bool is_stray(jpeg_scan *self) {
   size_t left = bytes_left(self);
   if (left > MAX_STRAY_BYTES) return false;
-  if (are_zeros(self->bytes + self->length - left, left)) return true;
+  if (are_zeros(jpeg_chunk + self->length - left, left)) return true;
   if (left >= sizeof(uint64_t) && !is_at_padding(self)) return false;
   // An encoder that leaves filler before every marker would sooner or later leave whole units by chance.
   bool is_habit = self->has_had_filler;
   self->has_had_filler = true;
-  if (is_habit || (is_at_padding(self) && is_plain_filler(self->bytes + self->length - left, left))) return true;
+  if (is_habit || (is_at_padding(self) && is_plain_filler(jpeg_chunk + self->length - left, left))) return true;
   return !self->has_needless_code && !rest_is_picture(self);
 }
 
@@ -161,7 +181,7 @@ void jpeg_scan_read_row(jpeg_scan *self, int row, unit_reader *read) {
 
 static bool ends_in_zeros(const jpeg_scan *self) {
   size_t end = self->length - bytes_left(self);
-  return end >= SUSPICIOUS_ZERO_BYTES && are_zeros(self->bytes + end - SUSPICIOUS_ZERO_BYTES, SUSPICIOUS_ZERO_BYTES);
+  return end >= SUSPICIOUS_ZERO_BYTES && are_zeros(jpeg_chunk + end - SUSPICIOUS_ZERO_BYTES, SUSPICIOUS_ZERO_BYTES);
 }
 
 // Text or a pattern may be valid codes, as zeros are. It uses few of the 256 bytes, which a scan uses evenly.
@@ -172,10 +192,10 @@ static bool ends_like_the_rest(const jpeg_scan *self) {
   bool is_seen[UINT8_MAX + 1] = {0};
   int kinds = 0, strangers = 0;
   for (size_t i = end; i < self->length && i < end + SAMPLE_BYTES; i++) {
-    kinds += !is_seen[self->bytes[i]];
-    is_seen[self->bytes[i]] = true;
+    kinds += !is_seen[jpeg_chunk[i]];
+    is_seen[jpeg_chunk[i]] = true;
   }
-  for (size_t i = end - ENDING_BYTES; i < end; i++) strangers += !is_seen[self->bytes[i]];
+  for (size_t i = end - ENDING_BYTES; i < end; i++) strangers += !is_seen[jpeg_chunk[i]];
   return kinds <= FEW_KINDS && strangers <= 1;
 }
 
@@ -184,7 +204,7 @@ static bool rest_is_filler(jpeg_scan *self) {
   size_t left = bytes_left(self);
   if (left == 0) return self->marker != END_OF_FILE || !ends_in_zeros(self) || is_at_padding(self);
   if (ends_in_zeros(self)) return false;
-  if (are_zeros(self->bytes + self->length - left, left)) return true;
+  if (are_zeros(jpeg_chunk + self->length - left, left)) return true;
   look_for_hole(self);
   if (self->may_have_hole || self->empty_blocks > 0) return false;
   // Noise, whether it is filler or damage, soon holds some marker by chance.

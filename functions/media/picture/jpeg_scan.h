@@ -8,7 +8,10 @@
 #include "picture/jpeg_huffman.h"
 
 enum { MAX_UNIT_BYTES = D_MAX_BLOCKS_IN_MCU * DCTSIZE2 * (MAX_CODE_BITS + MAX_VALUE_BITS) / 8 + 16 };
-enum { CHUNK_BYTES = 4 * MAX_UNIT_BYTES };
+
+// The scan's bytes up to the next marker, a chunk at a time, and without their escapes. A damaged unit may run past the end.
+enum { CHUNK_ROOM_BYTES = 1 << 18, CHUNK_BYTES = CHUNK_ROOM_BYTES - MAX_UNIT_BYTES };
+extern uint8_t jpeg_chunk[CHUNK_ROOM_BYTES + sizeof(uint64_t)];
 
 // What ends a segment at the end of the file, in place of a marker.
 enum { END_OF_FILE = -1 };
@@ -30,13 +33,12 @@ struct jpeg_scan {
   // for a scan whose codes depend on the blocks that they belong to.
   unit_reader *read_rest;
 
-  // The scan's bytes up to the next marker, a chunk at a time, and without their escapes.
-  size_t used_bits, length;
+  size_t used_bits, length;  // Of the chunk.
+  bool wants_full_chunk;     // Otherwise it is filled only when it may not hold the next unit.
   int marker;  // Zero until the chunk reaches it.
   bool may_have_hole;  // Whether units were read from a long run of zeros.
   bool has_had_filler;   // A few bytes of it, after any segment.
   bool has_long_filler;  // After the latest scan.
-  uint8_t bytes[CHUNK_BYTES + MAX_UNIT_BYTES];
 
   // What passes from one unit to the next, until a restart marker.
   int averages[RGB];
@@ -46,15 +48,19 @@ struct jpeg_scan {
   jpeg_component components[RGB];
 };
 
+// There is one chunk, so there may be one scan at a time.
+jpeg_scan *jpeg_scan_new(j_decompress_ptr jpeg, const reader *source);
+void jpeg_scan_free(jpeg_scan *self);
+
 static inline bits jpeg_scan_borrow_bits(const jpeg_scan *self) {
-  bits in = {.next = self->bytes + self->used_bits / 8};
+  bits in = {.next = jpeg_chunk + self->used_bits / 8};
   bits_refill(&in);
   bits_drop(&in, self->used_bits % 8);
   return in;
 }
 
-static inline size_t jpeg_scan_used_bits(const jpeg_scan *self, const bits *in) {
-  return 8 * (in->next - self->bytes) - in->count;
+static inline size_t jpeg_scan_used_bits(const bits *in) {
+  return 8 * (in->next - jpeg_chunk) - in->count;
 }
 
 // The most bits that may be used when a unit begins, if the chunk is to hold all of that unit.

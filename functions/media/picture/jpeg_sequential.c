@@ -1,6 +1,6 @@
 // A sequential JPEG has one scan, which holds each block whole. So it streams, one row of units at a time.
 
-#include "picture/jpeg_scan.h"
+#include "picture/jpeg_lanes.h"
 
 typedef struct {
   huffman_code changes;  // Each average is coded as a change from the last.
@@ -79,13 +79,13 @@ static inline __attribute__((always_inline)) int read_units(jpeg_scan *scan, int
   int count = scan->jpeg->num_components;
   for (int i = 0; i < count; i++) cursors[i] = cursor_at(&scan->components[i], scan->averages[i], unit, &end);
   bits in = jpeg_scan_borrow_bits(scan);
-  for (size_t last = jpeg_scan_last_start(scan); unit < end && jpeg_scan_used_bits(scan, &in) <= last; unit++) {
+  for (size_t last = jpeg_scan_last_start(scan); unit < end && jpeg_scan_used_bits(&in) <= last; unit++) {
     if (!read_blocks(&brightness_codes, &in, &cursors[0], only_averages)) return -1;
     if (count == 1) continue;
     if (!read_blocks(&colour_codes, &in, &cursors[1], only_averages)) return -1;
     if (!read_blocks(&colour_codes, &in, &cursors[2], only_averages)) return -1;
   }
-  scan->used_bits = jpeg_scan_used_bits(scan, &in);
+  scan->used_bits = jpeg_scan_used_bits(&in);
   for (int i = 0; i < count; i++) scan->averages[i] = cursors[i].average;
   memset(cursors, 0, sizeof cursors);
   return unit;
@@ -99,6 +99,15 @@ static int read_averages(jpeg_scan *scan, int row, int first, int end) {
 static int read_frequencies(jpeg_scan *scan, int row, int first, int end) {
   (void)row;
   return read_units(scan, first, end, false);
+}
+
+static int read_in_lanes_or_alone(jpeg_scan *scan, int row, int first, int end) {
+  int next = jpeg_lanes_read(scan, first, end);
+  if (next > first) return next;
+  for (int i = 0; i < scan->jpeg->num_components; i++) {
+    if (scan->components[i].last_wanted > 0) return read_frequencies(scan, row, first, end);
+  }
+  return read_averages(scan, row, first, end);
 }
 
 static void codes_init(codes *self, j_decompress_ptr jpeg, const jpeg_component_info *info) {
@@ -132,19 +141,18 @@ void jpeg_read_sequential(jpeg_scan *scan, decoding *decoding) {
   codes_init(&brightness_codes, jpeg, &jpeg->comp_info[0]);
   if (jpeg->num_components > 1) codes_init(&colour_codes, jpeg, &jpeg->comp_info[1]);
   jpeg_components_announce(components, jpeg->num_components, decoding);
-  unit_reader *read = read_averages;
-  for (jpeg_component *component = components; component < end; component++) {
-    jpeg_component_take_steps(component, jpeg);
-    if (component->last_wanted > 0) read = read_frequencies;
-  }
+  for (jpeg_component *component = components; component < end; component++) jpeg_component_take_steps(component, jpeg);
   scan->units_across = components->blocks_across / components->across;
   scan->units_down = components->blocks_down / components->down;
+  jpeg_lanes_open(scan, (const huffman_code *[]){&brightness_codes.changes, &colour_codes.changes},
+                  (const huffman_code *[]){&brightness_codes.skips.code, &colour_codes.skips.code});
   for (int row = 0; row < scan->units_down; row++) {
-    jpeg_scan_read_row(scan, row, read);
+    jpeg_scan_read_row(scan, row, read_in_lanes_or_alone);
     for (jpeg_component *component = components; component < end; component++) {
       jpeg_component_push(component, row, decoding);
     }
   }
+  jpeg_lanes_close();
   scan->read_rest = read_averages;
   jpeg_scan_finish(scan);
   // Zeros do not travel.

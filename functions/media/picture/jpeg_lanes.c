@@ -1,0 +1,320 @@
+#include "picture/jpeg_lanes.h"
+
+#include <wasm_simd128.h>
+
+#define INLINE static inline __attribute__((always_inline))
+#define EACH_LANE _Pragma("unroll") for (int lane = 0; lane < LANES; lane++)
+
+enum { LANES = 5, MIN_LANE_UNITS = 16, MAX_LANE_UNITS = 1024, LANE_VALUES = 1 << 15 };
+
+// A load gives 57 bits: those of two symbols with their values, or of two skips and the index of a third.
+enum { MAX_VALUE_STEP_BITS = 28, MAX_SHORT_SKIP_BITS = 20, SKIP_INDEX_BITS = 12, VALUE_INDEX_BITS = 11 };
+
+// Long codes begin with ones. A table goes on with entries for them, by the bits that follow those ones.
+enum { LONG_ONES = 7, LONG_INDEX_BITS = MAX_CODE_BITS + 1, LONG_ENTRIES = 1 << (LONG_INDEX_BITS - LONG_ONES) };
+
+// A lane's state is one word, so that a step is one addition:  COUNT_BIAS + coefficients done (10) | next bit (22).
+// The bias makes it negative once a step has gone past the end of the block.
+enum { COUNT_SHIFT = 22, BIT_MASK = (1 << COUNT_SHIFT) - 1, COUNT_BIAS = 511 - DCTSIZE2 };
+
+// The value is the word shifted and plus the bias, and belongs so many zeros further on. A step of 0 leaves a lane
+// standing, at the end of its block or at a rare code, and stores nonsense beyond the block.
+typedef struct {
+  uint32_t step;
+  int16_t bias;
+  uint8_t shift, zeros;
+} value_step;
+
+typedef struct {
+  value_step changes[1 << VALUE_INDEX_BITS], runs[(1 << VALUE_INDEX_BITS) + LONG_ENTRIES];
+  uint32_t skips[(1 << SKIP_INDEX_BITS) + LONG_ENTRIES];  // Over every symbol whose code lies within the index.
+  uint8_t end_bits[1 << VALUE_INDEX_BITS];  // Of the code that ends a block, or 0 at any other.
+  const huffman_code *change_code, *run_code;
+} lane_tables;
+
+// All is at fixed addresses, because in WebAssembly a masked index then needs no bounds check.
+static lane_tables brightness_tables, colour_tables;
+
+// Each block has its wanted coefficients in zigzag order. Later ones spill into blocks that have not been cleared yet.
+static int16_t values[LANES][LANE_VALUES + 256];
+static uint32_t unit_starts[LANES][MAX_LANE_UNITS + 1];
+static uint32_t next_bits[LANES];
+
+static struct {
+  int blocks[RGB], block_values[RGB], unit_values;
+  int units_read, most_units_read;  // By each lane.
+  int first_sound[LANES];           // The unit after the lane's last bad one.
+  int from[LANES], to[LANES];       // The units that it hands on.
+  int lane, joined_lanes;
+  uint32_t unit_bits;  // The recent mean.
+  int idle_calls;      // Lanes never fall into step where a picture is blank, and then rest for a while.
+  bool has_tables;
+} lanes;
+
+static uint32_t step_of(symbol next) { return coefficients_in(next) << COUNT_SHIFT | (code_bits(next) + value_bits(next)); }
+
+INLINE uint32_t index_of(uint64_t word, int bits, bool may_be_long) {
+  uint32_t index = word >> (64 - bits), long_index = (word >> (64 - LONG_INDEX_BITS)) & ((1 << bits) + LONG_ENTRIES - 1);
+  return may_be_long && __builtin_unpredictable(word >= ~(UINT64_MAX >> LONG_ONES)) ? long_index : index;
+}
+
+// The least word that has this index.
+static uint64_t word_of(uint64_t index, int bits) {
+  return index < 1u << bits ? index << (64 - bits) : ~(UINT64_MAX >> LONG_ONES) | index << (64 - LONG_INDEX_BITS);
+}
+
+static value_step value_step_of(symbol next, uint64_t word, unsigned known_bits) {
+  unsigned size = value_bits(next), length = code_bits(next) + size;
+  // The index must also hold the value's first bit, which gives its sign.
+  bool fits = code_bits(next) + (size > 0) <= known_bits && length <= MAX_VALUE_STEP_BITS;
+  if (next == NO_SYMBOL || !fits) return (value_step){.zeros = DCTSIZE2};
+  uint32_t digits = word >> (64 - length), mask = (1u << size) - 1;
+  return (value_step){step_of(next), signed_value(digits & mask, mask) - digits, 64 - length, coefficients_in(next) - 1};
+}
+
+// It holds only symbols that `runs` has, so a lane that stands at a value that it could not keep stays there.
+static uint32_t skip_of(const lane_tables *self, uint64_t word) {
+  uint32_t skip = 0;
+  for (unsigned used = 0; used < SKIP_INDEX_BITS; used = skip & BIT_MASK) {
+    uint32_t step = self->runs[index_of(word << used, VALUE_INDEX_BITS, true)].step;
+    if (step == 0 || ((skip + step) & BIT_MASK) > MAX_SHORT_SKIP_BITS) break;
+    if (used + code_bits(huffman_peek(self->run_code, word << used)) > SKIP_INDEX_BITS) break;
+    skip += step;
+  }
+  return skip;
+}
+
+static void tables_fill(lane_tables *self) {
+  for (int index = 0; index < (1 << VALUE_INDEX_BITS) + LONG_ENTRIES; index++) {
+    uint64_t word = word_of(index, VALUE_INDEX_BITS);
+    bool is_long = index >= 1 << VALUE_INDEX_BITS;
+    symbol run = huffman_peek(self->run_code, word);
+    self->runs[index] = value_step_of(ends_block(run) ? NO_SYMBOL : run, word, is_long ? LONG_INDEX_BITS : VALUE_INDEX_BITS);
+    if (is_long) continue;
+    symbol change = huffman_peek(self->change_code, word);
+    self->changes[index] = value_step_of(coefficients_in(change) == 1 ? change : NO_SYMBOL, word, VALUE_INDEX_BITS);
+    self->end_bits[index] = ends_block(run) && code_bits(run) <= VALUE_INDEX_BITS ? code_bits(run) : 0;
+  }
+  for (int index = 0; index < 1 << SKIP_INDEX_BITS; index++) self->skips[index] = skip_of(self, word_of(index, SKIP_INDEX_BITS));
+  for (int i = 0; i < LONG_ENTRIES; i++) self->skips[(1 << SKIP_INDEX_BITS) + i] = self->runs[(1 << VALUE_INDEX_BITS) + i].step;
+}
+
+INLINE uint64_t word_at(uint32_t state) {
+  uint64_t loaded;
+  memcpy(&loaded, jpeg_chunk + state / 8 % CHUNK_ROOM_BYTES, sizeof loaded);
+  return __builtin_bswap64(loaded) << state % 8;
+}
+
+INLINE uint32_t state_after(uint32_t coefficients) { return (COUNT_BIAS + coefficients) << COUNT_SHIFT; }
+
+// Reads symbols of any length, until `count` coefficients are done or the block ends.
+static __attribute__((noinline)) uint32_t read_slowly(const huffman_code *code, int lane, uint32_t state, uint32_t at,
+                                                      uint32_t count) {
+  while (state < state_after(count)) {
+    uint64_t word = word_at(state);
+    symbol next = huffman_peek(code, word);
+    if (count > 1 && next != NO_SYMBOL && ends_block(next)) return state + code_bits(next);
+    if (next == NO_SYMBOL || state + step_of(next) >= state_after(count + 1)) {
+      lanes.first_sound[lane] = lanes.units_read + 1;
+      return state + 1;
+    }
+    state += step_of(next);
+    uint32_t mask = (1u << value_bits(next)) - 1, digits = word >> (64 - code_bits(next) - value_bits(next));
+    values[lane][at + (state >> COUNT_SHIFT) - COUNT_BIAS - 1] = signed_value(digits & mask, mask);
+  }
+  return state;
+}
+
+typedef enum { KEEP_VALUES, SKIP_MANY, SKIP_ONE } step_kind;
+
+// Takes each lane as far as one load goes, without a branch. Returns whether any that is short of `goal` may go on. The
+// lanes take turns at each step, because a processor looks too few instructions ahead to overlap them by itself.
+INLINE bool take_steps(const lane_tables *tables, uint32_t states[LANES], step_kind kind, uint32_t at, uint32_t goal) {
+  uint64_t words[LANES];
+  uint32_t moved = 0;
+  EACH_LANE words[lane] = word_at(states[lane]);
+#pragma unroll
+  for (int left = kind == SKIP_MANY ? 3 : 2; left > 0; left--) {
+    EACH_LANE {
+      uint64_t word = words[lane];
+      const value_step *run = &tables->runs[index_of(word, VALUE_INDEX_BITS, left == 1)];
+      uint32_t step = kind == SKIP_MANY ? tables->skips[index_of(word, SKIP_INDEX_BITS, left == 1)] : run->step;
+      if (kind == KEEP_VALUES) {
+        values[lane][at + ((states[lane] >> COUNT_SHIFT) + run->zeros - COUNT_BIAS) % 256] = (word >> run->shift) + run->bias;
+      }
+      step &= ~((int32_t)(states[lane] + step) >> 31);
+      words[lane] = word << (step & 63);
+      states[lane] += step;
+      if (left == 1) moved |= kind == KEEP_VALUES ? step & (int32_t)(states[lane] - goal) >> 31 : step;
+    }
+  }
+  return moved != 0;
+}
+
+// Every lane reads one block. So all are at the same block of their units, and share its tables.
+INLINE void read_block(const lane_tables *tables, uint32_t at, uint32_t count) {
+  uint32_t states[LANES];
+  at %= LANE_VALUES;
+  EACH_LANE {
+    uint32_t start = state_after(0) | next_bits[lane];
+    uint64_t word = word_at(start);
+    const value_step *change = &tables->changes[word >> (64 - VALUE_INDEX_BITS)];
+    values[lane][at] = (word >> change->shift) + change->bias;
+    states[lane] = start + change->step;
+    if (__builtin_expect(change->step == 0, false)) states[lane] = read_slowly(tables->change_code, lane, start, at, 1);
+  }
+  if (count > 1) {
+    for (uint32_t k = 1; k < count; k += 8) EACH_LANE wasm_v128_store(&values[lane][at + k % DCTSIZE2], wasm_i16x8_splat(0));
+    while (take_steps(tables, states, KEEP_VALUES, at, state_after(count))) continue;
+  }
+  while (take_steps(tables, states, SKIP_MANY, 0, 0)) continue;
+  for (bool has_stepped = false;; has_stepped = true) {
+    bool is_any_open = false;
+    EACH_LANE {
+      uint32_t state = states[lane], end_bits = tables->end_bits[word_at(state) >> (64 - VALUE_INDEX_BITS)];
+      uint32_t needs_end = (int32_t)(state - state_after(DCTSIZE2)) >> 31;
+      bool is_open = (end_bits | ~needs_end) == 0;
+      if (has_stepped && is_open) state = read_slowly(tables->run_code, lane, state, at, DCTSIZE2);
+      next_bits[lane] = (state + (end_bits & needs_end)) & BIT_MASK;
+      is_any_open |= is_open;
+    }
+    if (has_stepped || !is_any_open) return;
+    // A full block has no end mark, so its last skip would have reached into the next block.
+    take_steps(tables, states, SKIP_ONE, 0, 0);
+  }
+}
+
+static __attribute__((noinline)) void read_brightness(uint32_t at, uint32_t count) { read_block(&brightness_tables, at, count); }
+static __attribute__((noinline)) void read_colour(uint32_t at, uint32_t count) { read_block(&colour_tables, at, count); }
+
+// Whether the unit that the lane is about to read is one that the next lane has begun, after its last bad one.
+static bool try_to_join(int lane) {
+  int *theirs = &lanes.from[lane + 1];
+  const uint32_t *starts = unit_starts[lane + 1];
+  while (*theirs < lanes.units_read && starts[*theirs] < next_bits[lane]) ++*theirs;
+  return starts[*theirs] == next_bits[lane];
+}
+
+// Reads until every lane has joined the next or can do no more.
+static void read_ahead(uint32_t start, uint32_t stretch, uint32_t end, int most_units) {
+  bool has_joined[LANES] = {0};
+  int first_sound[LANES] = {0};
+  for (int lane = 0; lane < LANES; lane++) {
+    next_bits[lane] = unit_starts[lane][0] = start + lane * stretch;
+    lanes.from[lane] = lanes.to[lane] = lanes.first_sound[lane] = 0;
+  }
+  lanes.units_read = 0;
+  for (uint32_t at = 0, busy = true; busy && lanes.units_read < most_units;) {
+    for (int c = 0; c < RGB; c++) {
+      for (int i = 0, count = lanes.block_values[c]; i < lanes.blocks[c]; i++, at += count) {
+        c == 0 ? read_brightness(at, count) : read_colour(at, count);
+      }
+    }
+    lanes.units_read++;
+    busy = false;
+    EACH_LANE unit_starts[lane][lanes.units_read] = next_bits[lane] = next_bits[lane] > end ? end + 1 : next_bits[lane];
+    EACH_LANE {
+      if (has_joined[lane] || next_bits[lane] > end) continue;
+      lanes.to[lane] = lanes.units_read;
+      first_sound[lane] = lanes.first_sound[lane];
+      if (lane < LANES - 1) busy |= !(has_joined[lane] = try_to_join(lane));
+    }
+  }
+  int count = 0;
+  while (count < LANES && (count == 0 || has_joined[count - 1]) && first_sound[count] <= lanes.from[count] &&
+         lanes.from[count] < lanes.to[count]) {
+    count++;
+  }
+  lanes.lane = 0;
+  lanes.joined_lanes = count;
+}
+
+static void refill(jpeg_scan *scan) {
+  enum { IDLE_CALLS = 32 };
+  int most_units = LANE_VALUES / lanes.unit_values < MAX_LANE_UNITS ? LANE_VALUES / lanes.unit_values : MAX_LANE_UNITS;
+  // Lanes that are whole rows apart meet similar blocks, and so wait less for each other.
+  int units = most_units * 3 / 4;
+  if (units > scan->units_across) units = (MIN_LANE_UNITS * 8 / scan->units_across + 1) * scan->units_across;
+  if (units > most_units * 3 / 4) units = most_units * 3 / 4;
+  uint32_t stretch = (8 * scan->length - scan->used_bits) / LANES;
+  if (stretch > units * lanes.unit_bits) stretch = units * lanes.unit_bits;
+  if (stretch < MIN_LANE_UNITS * lanes.unit_bits) return;
+  if (!lanes.has_tables) tables_fill(&brightness_tables);
+  if (!lanes.has_tables && lanes.blocks[1] > 0) tables_fill(&colour_tables);
+  lanes.has_tables = true;
+
+  read_ahead(scan->used_bits, stretch, 8 * scan->length, most_units);
+  if (lanes.units_read > lanes.most_units_read) lanes.most_units_read = lanes.units_read;
+  int gained = 0, last = lanes.joined_lanes - 1;
+  for (int lane = 0; lane <= last; lane++) gained += lanes.to[lane] - lanes.from[lane];
+  if (gained > 0) lanes.unit_bits = (unit_starts[last][lanes.to[last]] - scan->used_bits) / gained + 1;
+  if (gained < 2 * lanes.units_read) lanes.idle_calls = IDLE_CALLS;
+}
+
+static void hand_on(jpeg_component *component, int *average, const int16_t *from, int first, int end) {
+  int count = component->last_wanted + 1, across = component->across, down = component->down, sum = *average;
+  int row_length = component->batches_across * component->batch_length, unit_values = lanes.unit_values;
+  for (int unit = first, units; unit < end; unit += units, from += units * unit_values) {
+    units = BATCH_BLOCKS / across - unit % (BATCH_BLOCKS / across);
+    if (units > end - unit) units = end - unit;
+    int16_t *batch = jpeg_block_at(component, unit * across, 0);
+    int offsets[D_MAX_BLOCKS_IN_MCU];
+    for (int block = 0; block < across * down; block++) {
+      offsets[block] = block / across * row_length + block % across;
+      for (int k = 1; k < count; k++) {
+        if (component->places[k] == component->batch_length - BATCH_BLOCKS) continue;
+        int16_t *to = batch + offsets[block] + component->places[k];
+        const int16_t *value = from + block * count + k;
+        for (int i = 0; i < units; i++) to[i * across] = value[i * unit_values];
+      }
+    }
+    for (int i = 0; i < units; i++) {
+      for (int block = 0; block < across * down; block++) {
+        batch[offsets[block] + i * across] = sum = (int16_t)(sum + from[i * unit_values + block * count]);
+      }
+    }
+  }
+  *average = sum;
+}
+
+int jpeg_lanes_read(jpeg_scan *scan, int first, int end) {
+  if (lanes.lane == lanes.joined_lanes && (lanes.idle_calls == 0 || --lanes.idle_calls == 0)) refill(scan);
+  if (lanes.lane == lanes.joined_lanes) return first;
+  int lane = lanes.lane, from = lanes.from[lane];
+  if (end - first > lanes.to[lane] - from) end = first + lanes.to[lane] - from;
+  const int16_t *unit = values[lane] + from * lanes.unit_values;
+  for (int c = 0; c < scan->jpeg->num_components; c++) {
+    hand_on(&scan->components[c], &scan->averages[c], unit, first, end);
+    unit += lanes.blocks[c] * lanes.block_values[c];
+  }
+  lanes.from[lane] += end - first;
+  scan->used_bits += unit_starts[lane][lanes.from[lane]] - unit_starts[lane][from];
+  lanes.lane += lanes.from[lane] == lanes.to[lane];
+  scan->wants_full_chunk = lanes.lane == lanes.joined_lanes;
+  return end;
+}
+
+void jpeg_lanes_open(const jpeg_scan *scan, const huffman_code *const changes[2], const huffman_code *const runs[2]) {
+  brightness_tables.change_code = changes[0];
+  brightness_tables.run_code = runs[0];
+  colour_tables.change_code = changes[1];
+  colour_tables.run_code = runs[1];
+  for (int c = 0; c < scan->jpeg->num_components; c++) {
+    lanes.blocks[c] = scan->components[c].across * scan->components[c].down;
+    lanes.block_values[c] = scan->components[c].last_wanted + 1;
+    lanes.unit_values += lanes.blocks[c] * lanes.block_values[c];
+  }
+  int64_t unit_bytes = scan->source->size / (scan->units_across * scan->units_down) + 1;
+  lanes.unit_bits = 8 * (unit_bytes < MAX_UNIT_BYTES ? unit_bytes : MAX_UNIT_BYTES);
+}
+
+// Zeros do not travel. Pages that were never touched stay so.
+void jpeg_lanes_close(void) {
+  if (lanes.has_tables) {
+    memset(&brightness_tables, 0, sizeof brightness_tables);
+    memset(&colour_tables, 0, sizeof colour_tables);
+    memset(unit_starts, 0, sizeof unit_starts);
+    EACH_LANE memset(values[lane], 0, (lanes.most_units_read * lanes.unit_values + 4 * DCTSIZE2) * sizeof **values);
+  }
+  memset(&lanes, 0, sizeof lanes);
+}
