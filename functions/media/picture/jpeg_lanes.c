@@ -1,14 +1,14 @@
 #include "picture/jpeg_lanes.h"
 
-#include <wasm_simd128.h>
+#include "picture/vectors.h"
 
-#define INLINE static inline __attribute__((always_inline))
-#define EACH_LANE _Pragma("unroll") for (int lane = 0; lane < LANES; lane++)
+#define EACH_LANE UNROLLED for (int lane = 0; lane < LANES; lane++)
 
-enum { LANES = 5, MIN_LANE_UNITS = 16, MAX_LANE_UNITS = 1024, LANE_VALUES = 1 << 15 };
+enum { LANES = 6, MIN_LANE_UNITS = 16, MAX_LANE_UNITS = 1024, LANE_VALUES = 1 << 15 };
 
-// A load gives 57 bits: those of two symbols with their values, or of two skips and the index of a third.
-enum { MAX_VALUE_STEP_BITS = 28, MAX_SHORT_SKIP_BITS = 20, SKIP_INDEX_BITS = 12, VALUE_INDEX_BITS = 11 };
+// A load gives 57 bits: those of three symbols with their values, or of two skips and the index of a third.
+enum { STEPS = 3, MAX_SHORT_RUN_BITS = 15, MAX_VALUE_STEP_BITS = 27, MAX_SHORT_SKIP_BITS = 20 };
+enum { SKIP_INDEX_BITS = 12, VALUE_INDEX_BITS = 11, SHORT_INDEX_BITS = 9 };
 
 // Long codes begin with ones. A table goes on with entries for them, by the bits that follow those ones.
 enum { LONG_ONES = 7, LONG_INDEX_BITS = MAX_CODE_BITS + 1, LONG_ENTRIES = 1 << (LONG_INDEX_BITS - LONG_ONES) };
@@ -17,16 +17,19 @@ enum { LONG_ONES = 7, LONG_INDEX_BITS = MAX_CODE_BITS + 1, LONG_ENTRIES = 1 << (
 // The bias makes it negative once a step has gone past the end of the block.
 enum { COUNT_SHIFT = 22, BIT_MASK = (1 << COUNT_SHIFT) - 1, COUNT_BIAS = 511 - DCTSIZE2 };
 
-// The value is the word shifted and plus the bias, and belongs so many zeros further on. A step of 0 leaves a lane
-// standing, at the end of its block or at a rare code, and stores nonsense beyond the block.
+// This step is never taken. It leaves a lane standing at the end of its block, or at a code that the tables lack.
+enum { NO_STEP = DCTSIZE2 << COUNT_SHIFT };
+
+// The value is the word, shifted, plus the bias.
 typedef struct {
   uint32_t step;
   int16_t bias;
-  uint8_t shift, zeros;
+  uint8_t shift;
 } value_step;
 
 typedef struct {
   value_step changes[1 << VALUE_INDEX_BITS], runs[(1 << VALUE_INDEX_BITS) + LONG_ENTRIES];
+  value_step short_runs[1 << SHORT_INDEX_BITS];
   uint32_t skips[(1 << SKIP_INDEX_BITS) + LONG_ENTRIES];  // Over every symbol whose code lies within the index.
   uint8_t end_bits[1 << VALUE_INDEX_BITS];  // Of the code that ends a block, or 0 at any other.
   const huffman_code *change_code, *run_code;
@@ -35,13 +38,21 @@ typedef struct {
 // All is at fixed addresses, because in WebAssembly a masked index then needs no bounds check.
 static lane_tables brightness_tables, colour_tables;
 
-// Each block has its wanted coefficients in zigzag order. Later ones spill into blocks that have not been cleared yet.
-static int16_t values[LANES][LANE_VALUES + 256];
+// Each block has its wanted coefficients in zigzag order. The latest has them all, by the count in the lane's state.
+static int16_t values[LANES][LANE_VALUES + DCTSIZE2], latest[LANES][(1 << (32 - COUNT_SHIFT)) + DCTSIZE2];
+enum { FIRST_COUNT = COUNT_BIAS + 1 };
 static uint32_t unit_starts[LANES][MAX_LANE_UNITS + 1];
 static uint32_t next_bits[LANES];
 
+// Where a component's blocks are among a lane's values and in its batches, in the order of the file.
+typedef struct {
+  uint32_t from[BATCH_BLOCKS * MAX_SAMP_FACTOR], to[BATCH_BLOCKS * MAX_SAMP_FACTOR];
+  uint32_t top_row[BATCH_BLOCKS];
+} block_order;
+
 static struct {
-  int blocks[RGB], block_values[RGB], unit_values;
+  block_order orders[RGB];
+  int blocks[RGB], block_values[RGB], most_block_values, unit_values;
   int units_read, most_units_read;  // By each lane.
   int first_sound[LANES];           // The unit after the lane's last bad one.
   int from[LANES], to[LANES];       // The units that it hands on.
@@ -67,9 +78,9 @@ static value_step value_step_of(symbol next, uint64_t word, unsigned known_bits)
   unsigned size = value_bits(next), length = code_bits(next) + size;
   // The index must also hold the value's first bit, which gives its sign.
   bool fits = code_bits(next) + (size > 0) <= known_bits && length <= MAX_VALUE_STEP_BITS;
-  if (next == NO_SYMBOL || !fits) return (value_step){.zeros = DCTSIZE2};
+  if (next == NO_SYMBOL || !fits) return (value_step){.step = NO_STEP};
   uint32_t digits = word >> (64 - length), mask = (1u << size) - 1;
-  return (value_step){step_of(next), signed_value(digits & mask, mask) - digits, 64 - length, coefficients_in(next) - 1};
+  return (value_step){step_of(next), signed_value(digits & mask, mask) - digits, 64 - length};
 }
 
 // It holds only symbols that `runs` has, so a lane that stands at a value that it could not keep stays there.
@@ -77,11 +88,11 @@ static uint32_t skip_of(const lane_tables *self, uint64_t word) {
   uint32_t skip = 0;
   for (unsigned used = 0; used < SKIP_INDEX_BITS; used = skip & BIT_MASK) {
     uint32_t step = self->runs[index_of(word << used, VALUE_INDEX_BITS, true)].step;
-    if (step == 0 || ((skip + step) & BIT_MASK) > MAX_SHORT_SKIP_BITS) break;
+    if (skip + step >= NO_STEP || ((skip + step) & BIT_MASK) > MAX_SHORT_SKIP_BITS) break;
     if (used + code_bits(huffman_peek(self->run_code, word << used)) > SKIP_INDEX_BITS) break;
     skip += step;
   }
-  return skip;
+  return skip ?: NO_STEP;
 }
 
 static void tables_fill(lane_tables *self) {
@@ -95,8 +106,17 @@ static void tables_fill(lane_tables *self) {
     self->changes[index] = value_step_of(coefficients_in(change) == 1 ? change : NO_SYMBOL, word, VALUE_INDEX_BITS);
     self->end_bits[index] = ends_block(run) && code_bits(run) <= VALUE_INDEX_BITS ? code_bits(run) : 0;
   }
+  for (int index = 0; index < 1 << SHORT_INDEX_BITS; index++) {
+    uint64_t word = word_of(index, SHORT_INDEX_BITS);
+    symbol next = huffman_peek(self->run_code, word);
+    value_step run = value_step_of(ends_block(next) ? NO_SYMBOL : next, word, SHORT_INDEX_BITS);
+    value_step nothing = {.bias = -index, .shift = 64 - SHORT_INDEX_BITS};
+    self->short_runs[index] = run.step == NO_STEP || (run.step & BIT_MASK) > MAX_SHORT_RUN_BITS ? nothing : run;
+  }
   for (int index = 0; index < 1 << SKIP_INDEX_BITS; index++) self->skips[index] = skip_of(self, word_of(index, SKIP_INDEX_BITS));
   for (int i = 0; i < LONG_ENTRIES; i++) self->skips[(1 << SKIP_INDEX_BITS) + i] = self->runs[(1 << VALUE_INDEX_BITS) + i].step;
+  // At a long code, a lane waits for the step that looks for such codes.
+  for (int i = 1; i <= 1 << (SKIP_INDEX_BITS - LONG_ONES); i++) self->skips[(1 << SKIP_INDEX_BITS) - i] = 0;
 }
 
 INLINE uint64_t word_at(uint32_t state) {
@@ -108,8 +128,7 @@ INLINE uint64_t word_at(uint32_t state) {
 INLINE uint32_t state_after(uint32_t coefficients) { return (COUNT_BIAS + coefficients) << COUNT_SHIFT; }
 
 // Reads symbols of any length, until `count` coefficients are done or the block ends.
-static __attribute__((noinline)) uint32_t read_slowly(const huffman_code *code, int lane, uint32_t state, uint32_t at,
-                                                      uint32_t count) {
+static __attribute__((noinline)) uint32_t read_slowly(const huffman_code *code, int lane, uint32_t state, uint32_t count) {
   while (state < state_after(count)) {
     uint64_t word = word_at(state);
     symbol next = huffman_peek(code, word);
@@ -120,67 +139,69 @@ static __attribute__((noinline)) uint32_t read_slowly(const huffman_code *code, 
     }
     state += step_of(next);
     uint32_t mask = (1u << value_bits(next)) - 1, digits = word >> (64 - code_bits(next) - value_bits(next));
-    values[lane][at + (state >> COUNT_SHIFT) - COUNT_BIAS - 1] = signed_value(digits & mask, mask);
+    latest[lane][state >> COUNT_SHIFT] = signed_value(digits & mask, mask);
   }
   return state;
 }
 
 typedef enum { KEEP_VALUES, SKIP_MANY, SKIP_ONE } step_kind;
 
-// Takes each lane as far as one load goes, without a branch. Returns whether any that is short of `goal` may go on. The
-// lanes take turns at each step, because a processor looks too few instructions ahead to overlap them by itself.
-INLINE bool take_steps(const lane_tables *tables, uint32_t states[LANES], step_kind kind, uint32_t at, uint32_t goal) {
-  uint64_t words[LANES];
-  uint32_t moved = 0;
-  EACH_LANE words[lane] = word_at(states[lane]);
-#pragma unroll
-  for (int left = kind == SKIP_MANY ? 3 : 2; left > 0; left--) {
-    EACH_LANE {
-      uint64_t word = words[lane];
-      const value_step *run = &tables->runs[index_of(word, VALUE_INDEX_BITS, left == 1)];
-      uint32_t step = kind == SKIP_MANY ? tables->skips[index_of(word, SKIP_INDEX_BITS, left == 1)] : run->step;
-      if (kind == KEEP_VALUES) {
-        values[lane][at + ((states[lane] >> COUNT_SHIFT) + run->zeros - COUNT_BIAS) % 256] = (word >> run->shift) + run->bias;
-      }
-      step &= ~((int32_t)(states[lane] + step) >> 31);
-      words[lane] = word << (step & 63);
-      states[lane] += step;
-      if (left == 1) moved |= kind == KEEP_VALUES ? step & (int32_t)(states[lane] - goal) >> 31 : step;
+// Takes each lane as far as one load goes, without a branch. Returns whether any that is short of `goal` may go on.
+INLINE bool take_steps(const lane_tables *tables, uint32_t states[LANES], step_kind kind, uint32_t goal) {
+  uint32_t least = UINT32_MAX;
+  EACH_LANE {
+    uint32_t tried = states[lane];
+    uint64_t word = word_at(tried);
+    UNROLLED for (int i = 1; i <= STEPS; i++) {
+      const value_step *run = i == STEPS ? &tables->runs[index_of(word, VALUE_INDEX_BITS, true)]
+                                         : &tables->short_runs[index_of(word, SHORT_INDEX_BITS, false)];
+      uint32_t step = kind == SKIP_MANY ? tables->skips[index_of(word, SKIP_INDEX_BITS, i == STEPS)] : run->step;
+      tried += step;
+      states[lane] = __builtin_unpredictable((int32_t)tried < 0) ? states[lane] : tried;
+      if (kind == KEEP_VALUES) latest[lane][tried >> COUNT_SHIFT] |= (word >> run->shift) + run->bias;
+      word <<= step & 63;
     }
+    least = kind != KEEP_VALUES ? least & tried : least < tried ? least : tried;
   }
-  return moved != 0;
+  return least < goal;
 }
 
 // Every lane reads one block. So all are at the same block of their units, and share its tables.
 INLINE void read_block(const lane_tables *tables, uint32_t at, uint32_t count) {
+  const uint32_t full = state_after(DCTSIZE2), overrun = state_after(DCTSIZE2 + 1);
   uint32_t states[LANES];
-  at %= LANE_VALUES;
   EACH_LANE {
     uint32_t start = state_after(0) | next_bits[lane];
     uint64_t word = word_at(start);
     const value_step *change = &tables->changes[word >> (64 - VALUE_INDEX_BITS)];
-    values[lane][at] = (word >> change->shift) + change->bias;
+    latest[lane][FIRST_COUNT] = (word >> change->shift) + change->bias;
     states[lane] = start + change->step;
-    if (__builtin_expect(change->step == 0, false)) states[lane] = read_slowly(tables->change_code, lane, start, at, 1);
+    if (__builtin_expect(change->step == NO_STEP, false)) states[lane] = read_slowly(tables->change_code, lane, start, 1);
   }
-  if (count > 1) {
-    for (uint32_t k = 1; k < count; k += 8) EACH_LANE wasm_v128_store(&values[lane][at + k % DCTSIZE2], wasm_i16x8_splat(0));
-    while (take_steps(tables, states, KEEP_VALUES, at, state_after(count))) continue;
-  }
-  while (take_steps(tables, states, SKIP_MANY, 0, 0)) continue;
+  while (count > 1 && take_steps(tables, states, KEEP_VALUES, state_after(count))) continue;
+  while (take_steps(tables, states, SKIP_MANY, overrun)) continue;
   for (bool has_stepped = false;; has_stepped = true) {
     bool is_any_open = false;
     EACH_LANE {
       uint32_t state = states[lane], end_bits = tables->end_bits[word_at(state) >> (64 - VALUE_INDEX_BITS)];
-      uint32_t needs_end = (int32_t)(state - state_after(DCTSIZE2)) >> 31;
+      uint32_t needs_end = (int32_t)(state - full) >> 31;
       bool is_open = (end_bits | ~needs_end) == 0;
-      if (has_stepped && is_open) state = read_slowly(tables->run_code, lane, state, at, DCTSIZE2);
+      if (has_stepped && is_open) state = read_slowly(tables->run_code, lane, state, DCTSIZE2);
       next_bits[lane] = (state + (end_bits & needs_end)) & BIT_MASK;
       is_any_open |= is_open;
     }
-    if (has_stepped || !is_any_open) return;
+    if (has_stepped || !is_any_open) break;
     // A full block has no end mark, so its last skip would have reached into the next block.
-    take_steps(tables, states, SKIP_ONE, 0, 0);
+    while (take_steps(tables, states, SKIP_ONE, overrun)) continue;
+  }
+  EACH_LANE values[lane][at % LANE_VALUES] = latest[lane][FIRST_COUNT];
+  // Lanes overshoot, so this clears as much as any component keeps.
+  for (uint32_t k = 0, most = lanes.most_block_values; most > 1 && k < most; k += 8) {
+    EACH_LANE {
+      int16_t *from = &latest[lane][FIRST_COUNT + k % DCTSIZE2];
+      wasm_v128_store(&values[lane][(at + k) % LANE_VALUES], wasm_v128_load(from));
+      wasm_v128_store(from, wasm_i16x8_splat(0));
+    }
   }
 }
 
@@ -251,30 +272,35 @@ static void refill(jpeg_scan *scan) {
   if (gained < 2 * lanes.units_read) lanes.idle_calls = IDLE_CALLS;
 }
 
-static void hand_on(jpeg_component *component, int *average, const int16_t *from, int first, int end) {
-  int count = component->last_wanted + 1, across = component->across, down = component->down, sum = *average;
-  int row_length = component->batches_across * component->batch_length, unit_values = lanes.unit_values;
-  for (int unit = first, units; unit < end; unit += units, from += units * unit_values) {
-    units = BATCH_BLOCKS / across - unit % (BATCH_BLOCKS / across);
-    if (units > end - unit) units = end - unit;
-    int16_t *batch = jpeg_block_at(component, unit * across, 0);
-    int offsets[D_MAX_BLOCKS_IN_MCU];
-    for (int block = 0; block < across * down; block++) {
-      offsets[block] = block / across * row_length + block % across;
-      for (int k = 1; k < count; k++) {
-        if (component->places[k] == component->batch_length - BATCH_BLOCKS) continue;
-        int16_t *to = batch + offsets[block] + component->places[k];
-        const int16_t *value = from + block * count + k;
-        for (int i = 0; i < units; i++) to[i * across] = value[i * unit_values];
-      }
-    }
-    for (int i = 0; i < units; i++) {
-      for (int block = 0; block < across * down; block++) {
-        batch[offsets[block] + i * across] = sum = (int16_t)(sum + from[i * unit_values + block * count]);
-      }
+// Turns blocks that lie at these offsets into columns of a batch.
+static void store_frequencies(const jpeg_component *component, int16_t *to, const int16_t *from, const uint32_t offsets[],
+                              int blocks) {
+  int count = component->last_wanted + 1;
+  for (int block = 0; blocks < DCTSIZE && block < blocks; block++) {
+    for (int k = 1; k < count; k++) to[component->places[k] + block] = from[offsets[block] + k];
+  }
+  for (int next = 0; blocks >= DCTSIZE && next < blocks; next += DCTSIZE) {
+    int block = next < blocks - DCTSIZE ? next : blocks - DCTSIZE;
+    for (int k = 1; k < count; k += DCTSIZE) {
+      v128_t rows[DCTSIZE];
+      UNROLLED for (int i = 0; i < DCTSIZE; i++) rows[i] = wasm_v128_load(from + offsets[block + i] + k);
+      transpose(rows, DCTSIZE);
+      UNROLLED for (int i = 0; i < DCTSIZE; i++) wasm_v128_store(to + component->places[k + i] + block, rows[i]);
     }
   }
+}
+
+// The units must be in one batch.
+static void hand_on(const jpeg_component *component, int *average, const int16_t *from, int first, int units) {
+  int count = component->last_wanted + 1, across = component->across, down = component->down, sum = *average;
+  int row_length = component->batches_across * component->batch_length;
+  int16_t *batch = jpeg_block_at(component, first * across, 0);
+  const block_order *order = &lanes.orders[component->index];
+  for (int i = 0; i < units * across * down; i++) batch[order->to[i]] = sum = (int16_t)(sum + from[order->from[i]]);
   *average = sum;
+  for (int y = 0; count > 1 && y < down; y++) {
+    store_frequencies(component, batch + y * row_length, from + y * across * count, order->top_row, units * across);
+  }
 }
 
 int jpeg_lanes_read(jpeg_scan *scan, int first, int end) {
@@ -284,7 +310,7 @@ int jpeg_lanes_read(jpeg_scan *scan, int first, int end) {
   if (end - first > lanes.to[lane] - from) end = first + lanes.to[lane] - from;
   const int16_t *unit = values[lane] + from * lanes.unit_values;
   for (int c = 0; c < scan->jpeg->num_components; c++) {
-    hand_on(&scan->components[c], &scan->averages[c], unit, first, end);
+    hand_on(&scan->components[c], &scan->averages[c], unit, first, end - first);
     unit += lanes.blocks[c] * lanes.block_values[c];
   }
   lanes.from[lane] += end - first;
@@ -302,7 +328,18 @@ void jpeg_lanes_open(const jpeg_scan *scan, const huffman_code *const changes[2]
   for (int c = 0; c < scan->jpeg->num_components; c++) {
     lanes.blocks[c] = scan->components[c].across * scan->components[c].down;
     lanes.block_values[c] = scan->components[c].last_wanted + 1;
+    if (lanes.block_values[c] > lanes.most_block_values) lanes.most_block_values = lanes.block_values[c];
     lanes.unit_values += lanes.blocks[c] * lanes.block_values[c];
+  }
+  for (int c = 0; c < scan->jpeg->num_components; c++) {
+    const jpeg_component *component = &scan->components[c];
+    for (int i = 0; i < BATCH_BLOCKS * component->down; i++) {
+      int unit = i / lanes.blocks[c], block = i % lanes.blocks[c];
+      int x = unit * component->across + block % component->across, y = block / component->across;
+      lanes.orders[c].from[i] = unit * lanes.unit_values + block * lanes.block_values[c];
+      lanes.orders[c].to[i] = y * component->batches_across * component->batch_length + x;
+      if (y == 0) lanes.orders[c].top_row[x] = lanes.orders[c].from[i];
+    }
   }
   int64_t unit_bytes = scan->source->size / (scan->units_across * scan->units_down) + 1;
   lanes.unit_bits = 8 * (unit_bytes < MAX_UNIT_BYTES ? unit_bytes : MAX_UNIT_BYTES);
@@ -313,8 +350,9 @@ void jpeg_lanes_close(void) {
   if (lanes.has_tables) {
     memset(&brightness_tables, 0, sizeof brightness_tables);
     memset(&colour_tables, 0, sizeof colour_tables);
+    memset(latest, 0, sizeof latest);
     memset(unit_starts, 0, sizeof unit_starts);
-    EACH_LANE memset(values[lane], 0, (lanes.most_units_read * lanes.unit_values + 4 * DCTSIZE2) * sizeof **values);
+    EACH_LANE memset(values[lane], 0, (lanes.most_units_read * lanes.unit_values + DCTSIZE2) * sizeof **values);
   }
   memset(&lanes, 0, sizeof lanes);
 }

@@ -56,8 +56,7 @@ static inline __attribute__((always_inline)) bool read_blocks(const codes *codes
   return true;
 }
 
-// Also brings `end` back to the end of the component's batch.
-static cursor cursor_at(const jpeg_component *component, int average, int unit, int *end) {
+static cursor cursor_at(const jpeg_component *component, int average, int unit) {
   cursor self = {
       .unit = jpeg_block_at(component, unit * component->across, 0),
       .across = component->across,
@@ -69,15 +68,13 @@ static cursor cursor_at(const jpeg_component *component, int average, int unit, 
     int row = y * component->batches_across * component->batch_length;
     for (int x = 0; x < component->across; x++) self.offsets[self.count++] = row + x;
   }
-  int batch_units = BATCH_BLOCKS / component->across, batch_end = (unit / batch_units + 1) * batch_units;
-  if (batch_end < *end) *end = batch_end;
   return self;
 }
 
 static inline __attribute__((always_inline)) int read_units(jpeg_scan *scan, int unit, int end, bool only_averages) {
   static cursor cursors[RGB];
   int count = scan->jpeg->num_components;
-  for (int i = 0; i < count; i++) cursors[i] = cursor_at(&scan->components[i], scan->averages[i], unit, &end);
+  for (int i = 0; i < count; i++) cursors[i] = cursor_at(&scan->components[i], scan->averages[i], unit);
   bits in = jpeg_scan_borrow_bits(scan);
   for (size_t last = jpeg_scan_last_start(scan); unit < end && jpeg_scan_used_bits(&in) <= last; unit++) {
     if (!read_blocks(&brightness_codes, &in, &cursors[0], only_averages)) return -1;
@@ -102,6 +99,10 @@ static int read_frequencies(jpeg_scan *scan, int row, int first, int end) {
 }
 
 static int read_in_lanes_or_alone(jpeg_scan *scan, int row, int first, int end) {
+  for (int i = 0; i < scan->jpeg->num_components; i++) {
+    int batch_units = BATCH_BLOCKS / scan->components[i].across, batch_end = (first / batch_units + 1) * batch_units;
+    if (batch_end < end) end = batch_end;
+  }
   int next = jpeg_lanes_read(scan, first, end);
   if (next > first) return next;
   for (int i = 0; i < scan->jpeg->num_components; i++) {

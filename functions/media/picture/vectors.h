@@ -1,0 +1,44 @@
+// What the vector kernels for pictures share.
+#pragma once
+
+#include <stddef.h>
+#include <stdint.h>
+#include <wasm_simd128.h>
+
+#define INLINE static inline __attribute__((always_inline))
+#define UNROLLED _Pragma("clang loop unroll(full)")
+
+enum { VECTOR_BYTES = sizeof(v128_t) };
+
+INLINE v128_t zip_low_8(v128_t a, v128_t b) { return wasm_i8x16_shuffle(a, b, 0, 16, 1, 17, 2, 18, 3, 19, 4, 20, 5, 21, 6, 22, 7, 23); }
+INLINE v128_t zip_high_8(v128_t a, v128_t b) {
+  return wasm_i8x16_shuffle(a, b, 8, 24, 9, 25, 10, 26, 11, 27, 12, 28, 13, 29, 14, 30, 15, 31);
+}
+INLINE v128_t zip_low_16(v128_t a, v128_t b) { return wasm_i16x8_shuffle(a, b, 0, 8, 1, 9, 2, 10, 3, 11); }
+INLINE v128_t zip_high_16(v128_t a, v128_t b) { return wasm_i16x8_shuffle(a, b, 4, 12, 5, 13, 6, 14, 7, 15); }
+
+// Each pair of 16-bit lanes becomes `first` times its first plus `second` times its second.
+INLINE v128_t weigh_pairs(v128_t pairs, int16_t first, int16_t second) {
+  return wasm_i32x4_dot_i16x8(pairs, wasm_u32x4_splat((uint16_t)first | (uint32_t)second << 16));
+}
+
+// Transposes 16 rows of 8-bit lanes, or 8 rows of 16-bit lanes.
+INLINE void transpose(v128_t rows[], int count) {
+  UNROLLED for (int round = 1; round < count; round *= 2) {
+    v128_t zipped[VECTOR_BYTES];
+    UNROLLED for (int i = 0; i < count / 2; i++) {
+      v128_t a = rows[i], b = rows[i + count / 2];
+      zipped[2 * i] = count == VECTOR_BYTES ? zip_low_8(a, b) : zip_low_16(a, b);
+      zipped[2 * i + 1] = count == VECTOR_BYTES ? zip_high_8(a, b) : zip_high_16(a, b);
+    }
+    UNROLLED for (int i = 0; i < count; i++) rows[i] = zipped[i];
+  }
+}
+
+// Transposes 16 x 16 bytes in memory.
+INLINE void transpose_square(uint8_t *to, ptrdiff_t to_stride, const uint8_t *from, ptrdiff_t from_stride) {
+  v128_t rows[VECTOR_BYTES];
+  UNROLLED for (int i = 0; i < VECTOR_BYTES; i++) rows[i] = wasm_v128_load(from + i * from_stride);
+  transpose(rows, VECTOR_BYTES);
+  UNROLLED for (int i = 0; i < VECTOR_BYTES; i++) wasm_v128_store(to + i * to_stride, rows[i]);
+}
