@@ -2,6 +2,8 @@
 
 #include <string.h>
 
+#include "picture/vectors.h"
+
 static const orientation BY_TAG_VALUE[] = {
     [2] = {.mirror_x = true},
     [3] = {.mirror_x = true, .mirror_y = true},
@@ -27,6 +29,10 @@ int orientation_stored_side(orientation self, int seen_side) {
 // Inlined once for each layout.
 static inline __attribute__((always_inline)) void gather(uint8_t *to, const uint8_t *from, ptrdiff_t step, int count,
                                                          layout layout) {
+  for (; step == -1 && count >= VECTOR_BYTES; count -= VECTOR_BYTES, to += VECTOR_BYTES, from -= VECTOR_BYTES) {
+    v128_t samples = wasm_v128_load(from + 1 - VECTOR_BYTES);
+    wasm_v128_store(to, wasm_i8x16_shuffle(samples, samples, 15, 14, 13, 12, 11, 10, 9, 8, 7, 6, 5, 4, 3, 2, 1, 0));
+  }
   for (int x = 0; x < count; x++, to += layout, from += step) memcpy(to, from, layout);
 }
 
@@ -39,7 +45,12 @@ void picture_turn_upright(picture *self, orientation turn) {
   ptrdiff_t along_row = turn.mirror_x ? -bytes : bytes, along_column = (turn.mirror_y ? -bytes : bytes) * width;
   ptrdiff_t across = turn.transpose ? along_column : along_row, down = turn.transpose ? along_row : along_column;
   picture upright = turn.transpose ? picture_new(height, width, bytes) : picture_new(width, height, bytes);
-  for (int x = 0; x < upright.width; x += STRIP_PIXELS) {
+  bool is_plane_transposed = turn.transpose && self->layout == GREY;
+  if (is_plane_transposed) {
+    transpose_bytes(picture_row(&upright, turn.mirror_x ? width - 1 : 0), along_row * height,
+                    picture_row(self, turn.mirror_y ? height - 1 : 0), along_column, width, height);
+  }
+  for (int x = 0; !is_plane_transposed && x < upright.width; x += STRIP_PIXELS) {
     int count = upright.width - x < STRIP_PIXELS ? upright.width - x : STRIP_PIXELS;
     for (int y = 0; y < upright.height; y++) {
       uint8_t *to = picture_row(&upright, y) + x * bytes;

@@ -3,29 +3,30 @@
 #include <driftwood.h>
 #include <math.h>
 
-#include "io/bytes.h"
+#include "picture/vectors.h"
 
 // Weights are fixed-point numbers of 16 bits, for which processors multiply and add in one instruction.
 enum { WEIGHT_BITS = 14, ONE = 1 << WEIGHT_BITS, HALF = ONE / 2, FILTER_RADIUS = 3 };
 
-// Output pixel i is the weighted sum of `taps` source pixels, from first[i] on.
+// Output pixel i is the weighted sum of `taps` source pixels, from first[i] on. A weight of 0 makes their number even.
 typedef struct {
   int taps;
   int *first;
   int16_t *weights;
 } filter;
 
-// Rows are blended first, a group at a time, which leaves only the output's rows to be narrowed. Both are plain loops,
-// of which compilers make vector instructions.
-enum { GROUP_ROWS = 4, LANES = 8 };
+// Rows are blended first, a group at a time, which leaves only the output's rows to be narrowed. A band of those is
+// transposed, so that a vector holds one sample of each, and all its lanes have the same weights.
+enum { GROUP_ROWS = 8, BAND_ROWS = VECTOR_BYTES, SUM_VECTORS = VECTOR_BYTES / 4 };
 
 struct resizer {
   filter across, down;
   size_t start, length;  // The bytes of a source row that `across` reads.
+  size_t stride;         // That length in whole vectors.
   uint8_t *group;        // Those bytes of the latest rows. Row y is at y % GROUP_ROWS.
   int32_t *sums;         // Of the output rows that are under way. Row y is at y % most_under_way.
   int most_under_way;
-  uint8_t *blended;  // As wide as the source.
+  uint8_t *band, *columns, *narrowed;
   picture result;
   int rows_in, rows_out;
 };
@@ -44,6 +45,10 @@ static double lanczos(double distance) {
 
 static int clamp(int value, int low, int high) { return value < low ? low : value > high ? high : value; }
 
+static int pairs_of(int taps) { return (taps + 1) / 2; }
+
+static int16_t *weights_of(filter self, int pixel) { return self.weights + pixel * 2 * pairs_of(self.taps); }
+
 // No tap lies outside `span`, so that nothing that was cropped away bleeds back in.
 static filter filter_new(span span, int source_size, int size) {
   int low = clamp(floor(span.start), 0, source_size - 1), high = clamp(ceil(span.end), low + 1, source_size);
@@ -51,7 +56,7 @@ static filter filter_new(span span, int source_size, int size) {
   bool only_copies = step == 1 && span.start == low;
   double reach = only_copies ? 0.5 : FILTER_RADIUS * width;
   int taps = clamp(ceil(2 * reach), 1, high - low);
-  filter self = {taps, allocate(size, sizeof(int)), allocate(size, taps * sizeof(int16_t))};
+  filter self = {taps, allocate(size, sizeof(int)), dw_alloc((size_t)size * pairs_of(taps) * sizeof(int16_t[2]))};
   double *running = allocate(taps, sizeof *running), narrowing = 1 / width;
   for (int i = 0; i < size; i++) {
     double centre = fmin(high - 0.5, span.start + (i + 0.5) * step) - 0.5, total = 0;
@@ -61,7 +66,7 @@ static filter filter_new(span span, int source_size, int size) {
     double scale = ONE / total;
     for (int t = 0, before = 0; t < taps; t++) {
       int so_far = rint(running[t] * scale);
-      self.weights[i * taps + t] = so_far - before;
+      weights_of(self, i)[t] = so_far - before;
       before = so_far;
     }
   }
@@ -72,20 +77,6 @@ static filter filter_new(span span, int source_size, int size) {
 static void filter_free(filter *self) {
   free(self->first);
   free(self->weights);
-}
-
-// Widens each window to whole vectors, with weights of 0.
-static void filter_pad(filter *self, int source_size, int size) {
-  int taps = (self->taps + LANES - 1) / LANES * LANES;
-  if (taps > source_size || self->taps == 1) return;
-  int16_t *weights = dw_alloc(size * taps * sizeof *weights);
-  for (int i = 0; i < size; i++) {
-    int first = clamp(self->first[i], 0, source_size - taps);
-    memcpy(weights + i * taps + self->first[i] - first, self->weights + i * self->taps, self->taps * sizeof *weights);
-    self->first[i] = first;
-  }
-  free(self->weights);
-  *self = (filter){taps, self->first, weights};
 }
 
 // How many output pixels can have begun and not ended between two source pixels.
@@ -102,84 +93,123 @@ resizer *resizer_new(resizing plan, int source_width, int source_height, layout 
   *self = (resizer){
       .across = filter_new(plan.x, source_width, plan.width),
       .down = filter_new(plan.y, source_height, plan.height),
-      .blended = allocate(source_width, layout),
       .result = picture_new(plan.width, plan.height, layout),
   };
-  if (layout == GREY) filter_pad(&self->across, source_width, plan.width);
   self->start = self->across.first[0] * layout;
   self->length = (self->across.first[plan.width - 1] + self->across.taps) * layout - self->start;
   self->most_under_way = most_overlapping(self->down, plan.height);
-  self->sums = allocate(self->most_under_way, self->length * sizeof *self->sums);
-  self->group = dw_alloc(GROUP_ROWS * self->length);
+  // Rows that are a power of two apart would evict each other from the cache.
+  self->stride = ((self->length / 64 + 1) | 1) * 64;
+  self->sums = allocate(self->most_under_way, self->stride * sizeof *self->sums);
+  self->group = dw_alloc(GROUP_ROWS * self->stride);
+  self->band = dw_alloc(BAND_ROWS * self->stride);
+  self->columns = dw_alloc(BAND_ROWS * (self->stride + RGBA));
+  self->narrowed = dw_alloc(BAND_ROWS * (picture_stride(&self->result) + VECTOR_BYTES));
   return self;
 }
 
-// Inlined for each layout and for the usual numbers of taps, which keeps the sums in registers.
-static inline __attribute__((always_inline)) void narrow(filter filter, int taps, const uint8_t *row, uint8_t *to,
-                                                         int width, layout layout) {
-  const int16_t *weights = filter.weights;
-  for (int x = 0; x < width; x++, weights += taps) {
-    const uint8_t *from = row + filter.first[x] * layout;
-    int32_t sums[RGBA] = {HALF, HALF, HALF, HALF};
-    for (int t = 0; t < taps; t++) {
-      for (unsigned c = 0; c < layout; c++) sums[c] += from[t * layout + c] * weights[t];
+// Sets each sample of one vector beside that of the other, in 16 bits.
+INLINE void pair_up(const uint8_t *one, const uint8_t *other, v128_t pairs[SUM_VECTORS]) {
+  v128_t a = wasm_v128_load(one), b = wasm_v128_load(other), zeros = wasm_i8x16_splat(0);
+  pairs[0] = zip_low_8(zip_low_8(a, b), zeros);
+  pairs[1] = zip_high_8(zip_low_8(a, b), zeros);
+  pairs[2] = zip_low_8(zip_high_8(a, b), zeros);
+  pairs[3] = zip_high_8(zip_high_8(a, b), zeros);
+}
+
+INLINE void add_weighted(v128_t sums[SUM_VECTORS], const v128_t pairs[SUM_VECTORS], const int16_t two_weights[2]) {
+  v128_t weights = wasm_v128_load32_splat(two_weights);
+  UNROLLED for (int i = 0; i < SUM_VECTORS; i++) sums[i] = wasm_i32x4_add(sums[i], wasm_i32x4_dot_i16x8(pairs[i], weights));
+}
+
+INLINE v128_t to_bytes(const v128_t sums[SUM_VECTORS]) {
+  return wasm_u8x16_narrow_i16x8(shift_and_narrow(sums[0], sums[1], WEIGHT_BITS), shift_and_narrow(sums[2], sums[3], WEIGHT_BITS));
+}
+
+// Inlined for the usual numbers of taps.
+INLINE void narrow(const resizer *self, int pairs_of_taps, layout layout) {
+  const int16_t *weights = self->across.weights;
+  const uint8_t *columns = self->columns;
+  const int *first = self->across.first, start = self->start;
+  uint8_t *to = self->narrowed;
+  for (const int *end = first + self->result.width; first < end; first++, weights += 2 * pairs_of_taps) {
+    for (unsigned c = 0; c < layout; c++, to += BAND_ROWS) {
+      const uint8_t *from = columns + (*first * layout + c - start) * BAND_ROWS;
+      v128_t half = wasm_i32x4_splat(HALF), sums[] = {half, half, half, half}, pairs[SUM_VECTORS];
+      for (int t = 0; t < pairs_of_taps; t++) {
+        pair_up(from + 2 * t * layout * BAND_ROWS, from + (2 * t + 1) * layout * BAND_ROWS, pairs);
+        add_weighted(sums, pairs, weights + 2 * t);
+      }
+      wasm_v128_store(to, to_bytes(sums));
     }
-    for (unsigned c = 0; c < layout; c++) *to++ = clamp_to_byte(sums[c] >> WEIGHT_BITS);
   }
 }
 
-static __attribute__((noinline)) void narrow_row(filter filter, const uint8_t *row, uint8_t *to, int width,
-                                                 layout layout) {
-  if (layout == GREY && filter.taps == LANES) return narrow(filter, LANES, row, to, width, GREY);
-  if (layout == GREY && filter.taps == 2 * LANES) return narrow(filter, 2 * LANES, row, to, width, GREY);
-  switch (layout) {
-    case GREY: return narrow(filter, filter.taps, row, to, width, GREY);
-    case RGB: return narrow(filter, filter.taps, row, to, width, RGB);
-    case RGBA: return narrow(filter, filter.taps, row, to, width, RGBA);
+static __attribute__((noinline)) void narrow_band(resizer *self, int top, int rows) {
+  picture *result = &self->result;
+  transpose_bytes(self->columns, BAND_ROWS, self->band, self->stride, self->stride, BAND_ROWS);
+  int pairs_of_taps = pairs_of(self->across.taps);
+  if (result->layout != GREY) {
+    narrow(self, pairs_of_taps, result->layout);
+  } else if (pairs_of_taps == 4) {
+    narrow(self, 4, GREY);
+  } else {
+    narrow(self, pairs_of_taps, GREY);
   }
+  transpose_bytes(picture_row(result, top), picture_stride(result), self->narrowed, BAND_ROWS, rows, picture_stride(result));
 }
 
-// Adds the group to the sums of one output row. Its first group sets them, and its last turns them to bytes.
-static inline __attribute__((always_inline)) void blend(const uint8_t *group, size_t length,
-                                                        const int16_t weights[GROUP_ROWS], int32_t *restrict sums,
-                                                        uint8_t *restrict blended, bool is_first, bool is_last) {
-  int16_t a = weights[0], b = weights[1], c = weights[2], d = weights[3];
-  for (size_t i = 0; i < length; i++) {
-    int32_t sum = (is_first ? HALF : sums[i]) + group[i] * a + group[length + i] * b + group[2 * length + i] * c +
-                  group[3 * length + i] * d;
-    if (is_last) {
-      blended[i] = clamp_to_byte(sum >> WEIGHT_BITS);
-    } else {
-      sums[i] = sum;
+// What the group means to one output row. Its first group sets its sums, and its last turns them to bytes.
+typedef struct {
+  int16_t weights[GROUP_ROWS];
+  int32_t *sums;
+  uint8_t *blended;  // NULL unless it is the last.
+  bool is_first;
+} blending;
+
+static __attribute__((noinline)) void blend_rows(const uint8_t *group, size_t stride, const blending *rows, int count) {
+  for (size_t x = 0; x < stride; x += VECTOR_BYTES) {
+    v128_t pairs[GROUP_ROWS / 2][SUM_VECTORS];
+    UNROLLED for (int y = 0; y < GROUP_ROWS; y += 2) pair_up(group + y * stride + x, group + (y + 1) * stride + x, pairs[y / 2]);
+    for (const blending *row = rows; row < rows + count; row++) {
+      v128_t half = wasm_i32x4_splat(HALF), sums[] = {half, half, half, half};
+      int32_t *held = row->sums + x;
+      if (!row->is_first) UNROLLED for (int i = 0; i < SUM_VECTORS; i++) sums[i] = wasm_v128_load(held + 4 * i);
+      UNROLLED for (int y = 0; y < GROUP_ROWS; y += 2) add_weighted(sums, pairs[y / 2], row->weights + y);
+      if (row->blended != NULL) {
+        wasm_v128_store(row->blended + x, to_bytes(sums));
+      } else {
+        UNROLLED for (int i = 0; i < SUM_VECTORS; i++) wasm_v128_store(held + 4 * i, sums[i]);
+      }
     }
   }
 }
 
 static __attribute__((noinline)) void blend_group(resizer *self, int top) {
   filter down = self->down;
-  for (int y = self->rows_out; y < self->result.height && down.first[y] < top + GROUP_ROWS; y++) {
-    int16_t weights[GROUP_ROWS];
-    for (int row = 0, tap = top - down.first[y]; row < GROUP_ROWS; row++, tap++) {
-      weights[row] = tap >= 0 && tap < down.taps ? down.weights[y * down.taps + tap] : 0;
+  int height = self->result.height;
+  for (int y = self->rows_out; y < height && down.first[y] < top + GROUP_ROWS;) {
+    blending rows[BAND_ROWS];
+    int count = 0, band_top = y - y % BAND_ROWS, band_end = clamp(band_top + BAND_ROWS, 0, height);
+    for (; y < band_end && down.first[y] < top + GROUP_ROWS; y++) {
+      blending *row = &rows[count++];
+      for (int i = 0, tap = top - down.first[y]; i < GROUP_ROWS; i++, tap++) {
+        row->weights[i] = tap >= 0 && tap < down.taps ? weights_of(down, y)[tap] : 0;
+      }
+      row->sums = self->sums + y % self->most_under_way * self->stride;
+      row->is_first = down.first[y] >= top;
+      bool is_last = down.first[y] + down.taps <= top + GROUP_ROWS;
+      row->blended = is_last ? self->band + self->rows_out++ % BAND_ROWS * self->stride : NULL;
     }
-    int32_t *sums = self->sums + y % self->most_under_way * self->length;
-    uint8_t *blended = self->blended + self->start;
-    bool is_first = down.first[y] >= top, is_last = down.first[y] + down.taps <= top + GROUP_ROWS;
-    if (is_first && is_last) blend(self->group, self->length, weights, sums, blended, true, true);
-    if (is_first && !is_last) blend(self->group, self->length, weights, sums, blended, true, false);
-    if (!is_first && !is_last) blend(self->group, self->length, weights, sums, blended, false, false);
-    if (!is_first && is_last) blend(self->group, self->length, weights, sums, blended, false, true);
-    if (is_last) {
-      picture *result = &self->result;
-      narrow_row(self->across, self->blended, picture_row(result, self->rows_out++), result->width, result->layout);
-    }
+    blend_rows(self->group, self->stride, rows, count);
+    if (self->rows_out == band_end) narrow_band(self, band_top, band_end - band_top);
   }
 }
 
 void resizer_push(resizer *self, const uint8_t *row) {
   int y = self->rows_in++, end = self->down.first[self->result.height - 1] + self->down.taps;
   if (y < self->down.first[0] || y >= end) return;
-  memcpy(self->group + y % GROUP_ROWS * self->length, row + self->start, self->length);
+  memcpy(self->group + y % GROUP_ROWS * self->stride, row + self->start, self->length);
   if (y % GROUP_ROWS == GROUP_ROWS - 1 || y == end - 1) blend_group(self, y - y % GROUP_ROWS);
 }
 
@@ -190,7 +220,9 @@ picture resizer_finish(resizer *self) {
   filter_free(&self->down);
   free(self->group);
   free(self->sums);
-  free(self->blended);
+  free(self->band);
+  free(self->columns);
+  free(self->narrowed);
   free(self);
   return result;
 }

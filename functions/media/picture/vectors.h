@@ -35,10 +35,10 @@ INLINE void transpose(v128_t rows[], int count) {
   }
 }
 
-// Transposes 16 x 16 bytes in memory.
-INLINE void transpose_square(uint8_t *to, ptrdiff_t to_stride, const uint8_t *from, ptrdiff_t from_stride) {
-  v128_t rows[VECTOR_BYTES];
-  UNROLLED for (int i = 0; i < VECTOR_BYTES; i++) rows[i] = wasm_v128_load(from + i * from_stride);
-  transpose(rows, VECTOR_BYTES);
-  UNROLLED for (int i = 0; i < VECTOR_BYTES; i++) wasm_v128_store(to + i * to_stride, rows[i]);
+// Takes two vectors of 32-bit lanes to one of 16-bit lanes.
+INLINE v128_t shift_and_narrow(v128_t low, v128_t high, int bits) {
+  return wasm_i16x8_narrow_i32x4(wasm_i32x4_shr(low, bits), wasm_i32x4_shr(high, bits));
 }
+
+// The width and height are those of `from`. A stride may be negative.
+void transpose_bytes(uint8_t *to, ptrdiff_t to_stride, const uint8_t *from, ptrdiff_t from_stride, int width, int height);
