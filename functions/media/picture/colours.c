@@ -73,12 +73,13 @@ static bool read_curves(colour_transform *self, cmsHPROFILE profile) {
   return true;
 }
 
-// The many profiles that are called sRGB differ by less than this.
-static bool is_srgb(const colour_transform *self) {
-  enum { MATRIX_TOLERANCE = (1 << MATRIX_BITS) / 500, LEVEL_TOLERANCE = 1 };
+// Whether it has the curves of sRGB, and a matrix that is within this much of changing nothing.
+static bool is_near_srgb(const colour_transform *self, double gain) {
+  enum { LEVEL_TOLERANCE = 1 };
+  int tolerance = gain * (1 << MATRIX_BITS);
   for (int c = 0; c < RGB; c++) {
     for (int from = 0; from < RGB; from++) {
-      if (abs(self->matrix[c][from] - (c == from ? 1 << MATRIX_BITS : 0)) > MATRIX_TOLERANCE) return false;
+      if (abs(self->matrix[c][from] - (c == from ? 1 << MATRIX_BITS : 0)) > tolerance) return false;
     }
     for (int level = 0; level < LEVELS; level++) {
       if (abs(self->to_level[self->to_light[c][level]] - level) > LEVEL_TOLERANCE) return false;
@@ -87,12 +88,17 @@ static bool is_srgb(const colour_transform *self) {
   return true;
 }
 
+bool colour_transform_is_mild(const colour_transform *self) {
+  return self == NULL || (self->model == RGB_MODEL && self->hdr == NULL && self->tables == NULL && is_near_srgb(self, 0.25));
+}
+
 static colour_transform *unless_srgb(colour_transform *self) {
   for (int level = 0, light = 0; level < LEVELS; level++) {
     int last = fixed_light(srgb_light((level + 0.5) / 255));
     while (light <= last) self->to_level[light++] = level;
   }
-  if (!is_srgb(self)) return self;
+  // The many profiles that are called sRGB differ by less than this.
+  if (!is_near_srgb(self, 0.002)) return self;
   free(self);
   return NULL;
 }

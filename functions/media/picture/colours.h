@@ -31,6 +31,9 @@ colour_transform *colour_transform_from_gamma(double gamma, const double xy[8]);
 // only some of sRGB's levels. A deeper picture must then be converted as it is decoded, by narrow_pixels.
 bool colour_transform_needs_depth(const colour_transform *self);
 
+// Whether it leaves greys as they are and changes other colours little, as that of Display P3 does.
+bool colour_transform_is_mild(const colour_transform *self);
+
 enum { DEEP_WHITE = UINT16_MAX };
 
 // Turns RGBA of 16 bits, which is not premultiplied, into the layout RGBA. The transform is NULL, or one that needs depth.

@@ -83,8 +83,8 @@ void decoding_set_colours(decoding *self, colour_transform *transform) { self->c
 // conversions, and half of the resizing, since the two planes of colour have a quarter of the pixels.
 static bool stays_in_planes(const decoding *self, const output *out) {
   return out->rendition->encoder == &JPEG_ENCODER && jpeg_halves_colour(out->rendition->quality) &&
-         self->colours == NULL && self->planes != RGBA && self->standard.full_range &&
-         self->standard.red == JPEG_COLOURS.red;
+         self->planes != RGBA && self->standard.full_range && self->standard.red > 0 &&
+         colour_transform_is_mild(self->colours);
 }
 
 // With an odd size, the last sample of colour reaches one pixel past the edge that a viewer sees as the far one.
@@ -153,6 +153,9 @@ static void end_output(decoding *self, output *out, int duration_ms) {
   rendition->frames++;
   if (self->planes == RGB && stays_in_planes(self, out)) {
     for (int plane = 0; plane < RGB; plane++) picture_turn_upright(&planes[plane], self->orientation);
+    if (self->colours != NULL || self->standard.red != JPEG_COLOURS.red) {
+      transform_halved_planes(planes, self->standard, self->colours);
+    }
     rendition->encoded = jpeg_encode_planes(planes, rendition->quality);
     return;
   }

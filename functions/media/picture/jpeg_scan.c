@@ -2,9 +2,10 @@
 
 #include <ctype.h>
 #include <jerror.h>
-#include <wasm_simd128.h>
 
-enum { ESCAPE = 0xFF, RESTART_MARKERS = 8, TABLES_MARKER = 0xC4, SCAN_MARKER = 0xDA };
+#include "picture/jpeg_escapes.h"
+
+enum { RESTART_MARKERS = 8, TABLES_MARKER = 0xC4, SCAN_MARKER = 0xDA };
 
 // So many of the bytes that were used last are kept, to be compared with what is left.
 enum { ENDING_BYTES = 16 };
@@ -32,22 +33,6 @@ static int next_byte(jpeg_scan *self) {
   }
   input->bytes_in_buffer--;
   return *input->next_input_byte++;
-}
-
-// Copies pairs of vectors until one holds an escape, and returns how many bytes came before it.
-static __attribute__((noinline)) size_t copy_until_escape(uint8_t *to, const uint8_t *from, size_t count) {
-  size_t done = 0;
-  for (; done + 2 * sizeof(v128_t) <= count; done += 2 * sizeof(v128_t)) {
-    uint32_t escapes = 0;
-#pragma unroll
-    for (size_t at = 0; at < 2 * sizeof(v128_t); at += sizeof(v128_t)) {
-      v128_t bytes = wasm_v128_load(from + done + at);
-      wasm_v128_store(to + done + at, bytes);
-      escapes |= wasm_i8x16_bitmask(wasm_i8x16_eq(bytes, wasm_u8x16_splat(ESCAPE))) << at;
-    }
-    if (escapes != 0) return done + __builtin_ctz(escapes);
-  }
-  return done;
 }
 
 static bool are_zeros(const uint8_t *bytes, size_t count) {

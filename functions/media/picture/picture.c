@@ -6,7 +6,8 @@
 #include "io/bytes.h"
 
 picture picture_new(int width, int height, layout layout) {
-  return (picture){width, height, layout, allocate(height, (size_t)width * layout)};
+  size_t stride = (size_t)width * layout, spare_rows = stride == 0 ? 0 : SPARE_PICTURE_BYTES / stride + 1;
+  return (picture){width, height, layout, allocate(height + spare_rows, stride)};
 }
 
 void picture_free(picture *self) {

@@ -37,6 +37,8 @@ picture picture_load(const char *key, const framing *framing);
 // Makes a new picture from one in memory.
 picture picture_resize(const picture *self, const framing *framing);
 
+// The spare bytes follow its last row, so that a loop over vectors may run past the end.
+enum { SPARE_PICTURE_BYTES = 32 };
 picture picture_new(int width, int height, layout layout);
 void picture_free(picture *self);
 

@@ -98,8 +98,7 @@ resizer *resizer_new(resizing plan, int source_width, int source_height, layout 
   self->start = self->across.first[0] * layout;
   self->length = (self->across.first[plan.width - 1] + self->across.taps) * layout - self->start;
   self->most_under_way = most_overlapping(self->down, plan.height);
-  // Rows that are a power of two apart would evict each other from the cache.
-  self->stride = ((self->length / 64 + 1) | 1) * 64;
+  self->stride = cache_friendly_stride(self->length);
   self->sums = allocate(self->most_under_way, self->stride * sizeof *self->sums);
   self->group = dw_alloc(GROUP_ROWS * self->stride);
   self->band = dw_alloc(BAND_ROWS * self->stride);

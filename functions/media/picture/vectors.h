@@ -1,6 +1,7 @@
 // What the vector kernels for pictures share.
 #pragma once
 
+#include <stdbool.h>
 #include <stddef.h>
 #include <stdint.h>
 #include <wasm_simd128.h>
@@ -10,6 +11,9 @@
 
 enum { VECTOR_BYTES = sizeof(v128_t) };
 
+// An odd number of cache lines, because rows that are a power of two apart would evict each other.
+static inline size_t cache_friendly_stride(size_t bytes) { return ((bytes / 64 + 1) | 1) * 64; }
+
 INLINE v128_t zip_low_8(v128_t a, v128_t b) { return wasm_i8x16_shuffle(a, b, 0, 16, 1, 17, 2, 18, 3, 19, 4, 20, 5, 21, 6, 22, 7, 23); }
 INLINE v128_t zip_high_8(v128_t a, v128_t b) {
   return wasm_i8x16_shuffle(a, b, 8, 24, 9, 25, 10, 26, 11, 27, 12, 28, 13, 29, 14, 30, 15, 31);
@@ -17,9 +21,10 @@ INLINE v128_t zip_high_8(v128_t a, v128_t b) {
 INLINE v128_t zip_low_16(v128_t a, v128_t b) { return wasm_i16x8_shuffle(a, b, 0, 8, 1, 9, 2, 10, 3, 11); }
 INLINE v128_t zip_high_16(v128_t a, v128_t b) { return wasm_i16x8_shuffle(a, b, 4, 12, 5, 13, 6, 14, 7, 15); }
 
-// Each pair of 16-bit lanes becomes `first` times its first plus `second` times its second.
-INLINE v128_t weigh_pairs(v128_t pairs, int16_t first, int16_t second) {
-  return wasm_i32x4_dot_i16x8(pairs, wasm_u32x4_splat((uint16_t)first | (uint32_t)second << 16));
+// The weighted sum of the low or high half of two vectors of 16-bit lanes, in 32 bits.
+INLINE v128_t weigh(bool is_high, v128_t a, int16_t a_weight, v128_t b, int16_t b_weight) {
+  v128_t pairs = is_high ? zip_high_16(a, b) : zip_low_16(a, b);
+  return wasm_i32x4_dot_i16x8(pairs, wasm_u32x4_splat((uint16_t)a_weight | (uint32_t)b_weight << 16));
 }
 
 // Transposes 16 rows of 8-bit lanes, or 8 rows of 16-bit lanes.
