@@ -199,7 +199,7 @@ INLINE void read_block(const lane_tables *tables, uint32_t at, uint32_t count) {
   for (uint32_t k = 0, most = lanes.most_block_values; most > 1 && k < most; k += 8) {
     EACH_LANE {
       int16_t *from = &latest[lane][FIRST_COUNT + k % DCTSIZE2];
-      wasm_v128_store(&values[lane][(at + k) % LANE_VALUES], wasm_v128_load(from));
+      wasm_v128_store(&values[lane][at % LANE_VALUES + k % DCTSIZE2], wasm_v128_load(from));
       wasm_v128_store(from, wasm_i16x8_splat(0));
     }
   }
@@ -304,6 +304,8 @@ static void hand_on(const jpeg_component *component, int *average, const int16_t
 }
 
 int jpeg_lanes_read(jpeg_scan *scan, int first, int end) {
+  // Units that are left at a restart marker were read from filler.
+  if (scan->used_bits == 0) lanes.lane = lanes.joined_lanes;
   if (lanes.lane == lanes.joined_lanes && (lanes.idle_calls == 0 || --lanes.idle_calls == 0)) refill(scan);
   if (lanes.lane == lanes.joined_lanes) return first;
   int lane = lanes.lane, from = lanes.from[lane];

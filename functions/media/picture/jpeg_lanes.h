@@ -13,5 +13,5 @@
 void jpeg_lanes_open(const jpeg_scan *scan, const huffman_code *const changes[2], const huffman_code *const runs[2]);
 void jpeg_lanes_close(void);
 
-// Reads units of the present row from `first` towards `end`, and returns the next. That is `first` if it cannot read any.
+// Reads units of one batch from `first` towards `end`, and returns the next. That is `first` if it cannot read any.
 int jpeg_lanes_read(jpeg_scan *scan, int first, int end);

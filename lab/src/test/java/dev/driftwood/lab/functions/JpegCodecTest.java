@@ -1,0 +1,67 @@
+package dev.driftwood.lab.functions;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.driftwood.lab.media.synthesis.Photos;
+import java.nio.file.Path;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Reading in lanes gives what one reader gives, and our writer is as good as libjpeg's. */
+class JpegCodecTest {
+    private static Workbench bench;
+
+    /** Lanes cannot fall into step in its blank stripe. */
+    @BeforeAll
+    static void makePhoto(@TempDir Path folder) {
+        bench = new Workbench(folder);
+        Photos.write(bench.file("camera.jpg"), 3, 700 << 10);
+        bench.shell("convert camera.jpg -fill grey -draw 'rectangle 0,800 9999,950' photo.ppm");
+        bench.shell("convert photo.ppm -resize '403x277!' small.ppm; convert small.ppm -strip PNG24:small.png");
+    }
+
+    private static byte[] thumbnail(String source, String options) {
+        bench.runLikeNative("thumbnail", "'source': 'b/" + source + "', " + options, "out.jpg");
+        return bench.read("out.jpg");
+    }
+
+    /** jpegtran keeps the coefficients, and lanes have no room between restart markers that are two units apart. */
+    @ParameterizedTest
+    @CsvSource({
+        "-quality 92, 100",
+        "-quality 100, 500",
+        "-quality 98 -sample 1x1 -optimize, 250",
+        "-quality 30 -sample 2x1 -optimize, 1000",
+        "-quality 85 -sample 3x2 -restart 5, 300",
+        "-quality 95 -grayscale, 1400"
+    })
+    void lanesReadWhatOneReaderDoes(String options, int side) {
+        bench.shell("cjpeg " + options + " photo.ppm >long.jpg; jpegtran -restart 2B long.jpg >short.jpg");
+        String size = "'max_side': " + side;
+        assertThat(thumbnail("long.jpg", size)).isEqualTo(thumbnail("short.jpg", size));
+    }
+
+    @Test
+    void fillerBeforeARestartMarkerIsNoPartOfThePicture() {
+        bench.shell("cjpeg -grayscale -restart 4 photo.ppm >clean.jpg");
+        bench.derive("clean.jpg", "filled.jpg", jpeg -> new String(jpeg, ISO_8859_1)
+                .replaceAll("\\xFF[\\xD0-\\xD7]", "\0".repeat(30) + "$0")
+                .getBytes(ISO_8859_1));
+        assertThat(thumbnail("filled.jpg", "'max_side': 150")).isEqualTo(thumbnail("clean.jpg", "'max_side': 150"));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1, 2x2", "50, 2x2", "85, 2x2", "100, 1x1"})
+    void theWriterIsAsGoodAsLibjpegs(int quality, String sampling) {
+        byte[] ours = thumbnail("small.png", "'max_side': 403, 'quality': " + quality);
+        bench.shell("cjpeg -baseline -quality %d -sample %s small.ppm >theirs.jpg".formatted(quality, sampling));
+        Pixels original = Pixels.fromPpm(bench.read("small.ppm"));
+        assertThat(bench.djpeg("out.jpg").likenessDb(original))
+                .isGreaterThan(bench.djpeg("theirs.jpg").likenessDb(original) - 0.05);
+        assertThat((double) ours.length).isLessThan(1.005 * bench.read("theirs.jpg").length);
+    }
+}
