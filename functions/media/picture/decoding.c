@@ -79,12 +79,17 @@ void decoding_start(decoding *self, const picture_header *header, uint32_t max_p
 
 void decoding_set_colours(decoding *self, colour_transform *transform) { self->colours = transform; }
 
+static bool has_jpeg_colours(const decoding *self) { return self->colours == NULL && self->standard.red == JPEG_COLOURS.red; }
+
 // JPEG is stored as planes too. If nothing else needs RGB, they go to its encoder as they are, which saves both
 // conversions, and half of the resizing, since the two planes of colour have a quarter of the pixels.
 static bool stays_in_planes(const decoding *self, const output *out) {
+  // In a small picture neighbours differ more, and converting every pixel costs little.
+  enum { MIN_PIXELS_TO_CONVERT_HALVED = 1 << 18 };
+  bool is_large = (int64_t)out->plan.width * out->plan.height >= MIN_PIXELS_TO_CONVERT_HALVED;
   return out->rendition->encoder == &JPEG_ENCODER && jpeg_halves_colour(out->rendition->quality) &&
          self->planes != RGBA && self->standard.full_range && self->standard.red > 0 &&
-         colour_transform_is_mild(self->colours);
+         (has_jpeg_colours(self) || (is_large && colour_transform_is_mild(self->colours)));
 }
 
 // With an odd size, the last sample of colour reaches one pixel past the edge that a viewer sees as the far one.
@@ -153,9 +158,7 @@ static void end_output(decoding *self, output *out, int duration_ms) {
   rendition->frames++;
   if (self->planes == RGB && stays_in_planes(self, out)) {
     for (int plane = 0; plane < RGB; plane++) picture_turn_upright(&planes[plane], self->orientation);
-    if (self->colours != NULL || self->standard.red != JPEG_COLOURS.red) {
-      transform_halved_planes(planes, self->standard, self->colours);
-    }
+    if (!has_jpeg_colours(self)) transform_halved_planes(planes, self->standard, self->colours);
     rendition->encoded = jpeg_encode_planes(planes, rendition->quality);
     return;
   }

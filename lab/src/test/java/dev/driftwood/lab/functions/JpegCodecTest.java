@@ -54,6 +54,17 @@ class JpegCodecTest {
         assertThat(thumbnail("filled.jpg", "'max_side': 150")).isEqualTo(thumbnail("clean.jpg", "'max_side': 150"));
     }
 
+    @Test
+    void displayP3IsConvertedInPlanesAsItIsPixelByPixel() {
+        bench.shell("convert photo.ppm -resize '701x467!' -strip p3.png; avifenc -s 10 --cicp 12/13/1 p3.png p3.avif");
+        bench.runLikeNative("thumbnail", "'source': 'b/p3.avif', 'max_side': 701", "exact.png");
+        thumbnail("p3.avif", "'max_side': 701");
+        Pixels exact = bench.over("white", "exact.png");
+        bench.shell("cjpeg -quality 85 shown.ppm >theirs.jpg");
+        assertThat(bench.djpeg("out.jpg").likenessDb(exact))
+                .isGreaterThan(bench.djpeg("theirs.jpg").likenessDb(exact) - 0.15);
+    }
+
     @ParameterizedTest
     @CsvSource({"1, 2x2", "50, 2x2", "85, 2x2", "100, 1x1"})
     void theWriterIsAsGoodAsLibjpegs(int quality, String sampling) {
