@@ -23,7 +23,8 @@ void transform_halved_planes(picture planes[RGB], colour_standard standard, cons
     uint8_t *upper = picture_row(&planes[0], 2 * y), *lower = picture_row(&planes[0], 2 * y + rows - 1);
     halve_rows(before.pixels, upper, lower, count);
     if (width % 2 == 1) before.pixels[count - 1] = (upper[width - 1] + lower[width - 1]) / 2;
-    samples_to_rgb(before.pixels, picture_row(&planes[1], y), picture_row(&planes[2], y), count, standard, pixels.pixels);
+    samples_to_rgb(before.pixels, picture_row(&planes[1], y), picture_row(&planes[2], y), count, standard,
+                   pixels.pixels);
     colour_transform_apply(transform, &pixels);
     rgb_to_jpeg_colours(pixels.pixels, count, made);
     for (int c = 1; c < RGB; c++) memcpy(picture_row(&planes[c], y), made[c], count);

@@ -42,7 +42,8 @@ static void write_headers(jpeg_writer *self, j_compress_ptr jpeg) {
     APPEND(to, ESCAPE, STEPS_MARKER, 0, 3 + DCTSIZE2, kind);
     for (int k = 0; k < DCTSIZE2; k++) APPEND(to, jpeg->quant_tbl_ptrs[kind]->quantval[ZIGZAG[k]]);
   }
-  APPEND(to, ESCAPE, FRAME_MARKER, 0, 8 + 3 * planes, 8, self->height >> 8, self->height, self->width >> 8, self->width, planes);
+  APPEND(to, ESCAPE, FRAME_MARKER, 0, 8 + 3 * planes, 8, self->height >> 8, self->height, self->width >> 8, self->width,
+         planes);
   for (int c = 0; c < planes; c++) APPEND(to, c + 1, c == 0 ? 0x11 * self->unit_side / DCTSIZE : 0x11, c > 0);
   for (int kind = 0; kind < kinds; kind++) {
     write_codes(to, kind, jpeg->dc_huff_tbl_ptrs[kind]);
@@ -55,9 +56,11 @@ static void write_headers(jpeg_writer *self, j_compress_ptr jpeg) {
 
 static jpeg_writer writer_new(int width, int height, int planes, int quality) {
   if (width > JPEG_MAX_DIMENSION || height > JPEG_MAX_DIMENSION) {
-    dw_fail("too_large", "a JPEG cannot have %d x %d pixels: the limit is %ld to a side", width, height, JPEG_MAX_DIMENSION);
+    dw_fail("too_large", "a JPEG cannot have %d x %d pixels: the limit is %ld to a side", width, height,
+            JPEG_MAX_DIMENSION);
   }
-  jpeg_writer self = {width, height, planes, .unit_side = planes == RGB && jpeg_halves_colour(quality) ? 2 * DCTSIZE : DCTSIZE};
+  jpeg_writer self = {width, height, planes,
+                      .unit_side = planes == RGB && jpeg_halves_colour(quality) ? 2 * DCTSIZE : DCTSIZE};
   self.stride = cache_friendly_stride(width + BAND_ROWS);
   self.bands = dw_alloc(RGB * BAND_ROWS * self.stride);
   self.unescaped = allocate(RGB * self.stride / DCTSIZE, MAX_WRITTEN_BLOCK_BYTES);
@@ -73,11 +76,15 @@ static jpeg_writer writer_new(int width, int height, int planes, int quality) {
   return self;
 }
 
-static uint8_t *band_row(const jpeg_writer *self, int plane, int row) { return self->bands + (plane * BAND_ROWS + row) * self->stride; }
+static uint8_t *band_row(const jpeg_writer *self, int plane, int row) {
+  return self->bands + (plane * BAND_ROWS + row) * self->stride;
+}
 
 // The last sample and the last row are repeated to the end of their blocks.
 static void pad(uint8_t *row, int width) { memset(row + width, row[width - 1], BAND_ROWS); }
-static const uint8_t *row_or_last(const picture *from, int y) { return picture_row(from, y < from->height ? y : from->height - 1); }
+static const uint8_t *row_or_last(const picture *from, int y) {
+  return picture_row(from, y < from->height ? y : from->height - 1);
+}
 
 static void append_escaped(buffer *encoded, const uint8_t *from, const uint8_t *end) {
   uint8_t *to = buffer_reserve(encoded, 2 * (end - from));

@@ -1,39 +1,10 @@
 #include "picture/jpeg_lanes.h"
 
-#include "picture/vectors.h"
+#include "picture/jpeg_lane_tables.h"
 
 #define EACH_LANE UNROLLED for (int lane = 0; lane < LANES; lane++)
 
 enum { LANES = 6, MIN_LANE_UNITS = 16, MAX_LANE_UNITS = 1024, LANE_VALUES = 1 << 15 };
-
-// A load gives 57 bits: those of three symbols with their values, or of two skips and the index of a third.
-enum { STEPS = 3, MAX_SHORT_RUN_BITS = 15, MAX_VALUE_STEP_BITS = 27, MAX_SHORT_SKIP_BITS = 20 };
-enum { SKIP_INDEX_BITS = 12, VALUE_INDEX_BITS = 11, SHORT_INDEX_BITS = 9 };
-
-// Long codes begin with ones. A table goes on with entries for them, by the bits that follow those ones.
-enum { LONG_ONES = 7, LONG_INDEX_BITS = MAX_CODE_BITS + 1, LONG_ENTRIES = 1 << (LONG_INDEX_BITS - LONG_ONES) };
-
-// A lane's state is one word, so that a step is one addition:  COUNT_BIAS + coefficients done (10) | next bit (22).
-// The bias makes it negative once a step has gone past the end of the block.
-enum { COUNT_SHIFT = 22, BIT_MASK = (1 << COUNT_SHIFT) - 1, COUNT_BIAS = 511 - DCTSIZE2 };
-
-// This step is never taken. It leaves a lane standing at the end of its block, or at a code that the tables lack.
-enum { NO_STEP = DCTSIZE2 << COUNT_SHIFT };
-
-// The value is the word, shifted, plus the bias.
-typedef struct {
-  uint32_t step;
-  int16_t bias;
-  uint8_t shift;
-} value_step;
-
-typedef struct {
-  value_step changes[1 << VALUE_INDEX_BITS], runs[(1 << VALUE_INDEX_BITS) + LONG_ENTRIES];
-  value_step short_runs[1 << SHORT_INDEX_BITS];
-  uint32_t skips[(1 << SKIP_INDEX_BITS) + LONG_ENTRIES];  // Over every symbol whose code lies within the index.
-  uint8_t end_bits[1 << VALUE_INDEX_BITS];  // Of the code that ends a block, or 0 at any other.
-  const huffman_code *change_code, *run_code;
-} lane_tables;
 
 // All is at fixed addresses, because in WebAssembly a masked index then needs no bounds check.
 static lane_tables brightness_tables, colour_tables;
@@ -62,63 +33,6 @@ static struct {
   bool has_tables;
 } lanes;
 
-static uint32_t step_of(symbol next) { return coefficients_in(next) << COUNT_SHIFT | (code_bits(next) + value_bits(next)); }
-
-INLINE uint32_t index_of(uint64_t word, int bits, bool may_be_long) {
-  uint32_t index = word >> (64 - bits), long_index = (word >> (64 - LONG_INDEX_BITS)) & ((1 << bits) + LONG_ENTRIES - 1);
-  return may_be_long && __builtin_unpredictable(word >= ~(UINT64_MAX >> LONG_ONES)) ? long_index : index;
-}
-
-// The least word that has this index.
-static uint64_t word_of(uint64_t index, int bits) {
-  return index < 1u << bits ? index << (64 - bits) : ~(UINT64_MAX >> LONG_ONES) | index << (64 - LONG_INDEX_BITS);
-}
-
-static value_step value_step_of(symbol next, uint64_t word, unsigned known_bits) {
-  unsigned size = value_bits(next), length = code_bits(next) + size;
-  // The index must also hold the value's first bit, which gives its sign.
-  bool fits = code_bits(next) + (size > 0) <= known_bits && length <= MAX_VALUE_STEP_BITS;
-  if (next == NO_SYMBOL || !fits) return (value_step){.step = NO_STEP};
-  uint32_t digits = word >> (64 - length), mask = (1u << size) - 1;
-  return (value_step){step_of(next), signed_value(digits & mask, mask) - digits, 64 - length};
-}
-
-// It holds only symbols that `runs` has, so a lane that stands at a value that it could not keep stays there.
-static uint32_t skip_of(const lane_tables *self, uint64_t word) {
-  uint32_t skip = 0;
-  for (unsigned used = 0; used < SKIP_INDEX_BITS; used = skip & BIT_MASK) {
-    uint32_t step = self->runs[index_of(word << used, VALUE_INDEX_BITS, true)].step;
-    if (skip + step >= NO_STEP || ((skip + step) & BIT_MASK) > MAX_SHORT_SKIP_BITS) break;
-    if (used + code_bits(huffman_peek(self->run_code, word << used)) > SKIP_INDEX_BITS) break;
-    skip += step;
-  }
-  return skip ?: NO_STEP;
-}
-
-static void tables_fill(lane_tables *self) {
-  for (int index = 0; index < (1 << VALUE_INDEX_BITS) + LONG_ENTRIES; index++) {
-    uint64_t word = word_of(index, VALUE_INDEX_BITS);
-    bool is_long = index >= 1 << VALUE_INDEX_BITS;
-    symbol run = huffman_peek(self->run_code, word);
-    self->runs[index] = value_step_of(ends_block(run) ? NO_SYMBOL : run, word, is_long ? LONG_INDEX_BITS : VALUE_INDEX_BITS);
-    if (is_long) continue;
-    symbol change = huffman_peek(self->change_code, word);
-    self->changes[index] = value_step_of(coefficients_in(change) == 1 ? change : NO_SYMBOL, word, VALUE_INDEX_BITS);
-    self->end_bits[index] = ends_block(run) && code_bits(run) <= VALUE_INDEX_BITS ? code_bits(run) : 0;
-  }
-  for (int index = 0; index < 1 << SHORT_INDEX_BITS; index++) {
-    uint64_t word = word_of(index, SHORT_INDEX_BITS);
-    symbol next = huffman_peek(self->run_code, word);
-    value_step run = value_step_of(ends_block(next) ? NO_SYMBOL : next, word, SHORT_INDEX_BITS);
-    value_step nothing = {.bias = -index, .shift = 64 - SHORT_INDEX_BITS};
-    self->short_runs[index] = run.step == NO_STEP || (run.step & BIT_MASK) > MAX_SHORT_RUN_BITS ? nothing : run;
-  }
-  for (int index = 0; index < 1 << SKIP_INDEX_BITS; index++) self->skips[index] = skip_of(self, word_of(index, SKIP_INDEX_BITS));
-  for (int i = 0; i < LONG_ENTRIES; i++) self->skips[(1 << SKIP_INDEX_BITS) + i] = self->runs[(1 << VALUE_INDEX_BITS) + i].step;
-  // At a long code, a lane waits for the step that looks for such codes.
-  for (int i = 1; i <= 1 << (SKIP_INDEX_BITS - LONG_ONES); i++) self->skips[(1 << SKIP_INDEX_BITS) - i] = 0;
-}
-
 INLINE uint64_t word_at(uint32_t state) {
   uint64_t loaded;
   memcpy(&loaded, jpeg_chunk + state / 8 % CHUNK_ROOM_BYTES, sizeof loaded);
@@ -128,7 +42,8 @@ INLINE uint64_t word_at(uint32_t state) {
 INLINE uint32_t state_after(uint32_t coefficients) { return (COUNT_BIAS + coefficients) << COUNT_SHIFT; }
 
 // Reads symbols of any length, until `count` coefficients are done or the block ends.
-static __attribute__((noinline)) uint32_t read_slowly(const huffman_code *code, int lane, uint32_t state, uint32_t count) {
+static __attribute__((noinline)) uint32_t read_slowly(const huffman_code *code, int lane, uint32_t state,
+                                                      uint32_t count) {
   while (state < state_after(count)) {
     uint64_t word = word_at(state);
     symbol next = huffman_peek(code, word);
@@ -176,7 +91,8 @@ INLINE void read_block(const lane_tables *tables, uint32_t at, uint32_t count) {
     const value_step *change = &tables->changes[word >> (64 - VALUE_INDEX_BITS)];
     latest[lane][FIRST_COUNT] = (word >> change->shift) + change->bias;
     states[lane] = start + change->step;
-    if (__builtin_expect(change->step == NO_STEP, false)) states[lane] = read_slowly(tables->change_code, lane, start, 1);
+    if (__builtin_expect(change->step == NO_STEP, false))
+      states[lane] = read_slowly(tables->change_code, lane, start, 1);
   }
   while (count > 1 && take_steps(tables, states, KEEP_VALUES, state_after(count))) continue;
   while (take_steps(tables, states, SKIP_MANY, overrun)) continue;
@@ -205,10 +121,14 @@ INLINE void read_block(const lane_tables *tables, uint32_t at, uint32_t count) {
   }
 }
 
-static __attribute__((noinline)) void read_brightness(uint32_t at, uint32_t count) { read_block(&brightness_tables, at, count); }
-static __attribute__((noinline)) void read_colour(uint32_t at, uint32_t count) { read_block(&colour_tables, at, count); }
+static __attribute__((noinline)) void read_brightness(uint32_t at, uint32_t count) {
+  read_block(&brightness_tables, at, count);
+}
+static __attribute__((noinline)) void read_colour(uint32_t at, uint32_t count) {
+  read_block(&colour_tables, at, count);
+}
 
-// Whether the unit that the lane is about to read is one that the next lane has begun, after its last bad one.
+// Whether the unit that the lane is about to read is one that the next lane has begun.
 static bool try_to_join(int lane) {
   int *theirs = &lanes.from[lane + 1];
   const uint32_t *starts = unit_starts[lane + 1];
@@ -260,8 +180,8 @@ static void refill(jpeg_scan *scan) {
   uint32_t stretch = (8 * scan->length - scan->used_bits) / LANES;
   if (stretch > units * lanes.unit_bits) stretch = units * lanes.unit_bits;
   if (stretch < MIN_LANE_UNITS * lanes.unit_bits) return;
-  if (!lanes.has_tables) tables_fill(&brightness_tables);
-  if (!lanes.has_tables && lanes.blocks[1] > 0) tables_fill(&colour_tables);
+  if (!lanes.has_tables) lane_tables_fill(&brightness_tables);
+  if (!lanes.has_tables && lanes.blocks[1] > 0) lane_tables_fill(&colour_tables);
   lanes.has_tables = true;
 
   read_ahead(scan->used_bits, stretch, 8 * scan->length, most_units);
@@ -273,8 +193,8 @@ static void refill(jpeg_scan *scan) {
 }
 
 // Turns blocks that lie at these offsets into columns of a batch.
-static void store_frequencies(const jpeg_component *component, int16_t *to, const int16_t *from, const uint32_t offsets[],
-                              int blocks) {
+static void store_frequencies(const jpeg_component *component, int16_t *to, const int16_t *from,
+                              const uint32_t offsets[], int blocks) {
   int count = component->last_wanted + 1;
   for (int block = 0; blocks < DCTSIZE && block < blocks; block++) {
     for (int k = 1; k < count; k++) to[component->places[k] + block] = from[offsets[block] + k];
@@ -306,7 +226,8 @@ static void hand_on(const jpeg_component *component, int *average, const int16_t
 int jpeg_lanes_read(jpeg_scan *scan, int first, int end) {
   // Units that are left at a restart marker were read from filler.
   if (scan->used_bits == 0) lanes.lane = lanes.joined_lanes;
-  if (lanes.lane == lanes.joined_lanes && (lanes.idle_calls == 0 || --lanes.idle_calls == 0)) refill(scan);
+  if (lanes.idle_calls > 0) lanes.idle_calls--;
+  if (lanes.lane == lanes.joined_lanes && lanes.idle_calls == 0) refill(scan);
   if (lanes.lane == lanes.joined_lanes) return first;
   int lane = lanes.lane, from = lanes.from[lane];
   if (end - first > lanes.to[lane] - from) end = first + lanes.to[lane] - from;

@@ -23,7 +23,8 @@ static struct {
 static void take_codes(uint32_t codes[256], const JHUFF_TBL *table) {
   const uint8_t *symbol = table->huffval;
   for (uint32_t length = 1, code = 0; length < sizeof table->bits; length++, code *= 2) {
-    for (int i = 0; i < table->bits[length]; i++, symbol++) codes[*symbol] = code++ << *symbol % 16 << 5 | (length + *symbol % 16);
+    for (int i = 0; i < table->bits[length]; i++, symbol++)
+      codes[*symbol] = code++ << *symbol % 16 << 5 | (length + *symbol % 16);
   }
 }
 
@@ -46,12 +47,14 @@ void jpeg_block_tables_take(j_compress_ptr jpeg) {
 // Zeros do not travel.
 void jpeg_block_tables_drop(void) { memset(&tables, 0, sizeof tables); }
 
-// Transforms each column, into the left and right halves of rows of 32 bits. Samples that mirror each other share their products.
+// Transforms each column, into the left and right halves of rows of 32 bits. Samples that mirror each other share their
+// products.
 INLINE void transform_columns(const v128_t rows[DCTSIZE], v128_t sums[DCTSIZE][2]) {
   UNROLLED for (int u = 0; u < DCTSIZE; u++) {
     v128_t folded[DCTSIZE / 2];
     UNROLLED for (int x = 0; x < DCTSIZE / 2; x++) {
-      folded[x] = u % 2 ? wasm_i16x8_sub(rows[x], rows[DCTSIZE - 1 - x]) : wasm_i16x8_add(rows[x], rows[DCTSIZE - 1 - x]);
+      folded[x] =
+          u % 2 ? wasm_i16x8_sub(rows[x], rows[DCTSIZE - 1 - x]) : wasm_i16x8_add(rows[x], rows[DCTSIZE - 1 - x]);
     }
     UNROLLED for (int half = 0; half < 2; half++) {
       sums[u][half] = wasm_i32x4_add(weigh(half, folded[0], cosine(DCTSIZE, 0, u), folded[1], cosine(DCTSIZE, 1, u)),
@@ -79,7 +82,8 @@ INLINE uint64_t transform(const uint8_t *samples, size_t stride, const float *in
   transpose(rows, DCTSIZE);
   transform_columns(rows, sums);
   UNROLLED for (int u = 0; u < DCTSIZE; u++, inverse_steps += DCTSIZE) {
-    rows[u] = wasm_i16x8_narrow_i32x4(quantise(sums[u][0], inverse_steps), quantise(sums[u][1], inverse_steps + DCTSIZE / 2));
+    rows[u] =
+        wasm_i16x8_narrow_i32x4(quantise(sums[u][0], inverse_steps), quantise(sums[u][1], inverse_steps + DCTSIZE / 2));
     wasm_v128_store(tables.levels + u * DCTSIZE, rows[u]);
   }
   uint64_t zeros = 0;

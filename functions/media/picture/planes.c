@@ -50,7 +50,8 @@ void samples_to_rgb(const uint8_t *lumas, const uint8_t *cbs, const uint8_t *crs
     v128_t first = wasm_u8x16_narrow_i16x8(reds, mix(samples, from_luma, green_from_cb, green_from_cr));
     v128_t second = wasm_u8x16_narrow_i16x8(blues, blues);
     wasm_v128_store(to, wasm_i8x16_shuffle(first, second, 0, 8, 16, 1, 9, 17, 2, 10, 18, 3, 11, 19, 4, 12, 20, 5));
-    wasm_v128_store(to + LANES, wasm_i8x16_shuffle(first, second, 18, 3, 11, 19, 4, 12, 20, 5, 13, 21, 6, 14, 22, 7, 15, 23));
+    wasm_v128_store(to + LANES,
+                    wasm_i8x16_shuffle(first, second, 18, 3, 11, 19, 4, 12, 20, 5, 13, 21, 6, 14, 22, 7, 15, 23));
   }
 }
 
@@ -76,7 +77,8 @@ void rgb_to_jpeg_colours(const uint8_t *pixels, size_t count, uint8_t *const pla
     v128_t a = wasm_v128_load(from), b = wasm_v128_load(from + LANES);
     v128_t first = wasm_i8x16_shuffle(a, b, 0, 3, 6, 9, 12, 15, 26, 29, 1, 4, 7, 10, 13, 24, 27, 30);
     v128_t second = wasm_i8x16_shuffle(a, b, 2, 5, 8, 11, 14, 25, 28, 31, 0, 0, 0, 0, 0, 0, 0, 0);
-    v128_t rgb[] = {wasm_u16x8_extend_low_u8x16(first), wasm_u16x8_extend_high_u8x16(first), wasm_u16x8_extend_low_u8x16(second)};
+    v128_t rgb[] = {wasm_u16x8_extend_low_u8x16(first), wasm_u16x8_extend_high_u8x16(first),
+                    wasm_u16x8_extend_low_u8x16(second)};
     store_samples(lumas + i, mix(rgb, round(0.299 * ONE), round(0.587 * ONE), round(0.114 * ONE)), 0);
     store_samples(cbs + i, mix(rgb, round(-0.168736 * ONE), round(-0.331264 * ONE), ONE / 2), NO_COLOUR);
     store_samples(crs + i, mix(rgb, ONE / 2, round(-0.418688 * ONE), round(-0.081312 * ONE)), NO_COLOUR);

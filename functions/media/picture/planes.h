@@ -21,8 +21,8 @@ resizing plan_for_plane(resizing plan, double x_share, double y_share);
 picture planes_to_rgb(picture planes[RGB], colour_standard standard);
 
 // The same for one row. It reads and writes whole vectors of 8 pixels.
-void samples_to_rgb(const uint8_t *lumas, const uint8_t *cbs, const uint8_t *crs, size_t count, colour_standard standard,
-                    uint8_t *to);
+void samples_to_rgb(const uint8_t *lumas, const uint8_t *cbs, const uint8_t *crs, size_t count,
+                    colour_standard standard, uint8_t *to);
 
 // Turns RGB pixels into Y, Cb and Cr. It writes whole vectors of 8 samples.
 void rgb_to_jpeg_colours(const uint8_t *pixels, size_t count, uint8_t *const planes[RGB]);

@@ -118,11 +118,13 @@ INLINE void pair_up(const uint8_t *one, const uint8_t *other, v128_t pairs[SUM_V
 
 INLINE void add_weighted(v128_t sums[SUM_VECTORS], const v128_t pairs[SUM_VECTORS], const int16_t two_weights[2]) {
   v128_t weights = wasm_v128_load32_splat(two_weights);
-  UNROLLED for (int i = 0; i < SUM_VECTORS; i++) sums[i] = wasm_i32x4_add(sums[i], wasm_i32x4_dot_i16x8(pairs[i], weights));
+  UNROLLED for (int i = 0; i < SUM_VECTORS; i++) sums[i] =
+      wasm_i32x4_add(sums[i], wasm_i32x4_dot_i16x8(pairs[i], weights));
 }
 
 INLINE v128_t to_bytes(const v128_t sums[SUM_VECTORS]) {
-  return wasm_u8x16_narrow_i16x8(shift_and_narrow(sums[0], sums[1], WEIGHT_BITS), shift_and_narrow(sums[2], sums[3], WEIGHT_BITS));
+  return wasm_u8x16_narrow_i16x8(shift_and_narrow(sums[0], sums[1], WEIGHT_BITS),
+                                 shift_and_narrow(sums[2], sums[3], WEIGHT_BITS));
 }
 
 // Inlined for the usual numbers of taps.
@@ -155,7 +157,8 @@ static __attribute__((noinline)) void narrow_band(resizer *self, int top, int ro
   } else {
     narrow(self, pairs_of_taps, GREY);
   }
-  transpose_bytes(picture_row(result, top), picture_stride(result), self->narrowed, BAND_ROWS, rows, picture_stride(result));
+  transpose_bytes(picture_row(result, top), picture_stride(result), self->narrowed, BAND_ROWS, rows,
+                  picture_stride(result));
 }
 
 // What the group means to one output row. Its first group sets its sums, and its last turns them to bytes.
@@ -169,7 +172,8 @@ typedef struct {
 static __attribute__((noinline)) void blend_rows(const uint8_t *group, size_t stride, const blending *rows, int count) {
   for (size_t x = 0; x < stride; x += VECTOR_BYTES) {
     v128_t pairs[GROUP_ROWS / 2][SUM_VECTORS];
-    UNROLLED for (int y = 0; y < GROUP_ROWS; y += 2) pair_up(group + y * stride + x, group + (y + 1) * stride + x, pairs[y / 2]);
+    UNROLLED for (int y = 0; y < GROUP_ROWS; y += 2)
+        pair_up(group + y * stride + x, group + (y + 1) * stride + x, pairs[y / 2]);
     for (const blending *row = rows; row < rows + count; row++) {
       v128_t half = wasm_i32x4_splat(HALF), sums[] = {half, half, half, half};
       int32_t *held = row->sums + x;

@@ -1,6 +1,7 @@
 #include "picture/vectors.h"
 
-void transpose_bytes(uint8_t *to, ptrdiff_t to_stride, const uint8_t *from, ptrdiff_t from_stride, int width, int height) {
+void transpose_bytes(uint8_t *to, ptrdiff_t to_stride, const uint8_t *from, ptrdiff_t from_stride, int width,
+                     int height) {
   if (width < VECTOR_BYTES || height < VECTOR_BYTES) {
     for (int x = 0; x < width; x++) {
       for (int y = 0; y < height; y++) to[x * to_stride + y] = from[y * from_stride + x];

@@ -14,7 +14,9 @@ enum { VECTOR_BYTES = sizeof(v128_t) };
 // An odd number of cache lines, because rows that are a power of two apart would evict each other.
 static inline size_t cache_friendly_stride(size_t bytes) { return ((bytes / 64 + 1) | 1) * 64; }
 
-INLINE v128_t zip_low_8(v128_t a, v128_t b) { return wasm_i8x16_shuffle(a, b, 0, 16, 1, 17, 2, 18, 3, 19, 4, 20, 5, 21, 6, 22, 7, 23); }
+INLINE v128_t zip_low_8(v128_t a, v128_t b) {
+  return wasm_i8x16_shuffle(a, b, 0, 16, 1, 17, 2, 18, 3, 19, 4, 20, 5, 21, 6, 22, 7, 23);
+}
 INLINE v128_t zip_high_8(v128_t a, v128_t b) {
   return wasm_i8x16_shuffle(a, b, 8, 24, 9, 25, 10, 26, 11, 27, 12, 28, 13, 29, 14, 30, 15, 31);
 }
@@ -46,4 +48,5 @@ INLINE v128_t shift_and_narrow(v128_t low, v128_t high, int bits) {
 }
 
 // The width and height are those of `from`. A stride may be negative.
-void transpose_bytes(uint8_t *to, ptrdiff_t to_stride, const uint8_t *from, ptrdiff_t from_stride, int width, int height);
+void transpose_bytes(uint8_t *to, ptrdiff_t to_stride, const uint8_t *from, ptrdiff_t from_stride, int width,
+                     int height);

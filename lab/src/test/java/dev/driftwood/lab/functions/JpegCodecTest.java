@@ -48,9 +48,12 @@ class JpegCodecTest {
     @Test
     void fillerBeforeARestartMarkerIsNoPartOfThePicture() {
         bench.shell("cjpeg -grayscale -restart 4 photo.ppm >clean.jpg");
-        bench.derive("clean.jpg", "filled.jpg", jpeg -> new String(jpeg, ISO_8859_1)
-                .replaceAll("\\xFF[\\xD0-\\xD7]", "\0".repeat(30) + "$0")
-                .getBytes(ISO_8859_1));
+        bench.derive(
+                "clean.jpg",
+                "filled.jpg",
+                jpeg -> new String(jpeg, ISO_8859_1)
+                        .replaceAll("\\xFF[\\xD0-\\xD7]", "\0".repeat(30) + "$0")
+                        .getBytes(ISO_8859_1));
         assertThat(thumbnail("filled.jpg", "'max_side': 150")).isEqualTo(thumbnail("clean.jpg", "'max_side': 150"));
     }
 

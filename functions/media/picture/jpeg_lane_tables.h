@@ -1,0 +1,47 @@
+// The tables by which a lane of jpeg_lanes.h takes a step without a branch.
+#pragma once
+
+#include "picture/jpeg_huffman.h"
+#include "picture/vectors.h"
+
+// A load gives 57 bits: those of three symbols with their values, or of two skips and the index of a third.
+enum { STEPS = 3, MAX_SHORT_RUN_BITS = 15, MAX_VALUE_STEP_BITS = 27, MAX_SHORT_SKIP_BITS = 20 };
+enum { SKIP_INDEX_BITS = 12, VALUE_INDEX_BITS = 11, SHORT_INDEX_BITS = 9 };
+
+// Long codes begin with ones. A table goes on with entries for them, by the bits that follow those ones.
+enum { LONG_ONES = 7, LONG_INDEX_BITS = MAX_CODE_BITS + 1, LONG_ENTRIES = 1 << (LONG_INDEX_BITS - LONG_ONES) };
+
+// A lane's state is one word, so that a step is one addition:  COUNT_BIAS + coefficients done (10) | next bit (22).
+// The bias makes it negative once a step has gone past the end of the block.
+enum { COUNT_SHIFT = 22, BIT_MASK = (1 << COUNT_SHIFT) - 1, COUNT_BIAS = 511 - DCTSIZE2 };
+
+// This step is never taken. It leaves a lane standing at the end of its block, or at a code that the tables lack.
+enum { NO_STEP = DCTSIZE2 << COUNT_SHIFT };
+
+// The value is the word, shifted, plus the bias.
+typedef struct {
+  uint32_t step;
+  int16_t bias;
+  uint8_t shift;
+} value_step;
+
+typedef struct {
+  value_step changes[1 << VALUE_INDEX_BITS], runs[(1 << VALUE_INDEX_BITS) + LONG_ENTRIES];
+  value_step short_runs[1 << SHORT_INDEX_BITS];           // At any other code, a step and a value of 0.
+  uint32_t skips[(1 << SKIP_INDEX_BITS) + LONG_ENTRIES];  // Over every symbol whose code lies within the index.
+  uint8_t end_bits[1 << VALUE_INDEX_BITS];                // Of the code that ends a block, or 0 at any other.
+  const huffman_code *change_code, *run_code;
+} lane_tables;
+
+static inline uint32_t step_of(symbol next) {
+  return coefficients_in(next) << COUNT_SHIFT | (code_bits(next) + value_bits(next));
+}
+
+INLINE uint32_t index_of(uint64_t word, int bits, bool may_be_long) {
+  uint32_t index = word >> (64 - bits),
+           long_index = (word >> (64 - LONG_INDEX_BITS)) & ((1 << bits) + LONG_ENTRIES - 1);
+  return may_be_long && __builtin_unpredictable(word >= ~(UINT64_MAX >> LONG_ONES)) ? long_index : index;
+}
+
+// Call it once the two codes are set.
+void lane_tables_fill(lane_tables *self);
