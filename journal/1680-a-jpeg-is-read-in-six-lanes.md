@@ -41,6 +41,7 @@ lanes gain a tenth at best. AVX-512 would still save about 10 ms there.
 
 - That blocks without an end mark are rare. They are 22% of A's blocks of brightness and 31% of C's. Option 1 lost on them and on long codes.
 - That interleaving the lanes' steps in the source would help. clang puts them back one lane after another, and the processor overlaps them.
+- That eight lanes or an index of 13 bits would gain more. Natively, A at 320 took 10.7 and 10.1 ms against 10.0.
 - That it was right once three photos matched. A comparison with one reader over random samplings, qualities, restart intervals and
   damage, under AddressSanitizer, found two faults in its first 700 cases: a block that wrapped around onto a lane's first, and units
   read from filler that outlived a restart marker. Since then only the wording of some errors has differed.

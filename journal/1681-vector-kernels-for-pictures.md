@@ -12,9 +12,9 @@ Times are the least guest CPU ms at 2,048 pixels on a busy Zen 5, each beside th
 | Change | Gain |
 |---|---|
 | The resizer narrows 16 transposed rows at once, and planes are turned by vectors | 49.4 to 46.4 for the generated JPEG. 52.7 to 44.5 for a phone's that is upside down, and none for another. The bytes are the same |
-| Our own writer | WRITER |
-| Display P3 is converted at the resolution of the colours | A quarter of the curves and conversions, and half of the narrowing. HALVED |
-| libwebp's and libspng's SSE2 kernels, through SIMDe | SIMDE |
+| Our own writer | 49.1 to 37.1, and 46.4 to 35.4 for a phone's. At 1,024 pixels, 21.1 to 18.2 |
+| Display P3 is converted at the resolution of the colours | A quarter of the curves and conversions, and half of the narrowing. It was not timed by itself |
+| libwebp's and libspng's SSE2 kernels, through SIMDe | At 320 pixels, where little else counts, a PNG went from 156 to 140 and a WebP from 149 to 139 |
 
 **The resizer.** A dot product for each pixel needs a sum across lanes, taps padded to eight, and a loop for each layout. With rows
 transposed it needs none of those. Its pass down gained nothing, because the engine already made 256-bit vectors of the plain loop. That

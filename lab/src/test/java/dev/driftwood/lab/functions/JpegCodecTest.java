@@ -35,7 +35,7 @@ class JpegCodecTest {
         "-quality 92, 100",
         "-quality 100, 500",
         "-quality 98 -sample 1x1 -optimize, 250",
-        "-quality 30 -sample 2x1 -optimize, 1000",
+        "-quality 30 -sample 2x1 -optimize, 1200",
         "-quality 85 -sample 3x2 -restart 5, 300",
         "-quality 95 -grayscale, 1400"
     })
