@@ -8,8 +8,8 @@ static void follow_means(uint8_t *to, const uint8_t *row, int width, const uint8
   for (int x = 0; x < width; x += VECTOR_BYTES) {
     v128_t old = wasm_v128_load64_zero(before + x / 2), new = wasm_v128_load64_zero(after + x / 2);
     v128_t rise = wasm_u8x16_sub_sat(new, old), fall = wasm_u8x16_sub_sat(old, new);
-    v128_t risen = wasm_u8x16_add_sat(wasm_v128_load(row + x), zip_low_8(rise, rise));
-    wasm_v128_store(to + x, wasm_u8x16_sub_sat(risen, zip_low_8(fall, fall)));
+    v128_t risen = wasm_u8x16_add_sat(wasm_v128_load(row + x), zip_low8(rise, rise));
+    wasm_v128_store(to + x, wasm_u8x16_sub_sat(risen, zip_low8(fall, fall)));
   }
 }
 

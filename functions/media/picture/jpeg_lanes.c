@@ -2,9 +2,9 @@
 
 #include "picture/jpeg_lane_tables.h"
 
-#define EACH_LANE UNROLLED for (int lane = 0; lane < LANES; lane++)
+#define EACH_LANE UNROLLED (int lane = 0; lane < LANES; lane++)
 
-enum { LANES = 6, MIN_LANE_UNITS = 16, MAX_LANE_UNITS = 1024, LANE_VALUES = 1 << 15 };
+enum { LANES = 6, MIN_LANE_UNITS = 16, USUAL_LANE_UNITS = 128, MAX_LANE_UNITS = 1024, LANE_VALUES = 1 << 15 };
 
 // All is at fixed addresses, because in WebAssembly a masked index then needs no bounds check.
 static lane_tables brightness_tables, colour_tables;
@@ -34,9 +34,7 @@ static struct {
 } lanes;
 
 INLINE uint64_t word_at(uint32_t state) {
-  uint64_t loaded;
-  memcpy(&loaded, jpeg_chunk + state / 8 % CHUNK_ROOM_BYTES, sizeof loaded);
-  return __builtin_bswap64(loaded) << state % 8;
+  return load8_big_endian(jpeg_chunk + state / 8 % CHUNK_ROOM_BYTES) << state % 8;
 }
 
 INLINE uint32_t state_after(uint32_t coefficients) { return (COUNT_BIAS + coefficients) << COUNT_SHIFT; }
@@ -67,7 +65,7 @@ INLINE bool take_steps(const lane_tables *tables, uint32_t states[LANES], step_k
   EACH_LANE {
     uint32_t tried = states[lane];
     uint64_t word = word_at(tried);
-    UNROLLED for (int i = 1; i <= STEPS; i++) {
+    UNROLLED (int i = 1; i <= STEPS; i++) {
       const value_step *run = i == STEPS ? &tables->runs[index_of(word, VALUE_INDEX_BITS, true)]
                                          : &tables->short_runs[index_of(word, SHORT_INDEX_BITS, false)];
       uint32_t step = kind == SKIP_MANY ? tables->skips[index_of(word, SKIP_INDEX_BITS, i == STEPS)] : run->step;
@@ -172,11 +170,9 @@ static void read_ahead(uint32_t start, uint32_t stretch, uint32_t end, int most_
 
 static void refill(jpeg_scan *scan) {
   enum { IDLE_CALLS = 32 };
-  int most_units = LANE_VALUES / lanes.unit_values < MAX_LANE_UNITS ? LANE_VALUES / lanes.unit_values : MAX_LANE_UNITS;
+  int most_units = least(LANE_VALUES / lanes.unit_values, MAX_LANE_UNITS), units = most_units * 3 / 4;
   // Lanes that are whole rows apart meet similar blocks, and so wait less for each other.
-  int units = most_units * 3 / 4;
-  if (units > scan->units_across) units = (MIN_LANE_UNITS * 8 / scan->units_across + 1) * scan->units_across;
-  if (units > most_units * 3 / 4) units = most_units * 3 / 4;
+  units = least(units, (USUAL_LANE_UNITS / scan->units_across + 1) * scan->units_across);
   uint32_t stretch = (8 * scan->length - scan->used_bits) / LANES;
   if (stretch > units * lanes.unit_bits) stretch = units * lanes.unit_bits;
   if (stretch < MIN_LANE_UNITS * lanes.unit_bits) return;
@@ -203,9 +199,9 @@ static void store_frequencies(const jpeg_component *component, int16_t *to, cons
     int block = next < blocks - DCTSIZE ? next : blocks - DCTSIZE;
     for (int k = 1; k < count; k += DCTSIZE) {
       v128_t rows[DCTSIZE];
-      UNROLLED for (int i = 0; i < DCTSIZE; i++) rows[i] = wasm_v128_load(from + offsets[block + i] + k);
+      UNROLLED (int i = 0; i < DCTSIZE; i++) rows[i] = wasm_v128_load(from + offsets[block + i] + k);
       transpose(rows, DCTSIZE);
-      UNROLLED for (int i = 0; i < DCTSIZE; i++) wasm_v128_store(to + component->places[k + i] + block, rows[i]);
+      UNROLLED (int i = 0; i < DCTSIZE; i++) wasm_v128_store(to + component->places[k + i] + block, rows[i]);
     }
   }
 }

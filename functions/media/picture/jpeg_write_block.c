@@ -50,13 +50,13 @@ void jpeg_block_tables_drop(void) { memset(&tables, 0, sizeof tables); }
 // Transforms each column, into the left and right halves of rows of 32 bits. Samples that mirror each other share their
 // products.
 INLINE void transform_columns(const v128_t rows[DCTSIZE], v128_t sums[DCTSIZE][2]) {
-  UNROLLED for (int u = 0; u < DCTSIZE; u++) {
+  UNROLLED (int u = 0; u < DCTSIZE; u++) {
     v128_t folded[DCTSIZE / 2];
-    UNROLLED for (int x = 0; x < DCTSIZE / 2; x++) {
+    UNROLLED (int x = 0; x < DCTSIZE / 2; x++) {
       folded[x] =
           u % 2 ? wasm_i16x8_sub(rows[x], rows[DCTSIZE - 1 - x]) : wasm_i16x8_add(rows[x], rows[DCTSIZE - 1 - x]);
     }
-    UNROLLED for (int half = 0; half < 2; half++) {
+    UNROLLED (int half = 0; half < 2; half++) {
       sums[u][half] = wasm_i32x4_add(weigh(half, folded[0], cosine(DCTSIZE, 0, u), folded[1], cosine(DCTSIZE, 1, u)),
                                      weigh(half, folded[2], cosine(DCTSIZE, 2, u), folded[3], cosine(DCTSIZE, 3, u)));
     }
@@ -72,24 +72,24 @@ INLINE v128_t quantise(v128_t sums, const float *inverse_steps) {
 INLINE uint64_t transform(const uint8_t *samples, size_t stride, const float *inverse_steps) {
   enum { SHIFT = COSINE_BITS - KEPT_BITS, MID_GREY = 128 };
   v128_t rows[DCTSIZE], sums[DCTSIZE][2], half = wasm_i32x4_splat(1 << (SHIFT - 1));
-  UNROLLED for (int y = 0; y < DCTSIZE; y++) {
+  UNROLLED (int y = 0; y < DCTSIZE; y++) {
     rows[y] = wasm_i16x8_sub(wasm_u16x8_load8x8(samples + y * stride), wasm_i16x8_splat(MID_GREY));
   }
   transform_columns(rows, sums);
-  UNROLLED for (int v = 0; v < DCTSIZE; v++) {
+  UNROLLED (int v = 0; v < DCTSIZE; v++) {
     rows[v] = shift_and_narrow(wasm_i32x4_add(sums[v][0], half), wasm_i32x4_add(sums[v][1], half), SHIFT);
   }
   transpose(rows, DCTSIZE);
   transform_columns(rows, sums);
-  UNROLLED for (int u = 0; u < DCTSIZE; u++, inverse_steps += DCTSIZE) {
+  UNROLLED (int u = 0; u < DCTSIZE; u++, inverse_steps += DCTSIZE) {
     rows[u] =
         wasm_i16x8_narrow_i32x4(quantise(sums[u][0], inverse_steps), quantise(sums[u][1], inverse_steps + DCTSIZE / 2));
     wasm_v128_store(tables.levels + u * DCTSIZE, rows[u]);
   }
   uint64_t zeros = 0;
-  UNROLLED for (int k = 0; k < DCTSIZE2; k += VECTOR_BYTES) {
+  UNROLLED (int k = 0; k < DCTSIZE2; k += VECTOR_BYTES) {
     v128_t ordered = wasm_i8x16_splat(0);
-    UNROLLED for (int i = 0; i < QUARTERS; i++) {
+    UNROLLED (int i = 0; i < QUARTERS; i++) {
       v128_t quarter = wasm_i8x16_narrow_i16x8(rows[2 * i], rows[2 * i + 1]);
       ordered = wasm_v128_or(ordered, wasm_i8x16_relaxed_swizzle(quarter, wasm_v128_load(tables.swizzles[i] + k)));
     }

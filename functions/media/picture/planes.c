@@ -28,7 +28,7 @@ static picture interleave(picture planes[RGB], bool full_range) {
 
 INLINE v128_t mix(const v128_t channels[RGB], int16_t first, int16_t second, int16_t third) {
   v128_t sums[2];
-  UNROLLED for (int half = 0; half < 2; half++) {
+  UNROLLED (int half = 0; half < 2; half++) {
     sums[half] = wasm_i32x4_add(weigh(half, channels[0], first, channels[1], second),
                                 weigh(half, channels[2], third, wasm_i16x8_splat(1), ONE / 2));
   }
@@ -65,8 +65,7 @@ picture planes_to_rgb(picture planes[RGB], colour_standard standard) {
 }
 
 INLINE void store_samples(uint8_t *to, v128_t samples, int offset) {
-  samples = wasm_i16x8_add(samples, wasm_i16x8_splat(offset));
-  wasm_v128_store64_lane(to, wasm_u8x16_narrow_i16x8(samples, samples), 0);
+  store_as_pixels(to, wasm_i16x8_add(samples, wasm_i16x8_splat(offset)), LANES);
 }
 
 void rgb_to_jpeg_colours(const uint8_t *pixels, size_t count, uint8_t *const planes[RGB]) {

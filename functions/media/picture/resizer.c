@@ -43,8 +43,6 @@ static double lanczos(double distance) {
   return x < FILTER_RADIUS ? sinc(x) * sinc(x * (1.0 / FILTER_RADIUS)) : 0;
 }
 
-static int clamp(int value, int low, int high) { return value < low ? low : value > high ? high : value; }
-
 static int pairs_of(int taps) { return (taps + 1) / 2; }
 
 static int16_t *weights_of(filter self, int pixel) { return self.weights + pixel * 2 * pairs_of(self.taps); }
@@ -110,16 +108,15 @@ resizer *resizer_new(resizing plan, int source_width, int source_height, layout 
 // Sets each sample of one vector beside that of the other, in 16 bits.
 INLINE void pair_up(const uint8_t *one, const uint8_t *other, v128_t pairs[SUM_VECTORS]) {
   v128_t a = wasm_v128_load(one), b = wasm_v128_load(other), zeros = wasm_i8x16_splat(0);
-  pairs[0] = zip_low_8(zip_low_8(a, b), zeros);
-  pairs[1] = zip_high_8(zip_low_8(a, b), zeros);
-  pairs[2] = zip_low_8(zip_high_8(a, b), zeros);
-  pairs[3] = zip_high_8(zip_high_8(a, b), zeros);
+  pairs[0] = zip_low8(zip_low8(a, b), zeros);
+  pairs[1] = zip_high8(zip_low8(a, b), zeros);
+  pairs[2] = zip_low8(zip_high8(a, b), zeros);
+  pairs[3] = zip_high8(zip_high8(a, b), zeros);
 }
 
 INLINE void add_weighted(v128_t sums[SUM_VECTORS], const v128_t pairs[SUM_VECTORS], const int16_t two_weights[2]) {
   v128_t weights = wasm_v128_load32_splat(two_weights);
-  UNROLLED for (int i = 0; i < SUM_VECTORS; i++) sums[i] =
-      wasm_i32x4_add(sums[i], wasm_i32x4_dot_i16x8(pairs[i], weights));
+  UNROLLED (int i = 0; i < SUM_VECTORS; i++) sums[i] = wasm_i32x4_add(sums[i], wasm_i32x4_dot_i16x8(pairs[i], weights));
 }
 
 INLINE v128_t to_bytes(const v128_t sums[SUM_VECTORS]) {
@@ -172,17 +169,18 @@ typedef struct {
 static __attribute__((noinline)) void blend_rows(const uint8_t *group, size_t stride, const blending *rows, int count) {
   for (size_t x = 0; x < stride; x += VECTOR_BYTES) {
     v128_t pairs[GROUP_ROWS / 2][SUM_VECTORS];
-    UNROLLED for (int y = 0; y < GROUP_ROWS; y += 2)
-        pair_up(group + y * stride + x, group + (y + 1) * stride + x, pairs[y / 2]);
+    UNROLLED (int y = 0; y < GROUP_ROWS; y += 2)
+      pair_up(group + y * stride + x, group + (y + 1) * stride + x, pairs[y / 2]);
     for (const blending *row = rows; row < rows + count; row++) {
       v128_t half = wasm_i32x4_splat(HALF), sums[] = {half, half, half, half};
       int32_t *held = row->sums + x;
-      if (!row->is_first) UNROLLED for (int i = 0; i < SUM_VECTORS; i++) sums[i] = wasm_v128_load(held + 4 * i);
-      UNROLLED for (int y = 0; y < GROUP_ROWS; y += 2) add_weighted(sums, pairs[y / 2], row->weights + y);
+      if (!row->is_first)
+        UNROLLED (int i = 0; i < SUM_VECTORS; i++) sums[i] = wasm_v128_load(held + 4 * i);
+      UNROLLED (int y = 0; y < GROUP_ROWS; y += 2) add_weighted(sums, pairs[y / 2], row->weights + y);
       if (row->blended != NULL) {
         wasm_v128_store(row->blended + x, to_bytes(sums));
       } else {
-        UNROLLED for (int i = 0; i < SUM_VECTORS; i++) wasm_v128_store(held + 4 * i, sums[i]);
+        UNROLLED (int i = 0; i < SUM_VECTORS; i++) wasm_v128_store(held + 4 * i, sums[i]);
       }
     }
   }

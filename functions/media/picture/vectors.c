@@ -11,12 +11,11 @@ void transpose_bytes(uint8_t *to, ptrdiff_t to_stride, const uint8_t *from, ptrd
   // The last square of each direction overlaps the one before it.
   for (int top = 0; top < height; top += VECTOR_BYTES) {
     for (int left = 0; left < width; left += VECTOR_BYTES) {
-      int x = left < width - VECTOR_BYTES ? left : width - VECTOR_BYTES;
-      int y = top < height - VECTOR_BYTES ? top : height - VECTOR_BYTES;
+      int x = least(left, width - VECTOR_BYTES), y = least(top, height - VECTOR_BYTES);
       v128_t rows[VECTOR_BYTES];
-      UNROLLED for (int i = 0; i < VECTOR_BYTES; i++) rows[i] = wasm_v128_load(from + (y + i) * from_stride + x);
+      UNROLLED (int i = 0; i < VECTOR_BYTES; i++) rows[i] = wasm_v128_load(from + (y + i) * from_stride + x);
       transpose(rows, VECTOR_BYTES);
-      UNROLLED for (int i = 0; i < VECTOR_BYTES; i++) wasm_v128_store(to + (x + i) * to_stride + y, rows[i]);
+      UNROLLED (int i = 0; i < VECTOR_BYTES; i++) wasm_v128_store(to + (x + i) * to_stride + y, rows[i]);
     }
   }
 }

@@ -1,44 +1,31 @@
 // What the vector kernels for pictures share.
 #pragma once
 
-#include <stdbool.h>
 #include <stddef.h>
-#include <stdint.h>
-#include <wasm_simd128.h>
 
-#define INLINE static inline __attribute__((always_inline))
-#define UNROLLED _Pragma("clang loop unroll(full)")
+#include "io/vectors.h"
 
 enum { VECTOR_BYTES = sizeof(v128_t) };
 
 // An odd number of cache lines, because rows that are a power of two apart would evict each other.
 static inline size_t cache_friendly_stride(size_t bytes) { return ((bytes / 64 + 1) | 1) * 64; }
 
-INLINE v128_t zip_low_8(v128_t a, v128_t b) {
-  return wasm_i8x16_shuffle(a, b, 0, 16, 1, 17, 2, 18, 3, 19, 4, 20, 5, 21, 6, 22, 7, 23);
-}
-INLINE v128_t zip_high_8(v128_t a, v128_t b) {
-  return wasm_i8x16_shuffle(a, b, 8, 24, 9, 25, 10, 26, 11, 27, 12, 28, 13, 29, 14, 30, 15, 31);
-}
-INLINE v128_t zip_low_16(v128_t a, v128_t b) { return wasm_i16x8_shuffle(a, b, 0, 8, 1, 9, 2, 10, 3, 11); }
-INLINE v128_t zip_high_16(v128_t a, v128_t b) { return wasm_i16x8_shuffle(a, b, 4, 12, 5, 13, 6, 14, 7, 15); }
-
 // The weighted sum of the low or high half of two vectors of 16-bit lanes, in 32 bits.
 INLINE v128_t weigh(bool is_high, v128_t a, int16_t a_weight, v128_t b, int16_t b_weight) {
-  v128_t pairs = is_high ? zip_high_16(a, b) : zip_low_16(a, b);
+  v128_t pairs = is_high ? zip_high16(a, b) : zip_low16(a, b);
   return wasm_i32x4_dot_i16x8(pairs, wasm_u32x4_splat((uint16_t)a_weight | (uint32_t)b_weight << 16));
 }
 
 // Transposes 16 rows of 8-bit lanes, or 8 rows of 16-bit lanes.
 INLINE void transpose(v128_t rows[], int count) {
-  UNROLLED for (int round = 1; round < count; round *= 2) {
+  UNROLLED (int round = 1; round < count; round *= 2) {
     v128_t zipped[VECTOR_BYTES];
-    UNROLLED for (int i = 0; i < count / 2; i++) {
+    UNROLLED (int i = 0; i < count / 2; i++) {
       v128_t a = rows[i], b = rows[i + count / 2];
-      zipped[2 * i] = count == VECTOR_BYTES ? zip_low_8(a, b) : zip_low_16(a, b);
-      zipped[2 * i + 1] = count == VECTOR_BYTES ? zip_high_8(a, b) : zip_high_16(a, b);
+      zipped[2 * i] = count == VECTOR_BYTES ? zip_low8(a, b) : zip_low16(a, b);
+      zipped[2 * i + 1] = count == VECTOR_BYTES ? zip_high8(a, b) : zip_high16(a, b);
     }
-    UNROLLED for (int i = 0; i < count; i++) rows[i] = zipped[i];
+    UNROLLED (int i = 0; i < count; i++) rows[i] = zipped[i];
   }
 }
 
