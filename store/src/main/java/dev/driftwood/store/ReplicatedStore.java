@@ -61,6 +61,7 @@ import dev.driftwood.store.write.ClusterShardPort;
 import dev.driftwood.store.write.ObjectWriter;
 import dev.driftwood.store.write.UploadResources;
 import dev.driftwood.store.write.UploadingEncoder;
+import dev.driftwood.store.write.VerifiedWallClock;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.Gauge;
@@ -149,11 +150,12 @@ public final class ReplicatedStore implements ObjectStore, AutoCloseable {
                 StoreCounter.READ.in(meters, "from", "here"));
         buckets = new Buckets(this, shards, rows, catalog);
         lifecycles = new BucketLifecycles(catalog, shards);
-        var time = new MajorityClock(transport, InstantSource.system());
+        var time = new MajorityClock(transport, maps, InstantSource.system());
         enforcer = new LifecycleEnforcer(shards, lifecycles, time, MonotonicClock.SYSTEM);
         expiry = new PeriodicTask("store-expiry", LifecycleEnforcer.INTERVAL, enforcer);
         var permits = new BucketWritePermits(catalog);
-        writer = new ObjectWriter(uploads, settings.uploadLife(), permits, rows, catalog::leased);
+        var dates = new VerifiedWallClock(InstantSource.system(), MonotonicClock.SYSTEM, time);
+        writer = new ObjectWriter(uploads, settings.uploadLife(), permits, dates, rows, catalog::leased);
         encoder = new UploadingEncoder(writer, uploads, permits, readers::ofUpload);
 
         turns = new TurnService(transport, groups, shards, port, rows, MonotonicClock.SYSTEM);

@@ -9,32 +9,64 @@ import dev.driftwood.net.transport.Rpc;
 import dev.driftwood.net.transport.TrafficClass;
 import dev.driftwood.net.transport.Transport;
 import dev.driftwood.replication.CommittedMembers;
+import dev.driftwood.replication.map.ClusterMap;
+import dev.driftwood.replication.map.GroupId;
+import dev.driftwood.replication.map.KeyHash;
+import dev.driftwood.replication.map.MapCache;
+import dev.driftwood.store.write.VerifiedWallClock;
 import java.time.Instant;
 import java.time.InstantSource;
+import java.util.Collection;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.LongPredicate;
+import java.util.function.Predicate;
 
 /** The time that the wall clocks of a majority of a shard's voters have reached. One clock that is ahead cannot move it. */
-public final class MajorityClock {
+public final class MajorityClock implements VerifiedWallClock.Clocks {
     private static final Rpc<Empty, Int64Value> TIME =
             Rpc.of("store.time", TrafficClass.CONTROL, Empty.parser(), Int64Value.parser());
 
     private final Transport transport;
+    private final MapCache maps;
 
-    public MajorityClock(Transport transport, InstantSource wallClock) {
+    public MajorityClock(Transport transport, MapCache maps, InstantSource wallClock) {
         this.transport = transport;
+        this.maps = maps;
         transport.serve(TIME, (_, _) -> Int64Value.of(wallClock.millis()));
     }
 
     Optional<Instant> read(CommittedMembers members, Deadline deadline) {
-        Map<NodeId, Int64Value> answers = ParallelPeerQuery.of(
-                        members.voters(), voter -> transport.call(voter, TIME, Empty.getDefaultInstance(), deadline))
-                .await(all -> all.size() == members.voters().size(), deadline);
-        return reachedBy(
-                members.majority(),
-                answers.values().stream().map(Int64Value::getValue).toList());
+        return reachedBy(members.majority(), ask(members.voters(), _ -> false, deadline));
+    }
+
+    /** It asks the key's holders and those of the map, which a writer has needed just before. */
+    @Override
+    public VerifiedWallClock.Readings read(KeyHash key, LongPredicate acceptable, Deadline deadline) {
+        ClusterMap map = maps.current();
+        var nodes = new HashSet<NodeId>();
+        if (map.isFounded()) {
+            nodes.addAll(map.holders(GroupId.MAP));
+            nodes.addAll(map.holders(map.shardFor(key)));
+        }
+        List<Long> millis = ask(
+                nodes,
+                answers -> answers.values().stream().filter(acceptable::test).count() > nodes.size() / 2,
+                deadline);
+        return new VerifiedWallClock.Readings(millis, millis.size() > nodes.size() / 2);
+    }
+
+    private List<Long> ask(Collection<NodeId> nodes, Predicate<Map<NodeId, Long>> enough, Deadline deadline) {
+        return List.copyOf(ParallelPeerQuery.of(
+                        nodes,
+                        node -> transport
+                                .call(node, TIME, Empty.getDefaultInstance(), deadline)
+                                .getValue())
+                .await(enough, deadline)
+                .values());
     }
 
     static Optional<Instant> reachedBy(int majority, List<Long> millis) {

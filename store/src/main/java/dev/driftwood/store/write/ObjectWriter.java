@@ -46,6 +46,7 @@ public final class ObjectWriter {
     private final UploadTicketIssuer tickets;
     private final ContentDeduplicator deduplicator = new ContentDeduplicator();
     private final BucketGate buckets;
+    private final VerifiedWallClock wallClock;
     private final StagedRowResolver rows;
     private final Supplier<Optional<CatalogSnapshot>> leasedCatalog;
     private final Subscriptions subscriptions = new Subscriptions();
@@ -54,12 +55,14 @@ public final class ObjectWriter {
             UploadResources uploads,
             Duration ticketLife,
             BucketGate buckets,
+            VerifiedWallClock wallClock,
             StagedRowResolver rows,
             Supplier<Optional<CatalogSnapshot>> leasedCatalog) {
         this.leasedCatalog = leasedCatalog;
         this.uploads = uploads;
         this.tickets = new UploadTicketIssuer(uploads.shards(), ticketLife);
         this.buckets = buckets;
+        this.wallClock = wallClock;
         this.rows = rows;
     }
 
@@ -68,7 +71,7 @@ public final class ObjectWriter {
         return pass.isPresent()
                 ? commit(
                         mutation.name(),
-                        WriteCommands.write(mutation, Instant.now()),
+                        WriteCommands.write(mutation, dateFor(mutation.name(), deadline)),
                         pass.get(),
                         ProgressDeadline.until(deadline))
                 : NO_SUCH_BUCKET;
@@ -87,6 +90,10 @@ public final class ObjectWriter {
             upload.noteCommitted();
             return file;
         }
+    }
+
+    Instant dateFor(ObjectName name, Deadline deadline) {
+        return wallClock.now(name.hash(), deadline);
     }
 
     ContentDeduplicator deduplicator() {
@@ -137,7 +144,11 @@ public final class ObjectWriter {
     private WriteResult putInline(PutRequest request, ByteString bytes, Pass pass, ProgressDeadline patience) {
         Content.Builder content = WriteCommands.inline(bytes);
         request.etag().ifPresent(content::setEtag);
-        return commit(request.name(), WriteCommands.put(request, content, Instant.now()), pass, patience);
+        return commit(
+                request.name(),
+                WriteCommands.put(request, content, dateFor(request.name(), patience.deadline())),
+                pass,
+                patience);
     }
 
     private WriteResult putFile(
@@ -171,7 +182,11 @@ public final class ObjectWriter {
             var _ = buckets.exists(request.name().bucket(), patience.deadline());
             Content.Builder content =
                     Content.newBuilder().setEtag(request.etag().orElseGet(etag::finish));
-            return commit.write(notifying(request.name(), WriteCommands.put(request, content, Instant.now())), pass);
+            return commit.write(
+                    notifying(
+                            request.name(),
+                            WriteCommands.put(request, content, dateFor(request.name(), patience.deadline()))),
+                    pass);
         }
     }
 

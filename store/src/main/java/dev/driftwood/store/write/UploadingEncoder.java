@@ -21,7 +21,6 @@ import dev.driftwood.store.wire.StoredFile;
 import dev.driftwood.store.wire.Write;
 import dev.driftwood.store.write.BucketGate.Pass;
 import java.nio.ByteBuffer;
-import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -62,7 +61,8 @@ public final class UploadingEncoder implements WriteEncoder {
 
     @Override
     public Encoded encode(Change change, List<Long> causes, Deadline deadline) {
-        var encoded = new EncodedChange(change.name().hash(), WriteCommands.change(change, causes, Instant.now()));
+        var encoded = new EncodedChange(
+                change.name().hash(), WriteCommands.change(change, causes, writer.dateFor(change.name(), deadline)));
         if (!(change.edit() instanceof KeyEdit.None)) {
             encoded.admit(buckets.admit(change.name().bucket(), deadline));
             writer.notifying(change.name(), encoded.write);

@@ -1,0 +1,16 @@
+# A clock that is behind could get new objects deleted
+
+A second reader of the lifecycle rules found this, by reading. Expiry takes the present from a majority's clocks, but an object's date from its writer alone. So one node that boots in 1970
+makes objects that any rule with `Days` deletes at its next pass. The manual noted it, which is no fix.
+
+| Option | Verdict |
+|---|---|
+| The leader raises each date to its own clock | The writer may be the leader |
+| Each tick of a shard carries a majority's time, as a floor for dates | The floor is oldest just after a power cut, which is when clocks are wrong |
+| Count age on the shard's own clock, which never runs ahead | It falls behind at every tick and outage, so objects would expire late by an unknown share |
+| **The writer compares its clock with others' before its first write, and after each jump** | Chosen. A sound node asks once in its life |
+
+It asks the holders of the key and of the map, and takes their median if it is over 15 minutes behind that. A correction lasts for a minute.
+
+If no other node answers within a second, the write keeps the node's own date, and the next write asks again. That write is wrong only if its shard then returns before its deadline.
+The rule is tested with clocks of the test's own. No real node was run with a wrong clock.

@@ -1,0 +1,75 @@
+package dev.driftwood.store.write;
+
+import dev.driftwood.base.Deadline;
+import dev.driftwood.base.MonotonicClock;
+import dev.driftwood.replication.map.KeyHash;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.InstantSource;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.TimeUnit;
+import java.util.function.LongPredicate;
+
+/**
+ * Dates this node's writes. Objects expire by their dates, so a clock that is far behind would get new ones deleted. The clock is
+ * therefore compared with other nodes' before its first use and whenever it has jumped back, and their time is used if it is behind.
+ */
+public final class VerifiedWallClock {
+    /** As S3 allows its clients. Expiry counts in days. */
+    private static final long TOLERANCE_MILLIS = Duration.ofMinutes(15).toMillis();
+
+    private static final Duration PATIENCE = Duration.ofSeconds(1);
+    private static final Duration LIFE_OF_A_CORRECTION = Duration.ofMinutes(1);
+
+    public interface Clocks {
+        /** The times of the nodes that answer. It may return once a majority of them is {@code acceptable}. */
+        Readings read(KeyHash key, LongPredicate acceptable, Deadline deadline);
+    }
+
+    public record Readings(List<Long> millis, boolean areOfAMajority) {}
+
+    /** @param origin the wall clock less the monotonic one, which changes only when the former jumps */
+    private record Verdict(long origin, long behindMillis, Deadline correctionEnds) {
+        boolean holdsAt(long presentOrigin) {
+            return Math.abs(presentOrigin - origin) <= TOLERANCE_MILLIS
+                    && (behindMillis == 0 || !correctionEnds.hasPassed());
+        }
+    }
+
+    private final InstantSource wallClock;
+    private final MonotonicClock clock;
+    private final Clocks others;
+    private volatile Optional<Verdict> verdict = Optional.empty();
+
+    public VerifiedWallClock(InstantSource wallClock, MonotonicClock clock, Clocks others) {
+        this.wallClock = wallClock;
+        this.clock = clock;
+        this.others = others;
+    }
+
+    Instant now(KeyHash key, Deadline deadline) {
+        long own = wallClock.millis();
+        long origin = own - TimeUnit.NANOSECONDS.toMillis(clock.nanos());
+        long behind = verdict.filter(last -> last.holdsAt(origin))
+                .map(Verdict::behindMillis)
+                .orElseGet(() -> compare(own, origin, key, deadline));
+        return Instant.ofEpochMilli(own + behind);
+    }
+
+    private long compare(long own, long origin, KeyHash key, Deadline deadline) {
+        LongPredicate acceptable = other -> other - own <= TOLERANCE_MILLIS;
+        Readings readings = others.read(key, acceptable, deadline.atMost(PATIENCE));
+        // Of two in the middle it takes the later, which can only keep an object for longer.
+        long median = readings.millis().stream()
+                .sorted()
+                .skip(readings.millis().size() / 2)
+                .findFirst()
+                .orElse(own);
+        long behind = acceptable.test(median) ? 0 : median - own;
+        if (readings.areOfAMajority()) {
+            verdict = Optional.of(new Verdict(origin, behind, Deadline.after(clock, LIFE_OF_A_CORRECTION)));
+        }
+        return behind;
+    }
+}

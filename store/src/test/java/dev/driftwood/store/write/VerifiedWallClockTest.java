@@ -1,0 +1,67 @@
+package dev.driftwood.store.write;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.driftwood.base.Deadline;
+import dev.driftwood.base.VirtualClock;
+import dev.driftwood.replication.map.KeyHash;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class VerifiedWallClockTest {
+    private static final long NOW = Instant.parse("2030-01-01T00:00:00Z").toEpochMilli();
+    private static final long YEAR = Duration.ofDays(365).toMillis();
+
+    private final VirtualClock clock = new VirtualClock(0);
+    private long own = NOW;
+    private List<Long> others = List.of(NOW, NOW, NOW);
+    private int questions;
+    private final VerifiedWallClock verified =
+            new VerifiedWallClock(() -> Instant.ofEpochMilli(own), clock, (_, _, _) -> {
+                questions++;
+                return new VerifiedWallClock.Readings(others, others.size() >= 2);
+            });
+
+    @Test
+    void aNodeThatBootsIn1970DatesItsFirstWriteByTheOthersEvenIfOneIsDown() {
+        own = 0;
+        others = List.of(0L, NOW);
+
+        assertThat(date()).isEqualTo(NOW);
+    }
+
+    @Test
+    void aSoundClockIsComparedOnceAndAgainWhenItJumps() {
+        assertThat(List.of(date(), date())).containsOnly(NOW);
+        assertThat(questions).isEqualTo(1);
+
+        own = NOW - YEAR;
+        assertThat(date()).isEqualTo(NOW);
+        own = NOW;
+        assertThat(date()).isEqualTo(NOW);
+    }
+
+    @Test
+    void oneClockThatIsAheadMovesNoDate() {
+        others = List.of(NOW + YEAR, NOW + 5_000, NOW);
+
+        assertThat(date()).isEqualTo(NOW);
+    }
+
+    @Test
+    void aMinorityProvesNothing() {
+        own = 0;
+        others = List.of(0L);
+        var _ = date();
+        others = List.of(0L, NOW, NOW);
+
+        assertThat(date()).isEqualTo(NOW);
+    }
+
+    private long date() {
+        return verified.now(KeyHash.of("b/k"), Deadline.after(clock, Duration.ofSeconds(5)))
+                .toEpochMilli();
+    }
+}
