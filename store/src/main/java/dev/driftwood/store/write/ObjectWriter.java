@@ -116,7 +116,7 @@ public final class ObjectWriter {
             PutRequest request, ReadableByteChannel body, LongSupplier sendersClock, Duration standstill, Duration left)
             throws IOException {
         ByteString start = readUpTo(MAX_INLINE_EXTENT_BYTES + 1, body);
-        ProgressDeadline patience = ProgressDeadline.forStream(standstill, left);
+        ProgressDeadline patience = ProgressDeadline.forStream(standstill, Deadline.after(left));
         Optional<Pass> pass = buckets.admit(request.name().bucket(), patience.deadline())
                 .filter(admitted ->
                         request.completion().stream().allMatch(end -> end.bucketId() == admitted.bucketId()));

@@ -37,8 +37,8 @@ final class ProgressDeadline {
         return new ProgressDeadline(Optional.empty(), deadline);
     }
 
-    static ProgressDeadline forStream(Duration longestStandstill, Duration left) {
-        return new ProgressDeadline(Optional.of(longestStandstill), Deadline.after(left));
+    static ProgressDeadline forStream(Duration longestStandstill, Deadline first) {
+        return new ProgressDeadline(Optional.of(longestStandstill), first);
     }
 
     synchronized Deadline deadline() {
@@ -84,7 +84,7 @@ final class ProgressDeadline {
     synchronized void noteProgress(long fileBytes, Duration quiet) {
         longestStandstill
                 .filter(_ -> isRenewable(fileBytes))
-                .map(longest -> Deadline.after(longest.plus(quiet)))
+                .map(longest -> Deadline.after(deadline.clock(), longest.plus(quiet)))
                 .filter(later -> later.nanoTime() - deadline.nanoTime() > 0)
                 .ifPresent(later -> deadline = later);
     }

@@ -12,7 +12,7 @@ class ProgressDeadlineTest {
 
     @Test
     void aShortFileHasOneDeadlineForAllItsStepsAndALongOneEarnsMore() {
-        ProgressDeadline patience = ProgressDeadline.forStream(MINUTE, MINUTE);
+        ProgressDeadline patience = ProgressDeadline.forStream(MINUTE, Deadline.after(MINUTE));
         Deadline first = patience.deadline();
 
         patience.noteProgress(1 << 20, HOUR);
@@ -24,7 +24,7 @@ class ProgressDeadlineTest {
 
     @Test
     void aFileThatIsBarelyLongerEarnsBarelyMoreHoweverManyStepsItTakes() {
-        ProgressDeadline patience = ProgressDeadline.forStream(HOUR, MINUTE);
+        ProgressDeadline patience = ProgressDeadline.forStream(HOUR, Deadline.after(MINUTE));
         Deadline first = patience.deadline();
 
         for (int step = 0; step < 100_000; step++) {
@@ -38,7 +38,7 @@ class ProgressDeadlineTest {
 
     @Test
     void aPartEarnsASecondForEach64KibThatAMajorityTakes() {
-        ProgressDeadline patience = ProgressDeadline.forStream(HOUR, MINUTE);
+        ProgressDeadline patience = ProgressDeadline.forStream(HOUR, Deadline.after(MINUTE));
         Deadline first = patience.deadline();
 
         patience.noteDelivered(256 << 10, 5 << 20);
@@ -50,7 +50,7 @@ class ProgressDeadlineTest {
 
     @Test
     void aSlowClientCannotSaveUpPatience() {
-        ProgressDeadline patience = ProgressDeadline.forStream(MINUTE, MINUTE);
+        ProgressDeadline patience = ProgressDeadline.forStream(MINUTE, Deadline.after(MINUTE));
 
         patience.excuse(HOUR);
 

@@ -33,7 +33,7 @@ class ReplicaUploaderTest {
     @Test
     void aLongFileWhoseChunksWereDroppedGetsTheTimeToBeSentAgainButOnlyOnce(@TempDir Path folder)
             throws IOException, InterruptedException {
-        ProgressDeadline patience = ProgressDeadline.forStream(MINUTE, MINUTE);
+        ProgressDeadline patience = ProgressDeadline.forStream(MINUTE, Deadline.after(MINUTE));
         List<Long> deadlineAtEachSeal = new CopyOnWriteArrayList<>();
         try (Transport transport = transport();
                 var spool = new SpoolFile(new BlobStore(folder, 0).draft(), TICKET, new Budget("uploads", 0))) {
