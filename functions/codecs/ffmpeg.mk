@@ -13,7 +13,7 @@ RECIPES := $(dir $(firstword $(MAKEFILE_LIST)))
 hevc = $(wildcard libavcodec/hevc$1.c libavcodec/hevc_$1.c libavcodec/hevc/$1.c libavcodec/hevc/hevc$1.c)
 
 # A small build inlines less, which keeps modules small and quick to compile. The list of decoders is emptied, so that
-# a module links only those that it names: see media/io/ffmpeg.h.
+# a module links only those that it names: see media/io/ffmpeg.h. A generic processor is taken to lack what WebAssembly has.
 $(OUT)/lib/libavcodec.a: | fit_wasi report_damage drop_rare_depths go_faster copy_hevc_coder
 	./configure --prefix=/ --enable-cross-compile --target-os=none --arch=generic \
 	  --cc='$(WASM_CC)' --host-cc=clang-19 --ar=$(WASM_AR) --nm=llvm-nm-19 --ranlib=true \
@@ -22,6 +22,7 @@ $(OUT)/lib/libavcodec.a: | fit_wasi report_damage drop_rare_depths go_faster cop
 	  --disable-network --disable-stripping --disable-all --enable-avcodec --enable-avformat --enable-swresample \
 	  --enable-libdav1d --pkg-config=true --extra-cflags=-I$(NEEDS)/include --extra-libs=$(NEEDS)/lib/libdav1d.a \
 	  $(DEMUXERS:%=--enable-demuxer=%) $(PARSERS:%=--enable-parser=%) $(DECODERS:%=--enable-decoder=%)
+	sed -i -E 's/(HAVE_FAST_(CLZ|64BIT|UNALIGNED)) 0/\1 1/' config.h
 	sed -i '/&ff_/d' libavcodec/codec_list.c
 	$(MAKE) DESTDIR=$(OUT) install-libs install-headers
 
@@ -58,6 +59,7 @@ go_faster:
 	sed -i 's/if (a&(~0xFF)) return (~a)>>31;/a = a < 0 ? 0 : a; if (a > 255) return 255;/' libavutil/common.h
 	sed -i -E 's/^static (void refill|int av_unused get_cabac(_bypass)?\()/static av_always_inline \1/' libavcodec/cabac_functions.h
 	sed -i '/^#ifndef get_cabac_inline/{N;/int get_cabac_inline/s|^|#include "$(RECIPES)vector/cabac_bin.h"\n|}' libavcodec/cabac_functions.h
+	sed -i -E 's/ff_vp(56|x)_norm_shift\[c->high\]/__builtin_clz(c->high) - 24/' $(wildcard libavcodec/vp56.h libavcodec/vpx_rac.h)
 	sed -i 's/= CONFIG_SMALL || sl->is_complex/= h->pixel_shift || CHROMA444(h) || sl->is_complex/' libavcodec/h264_mb.c
 	sed -i 's/log2_trafo_size > log2_min_pu_size && !is_intra/& \&\& lc->cu.part_mode != PART_2Nx2N/' $(call hevc,filter)
 	$(call use_loops,h264_luma_motion,libavcodec/h264qpel.c,ff_h264qpel_init,c$(,) bit_depth)
