@@ -7,6 +7,7 @@ import dev.driftwood.net.transport.CallFailed.Refused;
 import dev.driftwood.net.transport.Rpc;
 import dev.driftwood.net.transport.TrafficClass;
 import dev.driftwood.replication.TestCluster.Node;
+import dev.driftwood.replication.ratis.BatchingPolicy;
 import dev.driftwood.replication.ratis.RaftReplica;
 import dev.driftwood.replication.wire.Envelope;
 import dev.driftwood.replication.wire.Testify;
@@ -81,7 +82,8 @@ class WitnessedAcknowledgementsTest {
     }
 
     private TestCluster tappedCluster(Path folder) throws IOException {
-        var cluster = new TestCluster(folder, 3);
+        // A busy leader would tell its followers of commits late.
+        var cluster = new TestCluster(folder, 3, new BatchingPolicy(() -> Duration.ZERO));
         cluster.settle();
         cluster.node(0).save("first");
         for (int i = 0; i < 3; i++) {
