@@ -115,7 +115,6 @@ public final class RaftReplica implements AutoCloseable {
             IdleWakeUpPatch.stopPauseMonitor(server);
             IdleWakeUpPatch.stopPollingForCommits(division);
             IdleWakeUpPatch.finishAppendsInPlace(division);
-            IdleWakeUpPatch.lookForCommitsOnlyAfterReplies(division);
             checkCarriesOnFrom(applied, division.getRaftLog());
             folder.syncParents();
         } catch (IOException | RuntimeException e) {

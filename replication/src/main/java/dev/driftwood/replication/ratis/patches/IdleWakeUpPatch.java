@@ -19,7 +19,6 @@ import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.leader.FollowerInfo;
 import org.apache.ratis.server.leader.LogAppender;
 import org.apache.ratis.server.leader.LogAppenderBase;
-import org.apache.ratis.server.raftlog.segmented.SegmentedRaftLog;
 import org.apache.ratis.thirdparty.com.google.common.util.concurrent.MoreExecutors;
 import org.apache.ratis.util.AwaitForSignal;
 import org.apache.ratis.util.JvmPauseMonitor;
@@ -44,21 +43,7 @@ public final class IdleWakeUpPatch {
     private static final Field EXECUTOR = field(SERVER, "serverExecutor");
     private static final Field APPENDER_SIGNAL = field(LogAppenderBase.class, "eventAwaitForSignal");
 
-    private static final Field LOG_WRITER = field(SegmentedRaftLog.class, "fileLogWorker");
-    private static final Field AFTER_SYNC = field(LOG_WRITER.getType(), "submitUpdateCommitEvent");
-
     private IdleWakeUpPatch() {}
-
-    /** A leader looks for a commit after each of its own syncs. But no follower's reply is passed on before that sync, so only a sole voter finds one. */
-    public static void lookForCommitsOnlyAfterReplies(RaftServer.Division division) {
-        Object writer = read(LOG_WRITER, division.getRaftLog());
-        var look = (Runnable) read(AFTER_SYNC, writer);
-        write(AFTER_SYNC, writer, (Runnable) () -> {
-            if (division.getRaftConf().getCurrentPeers().size() < 2) {
-                look.run();
-            }
-        });
-    }
 
     /**
      * Each server polls the collector's statistics three times a second. All that it would do here is have a leader step
