@@ -29,14 +29,25 @@ final class DoubleBufferedFile implements AutoCloseable {
     private static final int HEADER_BYTES = 20;
 
     private final Path path;
+    private final String writingMode;
     private @Nullable RandomAccessFile writing;
     private boolean hasFullSize;
     private long sequence;
     private byte[] value = new byte[0];
 
-    /** It writes nothing, so that a disk which takes no writes can still tell what it holds. */
     DoubleBufferedFile(Path path) throws IOException {
+        this(path, "rwd");
+    }
+
+    /** For a file in memory, whose writes need no sync. */
+    static DoubleBufferedFile inMemory(Path path) throws IOException {
+        return new DoubleBufferedFile(path, "rw");
+    }
+
+    /** It writes nothing, so that a disk which takes no writes can still tell what it holds. */
+    private DoubleBufferedFile(Path path, String writingMode) throws IOException {
         this.path = path;
+        this.writingMode = writingMode;
         if (Files.notExists(path)) {
             return;
         }
@@ -87,7 +98,7 @@ final class DoubleBufferedFile implements AutoCloseable {
         slot.putInt(0, checksum(slot, next.length));
         try {
             if (writing == null) {
-                writing = new RandomAccessFile(path.toFile(), "rwd");
+                writing = new RandomAccessFile(path.toFile(), writingMode);
             }
             writing.seek((sequence + 1) % 2 * SLOT_BYTES);
             writing.write(slot.array());

@@ -36,7 +36,7 @@ public final class UntilRebootFile {
         path = pathOf(member.toString());
         try {
             prepare(path.resolveSibling(""));
-            file = new DoubleBufferedFile(path);
+            file = DoubleBufferedFile.inMemory(path);
         } catch (IOException e) {
             warn(e);
         }
