@@ -19,8 +19,9 @@ Three nodes on four cores, which other work also used. One lost all of its files
 | 9bf91d57, 1.1 GiB | 64 MiB/s |
 | Now, 0.9 GiB in files of 0.3 to 8 MiB, beside a saturating load on another cluster | 115 MiB/s |
 | Now, 3 GiB in files of 8 MiB | 205 MiB/s after its first two seconds, and 280 in its best second |
+| The same run again, on quieter cores | 310 MiB/s |
 
-In the last run the cores were about 95% busy, so **400 MiB/s was not shown.** Meanwhile 500 of 500 small calls succeeded, with a p99 of 150 ms and a worst of 351.
+**400 MiB/s was not reached.** In the last two runs the cores were about 95% and 80% busy. Meanwhile 500 of 500 small calls succeeded, with a p99 of 150 and 80 ms.
 The uplink is covered only by a model, `RepairWindowTest`: 1 or 40 receivers fill 90% of it and keep its queue under 50 ms.
 
 ## Cost
