@@ -32,7 +32,7 @@ public record MapBasedShardHealth(
         List<NodeId> holders = maps.current().holders(shard);
         int usable = 0;
         for (NodeId holder : holders) {
-            usable += liveness.isSuspect(holder) || liveness.isSwamped(holder) ? 0 : 1;
+            usable += liveness.healthOf(holder).mayTakeWork() ? 1 : 0;
         }
         return usable <= holders.size() / 2;
     }

@@ -343,8 +343,8 @@ public final class PeerLoadTable implements ClusterLoadView {
             List<NodeId> shuffled = nodes.collect(Collectors.toCollection(ArrayList::new));
             Collections.shuffle(shuffled, ThreadLocalRandom.current());
             return shuffled.stream()
-                    .filter(node ->
-                            !node.equals(transport.self()) && !liveness.isSuspect(node) && !liveness.isSwamped(node))
+                    .filter(node -> !node.equals(transport.self())
+                            && liveness.healthOf(node).mayTakeWork())
                     .limit(atMost)
                     .map(this::describe)
                     .toList();

@@ -28,6 +28,11 @@ public final class PeerSuspicion {
         this.maps = maps;
     }
 
+    /** Ask this what a node should be given. The single signals below are for what only one of them causes. */
+    public NodeHealth healthOf(NodeId node) {
+        return new NodeHealth(isSuspect(node), isSwamped(node), isStarved(node), hasSlowDisk(node));
+    }
+
     /** A hint, which can be wrong both ways. When nobody else will do, call a suspect anyway. */
     public boolean isSuspect(NodeId node) {
         return !node.equals(transport.self())
@@ -57,10 +62,7 @@ public final class PeerSuspicion {
     /** Whether a majority of these voters can be had only with the help of a slow disk. */
     public boolean needsSlowDisk(Collection<NodeId> voters) {
         return voters.stream().anyMatch(voter -> hasSlowDisk(voter) && !isSuspect(voter))
-                && voters.stream()
-                                .filter(voter -> !hasSlowDisk(voter) && !isSuspect(voter))
-                                .count()
-                        <= voters.size() / 2;
+                && voters.stream().filter(voter -> healthOf(voter).maySync()).count() <= voters.size() / 2;
     }
 
     public SlowCommitDetector slowCommits() {
@@ -79,10 +81,7 @@ public final class PeerSuspicion {
 
     /** Whether a majority of these voters is neither suspect nor starved. */
     public boolean hasWellMajority(Collection<NodeId> voters) {
-        return voters.stream()
-                        .filter(voter -> !isStarved(voter) && !isSuspect(voter))
-                        .count()
-                > voters.size() / 2;
+        return voters.stream().filter(voter -> healthOf(voter).mayVote()).count() > voters.size() / 2;
     }
 
     /**

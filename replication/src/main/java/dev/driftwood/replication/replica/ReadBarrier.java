@@ -137,8 +137,7 @@ final class ReadBarrier {
         others.remove(host.self());
         // Calls to a paused voter would pile up, one for every read.
         var trusted = new HashSet<>(others);
-        trusted.removeIf(
-                voter -> host.liveness().isSuspect(voter) || host.liveness().isStarved(voter));
+        trusted.removeIf(voter -> !host.liveness().healthOf(voter).mayVote());
         trusted.add(host.self());
         if (electorates.stream().allMatch(voters -> isMajorityOf(voters, trusted))) {
             others.retainAll(trusted);

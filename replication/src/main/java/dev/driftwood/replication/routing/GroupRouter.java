@@ -232,8 +232,7 @@ public final class GroupRouter {
                 .ifPresent(readers::add);
         readers.addAll(others);
         List.copyOf(readers).stream()
-                .filter(node ->
-                        host.liveness().isSwamped(node) || host.liveness().hasSlowDisk(node))
+                .filter(node -> !host.liveness().healthOf(node).mayAnswerLookUps())
                 .forEach(readers::addLast);
         List<NodeId> trusted = readers.stream()
                 .filter(node -> !host.liveness().isSuspect(node))

@@ -223,10 +223,7 @@ public final class ChunkFetcher {
                 .filter(node -> !node.equals(transport.self()))
                 .map(node -> new Source(
                         node,
-                        liveness.isSuspect(node)
-                                || liveness.isSwamped(node)
-                                || !voters.contains(node)
-                                || disks.isOutpaced(node, key),
+                        !liveness.healthOf(node).mayTakeWork() || !voters.contains(node) || disks.isOutpaced(node, key),
                         !map.member(node).map(Member::rack).equals(rack)
                                 || expectedDelayOf(node).compareTo(LEAST_PATIENCE) >= 0,
                         advised.equals(Optional.of(node)) && delayOf(node).compareTo(LEAST_PATIENCE) < 0
