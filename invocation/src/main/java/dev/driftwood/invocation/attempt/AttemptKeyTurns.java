@@ -44,9 +44,6 @@ final class AttemptKeyTurns {
     /** So many requests for one turn take about five seconds. Home is then told, in case the invocation's time runs out. */
     private static final int MAX_REQUESTS = 20;
 
-    /** The low bits of a rank order the invocations of one millisecond. */
-    private static final int TIE_BITS = 16;
-
     private final Attempt attempt;
     private final PackedTurns.Builder state;
     private volatile boolean isHolding;
@@ -185,7 +182,8 @@ final class AttemptKeyTurns {
     }
 
     private long rank() {
-        return attempt.request().getTimeMillis() << TIE_BITS | attempt.request().getSeed() >>> (Long.SIZE - TIE_BITS);
+        return KeyTurn.rankOf(
+                attempt.request().getTimeMillis(), attempt.request().getSeed());
     }
 
     private void hold(String key) {

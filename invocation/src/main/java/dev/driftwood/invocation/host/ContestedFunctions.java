@@ -12,8 +12,8 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
- * Holds back the calls on this node that would queue at a key for too long, so that they are refused and not accepted. Where several
- * of a function's calls do, its others are expected to join them, and are held back before they have come so far. So are those of
+ * Holds back the calls on this node that would queue at a key for too long, so that they are refused and not accepted. Where one
+ * of a function's calls does, its others are expected to join it, and are held back before they have come so far. So are those of
  * a sudden burst, for a time that refuses none, since on a cold node they would all be accepted before the first had reached a key.
  */
 final class ContestedFunctions {
@@ -37,6 +37,7 @@ final class ContestedFunctions {
         Set<LocalAttempt> late = here.stream()
                 .filter(local -> local.attempt()
                                 .expectedWaitForKey()
+                                .map(ageOf(local, nowNanos)::plus)
                                 .orElse(Duration.ZERO)
                                 .compareTo(LONGEST_WAIT)
                         > 0)
@@ -62,7 +63,7 @@ final class ContestedFunctions {
             }
         }
         // Refusals empty a queue, and the flood that filled it may be only a moment behind.
-        queued.forEach(code -> contestedUntil.put(code, nowNanos + LONGEST_WAIT.toNanos()));
+        late.forEach(local -> contestedUntil.put(codeOf(local), nowNanos + LONGEST_WAIT.toNanos()));
         return local -> late.contains(local)
                 || local.attempt().awaitsWordOfATurn()
                 || (isContested(codeOf(local))

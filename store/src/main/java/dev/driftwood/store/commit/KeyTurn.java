@@ -16,6 +16,18 @@ public record KeyTurn(long holder, long rank, boolean holdsOthers, boolean barsO
     /** A holder whose node has died holds up the queue for this long. */
     private static final Duration USUAL_LEASE = Duration.ofSeconds(1);
 
+    /** The low bits of a rank order the invocations of one millisecond. */
+    private static final int TIE_BITS = 16;
+
+    public static long rankOf(long sentAtMillis, long random) {
+        return sentAtMillis << TIE_BITS | random >>> (Long.SIZE - TIE_BITS);
+    }
+
+    /** How much later the caller with the second rank was sent. */
+    public static Duration timeBetween(long earlierRank, long laterRank) {
+        return Duration.ofMillis((laterRank - earlierRank) >> TIE_BITS);
+    }
+
     /** How long the turn may last, unless it is asked for again. One that bars others has lost in its turn, and may need longer. */
     public Duration lease() {
         return barsOthers ? LONGEST_LEASE : USUAL_LEASE;

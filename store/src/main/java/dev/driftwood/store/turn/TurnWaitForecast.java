@@ -51,9 +51,15 @@ final class TurnWaitForecast {
         }
     }
 
+    /**
+     * For one who is waiting. Those ahead may need several turns each, which the pace does not show. But a queue that is not
+     * shrinking takes as long as its head has waited.
+     */
     Duration waitOf(long rank) {
         forgetWhoHaveLeft();
-        return Duration.ofNanos(paceNanos * waitersByRank.headMap(rank, true).size());
+        long byPace = paceNanos * waitersByRank.headMap(rank, true).size();
+        long head = waitersByRank.isEmpty() ? rank : waitersByRank.firstKey();
+        return Duration.ofNanos(Math.max(byPace, KeyTurn.timeBetween(head, rank).toNanos()));
     }
 
     private void forgetWhoHaveLeft() {

@@ -101,6 +101,14 @@ class TurnQueueTest implements MonotonicClock {
     }
 
     @Test
+    void aNewcomerIsExpectedToWaitAsLongAsTheHeadOfTheQueueHas() {
+        var _ = ask(1, false);
+        var _ = ask(KeyTurn.rankOf(1_000, 0), false);
+
+        assertThat(queued(ask(KeyTurn.rankOf(10_000, 0), false)).expectedWait()).isEqualTo(Duration.ofSeconds(9));
+    }
+
+    @Test
     void turnsThatAreGivenBackDoNotMakeAQueueLookQuick() {
         var _ = ask(1, false);
         Duration before = queued(ask(99, false)).expectedWait();
