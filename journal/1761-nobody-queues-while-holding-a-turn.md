@@ -36,6 +36,32 @@ an election. The answer has the expected wait, which replaced each node's guess 
 - **A fixed lease.** Of about 5,900 calls in simulated outages, 8 took over 5 s with a lease of 1 s, 5 with 0.4 s, and 1 with 3 s. But each holder that is stuck at a paused shard would then cost its keys 3 s. With 1 s that each effect renews, it is 2.
   Most of the late ones were sent in the last second of an outage, and met all that had waited for its end. That is still a known issue, since one late call in a run of under a hundred breaks its limit.
 
+## Result
+
+Calls a second, from 16 callers on three nodes that shared four cores. The two versions' runs overlapped only in part, so compare each row with the first two, which have no contention.
+By that measure **only the blind puts got faster,** and the longest waits fell. The 64 callers of one log were not measured against 9bf91d57 again.
+
+| | Before | After | After, in a later run |
+|---|---|---|---|
+| Keys of their own, 12 callers | 31 | 70 | 54 |
+| One caller | 14 | 20 | 14 |
+| Told appends to the same 3 keys, in any order | 10, and 2.9 s at most | 14, and 1.3 s | 9, and 2.3 s |
+| Swaps of 3 of 7 keys | 11, and 4.0 s | 15, and 2.5 s | 14, and 2.6 s |
+| Blind puts of the same 4 keys | 5, and 9.0 s | 23, and 0.9 s | 21, and 1.1 s |
+| A put and a told append to one log, 64 callers | 106 | 146 | 167 |
+
+The outside check **still finds more than 0.1% failing.** These runs shared their four cores with a whole test suite, at a load average of about 200. No answer was wrong, and no call that needed no dead shard was late.
+
+| Faults | Failed, of the calls whose shards kept a majority | Cores busy |
+|---|---|---|
+| Pauses | 3 of 403 | 95% |
+| Kills | 26 of 1,420 | 98% |
+| Kills, once one late call holds back its function, and the forecast counts the wait of the queue's head | 7 of 1,551 | 98% |
+| Mixed, with the same | 13 of 823 | 94% |
+
+Those of the last run that were traced had been sent in the first five seconds of the load, when a commit took about two seconds, which is longer than a lease. What has not been tried:
+a lease that follows the key's pace, and passing over a waiter that is too old to finish.
+
 ## Four outputs in nine entries
 
 A run that only replaces keys now takes the turn of the least. If none is at home, that key's write decides the round, which saves two of eleven entries. Without the turn this would be a bad trade: for the seconds

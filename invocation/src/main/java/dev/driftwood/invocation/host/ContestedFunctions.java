@@ -20,6 +20,9 @@ final class ContestedFunctions {
     /** The pace may halve, and the wait still ends well before the deadline. */
     private static final Duration LONGEST_WAIT = InvocationDeadline.GIVE_UP_AFTER.dividedBy(3);
 
+    /** Until then a call's place says little, since older ones are still arriving ahead of it. */
+    private static final Duration TIME_TO_REACH_A_QUEUE = Duration.ofSeconds(1);
+
     private static final int MOST_LATE_CALLS = 4;
     private static final int MOST_UNPROVEN_CALLS = 8;
     private static final Duration PROBATION = Duration.ofSeconds(2);
@@ -64,10 +67,18 @@ final class ContestedFunctions {
         }
         // Refusals empty a queue, and the flood that filled it may be only a moment behind.
         late.forEach(local -> contestedUntil.put(codeOf(local), nowNanos + LONGEST_WAIT.toNanos()));
-        return local -> late.contains(local)
-                || local.attempt().awaitsWordOfATurn()
-                || (isContested(codeOf(local))
-                        && local.attempt().expectedWaitForKey().isEmpty());
+        // A leader that lags may take longer than the probation to say how long its queue is.
+        Stream<LocalAttempt> unanswered =
+                here.stream().filter(local -> local.attempt().awaitsWordOfATurn() && !isYoung(local, nowNanos));
+        codesWithMoreThan(MOST_LATE_CALLS, unanswered)
+                .forEach(code -> contestedUntil.put(code, nowNanos + LONGEST_WAIT.toNanos()));
+        return local -> local.attempt().expectedWaitForKey().isPresent()
+                ? late.contains(local) || isYoung(local, nowNanos)
+                : local.attempt().awaitsWordOfATurn() || isContested(codeOf(local));
+    }
+
+    private static boolean isYoung(LocalAttempt local, long nowNanos) {
+        return ageOf(local, nowNanos).compareTo(TIME_TO_REACH_A_QUEUE) < 0;
     }
 
     /** Any thread may ask. */

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.driftwood.invocation.wire.Entry;
 import dev.driftwood.replication.map.ShardId;
+import dev.driftwood.testing.ExpectedToFail;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -39,6 +40,16 @@ class ContentionSimulationTest {
         assertThat(Seeds.runEach(Seeds.FIRST, 1, seed -> new Burst(seed, 400, 3, 3)))
                 .as("the endings of calls that only queued")
                 .doesNotContainKey("timed_out");
+    }
+
+    @Test
+    @ExpectedToFail(
+            issue = "Calls that contend for the same keys can be accepted and then fail",
+            with = "were accepted")
+    void callsThatWereAcceptedBeforeTheirQueueShowedSucceed() {
+        assertThat(Seeds.runEach(Seeds.FIRST, 1, seed -> new Burst(seed, 400, 3, 3)))
+                .as("the endings of calls that were accepted")
+                .doesNotContainKey("conflict");
     }
 
     /** Nothing fails. */
