@@ -24,3 +24,11 @@ the cost is the mispredicted branch and not the chain. Entropy decoding is now 3
 
 `ClipKernelsTest` requires the bytes of Debian's FFmpeg, with its assembly, over 19 settings of the three encoders. `preview` grew by 2%.
 H.264's luma between pixels keeps the loops of journal 90. Weighted prediction, intra prediction and VP9's other transforms are FFmpeg's C.
+
+With the vector resizer and JPEG writer too, `bench codecs --rounds 3` gave these means. The native build is our code on Debian's FFmpeg with its assembly.
+
+| | Over 9bf91d57 | Over the native build | Over the `ffmpeg` command |
+|---|---|---|---|
+| H.264, five times | 0.80 | 1.15, and 1.29 at worst | 0.75 |
+| HEVC, five times | 0.67 | 0.98 | 0.65 |
+| VP9 | 0.50 | 1.29 | 1.17 |
