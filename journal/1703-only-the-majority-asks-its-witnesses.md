@@ -39,3 +39,9 @@ A commit no longer takes the quicker of two followers. If the one that is asked 
 | A leader promises a thousand entries ahead | After a reboot it could support nobody until both peers answered, which changes the rule |
 | Up to 40 ms between rounds, and not 15 | By estimate 1.3 requests fewer for a call at saturation, for up to 50 ms more on every commit |
 | More than 16 KiB of log is preallocated | Zeros that reach the disk before their entries write every stored byte once more |
+
+## Slow disks
+
+The case of [1556](1556-liveness-does-not-wait-for-disks.md) was run again, and at first left 15 and 48 keys unwritten after a minute. The boot record now shared the records' class and its `O_DSYNC`.
+That costs nothing in memory, but the library that slows the disks delays every such write. Without the flag the last key was written after 17.8, 17.6, 13.5 and 13.7 s, which is as before, and misses the 15 s twice.
+The two groups of times are one commit apart. The likely cause is writers that miss a new leader's first batch, and wait for it because only one entry is in flight. That was not traced.
