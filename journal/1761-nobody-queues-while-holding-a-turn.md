@@ -39,7 +39,7 @@ an election. The answer has the expected wait, which replaced each node's guess 
 ## Result
 
 Calls a second, from 16 callers on three nodes that shared four cores. The two versions' runs overlapped only in part, so compare each row with the first two, which have no contention.
-By that measure **only the blind puts got faster,** and the longest waits fell. The 64 callers of one log were not measured against 9bf91d57 again.
+By that measure **only the blind puts got faster,** and the longest waits fell. In four runs from cold, 64 callers of one log made 63, 112, 116 and 133 calls a second, and 78, 130, 142 and 82 at 9bf91d57.
 
 | | Before | After | After, in a later run |
 |---|---|---|---|
