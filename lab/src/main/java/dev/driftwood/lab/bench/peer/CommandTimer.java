@@ -21,10 +21,17 @@ public final class CommandTimer {
         return vips("thumbnail", source.toString(), output, "" + side) - vips("--vips-version");
     }
 
-    /** ffmpeg gives the first frame from a time on, so it is asked for a moment before the wanted one appears. */
+    /**
+     * ffmpeg gives the first frame from a time on, so it is asked for a moment before a time that may have been rounded.
+     * A whole second is taken as exact, because before a keyframe ffmpeg would decode all of the preceding group.
+     */
+    public static long seekMs(long frameMs) {
+        return frameMs % 1000 == 0 ? frameMs : Math.max(0, frameMs - 2);
+    }
+
     public static double ffmpegFrame(Path clip, long frameMs, Path output, int side) {
         String scale = "scale=%1$d:%1$d:force_original_aspect_ratio=decrease:out_color_matrix=bt601".formatted(side);
-        return ffmpeg(clip, Math.max(0, frameMs - 2), "-an -frames:v 1 -vf " + scale + " -q:v 3", output);
+        return ffmpeg(clip, seekMs(frameMs), "-an -frames:v 1 -vf " + scale + " -q:v 3", output);
     }
 
     /** The time is what ffmpeg reports itself, which also leaves out opening the source. */
