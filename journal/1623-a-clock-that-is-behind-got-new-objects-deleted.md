@@ -12,5 +12,5 @@ makes objects that any rule with `Days` deletes at its next pass. The manual not
 
 It asks the holders of the key and of the map, and takes their median if it is over 15 minutes behind that. A correction lasts for a minute.
 
-If no other node answers within a second, the write keeps the node's own date, and the next write asks again. That write is wrong only if its shard then returns before its deadline.
+My first version kept the node's own date if no other node answered within a second. The second reader pointed out that a cold node is just such a one. The write now waits for an answer, or gets 503.
 The rule is tested with clocks of the test's own. No real node was run with a wrong clock.

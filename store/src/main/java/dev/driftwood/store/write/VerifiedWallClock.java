@@ -3,6 +3,7 @@ package dev.driftwood.store.write;
 import dev.driftwood.base.Deadline;
 import dev.driftwood.base.MonotonicClock;
 import dev.driftwood.replication.map.KeyHash;
+import dev.driftwood.store.object.StoreException;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.InstantSource;
@@ -20,6 +21,7 @@ public final class VerifiedWallClock {
     private static final long TOLERANCE_MILLIS = Duration.ofMinutes(15).toMillis();
 
     private static final Duration PATIENCE = Duration.ofSeconds(1);
+    private static final Duration PAUSE = Duration.ofMillis(100);
     private static final Duration LIFE_OF_A_CORRECTION = Duration.ofMinutes(1);
 
     public interface Clocks {
@@ -60,6 +62,13 @@ public final class VerifiedWallClock {
     private long compare(long own, long origin, KeyHash key, Deadline deadline) {
         LongPredicate acceptable = other -> other - own <= TOLERANCE_MILLIS;
         Readings readings = others.read(key, acceptable, deadline.atMost(PATIENCE));
+        // One answer may be this node's own. The write needs a second of those nodes anyway.
+        while (!readings.areOfAMajority() && readings.millis().size() < 2) {
+            if (!deadline.pause(PAUSE)) {
+                throw new StoreException.Unavailable("too few holders answer to confirm this node's clock", null);
+            }
+            readings = others.read(key, acceptable, deadline.atMost(PATIENCE));
+        }
         // Of two in the middle it takes the later, which can only keep an object for longer.
         long median = readings.millis().stream()
                 .sorted()

@@ -1,10 +1,12 @@
 package dev.driftwood.store.write;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.driftwood.base.Deadline;
 import dev.driftwood.base.VirtualClock;
 import dev.driftwood.replication.map.KeyHash;
+import dev.driftwood.store.object.StoreException;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
@@ -51,10 +53,10 @@ class VerifiedWallClockTest {
     }
 
     @Test
-    void aMinorityProvesNothing() {
+    void aNodeThatHearsOnlyItselfDatesNothing() {
         own = 0;
         others = List.of(0L);
-        var _ = date();
+        assertThatThrownBy(this::date).isInstanceOf(StoreException.Unavailable.class);
         others = List.of(0L, NOW, NOW);
 
         assertThat(date()).isEqualTo(NOW);
