@@ -16,6 +16,7 @@ import dev.driftwood.replication.map.MapCache;
 import dev.driftwood.replication.map.Member;
 import dev.driftwood.replication.map.Role;
 import dev.driftwood.replication.map.Shard;
+import dev.driftwood.store.lifecycle.MajorityClock;
 import dev.driftwood.store.object.ObjectName;
 import dev.driftwood.store.object.ObjectVersion;
 import dev.driftwood.store.wire.Command;
@@ -32,6 +33,7 @@ import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
@@ -169,8 +171,9 @@ final class StoreRig implements AutoCloseable {
     /** A member that answers only what the test has it serve. The test closes it. */
     Transport addScripted(String rack) throws IOException {
         NodeId id = nextId();
-        var transport = transport(
-                id, new MapCache(Files.createDirectory(folder.resolve(id.name()))), new SimpleMeterRegistry());
+        var maps = new MapCache(Files.createDirectory(folder.resolve(id.name())));
+        var transport = transport(id, maps, new SimpleMeterRegistry());
+        var _ = new MajorityClock(transport, maps, InstantSource.system());
         members.add(new Member(id, Role.STORAGE, rack, transport.address()));
         return transport;
     }
