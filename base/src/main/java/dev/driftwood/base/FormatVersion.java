@@ -63,6 +63,7 @@ public enum FormatVersion {
             "A clock in replies, claims of names, former holders in revivals, and appends that drop digests"),
     V38("b1e8d2aae5e3", "Commands newer than V37 say so, only init founds, and V37 is upgraded"),
     V39("d9433a8b7fac", "Rounds and staged rows, turns, revivals by plan, times of syncs, and no clock in replies"),
+    V40("49cb47b81855", "Blob files, states that travel as files, lifecycle rules, tags, checksums, and turns by age"),
     ;
 
     /** Each was a release's, so every later release opens what it stored. None is ever removed. */

@@ -52,7 +52,7 @@ final class FormatDefinitions {
             "replication.state.RocksTable#stored",
             "store.shard.RowKeys#.*",
             "store.file.ChecksummedBlobFormat#.*",
-            "store.file.BlobStore#folderOf|pathOf|nameOf",
+            "store.file.BlobFolders#folderOf|pathOf|nameOf",
             "store.catalog.CatalogQuorums#<clinit>|lambda.*",
             "store.catalog.CatalogSection#keyOf",
             "store.catalog.CatalogPartition#numberFor|nameOfSlot",
@@ -60,7 +60,8 @@ final class FormatDefinitions {
             "invocation.rendition.RenditionFile#.*",
             "invocation.rendition.RenditionId#.*",
             "gateway.auth.Credentials#derive",
-            "gateway.s3.MultipartStaging#partName|format");
+            "store.object.MultipartId#format",
+            "gateway.s3.MultipartStaging#partName");
 
     /** What is under these packages is made afresh by each process, or never leaves it. */
     private static final Pattern NOT_STORED =
