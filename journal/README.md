@@ -207,6 +207,44 @@ Earlier entries use the [old names](1500-names-and-modules.md) of classes.
 | [1602](1602-one-client.md) | One client, and users' commands without the lab | |
 | [1605](1605-the-commit-checked-from-outside.md) | The all-or-nothing commit, checked from outside | |
 | [1615](1615-a-second-look-at-the-fixes.md) | A second look at the fixes | |
+| [1620](1620-two-more-misreadings.md) | Two more misreadings of an operator's files | |
+| [1621](1621-globals-for-scripts-that-name-them.md) | Globals for the scripts that name them | |
+| [1622](1622-an-ahead-of-time-cache-gains-little.md) | An ahead-of-time cache gains little | |
+| [1623](1623-a-clock-that-is-behind-got-new-objects-deleted.md) | A clock that is behind could get new objects deleted | |
+| [1640](1640-pictures-that-stream-get-the-limit-of-jpeg.md) | Pictures that stream get the limit of JPEG | |
+| [1641](1641-our-own-decoder-for-heic-tiles.md) | Our own decoder for HEIC tiles | |
+| [1642](1642-halved-heics-skip-the-loop-filters.md) | A halved HEIC of a camera's quality skips the loop filters | |
+| [1643](1643-a-heic-is-cropped-by-tiles-and-does-not-fork.md) | A HEIC is cropped by tiles, and does not fork | |
+| [1644](1644-vector-kernels-for-ffmpeg.md) | Vector kernels for FFmpeg's H.264, HEVC and VP9 | |
+| [1660](1660-vectors-through-the-runtime.md) | Vectors through the runtime | |
+| [1661](1661-the-rest-of-version-two.md) | The rest of WebAssembly 2.0 | |
+| [1662](1662-kernels-for-sound.md) | Kernels for sound, and NaNs in loops | |
+| [1680](1680-a-jpeg-is-read-in-six-lanes.md) | 1680. A JPEG is read in six lanes | |
+| [1681](1681-vector-kernels-for-pictures.md) | 1681. Vector kernels for pictures | |
+| [1700](1700-a-restored-parent-split-away-its-childs-keys.md) | A restored parent split away its child's keys | |
+| [1701](1701-catching-up-costs-what-was-missed.md) | Catching up costs what was missed | |
+| [1702](1702-a-replaced-disk-is-not-repaired-alone.md) | A replaced disk is not repaired alone | |
+| [1703](1703-only-the-majority-asks-its-witnesses.md) | Only the majority of a commit asks its witnesses | |
+| [1704](1704-what-ratis-costs.md) | What Ratis costs | |
+| [1720](1720-small-objects-leave-the-sorted-table.md) | Small objects leave the sorted table | |
+| [1721](1721-when-deleted-rows-are-worth-a-rewrite.md) | When deleted rows are worth a rewrite | |
+| [1722](1722-content-of-256-kib-rides-in-the-log.md) | Content of up to 256 KiB rides in the log | |
+| [1723](1723-files-are-read-with-o-direct.md) | Files are read with O_DIRECT into a pool | |
+| [1724](1724-repair-takes-what-is-idle.md) | Repair takes what is idle | |
+| [1725](1725-an-upload-earns-time-by-what-a-majority-takes.md) | An upload earns time by what a majority takes | |
+| [1740](1740-every-read-compares-the-buckets-id.md) | Every read compares the bucket's id | |
+| [1741](1741-what-s3-clients-send-by-themselves.md) | What S3 clients send by themselves | |
+| [1742](1742-objects-expire-in-their-own-shards.md) | Objects expire in their own shards | |
+| [1743](1743-small-downloads-have-no-single-cost.md) | Small downloads have no single cost | |
+| [1760](1760-a-forgotten-key-is-told-by-its-next-version.md) | A forgotten key is told by its next version | |
+| [1761](1761-nobody-queues-while-holding-a-turn.md) | Nobody queues while holding a turn | |
+| [1762](1762-a-surge-on-four-cores.md) | A surge on four cores | |
+| [1780](1780-a-benchmark-that-can-be-trusted.md) | A benchmark that can be trusted | |
+| [1781](1781-why-resident-memory-rises-at-first.md) | Why resident memory rises at first | |
+| [1782](1782-one-thread-for-a-message.md) | One thread for a message | |
+| [1783](1783-a-guests-heap-stays-resident.md) | A guest's heap stays resident | |
+| [1784](1784-a-result-goes-straight-home.md) | A result that goes straight home: built, and taken out | |
+| [1785](1785-why-phones-cost-the-platform-more.md) | Why the mix of phones costs the platform more | |
 
 ## Bugs
 
