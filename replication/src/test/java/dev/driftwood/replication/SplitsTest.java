@@ -226,9 +226,8 @@ class SplitsTest {
 
         assertThat(outsider.replica(CHILD).orElseThrow().context().roster().voters())
                 .containsExactly(outsider.id());
-        assertThat(c.replica(CHILD).orElseThrow().context().index())
-                .as("the empty replica")
-                .isNegative();
+        // Whether it has opened an empty replica by now depends on its maintenance thread.
+        assertThat(Step.SEEDED.isReachedBy(c)).as("the older copy has a half").isFalse();
         assertEveryKeyRisesTo(3);
     }
 
