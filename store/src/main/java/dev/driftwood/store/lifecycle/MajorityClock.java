@@ -18,12 +18,12 @@ import java.time.Instant;
 import java.time.InstantSource;
 import java.util.Collection;
 import java.util.Comparator;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.LongPredicate;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /** The time that the wall clocks of a majority of a shard's voters have reached. One clock that is ahead cannot move it. */
 public final class MajorityClock implements VerifiedWallClock.Clocks {
@@ -47,16 +47,21 @@ public final class MajorityClock implements VerifiedWallClock.Clocks {
     @Override
     public VerifiedWallClock.Readings read(KeyHash key, LongPredicate acceptable, Deadline deadline) {
         ClusterMap map = maps.current();
-        var nodes = new HashSet<NodeId>();
-        if (map.isFounded()) {
-            nodes.addAll(map.holders(GroupId.MAP));
-            nodes.addAll(map.holders(map.shardFor(key)));
+        if (!map.isFounded()) {
+            return new VerifiedWallClock.Readings(List.of(), false);
         }
+        // A newcomer may vote already, though the map has not heard of it.
+        List<NodeId> nodes = Stream.of(GroupId.MAP, map.shardFor(key))
+                .flatMap(group -> map.group(group).stream())
+                .flatMap(group -> group.hosts().stream())
+                .distinct()
+                .toList();
         List<Long> millis = ask(
                 nodes,
                 answers -> answers.values().stream().filter(acceptable::test).count() > nodes.size() / 2,
                 deadline);
-        return new VerifiedWallClock.Readings(millis, millis.size() > nodes.size() / 2);
+        return new VerifiedWallClock.Readings(
+                millis, millis.size() > map.holders(map.shardFor(key)).size() / 2);
     }
 
     private List<Long> ask(Collection<NodeId> nodes, Predicate<Map<NodeId, Long>> enough, Deadline deadline) {

@@ -29,6 +29,7 @@ public final class VerifiedWallClock {
         Readings read(KeyHash key, LongPredicate acceptable, Deadline deadline);
     }
 
+    /** @param areOfAMajority whether as many have answered as the key's shard needs for a commit */
     public record Readings(List<Long> millis, boolean areOfAMajority) {}
 
     /** @param origin the wall clock less the monotonic one, which changes only when the former jumps */
@@ -61,13 +62,15 @@ public final class VerifiedWallClock {
 
     private long compare(long own, long origin, KeyHash key, Deadline deadline) {
         LongPredicate acceptable = other -> other - own <= TOLERANCE_MILLIS;
-        Readings readings = others.read(key, acceptable, deadline.atMost(PATIENCE));
+        Duration patience = PATIENCE;
+        Readings readings = others.read(key, acceptable, deadline.atMost(patience));
         // One answer may be this node's own. The write needs a second of those nodes anyway.
         while (!readings.areOfAMajority() && readings.millis().size() < 2) {
             if (!deadline.pause(PAUSE)) {
                 throw new StoreException.Unavailable("too few holders answer to confirm this node's clock", null);
             }
-            readings = others.read(key, acceptable, deadline.atMost(PATIENCE));
+            patience = patience.plus(PATIENCE);
+            readings = others.read(key, acceptable, deadline.atMost(patience));
         }
         // Of two in the middle it takes the later, which can only keep an object for longer.
         long median = readings.millis().stream()
