@@ -245,6 +245,7 @@ Earlier entries use the [old names](1500-names-and-modules.md) of classes.
 | [1783](1783-a-guests-heap-stays-resident.md) | A guest's heap stays resident | |
 | [1784](1784-a-result-goes-straight-home.md) | A result that goes straight home: built, and taken out | |
 | [1785](1785-why-phones-cost-the-platform-more.md) | Why the mix of phones costs the platform more | |
+| [1800](1800-an-outside-check-of-vectors-transfers-and-witnesses.md) | An outside check of vectors, state transfer and witnesses | |
 
 ## Bugs
 
