@@ -35,21 +35,27 @@ class FailedSyncTest {
 
     @Test
     void aNodeThatCannotSyncAnObjectsFileStopsAndSavesNothing() throws IOException {
-        assertStopsAtItsNextWrite(MIB, "objects", "could not sync");
+        assertStopsAtItsNextWrite("unsynced", MIB, "hash-", "could not sync");
+    }
+
+    /** The key's hash puts its file in a folder that no other object here has. */
+    @Test
+    void soDoesOneThatCannotSyncTheNameOfANewFolder() throws IOException {
+        assertStopsAtItsNextWrite("elsewhere", MIB, "objects", "could not sync");
     }
 
     @Test
     void aNodeThatCannotSyncItsLogStopsAndSavesNothing() throws IOException {
-        assertStopsAtItsNextWrite(100, "log_inprogress", "cannot write the log");
+        assertStopsAtItsNextWrite("unsynced", 100, "log_inprogress", "cannot write the log");
     }
 
-    private static void assertStopsAtItsNextWrite(int size, String failing, String why) throws IOException {
+    private static void assertStopsAtItsNextWrite(String key, int size, String failing, String why) throws IOException {
         byte[] earlier = box.put("earlier", size);
         // After a restart, a shard begins a new segment of its log with its first write.
         box.put("unsynced", size);
         Process tracer = failSyncsOf(failing);
         try {
-            assertThat(isSaved(size)).isFalse();
+            assertThat(isSaved(key, size)).isFalse();
             eventually().until(() -> !node.isRunning());
             assertThat(node.log()).contains("Stopping this node: " + why);
         } finally {
@@ -60,9 +66,9 @@ class FailedSyncTest {
         assertThat(box.get(node, "earlier")).isEqualTo(earlier);
     }
 
-    private static boolean isSaved(int size) {
+    private static boolean isSaved(String key, int size) {
         try {
-            return node.client().put("box/unsynced", new byte[size]).ok();
+            return node.client().put("box/" + key, new byte[size]).ok();
         } catch (NoReplyException _) {
             return false;
         }
