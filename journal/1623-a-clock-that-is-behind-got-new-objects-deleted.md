@@ -13,4 +13,5 @@ makes objects that any rule with `Days` deletes at its next pass. The manual not
 It asks the holders of the key and of the map, and takes their median if it is over 15 minutes behind that. A correction lasts for a minute.
 
 My first version kept the node's own date if no other node answered within a second. The second reader pointed out that a cold node is just such a one. The write now waits for an answer, or gets 503.
+Two more readings found that it did not ask newcomers, dropped slow answers, and let a shard's only voter confirm itself for good. Such a voter that hears nobody still goes by its own clock, for that write.
 The rule is tested with clocks of the test's own. No real node was run with a wrong clock.

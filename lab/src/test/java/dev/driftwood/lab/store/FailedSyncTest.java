@@ -34,7 +34,7 @@ class FailedSyncTest {
     }
 
     @Test
-    void aNodeThatCannotSyncAnObjectsFileStopsAndSavesNothing() throws IOException {
+    void aNodeThatCannotSyncAnObjectsFolderStopsAndSavesNothing() throws IOException {
         assertStopsAtItsNextWrite("unsynced", MIB, "hash-", "could not sync");
     }
 

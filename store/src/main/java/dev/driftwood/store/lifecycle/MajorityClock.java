@@ -48,7 +48,7 @@ public final class MajorityClock implements VerifiedWallClock.Clocks {
     public VerifiedWallClock.Readings read(KeyHash key, LongPredicate acceptable, Deadline deadline) {
         ClusterMap map = maps.current();
         if (!map.isFounded()) {
-            return new VerifiedWallClock.Readings(List.of(), false);
+            return new VerifiedWallClock.Readings(List.of(), false, false);
         }
         // A newcomer may vote already, though the map has not heard of it.
         List<NodeId> nodes = Stream.of(GroupId.MAP, map.shardFor(key))
@@ -61,7 +61,7 @@ public final class MajorityClock implements VerifiedWallClock.Clocks {
                 answers -> answers.values().stream().filter(acceptable::test).count() > nodes.size() / 2,
                 deadline);
         return new VerifiedWallClock.Readings(
-                millis, millis.size() > map.holders(map.shardFor(key)).size() / 2);
+                millis, millis.size() > map.holders(map.shardFor(key)).size() / 2, millis.size() > nodes.size() / 2);
     }
 
     private List<Long> ask(Collection<NodeId> nodes, Predicate<Map<NodeId, Long>> enough, Deadline deadline) {

@@ -29,8 +29,8 @@ public final class VerifiedWallClock {
         Readings read(KeyHash key, LongPredicate acceptable, Deadline deadline);
     }
 
-    /** @param areOfAMajority whether as many have answered as the key's shard needs for a commit */
-    public record Readings(List<Long> millis, boolean areOfAMajority) {}
+    /** @param areEnoughToCommit whether as many have answered as the key's shard needs for a commit */
+    public record Readings(List<Long> millis, boolean areEnoughToCommit, boolean areOfAMajority) {}
 
     /** @param origin the wall clock less the monotonic one, which changes only when the former jumps */
     private record Verdict(long origin, long behindMillis, Deadline correctionEnds) {
@@ -65,7 +65,7 @@ public final class VerifiedWallClock {
         Duration patience = PATIENCE;
         Readings readings = others.read(key, acceptable, deadline.atMost(patience));
         // One answer may be this node's own. The write needs a second of those nodes anyway.
-        while (!readings.areOfAMajority() && readings.millis().size() < 2) {
+        while (!readings.areEnoughToCommit() && readings.millis().size() < 2) {
             if (!deadline.pause(PAUSE)) {
                 throw new StoreException.Unavailable("too few holders answer to confirm this node's clock", null);
             }

@@ -19,11 +19,12 @@ class VerifiedWallClockTest {
     private final VirtualClock clock = new VirtualClock(0);
     private long own = NOW;
     private List<Long> others = List.of(NOW, NOW, NOW);
+    private int voters = 3;
     private int questions;
     private final VerifiedWallClock verified =
             new VerifiedWallClock(() -> Instant.ofEpochMilli(own), clock, (_, _, _) -> {
                 questions++;
-                return new VerifiedWallClock.Readings(others, others.size() >= 2);
+                return new VerifiedWallClock.Readings(others, others.size() > voters / 2, others.size() >= 2);
             });
 
     @Test
@@ -59,6 +60,17 @@ class VerifiedWallClockTest {
         assertThatThrownBy(this::date).isInstanceOf(StoreException.Unavailable.class);
         others = List.of(0L, NOW, NOW);
 
+        assertThat(date()).isEqualTo(NOW);
+    }
+
+    @Test
+    void aSoleVoterWritesAloneButAsksAgain() {
+        voters = 1;
+        own = 0;
+        others = List.of(0L);
+        assertThat(date()).isZero();
+
+        others = List.of(0L, NOW, NOW);
         assertThat(date()).isEqualTo(NOW);
     }
 
