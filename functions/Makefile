@@ -7,7 +7,7 @@
 #   make tested   BUILD/examples/sql.wasm, lua.wasm and bzip2.wasm, from Debian's sources, and BUILD/checks/. Only tests need them
 #   make native   BUILD/native/NAME: the same C, on Debian's own builds of those codecs, SIMD included
 #
-# WITHOUT="h264 hevc aac", or any part of that list, leaves out the decoders of formats that carry patents.
+# WITHOUT="h264 hevc aac mpeg4 prores eac3 amr", or any part of that list, leaves out the codecs of formats that carry patents.
 # It is off because such sources, HEIC photos among them, then fail as bad_media. Set it if you need a licence for them and
 # have none. What it saves in size was not measured (journal 89).
 
@@ -17,18 +17,26 @@ FUNCTIONS := $(basename $(notdir $(wildcard shipped/*.c)))
 # Other people's commands, which the tests run. They are fetched as codecs are, and compiled with the SDK.
 PROGRAMS := bzip2 lua
 
-# The codecs of each function, in the order of linking.
-READING_PICTURES := tiff jpeg spng z webp gif lcms2 ffmpeg dav1d
+# The functions of a family share their code: see entry/main.c.
+FAMILIES := thumbnail+contact_sheet+probe transcode+preview+stream
+family = $(or $(strip $(foreach names,$(FAMILIES),$(if $(filter $1,$(subst +, ,$(names))),$(subst +, ,$(names))))),$1)
+family_codecs = $(foreach member,$(call family,$1),$(CODECS_$(member)))
+
+# The codecs of each function, in the order of linking. Opus comes before FFmpeg, two of whose private functions the linker
+# would take for Opus's own of the same names.
+READING_PICTURES := jxl tiff jpeg spng z webp gif lcms2 ffmpeg dav1d
 CODECS_contact_sheet := $(READING_PICTURES)
-CODECS_preview := jpeg spng z webp ffmpeg dav1d
-CODECS_probe := tiff jpeg spng z webp gif lcms2 ffmpeg
+CODECS_probe := jxl tiff jpeg spng z webp gif lcms2 ffmpeg
+CODECS_preview := jpeg spng z webp openh264 ffmpeg dav1d
 CODECS_sample := z
+CODECS_stream := jpeg openh264 ffmpeg dav1d
 CODECS_thumbnail := $(READING_PICTURES) avif aom
-CODECS_transcode := ffmpeg opusenc opus mp3lame
+CODECS_transcode := opusenc opus mp3lame ffmpeg
 
 # Codecs whose headers another codec needs, further files of a recipe, and libraries that are not named after their codec.
 NEEDS_avif := aom
 NEEDS_ffmpeg := dav1d
+NEEDS_jxl := hwy
 NEEDS_spng := z
 NEEDS_opusenc := opus
 NEEDS_tiff := z jpeg
@@ -37,12 +45,14 @@ EXTRAS_avif := codecs/no_clock.h codecs/single_thread/pthread.h
 EXTRAS_lcms2 := codecs/no_clock.h
 $(foreach program,$(PROGRAMS),$(eval EXTRAS_$(program) := sdk/cc $(wildcard sdk/*.[ch] sdk/include/*)))
 EXTRAS_sqlite3 := codecs/sqlite3_on_wasi.h
-EXTRAS_spng := $(wildcard codecs/sse2/*)
-EXTRAS_webp := $(EXTRAS_spng)
+EXTRAS_webp := $(wildcard codecs/sse2/*)
+EXTRAS_spng := $(EXTRAS_webp) codecs/png/paeth.h media/io/vectors.h
+EXTRAS_z := codecs/png/inflate_fast.h media/io/vectors.h
 EXTRAS_tiff := codecs/no_setjmp/setjmp.h
-EXTRAS_dav1d := codecs/single_thread/pthread.h $(wildcard codecs/vector/av1_* codecs/vector/loops.h) media/io/vectors.h
+EXTRAS_dav1d := codecs/single_thread/pthread.h $(wildcard codecs/vector/av1_* codecs/vector/vp9_deblocking.h codecs/vector/l*) media/io/vectors.h
 EXTRAS_ffmpeg := $(wildcard codecs/vector/*) media/io/vectors.h $(addprefix media/hevc/,lps_ranges.h transform.h transform_pass.h)
-EXTRAS_mp3lame := codecs/sound/mp3_quantization.h
+EXTRAS_mp3lame := $(wildcard codecs/sound/mp3_*) codecs/sound/inner_product.h
+EXTRAS_openh264 := codecs/single_thread/pthread.h $(wildcard codecs/h264_encoder/* codecs/vector/h264_* codecs/vector/l*) media/io/vectors.h
 EXTRAS_opus := codecs/sound/opus_search.h codecs/sound/inner_product.h
 EXTRAS_opusenc := codecs/sound/inner_product.h
 LIBRARIES_ffmpeg := avformat avcodec swresample avutil
@@ -53,20 +63,21 @@ libraries = $(foreach codec,$(CODECS_$1),$(addprefix -l,$(or $(LIBRARIES_$(codec
 INCLUDES_clip := ffmpeg
 INCLUDES_picture := $(READING_PICTURES) avif
 INCLUDES_sound := ffmpeg opusenc opus mp3lame
+INCLUDES_video := ffmpeg openh264
 
 .PHONY: all sdk scripts native tested prefixes
 all: sdk scripts $(FUNCTIONS:%=$(BUILD)/functions/%.wasm) $(BUILD)/chaos/probe.wasm $(BUILD)/chaos/soak.wasm
 sdk: $(BUILD)/sdk/libdriftwood_picture.a
 scripts: $(BUILD)/sdk/javascript.wasm $(BUILD)/sdk/javascript-pictures.wasm
 native: $(FUNCTIONS:%=$(BUILD)/native/%)
-tested: $(BUILD)/checks/hevc_still $(BUILD)/examples/sql.wasm $(PROGRAMS:%=$(BUILD)/examples/%.wasm)
+tested: $(BUILD)/checks/inflate.wasm $(BUILD)/checks/hevc_still $(BUILD)/examples/sql.wasm $(PROGRAMS:%=$(BUILD)/examples/%.wasm)
 
 # Codecs are slow to build and rarely change, so checkouts share them, each under a hash of its recipe.
 
 CACHE ?= $(or $(XDG_CACHE_HOME),$(HOME)/.cache)/driftwood/codecs
-CODECS := ffmpeg $(PROGRAMS) quickjs sqlite3 $(filter-out ffmpeg,$(sort $(foreach function,$(FUNCTIONS),$(CODECS_$(function)))))
+CODECS := ffmpeg $(PROGRAMS) hwy quickjs sqlite3 $(filter-out ffmpeg,$(sort $(foreach function,$(FUNCTIONS),$(CODECS_$(function)))))
 COMMON_RECIPE := codecs/build codecs/toolchain.mk codecs/plain.mk /etc/os-release
-PATENTED := h264 hevc aac
+PATENTED := h264 hevc aac mpeg4 prores eac3 amr
 $(if $(filter-out $(PATENTED),$(WITHOUT)),$(error WITHOUT may only name these: $(PATENTED)))
 export WITHOUT
 OPTIONS_ffmpeg := $(sort $(WITHOUT))
@@ -96,7 +107,7 @@ WASM := $(BUILD)/objects/wasm
 NATIVE := $(BUILD)/objects/native
 
 .SECONDEXPANSION:
-.SECONDARY: $(foreach kind,$(WASM) $(NATIVE),$(MEDIA:%=$(kind)/%)) $(FUNCTIONS:%=$(NATIVE)/shipped/%.o) $(NATIVE)/native/host.o
+.SECONDARY: $(foreach kind,$(WASM) $(NATIVE),$(MEDIA:%=$(kind)/%) $(FUNCTIONS:%=$(kind)/shipped/%.o)) $(NATIVE)/native/host.o
 .DELETE_ON_ERROR:
 
 # This file's name holds the options, so that everything is built again when they change.
@@ -113,11 +124,18 @@ $(WASM)/libmedia.a: $(MEDIA:%=$(WASM)/%)
 # dav1d keeps more on the stack than the SDK's usual 256 KiB.
 LARGE_STACK := -Wl,-z,stack-size=1048576
 
-$(BUILD)/functions/%.wasm: shipped/%.c $(WASM)/libmedia.a $(RULES) | $$(call prefixes,$$(CODECS_$$*))
+# Only a function that is named main may end without returning a value.
+$(WASM)/shipped/%.o: shipped/%.c $(RULES) | $$(call prefixes,$$(CODECS_$$*))
+	mkdir -p $(@D)
+	sdk/cc $(CFLAGS) $(patsubst %,-isystem %/include,$|) -Dmain=$*_main -Wno-return-type -c $< -o $@
+
+$(BUILD)/functions/%.wasm: entry/main.c $$(addprefix $(WASM)/shipped/,$$(addsuffix .o,$$(call family,$$*))) $(WASM)/libmedia.a \
+    | $$(call prefixes,$$(call family_codecs,$$*))
 	mkdir -p $(@D)
 	echo "  wasm    $*" >&2
-	sdk/cc $(CFLAGS) $(patsubst %,-isystem %/include,$|) $< $(WASM)/libmedia.a \
-	  $(patsubst %,-L%/lib,$|) $(call libraries,$*) $(if $(filter dav1d,$(CODECS_$*)),$(LARGE_STACK)) -o $@
+	sdk/cc $(CFLAGS) '-DMEMBERS=$(patsubst %,EACH(%),$(call family,$*))' -DCHOSEN=$* $^ $(patsubst %,-L%/lib,$|) \
+	  $(foreach member,$(call family,$*),$(call libraries,$(member))) -Wl,-soname=$(firstword $(call family,$*)) \
+	  $(if $(filter dav1d,$(call family_codecs,$*)),$(LARGE_STACK)) -o $@
 	$(if $|,cat $(patsubst %,%/copyright,$|) >$(@D)/$*.copyright)
 
 # The picture library of the SDK is one archive, which holds its codecs too.
@@ -177,3 +195,7 @@ $(BUILD)/checks/hevc_still: checks/hevc_still.c $(wildcard media/hevc/*.c) media
 	mkdir -p $(@D)
 	clang-19 $(CFLAGS) $(NATIVE_PROCESSOR) -Inative -Isdk -g -fsanitize=address,undefined -fno-sanitize-recover=all \
 	  $(filter checks/%.c media/%.c,$^) $(LIBRARIES_ffmpeg:%=-l%) -o $@
+
+$(BUILD)/checks/inflate.wasm: checks/inflate.c $(RULES) | $(PREFIX_z)
+	mkdir -p $(@D)
+	sdk/cc $(CFLAGS) -isystem $|/include $< -L$|/lib -lz -o $@

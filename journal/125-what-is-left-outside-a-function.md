@@ -37,7 +37,7 @@ before it knows the object's size or version, or whether this node has a copy.
 
 ## The figures
 
-[The document](../docs/goodput.md#last-measured) has the runs. We cannot show that these changes moved any of them: the one run of the commit before was disturbed by its host.
+[The document](2153-the-runs-that-the-manual-gave.md#last-measured) has the runs. We cannot show that these changes moved any of them: the one run of the commit before was disturbed by its host.
 
 | | Aim | Measured |
 |---|---|---|

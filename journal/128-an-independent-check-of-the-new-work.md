@@ -2,7 +2,7 @@
 
 Witnesses, admission, the disk scheduler, hedging, dry runs, shared computing, triggers, renditions, JavaScript and the compiler were all changed at once.
 Someone who wrote none of that listed the promises again, ran campaigns with new seeds, and read every change to an existing test. Each campaign ran once, on a
-virtual machine of eight cores. [promises.md](../docs/promises.md#what-they-showed) has the last round.
+virtual machine of eight cores. [2141](2141-the-checkers-rules-in-full.md#what-they-showed) has the last round.
 
 ## The first round, at dc73aca0
 

@@ -101,4 +101,4 @@ The yardstick moves too. A native thumbnail took 36.6, 27.8 and 35.5 ms, and the
 same C, so the first and last yardsticks were probably slow, and flatter their ratios.
 
 What else was gained since 7ca91fc is [cheaper loops](60-a-loop-is-checked-before-it-starts.md), [fewer messages](61-where-a-media-calls-time-goes.md)
-and [the JVM's options](62-cold-code-wants-huge-pages-and-little-inlining.md). [Goodput](../docs/goodput.md#measured-earlier) has these runs' other rows.
+and [the JVM's options](62-cold-code-wants-huge-pages-and-little-inlining.md). [Goodput](2153-the-runs-that-the-manual-gave.md#measured-earlier) has these runs' other rows.

@@ -86,4 +86,4 @@ before the uplinks do, and shaping takes under 5% from either. The lead on this 
 next to nothing to it.
 
 For the whole mix, `bench media --mix phones` gave a goodput of 49.1 and 57.8 a second with two seeds, which is **49.8% and 50.8%** of the
-native limit. The reference mix gave 316 a second, or 73.8%, on the same machine. [Goodput](../docs/goodput.md#when-one-entry-was-new) has the other rows.
+native limit. The reference mix gave 316 a second, or 73.8%, on the same machine. [Goodput](2153-the-runs-that-the-manual-gave.md#when-one-entry-was-new) has the other rows.

@@ -44,7 +44,7 @@ These are single runs, each on top of the last, and the host's load varied from 
 apportion the gain.
 
 At 600 cold nodes, with the first three steps, the same load left no invocation pending. A harder one left nine of 2.2 million, and on a later commit none
-([docs/capacity.md](../docs/capacity.md#cold-nodes)).
+([docs/capacity.md](1828-the-earlier-runs-on-separate-machines.md#cold-nodes)).
 
 The earlier time limit is in "invocation: give up sooner when closing needs swamped nodes".
 
@@ -65,7 +65,7 @@ shorter, and every snapshot that it tried to send failed. It needs names of diff
 `./driftwood chaos --faults starve --traffic hot_key` caps two or three holders of one shard at 0.04 to 0.15 of a core. **It still has
 late outcomes.** An idle node needs 0.04. At 0.10, a health check takes up to 2 s, and the node cannot hear its witnesses in time,
 so it stops acknowledging and reports itself not ready. Its shard then has no majority that can commit, and its invocations
-end when it has one again, as after a pause. No answer was wrong. [docs/promises.md](../docs/promises.md) has the last figures.
+end when it has one again, as after a pause. No answer was wrong. [2141](2141-the-checkers-rules-in-full.md#what-they-showed) has the last figures.
 
 ## What it costs
 

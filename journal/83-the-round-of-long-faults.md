@@ -24,7 +24,7 @@ arrivals and the schedule, but not the nodes' ids, so two runs of a seed can los
 
 ## The last round
 
-[promises.md](../docs/promises.md#what-they-showed) has the figures for 53eeaba. These are its short-fault campaigns that failed, and what was run on the two later
+[2141](2141-the-checkers-rules-in-full.md#what-they-showed) has the figures for 53eeaba. These are its short-fault campaigns that failed, and what was run on the two later
 commits. Those runs used the later Java code with the functions of 53eeaba.
 
 | Commit | Campaign | Result |

@@ -26,7 +26,7 @@ libjpeg still reads every header, decodes the rare kinds, and encodes.
 | Before | 15.3 | 17.9 | 51.9 | 55.1 | 77.5 | 155.8 |
 | After | 14.1 | 18.6 | 17.5 | 18.9 | 26.2 | 49.5 |
 
-On the JVM engine it went from 49 to 48 ms at 320 pixels, and from 291 to 182 at 1,024. [The benchmarks](../docs/benchmarks.md#bench-pictures)
+On the JVM engine it went from 49 to 48 ms at 320 pixels, and from 291 to 182 at 1,024. [The benchmarks](2153-the-runs-that-the-manual-gave.md#bench-pictures)
 compare it with sharp.
 
 ## How fine to decode

@@ -2,7 +2,7 @@
 
 One file for each key decision: the problem, the options with their numbers, what failed, and the choice with its cost. They
 were written at the time and are numbered in that order, so an early figure may have been overtaken. [The documents](../docs/architecture.md)
-say how things are now.
+say how things are now. [The bugs](bugs.md) have an index of their own, and entries before 1500 use the [old names](1500-names-and-modules.md) of classes.
 
 If you read only five, read [the starting design](00-the-starting-design.md), [what a continuation is](08-a-continuation-is-a-repeatable-call.md),
 [how an invocation commits](1520-an-invocation-commits-all-or-nothing.md), [where a function resumes](32-a-cost-model-against-a-feedback-rule.md) and
@@ -10,207 +10,42 @@ If you read only five, read [the starting design](00-the-starting-design.md), [w
 
 ## Functions and continuations
 
-| | The question | The answer |
+| | The decision | Superseded by |
 |---|---|---|
-| [00](00-the-starting-design.md) | Which engine, which consensus library, whose store? | WebAssembly on two engines, Apache Ratis, and our own |
-| [08](08-a-continuation-is-a-repeatable-call.md) | How is a paused function captured? | As a host call that can be made again, so the host has no state to save |
-| [09](09-what-does-not-travel.md) | How does a continuation stay small? | Unchanged pages, freed blocks and the bytes of objects stay behind |
-| [40](40-a-window-beats-a-mapping.md) | Should an object be mapped into the function? | No. Copying through a small window is as fast, and safe |
-| [10](10-tightening-endives-bytecode.md) | How fast can WebAssembly run on the JVM? | About twice the native time, once its bytecode is rewritten |
-| [66](66-long-functions-are-split.md) | What runs a function that is too long for a JVM method? | It is split. Nothing is interpreted |
-| [67](67-what-a-function-costs-outside-its-runs.md) | What bounds idle sandboxes, host calls and compilers? | One cache, more polls, and a lease that follows each process |
-| [68](68-what-binaryen-is-trusted-with.md) | Does preparing a module change what it does? | It did twice. Now it is compared with V8 |
-| [112](112-a-start-up-is-captured-once.md) | How is an interpreter as cheap to start and to move as C? | Its start-up is captured when it is deployed, and its image is shared copy-on-write |
-| [113](113-javascript-on-quickjs.md) | How does JavaScript run, and deploy in seconds? | A bundle is attached to a runtime that is compiled once |
-| [132](132-javascript-tried-by-a-newcomer.md) | What stops a newcomer who writes a script, and can a deployment recall the leases? | Three things, now mended. Not safely, since the map does not list their holders |
-| [69](69-files-that-behave.md) | How do locks, renaming and `/tmp` work on an object store? | Markers, conditional saves, and saving just before the next effect |
-| [11](11-codecs-are-compiled-for-the-jit.md) | Why were first calls so slow there? | Huge methods, and not Asyncify as we had guessed |
-| [115](115-unwinding-and-translating-are-our-own.md) | How does a node stop depending on the versions of wabt and Binaryen? | Two passes of our own, as fast and half as dear to compile |
-| [116](116-a-jump-is-an-exception.md) | How do `setjmp` and `longjmp` cross a move? | They are lowered to a global and branches |
-| [117](117-large-modules.md) | What does a module of 64 MiB need? | Excerpts, mapped files, and queues of its own |
-| [28](28-the-native-engine-is-the-default.md) | The JVM engine, or native code? | Native, because it needs no warming up |
-| [41](41-first-calls-and-many-functions.md) | How does code reach a node before its first call? | Nodes load the newest builds unasked |
-| [71](71-a-deployment-waits-for-native-code.md) | What serves a function until it has been compiled? | Its older version. On the JVM engine, programs ran out of CPU time |
-| [72](72-code-is-collected-by-asking-the-homes.md) | When may old code be deleted? | Once no name points at it, and no home has an invocation that runs it |
-| [39](39-a-thumbnail-skips-what-it-does-not-need.md) | What does the sandbox cost a thumbnail? | Little. A decoder that skips detail gained far more |
-| [60](60-a-loop-is-checked-before-it-starts.md) | And what does it cost other code? | A third and more, until checks were made together and before each loop |
-| [89](89-a-preview-reads-before-it-decodes.md) | How is a preview always the frame that was asked for? | It chooses from the packets before it decodes any. Real files found five more faults |
-| [90](90-loops-that-stand-in-for-assembly.md) | Can scalar C keep up with FFmpeg's assembly? | Nearly, for H.264 and HEVC, with 440 lines of loops that vectorise. Not for VP9 and AV1 |
-| [91](91-guests-stay-without-simd.md) | Should guests have WebAssembly SIMD? | No. It gained a quarter at most, and lost on two workloads of three |
-| [12](12-a-progressive-jpeg-keeps-only-its-averages.md) | How does a huge progressive JPEG fit in memory? | Only each block's average is kept |
-| [86](86-a-jpeg-is-decoded-at-any-number-of-eighths.md) | How is a JPEG fast at every size, without SIMD? | Only the wanted frequencies are kept, laid out so that plain loops transform them |
-| [84](84-colours-are-converted-once-the-picture-is-small.md) | What happens to a colour profile? | The picture is converted to sRGB once it is small |
-| [85](85-one-parser-reads-heic-and-avif-by-tiles.md) | How is a phone's HEIC read, and what do all these formats cost? | Tile by tile, with a parser of our own. The module is five times as large |
-
-## Invocations, placement and overload
-
-| | The question | The answer |
-|---|---|---|
-| [79](79-waiting-for-a-dead-shard-costs-nothing.md) | What happens to work whose shard is down for an hour? | A circuit breaker refuses it early, and what has written is suspended on disk |
-| [95](95-a-dry-run-before-the-first-write.md) | How is a call kept from writing and then meeting a dead shard? | A copy of its continuation runs ahead, with pretended writes |
-| [96](96-the-time-starts-again-after-an-outage.md) | What does the deadline mean after an outage? | It starts again, if the majority was really lost. A flood with faults is still a miss |
-| [98](98-five-suspicions-and-two-ablations.md) | Were the faults that reviews suspected real? | Three of five were, and are mended. The heap levels off |
-| [130](130-a-bound-on-the-backlog.md) | What keeps a cluster that restarts into load from accepting too much? | A bound on unfinished invocations, by what has lately ended |
-| [131](131-short-outages-and-restarts.md) | Which outages did a home not notice? | Short ones, islands and its own restart. Some campaigns still miss isolation |
-| [80](80-one-entry-for-the-common-call.md) | Can a call be one commit and not three? | Yes, if its id is routed to its output |
-| [97](97-a-send-outlives-its-record.md) | What stops a late repeat once its record has expired? | Home denies any stamp as low as one that it has forgotten |
-| [109](109-acceptance-consumes-the-event.md) | How does a write invoke a function exactly once? | Its event is in its own shard, and the command that accepts the invocation takes it |
-| [110](110-spans-are-made-from-the-record.md) | How can tracing cost nothing when it is off? | Spans are made from the record, once the invocation has ended |
-| [127](127-the-last-hour-in-memory.md) | Where does the console get the last hour of every function? | From the memory of the nodes that took the calls, added up only while somebody looks |
-| [81](81-a-continuation-can-be-resumed-twice.md) | Can one function visit six holders at once? | Yes. A fork is an effect, and its tasks only read |
-| [05](05-one-history-at-home.md) | How does a write happen once, when any node may die? | One shard keeps one history, with no clock in it |
-| [35](35-acceptance-rides-with-the-first-step.md) | How few commits can an invocation make? | Three. Two worked, but weakened a promise for 3 ms |
-| [36](36-a-second-attempt-before-home-asks.md) | Does starting a second attempt sooner help? | Hardly |
-| [32](32-a-cost-model-against-a-feedback-rule.md) | When should a function move, and where? | A cost model beat a feedback rule |
-| [48](48-a-turn-keeps-its-core.md) | In what order do functions get a core? | Oldest first, and each keeps it for a while |
-| [27](27-shed-by-the-queue-that-work-meets.md) | What should a gateway refuse work by? | The queue that such work last met, wherever that was |
-| [52](52-pace-by-the-wait-for-a-thread.md) | Why did an overloaded cluster answer late? | The JDK's scheduler starved timeouts, and much work was never shed |
-| [119](119-one-limiter-for-each-flow.md) | Can one rule replace the turnstile, the shedding rules and the retry budget? | Yes: each flow has a token bucket whose rate follows the delay that the flow meets |
-| [121](121-a-follower-relays.md) | What if only some nodes can reach a leader? | A follower relays their commands, once |
-| [54](54-a-few-full-nodes-among-many.md) | What if only a few nodes among hundreds are full? | They hid in an average, which broke the first promise. Now they say so, and others take their work |
-| [100](100-a-hedge-is-background-work.md) | Should a slow attempt get a rival? | Only when the cluster is not busy. It saves few calls |
-| [101](101-a-node-starts-slowly.md) | What keeps a restarted node from answering late? | A limit on open calls that keeps doubling, far more than a warm-up |
-| [78](78-a-starved-node-does-only-consensus.md) | What should a node do with a tenth of a core? | Consensus, and nothing else. Below 0.08 of a core, outcomes are still late |
-| [58](58-the-holders-say-what-is-hot.md) | How do hundreds of gateways learn that an object is hot? | Its holders count look-ups, and say so in each reply |
-| [57](57-budgets-that-fit-the-heap.md) | How did a node run out of heap with every budget kept? | The budgets added up to more than the heap. Now they are sized from it |
-| [50](50-a-viral-object-at-full-size.md) | What breaks at 6,000 calls a second for one object? | One key's leader, followers that give up together, and copies that never finish |
-| [59](59-the-first-seconds-of-a-surge.md) | Why were its first seconds still late? | Every gateway computed the same thing again, and a bad forecast kept them refusing |
-| [103](103-calls-share-until-they-look.md) | Can calls with different outputs share their computing? | Yes, until the function looks at an argument that differs |
-| [104](104-one-measure-of-heat.md) | How many counters of heat, and ways to coalesce requests, are needed? | One of each |
-| [105](105-viral-rows-before-and-after.md) | What became of viral calls, and of the calls beside them? | Surges are served. Their bystanders gained much, and still miss 99% |
-| [51](51-what-a-small-invocation-costs.md) | Where does a small invocation's CPU go? | Half to consensus, and the rest everywhere |
-| [61](61-where-a-media-calls-time-goes.md) | And a media call's, outside its function? | On waking threads about 200 times. There is no one large cause |
-| [125](125-what-is-left-outside-a-function.md) | What is left of that after one entry? | No step of more than a point or two. Most of the aims are missed |
-
-## The store
-
-| | The question | The answer |
-|---|---|---|
-| [06](06-uploads-spool-and-tickets.md) | How does an upload survive slow holders and a paused client? | It waits on disk, and expires by the shard's own clock |
-| [07](07-check-every-read.md) | Can every read be checked? | Yes, for 0.2 s of CPU a GB |
-| [14](14-large-reads-are-checked-and-then-sent-by-the-kernel.md) | May the kernel send a file that was just checked? | No. A client once got a flipped bit. Copying in small steps wins most of the speed back |
-| [18](18-copies-fill-as-they-are-read.md) | How do copies of a hot object spread? | Down a tree that crosses into each rack once |
-| [46](46-a-full-link-is-not-a-slow-holder.md) | Why did downloads break off on a busy link? | Readers took the link for a slow holder, and asked again |
-| [53](53-one-nodes-true-share.md) | Does a node cope with its share of 90 million objects? | Yes, in under 1 GiB |
-| [70](70-a-catalog-with-read-leases.md) | How do names and keys outlive any one group, and still get revoked? | Every node has them all, under a lease from the map or from a third of the shards |
-| [73](73-the-reserve-is-for-freeing-space.md) | What still works on a full disk? | Deleting, expiring, revoking and settling. New work is refused first |
-| [74](74-reads-wait-in-the-node.md) | Why did slow disks take consensus down? | The kernel's reading ahead filled the disk's queue. Now reads wait in the node |
-| [99](99-a-disk-books-its-reads.md) | How do overloaded disks still give results? | A call books all of its reads at once, oldest first, or is refused |
-| [102](102-waiting-for-slow-and-stalled-disks.md) | What else went wrong at slow or stalled disks? | Calls were admitted with too little slack, downloads all crawled, and pulls gave up and ran again |
-
-## Consensus and membership
-
-| | The question | The answer |
-|---|---|---|
-| [22](22-ratis-behind-our-own-gate.md) | Can Ratis be used as it comes? | No. It lists each fault that we found, and our guard against it |
-| [43](43-what-a-commit-costs.md) | How do commits get cheaper? | Commands share an entry, and a busy node waits for more of them |
-| [124](124-batching-follows-the-scheduling-delay.md) | Does waiting for more commands still pay, and when should a node do it? | Only for small calls, where it saves a fifth of the CPU. When messages wait for a thread |
-| [23](23-witnesses-and-vigils.md) | How is an old copy of a disk found out? | Other nodes remember how far it had got |
-| [45](45-which-waits-can-be-removed.md) | Which outages must wait for an operator? | Those that look exactly like a lost write |
-| [55](55-lost-witnesses-may-return.md) | May a node do without witnesses that were declared lost? | No. They came back and cleared an old disk, and a test lost a write |
-| [76](76-witnesses-are-the-voters-of-two-shards.md) | How did one rack's loss stop the other racks? | Witnesses had gathered in it. They became the voters of two shards, until 92 |
-| [92](92-running-nodes-come-first.md) | Who waits for witnesses: a running node in a cut, or a node that starts? | The one that starts. A round needs two witnesses out of many, so halves keep running |
-| [93](93-a-flapping-node-steps-aside.md) | Why did a flapping cut make bystanders late? | The node kept its leads and was trusted again at once. Now it steps aside for 15 s |
-| [94](94-one-witness-cannot-clear-a-disk.md) | May one witness clear a restarted disk? | No longer. A write quorum must answer, and a late witness still refuses an old copy |
-| [56](56-damage-costs-one-replica.md) | What should one damaged table cost? | That replica, and no longer the whole node |
-| [04](04-founding-takes-every-seed.md) | How is a second cluster never founded by mistake? | Every seed must agree |
-| [03](03-a-planner-places-replicas.md) | Hashing, or a planner, to place replicas? | A planner. Hashing left the fullest node with twice the mean |
-| [47](47-a-shard-freezes-to-split.md) | How does a shard split? | It stops writes for a fifth of a second, and moves no file |
-| [19](19-suspicion-is-free-and-loss-is-a-roll-call.md) | Who decides that a node is down? | Each caller for routing, and the map's leader for repair |
-| [15](15-what-an-idle-node-does.md), [44](44-quiet-groups-sleep.md) | Why does an idle node use CPU? | Heartbeats. Groups now share them, and quiet ones send fewer |
-| [42](42-six-hundred-nodes.md) | What breaks at 600 nodes? | Not what we expected: the client, the search for leaders and the JIT |
-
-## Clients, the network and the JVM
-
-| | The question | The answer |
-|---|---|---|
-| [16](16-multipart-uploads-are-ordinary-objects.md) | Where do the parts of a multipart upload go? | In ordinary objects, at the price of a copy |
-| [17](17-keys-without-stored-secrets.md) | How does any node check a key, and learn that it is revoked? | Secrets are derived, and revoking waits 3 s |
-| [106](106-renditions-are-a-cache.md) | Where is a picture kept that can be made again? | In one unreplicated file, on a holder of its source |
-| [107](107-browsers-speak-s3.md) | How does a page upload and read directly? | With S3's CORS rules, forms and policies, honoured whole or refused |
-| [108](108-renditions-against-sharp.md) | How fast are renditions, against a plain GET and against sharp behind nginx? | Two thirds of a plain GET, and 1.7 to 1.95 times sharp, where the aim is 2 |
-| [25](25-tls-from-the-jdk.md) | The JDK's TLS, or BoringSSL? | The JDK's, for 5% to 20% more on bulk bytes |
-| [26](26-lanes-reach-the-switch.md) | How do commits get past bulk transfers on a full uplink? | Packets are marked for the switch |
-| [29](29-a-cold-node-on-too-little-cpu.md) | Why does a cold node on two cores answer late? | Not because of functions. Entry 52 found a cause |
-| [31](31-carriers-can-all-be-held.md) | How can a node be alive and silent for ever? | Every thread that carries virtual threads was held at once |
-| [37](37-who-gets-the-optimising-compiler.md) | Is the JVM's optimising compiler worth it on a small node? | After two minutes |
-| [62](62-cold-code-wants-huge-pages-and-little-inlining.md) | Which of the JVM's options make the node's own code cheaper? | Huge pages, less inlining, and optimising sooner |
-| [64](64-what-is-accepted-is-honoured.md) | How is nothing that an S3 client asks for ignored? | Each operation lists what it acts on, and the rest is refused. So is a host name that we do not know |
-
-## Testing and measuring
-
-| | The question | The answer |
-|---|---|---|
-| [33](33-what-the-campaigns-found.md) | What did the fault campaigns find? | Every bug, and every campaign that was run |
-| [63](63-the-compiler-removed-a-lock.md) | How could a lock fail to exclude? | The JDK's compiler had removed it. Two options prevent that |
-| [20](20-versions-replace-the-search.md) | How is a long history checked for linearizability? | By sorting on versions, with no search |
-| [82](82-checking-what-a-fault-should-not-touch.md) | Why did a thousand faults not show that one rack stops the rest? | They were short, and nothing judged the bystanders. Both have changed |
-| [77](77-the-simulator-runs-the-witnesses.md) | Can the simulator find what witnesses do to availability? | Yes, now that it runs them. It found five defects, and corrected several of our claims. A million schedules then passed |
-| [128](128-an-independent-check-of-the-new-work.md) | Do the promises hold with the new witnesses, admission, triggers and scripts, and are the changed tests as strict? | No write was lost or repeated. Slow disks can still make other calls late. One lost test is back, and two allowances are narrower |
-| [83](83-the-round-of-long-faults.md) | What did long faults find once the fixes were in? | No wrong answer, and isolation holds for a rack or a shard. Cuts into halves and the end of a long outage are still misses |
-| [24](24-breaking-it-on-purpose.md) | Can the checker fail? | It catches six deliberate breakages, and missed four at first |
-| [129](129-a-hostile-review.md) | Do the compiler passes, sharing and signed requests withstand an attacker? | Two decoders disagreed, and silent strangers could shut a node. Both are mended |
-| [21](21-power-loss-on-one-host.md) | How is power cut on one host? | Each node's file system is shut down unflushed |
-| [02](02-every-lab-address-is-loopback.md) | How do many test clusters share a host? | Each node has loopback addresses of its own |
-| [13](13-the-native-build-is-yardstick-and-oracle.md) | How is every output checked, and speed judged? | Against the same C, built natively |
-| [30](30-the-baseline.md) | How fast was the first version that worked? | The tag `baseline`, and what has been gained since |
-| [49](49-the-peer.md) | How does Driftwood compare with sharp and nginx? | Ahead on thin links. On fast ones only by its decoder |
-| [01](01-one-launcher-and-plain-jars.md) | How does one command build and run everything? | A launcher that installs what is missing, and plain jars |
-| [38](38-one-queue-for-all-tests.md) | How does the suite stay under 15 minutes? | All modules' tests share one queue |
-| [75](75-an-hour-of-deploying-and-calling.md) | Does a node level off under an hour of deployments and calls? | Within 6%. Memory was still rising slowly |
-| [65](65-one-format-version.md) | How can a format not change unnoticed? | One number for all of them, and a fingerprint of the compiled classes |
-
-## Since 0.2.0
-
-Earlier entries use the [old names](1500-names-and-modules.md) of classes.
-
-| | The decision | It supersedes |
-|---|---|---|
-| [1500](1500-names-and-modules.md) | Names and modules | |
-| [1501](1501-a-quick-suite-and-a-shorter-whole-one.md) | A quick suite, and a shorter whole one | 38 |
-| [1502](1502-a-file-that-never-came-back.md) | A file that never came back | |
-| [1510](1510-rows-are-staged-by-key.md) | Rows are staged by key, and hold their own files | |
-| [1511](1511-an-output-never-goes-back-in-time.md) | An output never goes back in time | |
-| [1512](1512-rivals-take-turns.md) | Rivals take turns at the key's leader | |
-| [1520](1520-an-invocation-commits-all-or-nothing.md) | An invocation commits all or nothing | 05, 35, 95, 96 |
-| [1521](1521-one-deadline.md) | One deadline | 131 |
-| [1522](1522-what-is-kept-of-format-v37.md) | What a home keeps of format V37 | |
-| [1523](1523-admission-cannot-see-a-keys-queue.md) | Admission cannot see a key's queue | |
-| [1530](1530-the-overlay.md) | A run's writes go into an overlay | 69 |
-| [1531](1531-random-bytes-were-predictable.md) | Random bytes were predictable | |
-| [1532](1532-appends-share-a-turn.md) | Appends that are told their numbers share a turn | |
-| [1533](1533-turns-in-order.md) | A run holds all of its turns before it commits | |
-| [1540](1540-upgrades-are-tested-against-the-real-old-release.md) | Upgrades are tested against the real old release | |
-| [1545](1545-a-cluster-is-founded-only-on-request.md) | A cluster is founded only on request | 04 |
-| [1546](1546-one-procedure-for-a-revival.md) | One procedure for a revival | 700, 1370, 1371 |
-| [1547](1547-epochs-without-a-clock.md) | Epochs without a clock | |
-| [1548](1548-an-object-belongs-to-its-buckets-id.md) | An object belongs to its bucket's id | |
-| [1555](1555-three-things-assumed-of-the-disk.md) | Tables are scrubbed, and three things are no longer assumed of the disk | |
-| [1556](1556-liveness-does-not-wait-for-disks.md) | Liveness does not wait for disks | |
-| [1557](1557-bytes-are-admitted-by-credit.md) | Bytes are admitted by credit | |
-| [1558](1558-splits-roles-and-drains-ask-first.md) | Splits, changes of role and drains ask first | |
+| [00](00-the-starting-design.md) | Which engine, which consensus library, whose store? WebAssembly on two engines, Apache Ratis, and our own | |
+| [08](08-a-continuation-is-a-repeatable-call.md) | How is a paused function captured? As a host call that can be made again, so the host has no state to save | |
+| [09](09-what-does-not-travel.md) | How does a continuation stay small? Unchanged pages, freed blocks and the bytes of objects stay behind | |
+| [40](40-a-window-beats-a-mapping.md) | Should an object be mapped into the function? No. Copying through a small window is as fast, and safe | |
+| [10](10-tightening-endives-bytecode.md) | How fast can WebAssembly run on the JVM? About twice the native time, once its bytecode is rewritten | |
+| [66](66-long-functions-are-split.md) | What runs a function that is too long for a JVM method? It is split. Nothing is interpreted | |
+| [67](67-what-a-function-costs-outside-its-runs.md) | What bounds idle sandboxes, host calls and compilers? One cache, more polls, and a lease that follows each process | |
+| [68](68-what-binaryen-is-trusted-with.md) | Does preparing a module change what it does? It did twice. Now it is compared with V8 | |
+| [112](112-a-start-up-is-captured-once.md) | How is an interpreter as cheap to start and to move as C? Its start-up is captured when it is deployed, and its image is shared copy-on-write | |
+| [113](113-javascript-on-quickjs.md) | How does JavaScript run, and deploy in seconds? A bundle is attached to a runtime that is compiled once | |
+| [132](132-javascript-tried-by-a-newcomer.md) | What stops a newcomer who writes a script, and can a deployment recall the leases? Three things, now mended. Not safely, since the map does not list their holders | |
+| [69](69-files-that-behave.md) | How do locks, renaming and `/tmp` work on an object store? Markers, conditional saves, and saving just before the next effect | [1530](1530-the-overlay.md) |
+| [11](11-codecs-are-compiled-for-the-jit.md) | Why were first calls so slow there? Huge methods, and not Asyncify as we had guessed | |
+| [115](115-unwinding-and-translating-are-our-own.md) | How does a node stop depending on the versions of wabt and Binaryen? Two passes of our own, as fast and half as dear to compile | |
+| [116](116-a-jump-is-an-exception.md) | How do `setjmp` and `longjmp` cross a move? They are lowered to a global and branches | |
+| [117](117-large-modules.md) | What does a module of 64 MiB need? Excerpts, mapped files, and queues of its own | |
+| [28](28-the-native-engine-is-the-default.md) | The JVM engine, or native code? Native, because it needs no warming up | |
+| [41](41-first-calls-and-many-functions.md) | How does code reach a node before its first call? Nodes load the newest builds unasked | |
+| [71](71-a-deployment-waits-for-native-code.md) | What serves a function until it has been compiled? Its older version. On the JVM engine, programs ran out of CPU time | |
+| [72](72-code-is-collected-by-asking-the-homes.md) | When may old code be deleted? Once no name points at it, and no home has an invocation that runs it | |
+| [39](39-a-thumbnail-skips-what-it-does-not-need.md) | What does the sandbox cost a thumbnail? Little. A decoder that skips detail gained far more | |
+| [60](60-a-loop-is-checked-before-it-starts.md) | And what does it cost other code? A third and more, until checks were made together and before each loop | |
+| [89](89-a-preview-reads-before-it-decodes.md) | How is a preview always the frame that was asked for? It chooses from the packets before it decodes any. Real files found five more faults | |
+| [90](90-loops-that-stand-in-for-assembly.md) | Can scalar C keep up with FFmpeg's assembly? Nearly, for H.264 and HEVC, with 440 lines of loops that vectorise. Not for VP9 and AV1 | [1644](1644-vector-kernels-for-ffmpeg.md) |
+| [91](91-guests-stay-without-simd.md) | Should guests have WebAssembly SIMD? No. It gained a quarter at most, and lost on two workloads of three | [1660](1660-vectors-through-the-runtime.md) |
+| [12](12-a-progressive-jpeg-keeps-only-its-averages.md) | How does a huge progressive JPEG fit in memory? Only each block's average is kept | |
+| [86](86-a-jpeg-is-decoded-at-any-number-of-eighths.md) | How is a JPEG fast at every size, without SIMD? Only the wanted frequencies are kept, laid out so that plain loops transform them | |
+| [84](84-colours-are-converted-once-the-picture-is-small.md) | What happens to a colour profile? The picture is converted to sRGB once it is small | |
+| [85](85-one-parser-reads-heic-and-avif-by-tiles.md) | How is a phone's HEIC read, and what do all these formats cost? Tile by tile, with a parser of our own. The module is five times as large | |
+| [1530](1530-the-overlay.md) | A run's writes go into an overlay | |
 | [1570](1570-locale-methods-without-icu.md) | Locale methods without ICU | |
-| [1571](1571-triggers-without-clocks-or-a-cap.md) | Triggers need no clock, and keep every failure | 1046, 1220, 1221, 1310 |
-| [1572](1572-a-copy-in-parts-onto-itself.md) | A copy in parts onto itself | |
-| [1573](1573-unclear-settings-are-refused.md) | An unclear setting is refused, and not read in a new way | |
-| [1574](1574-one-list-of-issued-certificates.md) | One list of issued certificates | 1101, 1248 |
 | [1575](1575-a-deployment-keeps-grants-and-limits.md) | A deployment keeps the grants and limits that it does not name | |
-| [1580](1580-one-tone-mapping-for-pictures-and-clips.md) | Bright colours in HDR photos changed their hue | |
 | [1581](1581-the-matrix-of-a-clip-that-names-none.md) | Which matrix does a clip get that names none? | |
-| [1582](1582-transparency-and-animation-were-dropped.md) | Transparency and animation were dropped without a word | |
-| [1583](1583-recorders-were-silent-or-clipped.md) | A recorder's WAV came out silent, or clipped | |
-| [1584](1584-a-join-is-searched-for-up-to-the-excerpt.md) | A join in a large FLAC or Ogg file passed unnoticed | 1241 |
-| [1590](1590-the-simulator-runs-the-real-commit.md) | The simulator runs the real commit | |
-| [1591](1591-campaigns-check-one-moment.md) | Campaigns check that writes commit together | |
-| [1600](1600-one-load-generator.md) | One load generator | |
-| [1601](1601-scenarios-that-have-answered.md) | Scenarios that have answered their question | |
-| [1602](1602-one-client.md) | One client, and users' commands without the lab | |
-| [1605](1605-the-commit-checked-from-outside.md) | The all-or-nothing commit, checked from outside | |
-| [1615](1615-a-second-look-at-the-fixes.md) | A second look at the fixes | |
-| [1620](1620-two-more-misreadings.md) | Two more misreadings of an operator's files | |
 | [1621](1621-globals-for-scripts-that-name-them.md) | Globals for the scripts that name them | |
-| [1622](1622-an-ahead-of-time-cache-gains-little.md) | An ahead-of-time cache gains little | |
-| [1623](1623-a-clock-that-is-behind-got-new-objects-deleted.md) | A clock that is behind could get new objects deleted | |
 | [1640](1640-pictures-that-stream-get-the-limit-of-jpeg.md) | Pictures that stream get the limit of JPEG | |
 | [1641](1641-our-own-decoder-for-heic-tiles.md) | Our own decoder for HEIC tiles | |
 | [1642](1642-halved-heics-skip-the-loop-filters.md) | A halved HEIC of a camera's quality skips the loop filters | |
@@ -219,13 +54,111 @@ Earlier entries use the [old names](1500-names-and-modules.md) of classes.
 | [1660](1660-vectors-through-the-runtime.md) | Vectors through the runtime | |
 | [1661](1661-the-rest-of-version-two.md) | The rest of WebAssembly 2.0 | |
 | [1662](1662-kernels-for-sound.md) | Kernels for sound, and NaNs in loops | |
-| [1680](1680-a-jpeg-is-read-in-six-lanes.md) | 1680. A JPEG is read in six lanes | |
-| [1681](1681-vector-kernels-for-pictures.md) | 1681. Vector kernels for pictures | |
-| [1700](1700-a-restored-parent-split-away-its-childs-keys.md) | A restored parent split away its child's keys | |
-| [1701](1701-catching-up-costs-what-was-missed.md) | Catching up costs what was missed | |
-| [1702](1702-a-replaced-disk-is-not-repaired-alone.md) | A replaced disk is not repaired alone | |
-| [1703](1703-only-the-majority-asks-its-witnesses.md) | Only the majority of a commit asks its witnesses | |
-| [1704](1704-what-ratis-costs.md) | What Ratis costs | |
+| [1680](1680-a-jpeg-is-read-in-six-lanes.md) | A JPEG is read in six lanes | |
+| [1681](1681-vector-kernels-for-pictures.md) | Vector kernels for pictures | |
+| [1783](1783-a-guests-heap-stays-resident.md) | A guest's heap stays resident | |
+| [1900](1900-a-renditions-id-follows-its-module.md) | A rendition's id follows its module | |
+| [1901](1901-the-index-of-renditions-is-on-disk.md) | The index of renditions is on disk | |
+| [1902](1902-a-function-opens-a-rendition.md) | A function opens a rendition | |
+| [1903](1903-a-photo-is-decoded-once.md) | A photo is decoded once | |
+| [1944](1944-a-function-keeps-ten-versions.md) | A function keeps ten versions in its own entry | |
+| [1960](1960-the-clips-of-camcorders-and-cameras.md) | The clips of camcorders, cameras and editors | |
+| [1961](1961-functions-that-share-their-code.md) | Functions that share their code | |
+| [1962](1962-encoding-h264.md) | Encoding H.264 | |
+| [1963](1963-vector-kernels-for-openh264.md) | Vector kernels for OpenH264 | |
+| [1964](1964-hls-just-in-time.md) | HLS just in time | |
+| [1965](1965-vector-kernels-for-av1.md) | Vector kernels for AV1, and fuzzing all the clips' kernels | |
+| [1980](1980-rare-picture-formats.md) | Rare picture formats | |
+| [1981](1981-edits-follow-the-resizer.md) | Edits follow the resizer | |
+| [1984](1984-auto-still-prefers-webp.md) | `format=auto` still prefers WebP | |
+| [1985](1985-png-and-webp-reach-their-peers.md) | PNG and WebP reach their peers | |
+| [2063](2063-vector-kernels-for-lame.md) | Vector kernels for LAME | |
+| [2080](2080-lanes-take-their-steps-in-turn.md) | A JPEG's lanes take their steps in turn | |
+| [2081](2081-text-gets-no-intermediate.md) | Text gets no intermediate | |
+
+## Invocations, placement and overload
+
+| | The decision | Superseded by |
+|---|---|---|
+| [79](79-waiting-for-a-dead-shard-costs-nothing.md) | What happens to work whose shard is down for an hour? A circuit breaker refuses it early, and what has written is suspended on disk | [1520](1520-an-invocation-commits-all-or-nothing.md) |
+| [95](95-a-dry-run-before-the-first-write.md) | How is a call kept from writing and then meeting a dead shard? A copy of its continuation runs ahead, with pretended writes | [1520](1520-an-invocation-commits-all-or-nothing.md) |
+| [96](96-the-time-starts-again-after-an-outage.md) | What does the deadline mean after an outage? It starts again, if the majority was really lost. A flood with faults is still a miss | [1521](1521-one-deadline.md) |
+| [98](98-five-suspicions-and-two-ablations.md) | Were the faults that reviews suspected real? Three of five were, and are mended. The heap levels off | |
+| [130](130-a-bound-on-the-backlog.md) | What keeps a cluster that restarts into load from accepting too much? A bound on unfinished invocations, by what has lately ended | |
+| [131](131-short-outages-and-restarts.md) | Which outages did a home not notice? Short ones, islands and its own restart. Some campaigns still miss isolation | [1521](1521-one-deadline.md) |
+| [80](80-one-entry-for-the-common-call.md) | Can a call be one commit and not three? Yes, if its id is routed to its output | |
+| [97](97-a-send-outlives-its-record.md) | What stops a late repeat once its record has expired? Home denies any stamp as low as one that it has forgotten | |
+| [109](109-acceptance-consumes-the-event.md) | How does a write invoke a function exactly once? Its event is in its own shard, and the command that accepts the invocation takes it | |
+| [110](110-spans-are-made-from-the-record.md) | How can tracing cost nothing when it is off? Spans are made from the record, once the invocation has ended | |
+| [127](127-the-last-hour-in-memory.md) | Where does the console get the last hour of every function? From the memory of the nodes that took the calls, added up only while somebody looks | |
+| [81](81-a-continuation-can-be-resumed-twice.md) | Can one function visit six holders at once? Yes. A fork is an effect, and its tasks only read | |
+| [05](05-one-history-at-home.md) | How does a write happen once, when any node may die? One shard keeps one history, with no clock in it | [1520](1520-an-invocation-commits-all-or-nothing.md) |
+| [35](35-acceptance-rides-with-the-first-step.md) | How few commits can an invocation make? Three. Two worked, but weakened a promise for 3 ms | [1520](1520-an-invocation-commits-all-or-nothing.md) |
+| [36](36-a-second-attempt-before-home-asks.md) | Does starting a second attempt sooner help? Hardly | |
+| [32](32-a-cost-model-against-a-feedback-rule.md) | When should a function move, and where? A cost model beat a feedback rule | |
+| [48](48-a-turn-keeps-its-core.md) | In what order do functions get a core? Oldest first, and each keeps it for a while | |
+| [27](27-shed-by-the-queue-that-work-meets.md) | What should a gateway refuse work by? The queue that such work last met, wherever that was | |
+| [52](52-pace-by-the-wait-for-a-thread.md) | Why did an overloaded cluster answer late? The JDK's scheduler starved timeouts, and much work was never shed | |
+| [119](119-one-limiter-for-each-flow.md) | Can one rule replace the turnstile, the shedding rules and the retry budget? Yes: each flow has a token bucket whose rate follows the delay that the flow meets | |
+| [121](121-a-follower-relays.md) | What if only some nodes can reach a leader? A follower relays their commands, once | |
+| [54](54-a-few-full-nodes-among-many.md) | What if only a few nodes among hundreds are full? They hid in an average, which broke the first promise. Now they say so, and others take their work | |
+| [100](100-a-hedge-is-background-work.md) | Should a slow attempt get a rival? Only when the cluster is not busy. It saves few calls | |
+| [101](101-a-node-starts-slowly.md) | What keeps a restarted node from answering late? A limit on open calls that keeps doubling, far more than a warm-up | |
+| [78](78-a-starved-node-does-only-consensus.md) | What should a node do with a tenth of a core? Consensus, and nothing else. Below 0.08 of a core, outcomes are still late | |
+| [58](58-the-holders-say-what-is-hot.md) | How do hundreds of gateways learn that an object is hot? Its holders count look-ups, and say so in each reply | |
+| [57](57-budgets-that-fit-the-heap.md) | How did a node run out of heap with every budget kept? The budgets added up to more than the heap. Now they are sized from it | |
+| [50](50-a-viral-object-at-full-size.md) | What breaks at 6,000 calls a second for one object? One key's leader, followers that give up together, and copies that never finish | |
+| [59](59-the-first-seconds-of-a-surge.md) | Why were its first seconds still late? Every gateway computed the same thing again, and a bad forecast kept them refusing | |
+| [103](103-calls-share-until-they-look.md) | Can calls with different outputs share their computing? Yes, until the function looks at an argument that differs | |
+| [104](104-one-measure-of-heat.md) | How many counters of heat, and ways to coalesce requests, are needed? One of each | |
+| [105](105-viral-rows-before-and-after.md) | What became of viral calls, and of the calls beside them? Surges are served. Their bystanders gained much, and still miss 99% | |
+| [51](51-what-a-small-invocation-costs.md) | Where does a small invocation's CPU go? Half to consensus, and the rest everywhere | |
+| [61](61-where-a-media-calls-time-goes.md) | And a media call's, outside its function? On waking threads about 200 times. There is no one large cause | |
+| [125](125-what-is-left-outside-a-function.md) | What is left of that after one entry? No step of more than a point or two. Most of the aims are missed | |
+| [1510](1510-rows-are-staged-by-key.md) | Rows are staged by key, and hold their own files | |
+| [1511](1511-an-output-never-goes-back-in-time.md) | An output never goes back in time | |
+| [1512](1512-rivals-take-turns.md) | Rivals take turns at the key's leader | |
+| [1520](1520-an-invocation-commits-all-or-nothing.md) | An invocation commits all or nothing | |
+| [1521](1521-one-deadline.md) | One deadline | |
+| [1522](1522-what-is-kept-of-format-v37.md) | What a home keeps of format V37 | |
+| [1523](1523-admission-cannot-see-a-keys-queue.md) | Admission cannot see a key's queue | [1841](1841-a-call-that-queues-for-a-key-is-not-accepted.md) |
+| [1532](1532-appends-share-a-turn.md) | Appends that are told their numbers share a turn | |
+| [1533](1533-turns-in-order.md) | A run holds all of its turns before it commits | |
+| [1571](1571-triggers-without-clocks-or-a-cap.md) | Triggers need no clock, and keep every failure | |
+| [1760](1760-a-forgotten-key-is-told-by-its-next-version.md) | A forgotten key is told by its next version | |
+| [1761](1761-nobody-queues-while-holding-a-turn.md) | Nobody queues while holding a turn | |
+| [1762](1762-a-surge-on-four-cores.md) | A surge on four cores | [1840](1840-a-surge-waits-behind-everybody-else.md) |
+| [1784](1784-a-result-goes-straight-home.md) | A result that goes straight home: built, and taken out | |
+| [1840](1840-a-surge-waits-behind-everybody-else.md) | A surge waits behind everybody else | |
+| [1841](1841-a-call-that-queues-for-a-key-is-not-accepted.md) | A call that queues for a key is not accepted | |
+| [1842](1842-no-walk-over-the-cluster.md) | The breaker and placement no longer walk over the cluster | |
+| [1843](1843-one-deadline-for-a-request.md) | One deadline for a request | |
+| [1844](1844-what-viral-calls-can-share.md) | What viral calls can share | |
+| [1940](1940-a-job-walks-each-shard-by-generation.md) | A job walks each shard, and a generation says what was there before | |
+| [1941](1941-a-job-beside-callers.md) | A job beside callers | |
+| [1942](1942-triggers-on-deletes-and-by-suffix.md) | Triggers on deletes, and by suffix | |
+| [1943](1943-a-notice-is-a-row-in-its-invocations-home.md) | A notice is a row in its invocation's home | |
+| [2020](2020-a-turn-outlasts-its-commit.md) | A turn outlasts its commit, and a call with rivals is accepted with it | |
+| [2061](2061-least-slack-first.md) | The cores go to the call with the least slack | |
+| [2062](2062-what-is-left-of-a-calls-cost.md) | What is left of a call's cost | |
+
+## The store
+
+| | The decision | Superseded by |
+|---|---|---|
+| [06](06-uploads-spool-and-tickets.md) | How does an upload survive slow holders and a paused client? It waits on disk, and expires by the shard's own clock | |
+| [07](07-check-every-read.md) | Can every read be checked? Yes, for 0.2 s of CPU a GB | |
+| [14](14-large-reads-are-checked-and-then-sent-by-the-kernel.md) | May the kernel send a file that was just checked? No. A client once got a flipped bit. Copying in small steps wins most of the speed back | |
+| [18](18-copies-fill-as-they-are-read.md) | How do copies of a hot object spread? Down a tree that crosses into each rack once | |
+| [46](46-a-full-link-is-not-a-slow-holder.md) | Why did downloads break off on a busy link? Readers took the link for a slow holder, and asked again | |
+| [53](53-one-nodes-true-share.md) | Does a node cope with its share of 90 million objects? Yes, in under 1 GiB | |
+| [70](70-a-catalog-with-read-leases.md) | How do names and keys outlive any one group, and still get revoked? Every node has them all, under a lease from the map or from a third of the shards | |
+| [73](73-the-reserve-is-for-freeing-space.md) | What still works on a full disk? Deleting, expiring, revoking and settling. New work is refused first | |
+| [74](74-reads-wait-in-the-node.md) | Why did slow disks take consensus down? The kernel's reading ahead filled the disk's queue. Now reads wait in the node | |
+| [99](99-a-disk-books-its-reads.md) | How do overloaded disks still give results? A call books all of its reads at once, oldest first, or is refused | |
+| [102](102-waiting-for-slow-and-stalled-disks.md) | What else went wrong at slow or stalled disks? Calls were admitted with too little slack, downloads all crawled, and pulls gave up and ran again | |
+| [1548](1548-an-object-belongs-to-its-buckets-id.md) | An object belongs to its bucket's id | |
+| [1555](1555-three-things-assumed-of-the-disk.md) | Tables are scrubbed, and three things are no longer assumed of the disk | |
 | [1720](1720-small-objects-leave-the-sorted-table.md) | Small objects leave the sorted table | |
 | [1721](1721-when-deleted-rows-are-worth-a-rewrite.md) | When deleted rows are worth a rewrite | |
 | [1722](1722-content-of-256-kib-rides-in-the-log.md) | Content of up to 256 KiB rides in the log | |
@@ -233,474 +166,141 @@ Earlier entries use the [old names](1500-names-and-modules.md) of classes.
 | [1724](1724-repair-takes-what-is-idle.md) | Repair takes what is idle | |
 | [1725](1725-an-upload-earns-time-by-what-a-majority-takes.md) | An upload earns time by what a majority takes | |
 | [1740](1740-every-read-compares-the-buckets-id.md) | Every read compares the bucket's id | |
-| [1741](1741-what-s3-clients-send-by-themselves.md) | What S3 clients send by themselves | |
 | [1742](1742-objects-expire-in-their-own-shards.md) | Objects expire in their own shards | |
+| [1822](1822-versions-are-rows-beside-the-head.md) | Old versions are rows beside their key's head | |
+| [1823](1823-a-backup-is-lists-and-shared-content.md) | A backup is sorted lists over shared content | |
+| [1880](1880-a-node-has-several-disks.md) | A node has several disks | |
+| [1881](1881-a-completion-links-its-parts.md) | A completion links its parts | |
+| [1882](1882-why-a-call-seemed-to-read-twice-as-much.md) | Why a call seemed to read twice as much | |
+| [1883](1883-a-restart-goes-on-where-it-was.md) | A restart goes on where it was | |
+| [1884](1884-rewrites-rest-and-repair-was-mismeasured.md) | Rewrites rest, and repair was mismeasured | |
+| [1885](1885-a-million-outputs.md) | A million outputs | |
+| [1920](1920-an-index-of-names-that-is-checked.md) | An index of names, checked against their shards | |
+| [1921](1921-a-cheaper-scatter.md) | A cheaper scatter: reading ahead won, and a call for each node lost | |
+| [1922](1922-no-moment-when-all-shards-are-well.md) | There is no moment when all shards are well | |
+| [2060](2060-readers-who-wait-together-share-a-read.md) | Readers who wait together share a read | |
+| [2122](2122-a-backup-in-parts.md) | A backup in parts | |
+
+## Consensus and membership
+
+| | The decision | Superseded by |
+|---|---|---|
+| [22](22-ratis-behind-our-own-gate.md) | Can Ratis be used as it comes? No. It lists each fault that we found, and our guard against it | |
+| [43](43-what-a-commit-costs.md) | How do commits get cheaper? Commands share an entry, and a busy node waits for more of them | |
+| [124](124-batching-follows-the-scheduling-delay.md) | Does waiting for more commands still pay, and when should a node do it? Only for small calls, where it saves a fifth of the CPU. When messages wait for a thread | |
+| [23](23-witnesses-and-vigils.md) | How is an old copy of a disk found out? Other nodes remember how far it had got | |
+| [45](45-which-waits-can-be-removed.md) | Which outages must wait for an operator? Those that look exactly like a lost write | |
+| [55](55-lost-witnesses-may-return.md) | May a node do without witnesses that were declared lost? No. They came back and cleared an old disk, and a test lost a write | |
+| [76](76-witnesses-are-the-voters-of-two-shards.md) | How did one rack's loss stop the other racks? Witnesses had gathered in it. They became the voters of two shards, until 92 | |
+| [92](92-running-nodes-come-first.md) | Who waits for witnesses: a running node in a cut, or a node that starts? The one that starts. A round needs two witnesses out of many, so halves keep running | |
+| [93](93-a-flapping-node-steps-aside.md) | Why did a flapping cut make bystanders late? The node kept its leads and was trusted again at once. Now it steps aside for 15 s | |
+| [94](94-one-witness-cannot-clear-a-disk.md) | May one witness clear a restarted disk? No longer. A write quorum must answer, and a late witness still refuses an old copy | |
+| [56](56-damage-costs-one-replica.md) | What should one damaged table cost? That replica, and no longer the whole node | |
+| [04](04-founding-takes-every-seed.md) | How is a second cluster never founded by mistake? Every seed must agree | [1545](1545-a-cluster-is-founded-only-on-request.md) |
+| [03](03-a-planner-places-replicas.md) | Hashing, or a planner, to place replicas? A planner. Hashing left the fullest node with twice the mean | |
+| [47](47-a-shard-freezes-to-split.md) | How does a shard split? It stops writes for a fifth of a second, and moves no file | |
+| [19](19-suspicion-is-free-and-loss-is-a-roll-call.md) | Who decides that a node is down? Each caller for routing, and the map's leader for repair | |
+| [15](15-what-an-idle-node-does.md), [44](44-quiet-groups-sleep.md) | Why does an idle node use CPU? Heartbeats. Groups now share them, and quiet ones send fewer | |
+| [42](42-six-hundred-nodes.md) | What breaks at 600 nodes? Not what we expected: the client, the search for leaders and the JIT | |
+| [1545](1545-a-cluster-is-founded-only-on-request.md) | A cluster is founded only on request | |
+| [1546](1546-one-procedure-for-a-revival.md) | One procedure for a revival | |
+| [1547](1547-epochs-without-a-clock.md) | Epochs without a clock | |
+| [1556](1556-liveness-does-not-wait-for-disks.md) | Liveness does not wait for disks | |
+| [1557](1557-bytes-are-admitted-by-credit.md) | Bytes are admitted by credit | |
+| [1558](1558-splits-roles-and-drains-ask-first.md) | Splits, changes of role and drains ask first | |
+| [1701](1701-catching-up-costs-what-was-missed.md) | Catching up costs what was missed | |
+| [1702](1702-a-replaced-disk-is-not-repaired-alone.md) | A replaced disk is not repaired alone | |
+| [1703](1703-only-the-majority-asks-its-witnesses.md) | Only the majority of a commit asks its witnesses | |
+| [1704](1704-what-ratis-costs.md) | What Ratis costs | |
+| [1825](1825-a-format-rises-in-three-steps.md) | A format rises in three steps | |
+| [1861](1861-busy-cores-share-rounds.md) | A node whose cores are full shares its rounds of witnesses | |
+| [1863](1863-a-restart-and-an-election-wait-for-fewer-syncs.md) | A restart, an election and a commit wait for fewer syncs | |
+| [1923](1923-what-grew-with-the-members.md) | What grew with the members | |
+| [2040](2040-two-slow-disks.md) | Two slow disks hold up only their own shards | |
+| [2041](2041-where-a-trivial-call-waits.md) | Where a trivial call waits on small, busy nodes | |
+
+## Clients, the network and the JVM
+
+| | The decision | Superseded by |
+|---|---|---|
+| [16](16-multipart-uploads-are-ordinary-objects.md) | Where do the parts of a multipart upload go? In ordinary objects, at the price of a copy | [1881](1881-a-completion-links-its-parts.md) |
+| [17](17-keys-without-stored-secrets.md) | How does any node check a key, and learn that it is revoked? Secrets are derived, and revoking waits 3 s | |
+| [106](106-renditions-are-a-cache.md) | Where is a picture kept that can be made again? In one unreplicated file, on a holder of its source | |
+| [107](107-browsers-speak-s3.md) | How does a page upload and read directly? With S3's CORS rules, forms and policies, honoured whole or refused | |
+| [108](108-renditions-against-sharp.md) | How fast are renditions, against a plain GET and against sharp behind nginx? Two thirds of a plain GET, and 1.7 to 1.95 times sharp, where the aim is 2 | |
+| [25](25-tls-from-the-jdk.md) | The JDK's TLS, or BoringSSL? The JDK's, for 5% to 20% more on bulk bytes | |
+| [26](26-lanes-reach-the-switch.md) | How do commits get past bulk transfers on a full uplink? Packets are marked for the switch | |
+| [29](29-a-cold-node-on-too-little-cpu.md) | Why does a cold node on two cores answer late? Not because of functions. Entry 52 found a cause | |
+| [31](31-carriers-can-all-be-held.md) | How can a node be alive and silent for ever? Every thread that carries virtual threads was held at once | |
+| [37](37-who-gets-the-optimising-compiler.md) | Is the JVM's optimising compiler worth it on a small node? After two minutes | |
+| [62](62-cold-code-wants-huge-pages-and-little-inlining.md) | Which of the JVM's options make the node's own code cheaper? Huge pages, less inlining, and optimising sooner | |
+| [64](64-what-is-accepted-is-honoured.md) | How is nothing that an S3 client asks for ignored? Each operation lists what it acts on, and the rest is refused. So is a host name that we do not know | |
+| [1573](1573-unclear-settings-are-refused.md) | An unclear setting is refused, and not read in a new way | |
+| [1574](1574-one-list-of-issued-certificates.md) | One list of issued certificates | |
+| [1602](1602-one-client.md) | One client, and users' commands without the lab | |
+| [1622](1622-an-ahead-of-time-cache-gains-little.md) | An ahead-of-time cache gains little | |
+| [1741](1741-what-s3-clients-send-by-themselves.md) | What S3 clients send by themselves | |
 | [1743](1743-small-downloads-have-no-single-cost.md) | Small downloads have no single cost | |
-| [1760](1760-a-forgotten-key-is-told-by-its-next-version.md) | A forgotten key is told by its next version | |
-| [1761](1761-nobody-queues-while-holding-a-turn.md) | Nobody queues while holding a turn | |
-| [1762](1762-a-surge-on-four-cores.md) | A surge on four cores | |
-| [1780](1780-a-benchmark-that-can-be-trusted.md) | A benchmark that can be trusted | |
 | [1781](1781-why-resident-memory-rises-at-first.md) | Why resident memory rises at first | |
 | [1782](1782-one-thread-for-a-message.md) | One thread for a message | |
-| [1783](1783-a-guests-heap-stays-resident.md) | A guest's heap stays resident | |
-| [1784](1784-a-result-goes-straight-home.md) | A result that goes straight home: built, and taken out | |
+| [1824](1824-the-archive-has-its-functions-compiled.md) | The archive has its functions compiled | |
+| [1862](1862-small-gets.md) | Small GETs | |
+| [1982](1982-presets.md) | Presets | |
+| [1983](1983-imgproxys-urls.md) | imgproxy's URLs | |
+
+## Testing and measuring
+
+| | The decision | Superseded by |
+|---|---|---|
+| [33](33-what-the-campaigns-found.md) | What did the fault campaigns find? Every bug, and every campaign that was run | |
+| [63](63-the-compiler-removed-a-lock.md) | How could a lock fail to exclude? The JDK's compiler had removed it. Two options prevent that | |
+| [20](20-versions-replace-the-search.md) | How is a long history checked for linearizability? By sorting on versions, with no search | |
+| [82](82-checking-what-a-fault-should-not-touch.md) | Why did a thousand faults not show that one rack stops the rest? They were short, and nothing judged the bystanders. Both have changed | |
+| [77](77-the-simulator-runs-the-witnesses.md) | Can the simulator find what witnesses do to availability? Yes, now that it runs them. It found five defects, and corrected several of our claims. A million schedules then passed | |
+| [128](128-an-independent-check-of-the-new-work.md) | Do the promises hold with the new witnesses, admission, triggers and scripts, and are the changed tests as strict? No write was lost or repeated. Slow disks can still make other calls late. One lost test is back, and two allowances are narrower | |
+| [83](83-the-round-of-long-faults.md) | What did long faults find once the fixes were in? No wrong answer, and isolation holds for a rack or a shard. Cuts into halves and the end of a long outage are still misses | |
+| [24](24-breaking-it-on-purpose.md) | Can the checker fail? It catches six deliberate breakages, and missed four at first | |
+| [129](129-a-hostile-review.md) | Do the compiler passes, sharing and signed requests withstand an attacker? Two decoders disagreed, and silent strangers could shut a node. Both are mended | |
+| [21](21-power-loss-on-one-host.md) | How is power cut on one host? Each node's file system is shut down unflushed | |
+| [02](02-every-lab-address-is-loopback.md) | How do many test clusters share a host? Each node has loopback addresses of its own | |
+| [13](13-the-native-build-is-yardstick-and-oracle.md) | How is every output checked, and speed judged? Against the same C, built natively | |
+| [30](30-the-baseline.md) | How fast was the first version that worked? The tag `baseline`, and what has been gained since | |
+| [49](49-the-peer.md) | How does Driftwood compare with sharp and nginx? Ahead on thin links. On fast ones only by its decoder | |
+| [01](01-one-launcher-and-plain-jars.md) | How does one command build and run everything? A launcher that installs what is missing, and plain jars | |
+| [38](38-one-queue-for-all-tests.md) | How does the suite stay under 15 minutes? All modules' tests share one queue | [1501](1501-a-quick-suite-and-a-shorter-whole-one.md) |
+| [75](75-an-hour-of-deploying-and-calling.md) | Does a node level off under an hour of deployments and calls? Within 6%. Memory was still rising slowly | |
+| [65](65-one-format-version.md) | How can a format not change unnoticed? One number for all of them, and a fingerprint of the compiled classes | [1825](1825-a-format-rises-in-three-steps.md) |
+| [1500](1500-names-and-modules.md) | Names and modules | |
+| [1501](1501-a-quick-suite-and-a-shorter-whole-one.md) | A quick suite, and a shorter whole one | |
+| [1540](1540-upgrades-are-tested-against-the-real-old-release.md) | Upgrades are tested against the real old release | |
+| [1590](1590-the-simulator-runs-the-real-commit.md) | The simulator runs the real commit | |
+| [1591](1591-campaigns-check-one-moment.md) | Campaigns check that writes commit together | |
+| [1600](1600-one-load-generator.md) | One load generator | |
+| [1601](1601-scenarios-that-have-answered.md) | Scenarios that have answered their question | |
+| [1605](1605-the-commit-checked-from-outside.md) | The all-or-nothing commit, checked from outside | |
+| [1615](1615-a-second-look-at-the-fixes.md) | A second look at the fixes | |
+| [1780](1780-a-benchmark-that-can-be-trusted.md) | A benchmark that can be trusted | |
 | [1785](1785-why-phones-cost-the-platform-more.md) | Why the mix of phones costs the platform more | |
 | [1800](1800-an-outside-check-of-vectors-transfers-and-witnesses.md) | An outside check of vectors, state transfer and witnesses | |
-
-## Bugs
-
-From 133 to 1402, each entry is one bug: how it showed, its cause, its fix, its test and its cost. The [known issues](../docs/known-issues.md) say which are open.
-
-### Saved data: consensus, old disks and full disks
-
-| | The bug |
-|---|---|
-| [137](137-certs-overwrote-the-key.md) | `certs` overwrote the only `ca.key` |
-| [138](138-a-partial-revival-said-nothing-changed.md) | A revival that was partly done said that nothing had changed |
-| [140](140-a-cut-tail-forgot-a-move.md) | A replica whose tail was cut forgot a finished move |
-| [141](141-a-late-append-forgot-a-move.md) | A late copy of an append made a replica forget a move |
-| [142](142-a-late-append-lowered-a-promise.md) | A late append lowered what a replica told its witnesses |
-| [143](143-a-late-snapshot-lowered-a-promise.md) | A late snapshot could set a discarded replica's promise too low |
-| [144](144-a-promotion-deadlocked.md) | A restarted newcomer deadlocked as it was promoted |
-| [145](145-a-newcomer-with-a-later-term.md) | A newcomer that remembered a later term never joined |
-| [146](146-a-change-of-members-never-ended.md) | A change of members whose newcomer took nothing never ended |
-| [147](147-a-fork-went-unnoticed.md) | Replicas that had forked went unnoticed |
-| [150](150-a-recent-copy-passed-without-a-reboot.md) | A recent copy of a disk passed on a machine that had not rebooted |
-| [151](151-a-recent-copy-passed-across-a-reboot.md) | A recent copy of a disk passed across a reboot |
-| [152](152-a-restart-erased-what-witnesses-knew.md) | A restart erased what the witnesses knew |
-| [153](153-a-backup-of-a-cluster-of-one.md) | A backup from when the cluster had one node passed at any age |
-| [154](154-a-whole-shard-waited-for-strangers.md) | After a power cut, a shard with all its replicas up waited for other nodes |
-| [155](155-witnesses-that-returned-did-not-count.md) | Witnesses that had returned did not count |
-| [156](156-trust-blocked-revive.md) | After `trust`, `revive` failed for ever |
-| [157](157-revivals-reused-versions.md) | A revival used versions again, and a short log could force one |
-| [158](158-what-cannot-be-told-apart.md) | Histories that cannot be told apart from their opposites |
-| [170](170-an-election-on-a-full-disk-erased-the-vote.md) | An election on a full disk erased the vote |
-| [171](171-a-candidate-on-a-full-disk-never-stood-again.md) | A candidate on a full disk never stood again, and other refused writes stopped the node |
-| [172](172-no-space-was-taken-for-damage.md) | A disk without space was taken for a damaged one |
-| [173](173-uploads-took-the-last-inode.md) | Uploads took the last inode |
-| [174](174-a-stray-file-discarded-an-identity.md) | A stray file made a node discard its identity |
-| [175](175-shards-were-given-to-a-node-without-room.md) | A lost node's shards were given to a node without room |
-| [176](176-a-full-holder-served-no-reads.md) | One full disk and one stopped node failed every read |
-| [177](177-a-read-at-a-stalled-disk-had-no-deadline.md) | A read at a stalled disk had no deadline |
-| [178](178-a-block-damaged-everywhere-blocked-repair.md) | A block that was damaged everywhere blocked its shard's repair |
-| [179](179-damage-in-one-chunk-was-never-mended.md) | Damage in different blocks of one chunk was never mended |
-| [180](180-deletes-of-absent-keys-used-up-the-reserve.md) | Deletes of absent keys used up the reserve |
-| [181](181-cold-downloads-were-broken-off.md) | Short downloads from slow disks got 200 and were broken off |
-| [345](345-a-replaced-voter-deleted-the-last-sound-copy.md) | A replaced voter returned with the last sound copy of a block, and deleted it |
-| [346](346-a-revival-was-taken-for-a-fork.md) | A revival was taken for a fork, and stopped the last copy's node |
-| [347](347-a-configuration-was-missed-while-it-was-put-back.md) | A node could stop for a configuration that was just being put back |
-| [380](380-a-returning-voter-did-not-wait-to-be-asked.md) | A returning voter deleted the last sound block before it was asked for it |
-| [381](381-a-backup-of-a-cluster-of-one-with-its-old-settings.md) | A backup of a cluster of one was not caught if its settings were restored too |
-| [382](382-a-sole-voter-showed-an-unwitnessed-write.md) | A sole voter acted on an entry before it was witnessed |
-| [383](383-a-file-with-a-lost-block-is-not-mended.md) | A file that has lost a block for good is not mended elsewhere |
-| [384](384-a-revived-shard-loses-its-fence.md) | A revived shard can take a write to a deleted bucket |
-| [385](385-a-reply-escapes-the-budget-for-clients.md) | A reply could escape the budget for clients |
-| [386](386-a-replica-that-lacks-entries-speaks-as-a-sound-peer.md) | A replica that lacked entries spoke as a sound peer |
-| [387](387-a-read-only-disk-stops-its-node.md) | A read-only disk stops its node |
-| [400](400-a-restored-witness-cleared-a-restored-node.md) | A witness that was restored too cleared a restored node |
-| [401](401-a-resumed-machine-counted-past-the-evidence.md) | A machine that was resumed from a snapshot could count past the evidence |
-| [402](402-two-restored-holders-need-a-revival.md) | A shard needs a revival after two of its holders are restored |
-| [403](403-a-boot-record-outlives-its-disk.md) | A boot record outlives its disk |
-| [404](404-a-copied-voter-still-confirmed-reads.md) | A voter still confirmed reads after a copy of its disk had been started |
-| [415](415-a-newcomer-overwrote-the-last-sound-block.md) | A newcomer overwrote the last sound copy of a block |
-| [416](416-a-disk-without-a-free-byte-elected-no-leader-that-served.md) | A disk without a free byte elected no leader that could serve |
-| [417](417-opening-a-file-at-a-stalled-disk-had-no-deadline.md) | Opening a file at a stalled disk had no deadline |
-| [418](418-a-retired-member-lost-its-files.md) | A retired member's tables were kept, and its files deleted |
-| [520](520-a-revival-put-an-object-into-the-next-bucket.md) | A revival put a deleted bucket's object into the next bucket of that name |
-| [521](521-a-revived-replica-confirmed-a-stale-read.md) | A revived replica confirmed a stale read |
-| [522](522-a-leader-refused-writes-by-old-news-of-disks.md) | A leader refused writes by old news of its followers' disks |
-| [560](560-a-copied-voter-read-on-with-a-peer-that-heard-nothing.md) | A voter whose disk ran elsewhere confirmed reads with a peer that had heard nothing |
-| [600](600-a-lost-block-set-off-repairs-without-end.md) | A lost block set off repairs without end, and kept its shard at two replicas |
-| [620](620-a-revival-destroyed-the-objects-of-a-lost-bucket.md) | A revival destroyed the objects of a bucket whose creation was lost |
-| [700](700-two-revivals-shared-an-era.md) | Two revivals of one group shared an era |
-| [701](701-a-deleted-object-showed-after-two-revivals.md) | After two revivals, a deleted object showed in the next bucket of that name |
-| [702](702-a-shard-whose-holders-had-all-retired-was-lost.md) | A shard whose holders had all retired could not be revived |
-| [780](780-a-voter-that-came-back-refused-to-vote.md) | A voter that had left and come back refused to vote after a restart |
-| [781](781-a-lost-newcomer-stopped-its-shard-for-good.md) | A newcomer that was lost during its promotion stopped its shard for good |
-| [782](782-a-dead-newcomer-stopped-a-small-clusters-uploads.md) | A dead newcomer stopped the uploads of a cluster of one or two |
-| [783](783-a-former-voter-kept-rebooted-nodes-waiting.md) | A former voter that was asked back kept rebooted nodes waiting for ever |
-| [900](900-function-versions-were-not-exact-in-javascript.md) | After a revival, functions' versions were not exact in JavaScript |
-| [901](901-a-full-set-of-notes-hid-saved-objects.md) | A full set of deletion notes hid saved objects |
-| [902](902-a-revival-passed-over-newer-copies.md) | A revival from retired copies passed over newer ones |
-| [940](940-a-former-sole-voter-led-an-empty-shard.md) | A former sole voter that was asked back led an empty shard |
-| [941](941-an-emptied-replica-waited-for-a-state-that-nobody-had.md) | An emptied replica waited for a state that nobody could send |
-| [942](942-a-shard-that-stopped-in-a-move-could-not-be-revived.md) | A shard that stopped in the middle of a move could not be revived |
-| [943](943-a-stall-put-off-the-collection-of-garbage.md) | A stall put off the collection of garbage for fifty times as long |
-| [944](944-a-short-segment-closed-its-replica-again-and-again.md) | A segment that was shorter than its name closed its replica again and again |
-| [945](945-a-replica-could-hang-as-it-closed.md) | A replica could hang as it closed, and its node then stopped itself |
-| [630](630-a-node-waited-for-witnesses-that-were-given-up.md) | A node waited for witnesses that an operator had given up |
-| [631](631-a-revived-replica-could-be-deleted.md) | A revived replica could be deleted at the word of those that it had outlived |
-| [632](632-two-more-hangs-of-a-closing-replica.md) | Two more ways for a replica to hang as it closed |
-| [634](634-half-received-states-filled-a-disk-for-good.md) | Half-received states filled a disk for good |
-| [675](675-a-replica-was-sent-snapshots-for-ever.md) | A replica of a large shard was sent snapshots for ever |
-| [676](676-settled-while-a-voter-was-of-no-use.md) | The status said "settled" while a voter was of no use |
-| [685](685-a-moved-node-was-never-reached-as-a-witness.md) | A node at a new address was never reached as a witness |
-| [688](688-a-later-map-founded-shards-empty.md) | After a restore, a later map had shards founded empty (partly mended) |
-| [1030](1030-a-revival-chose-its-survivor-by-name.md) | A revival chose its survivor by name |
-| [1031](1031-a-failed-seal-could-delete-the-next-ones-chunks.md) | A failed seal could delete the next one's chunks |
-| [1032](1032-a-drain-counted-the-voters-of-one-shard.md) | A drain counted the voters of one shard |
-| [1033](1033-settled-while-a-compute-node-held-replicas.md) | The status said "settled" while a compute node held replicas |
-| [1034](1034-a-former-storage-node-waited-for-old-witnesses.md) | A former storage node waited for its old witnesses |
-| [1060](1060-revive-cleared-a-restored-disk.md) | `revive` cleared a restored disk, and said that it had revived nothing |
-| [1061](1061-a-moved-node-whose-address-was-taken.md) | A moved node was never reached if another had taken its address |
-| [1100](1100-a-revival-took-a-neighbour-for-a-child.md) | A revival took a shard's neighbour for its child |
-| [1125](1125-reviving-one-shard-cleared-an-old-copy-of-another.md) | Reviving one shard cleared an old copy of another |
-| [1126](1126-a-log-that-failed-during-a-long-append-hung.md) | A log that failed during a long append hung |
-| [1127](1127-a-nearly-full-disk-took-no-small-state.md) | A nearly full disk took no small state |
-| [1140](1140-a-revived-node-waits-after-a-restart.md) | A revived node waits after a restart, and `trust` does not end that |
-| [692](692-a-revival-took-a-neighbour-for-a-child.md) | A revival took a neighbour for a child, and stranded half a shard |
-| [1200](1200-a-revival-kept-only-one-half-of-a-split.md) | A revival kept the newest writes of only one half of a split |
-| [1201](1201-revive-succeeded-and-left-a-group-down.md) | `revive` succeeded and left a group down |
-| [1202](1202-trust-did-not-help-a-sole-survivor.md) | `trust` did not help a revived node that had restarted alone |
-| [1203](1203-a-restore-undid-a-split.md) | After a restore, a shard that was split off later stayed down (mended for splits, open for moves) |
-| [1204](1204-a-survivor-that-had-missed-a-move-was-not-revived.md) | A survivor that had missed a move was not revived, and a restored one used versions twice |
-| [1205](1205-a-shard-was-revived-empty-beside-a-former-holder.md) | A shard was revived empty, and a former holder then deleted its last copy |
-| [1206](1206-a-child-was-revived-empty.md) | A child was revived empty, on the node that had its keys |
-| [1261](1261-a-witness-was-called-at-a-newcomer.md) | Calls to a moved witness reached the newcomer at its old address |
-| [1262](1262-a-kill-hid-that-a-node-had-been-a-compute-node.md) | A kill hid that a node had been a compute node |
-| [1264](1264-a-shard-without-a-leader-was-not-an-outage.md) | A shard without a leader did not count as an outage |
-| [1265](1265-the-status-gave-no-reason.md) | The status was "not settled" and gave no reason |
-| [1266](1266-an-empty-disk-cleared-a-restored-folder.md) | An empty disk at its peer cleared a restored folder |
-| [1340](1340-a-compute-node-kept-its-old-replicas-and-waited.md) | A compute node that had kept its old replicas waited for ever |
-| [1350](1350-a-child-was-revived-empty-after-its-parent-had-moved.md) | A child was revived empty, because its parent carried on elsewhere |
-| [1370](1370-a-revival-passed-over-a-former-holder.md) | A revival passed over a former holder that had more |
-| [1371](1371-a-parent-overwrote-the-last-copy-of-its-child.md) | A parent overwrote the last copy of its child (mended if the sleeper has the map) |
-| [1400](1400-damage-to-cold-rows-went-unnoticed.md) | Damage to rows that nobody reads goes unnoticed (open) |
-
-### Continuations, files and the sandbox
-
-| | The bug |
-|---|---|
-| [190](190-a-spill-swapped-two-views.md) | A spill gave one view the bytes of another |
-| [191](191-an-upload-could-hide-edits.md) | A crafted upload could hide a function's edits to a view |
-| [192](192-an-empty-write-was-restored-elsewhere.md) | An empty write from inside a view was restored at another effect |
-| [193](193-forks-repeated-random-numbers.md) | Every fork of an invocation gave its tasks the same random numbers |
-| [194](194-forks-deadlocked-on-memory.md) | Forks that each fit in memory deadlocked |
-| [195](195-a-move-turned-a-success-into-a-trap.md) | A move turned a success into a trap |
-| [196](196-stacks-and-histories-were-in-no-budget.md) | Call stacks and histories were in no budget |
-| [205](205-one-entry-killed-every-replica.md) | One log entry killed every replica, at every restart |
-| [206](206-updates-were-lost-behind-locks.md) | Updates were lost behind a lock, and inside a file that was changed in place |
-| [207](207-a-program-emptied-a-file-that-it-never-wrote.md) | A program that never wrote emptied what another client had saved |
-| [208](208-writes-after-a-rename-were-dropped.md) | Writes after a rename were dropped |
-| [209](209-a-closed-file-was-lost.md) | A file whose close had succeeded was lost |
-| [210](210-a-failed-invocation-kept-its-lock.md) | A failed invocation left a SQLite database locked for ever |
-| [211](211-a-listing-cut-keys-at-a-nul.md) | A listing cut keys at a NUL, and so named other objects |
-| [212](212-large-integer-arguments-were-rounded.md) | Large integer arguments were rounded |
-| [235](235-an-invalid-module-left-its-sandbox.md) | An invalid module left the native sandbox |
-| [236](236-a-guest-overflowed-the-stack-in-the-nodes-code.md) | A function made the stack overflow inside the node's own code |
-| [237](237-a-small-module-kept-the-compiler-busy.md) | A small module could keep the compiler busy for an hour |
-| [238](238-the-engines-gave-different-nans.md) | The engines gave different NaNs, so a replay could fail half way |
-| [239](239-a-branch-to-the-functions-label.md) | The JVM engine miscompiled a branch to a function's own label, and refused some valid modules |
-| [240](240-large-modules-exhausted-the-heap.md) | Large modules exhausted the heap, when deployed and when called |
-| [310](310-a-lock-was-deleted-after-its-failure.md) | A failed invocation's folders were deleted after its failure, which did not list that |
-| [311](311-a-stale-look-under-a-lock-lost-an-update.md) | A look at an older version under a lock still lost an update |
-| [312](312-another-locks-release-saved-half-a-transaction.md) | Releasing one lock saved half a transaction that was under another |
-| [356](356-a-newer-clang-dropped-the-canonical-nan.md) | A newer clang dropped the step that makes a NaN canonical |
-| [358](358-large-frames-nest-deeper-on-one-engine.md) | Very large frames nest deeper on one engine than on the other |
-| [430](430-sqlite-stayed-locked-after-its-commit.md) | SQLite stayed locked for ever if its invocation failed just after a commit |
-| [431](431-half-of-a-new-file-was-saved.md) | Half of a file that was created with `O_EXCL` was saved |
-| [432](432-two-programs-unlinked-one-file.md) | Two programs both unlinked one file |
-| [433](433-valid-scripts-failed-on-the-jvm-engine.md) | Valid scripts failed with `cpu_limit` on the JVM engine |
-| [530](530-a-journal-that-was-left-spoilt-a-rollback.md) | A journal that a failure had left spoilt the next rollback |
-| [531](531-an-output-folder-made-a-program-fail.md) | A program with an output folder or a temporary file failed if its input was overwritten |
-| [611](611-sqlite-could-not-write-under-a-scoped-key.md) | SQLite could not write under a key that reached only its bucket |
-| [740](740-a-removed-folders-descriptor-grew-without-bound.md) | The descriptor of a removed folder grew without bound |
-| [741](741-element-segments-filled-the-heap.md) | Element segments took the JVM engine's heap outside every budget |
-| [742](742-classes-of-repetitive-code-were-in-no-budget.md) | The classes of repetitive code were in no budget |
-| [743](743-a-small-function-made-the-jit-take-a-gigabyte.md) | A small function made the JIT take a gigabyte |
-| [960](960-one-name-stood-for-two-kinds-of-native-code.md) | One name stood for two kinds of native code |
-| [961](961-declarations-took-the-heap-before-they-were-paid-for.md) | Declarations took the heap before they were paid for |
-| [962](962-a-call-that-was-too-large-blamed-an-object.md) | A call that was too large for its node blamed an object |
-| [963](963-a-warning-of-the-jvm-was-given-as-a-reason.md) | A warning of the JVM was given as the reason for the slower engine |
-| [964](964-the-limit-on-the-jit-left-scripts-uncompiled.md) | The limit on the JIT left scripts uncompiled |
-| [654](654-declarations-were-parsed-before-they-were-paid-for.md) | Declarations were still parsed before they were paid for |
-| [658](658-reads-of-tasks-and-of-the-sdk-lost-updates.md) | What a task or the SDK had read was unknown to the checks against lost updates |
-| [659](659-a-failures-last-write-kept-a-database-locked.md) | A failure whose last write shared its commit kept a database locked |
-| [660](660-a-journal-that-stays-failed-sqlite.md) | A journal that stays made SQLite fail between two transactions |
-| [661](661-text-that-tasks-printed-was-garbled.md) | Text that tasks printed was garbled |
-| [662](662-a-file-took-the-name-of-a-folder.md) | A file took the name of a folder |
-| [665](665-a-new-database-stays-locked.md) | A failure in a new database's first transaction can leave it locked (mended in entry 1223) |
-| [1020](1020-the-sdk-could-not-create-objects-from-the-version-it-opened.md) | The SDK could not create objects from the version that it had opened |
-| [1021](1021-an-object-beside-a-folder-could-not-be-replaced.md) | An object beside a folder of its name could not be replaced by a rename |
-| [1045](1045-a-locked-out-reader-failed-the-holder.md) | A reader that was locked out of a new database failed the lock's holder |
-| [1120](1120-what-tasks-read-again-did-not-count.md) | What tasks read again did not count |
-| [1121](1121-a-conditional-write-failed-the-run-instead-of-returning-false.md) | A conditional write failed the run instead of returning false |
-| [1135](1135-a-refusal-hid-an-outdated-read-of-another-object.md) | A refusal hid an outdated read of another object |
-| [1222](1222-a-file-and-a-folder-raced-for-one-name.md) | A file and a folder raced for one name, and both got it |
-| [1223](1223-a-new-database-is-known-by-its-program.md) | A new database stayed locked after a failure |
-| [1224](1224-two-remainders-of-refused-writes.md) | Two remainders of refused writes had no test (open) |
-| [1332](1332-a-program-conflicted-with-its-own-exclusive-file.md) | A program conflicted with a file that it had created itself |
-
-### Buckets, the gateway and the clients
-
-| | The bug |
-|---|---|
-| [133](133-a-resend-was-another-request.md) | A client called a resend "refused" although it had run |
-| [134](134-two-ids-became-one.md) | The Java client turned two ids into one |
-| [135](135-the-command-line-mangled-names.md) | Without a UTF-8 locale the command line mangled names |
-| [136](136-commands-succeeded-without-their-bytes.md) | `put` saved nothing of some files, and output that was lost counted as success |
-| [220](220-a-write-left-in-a-deleted-bucket.md) | A confirmed write was left in a deleted bucket |
-| [221](221-a-deleted-policy-came-back.md) | A deleted policy came back |
-| [222](222-a-refused-deletion-erased-settings.md) | A refused deletion erased a bucket's settings |
-| [223](223-a-repeated-creation-was-not-published.md) | A repeated CreateBucket succeeded without being published |
-| [224](224-a-multipart-upload-ended-twice.md) | A multipart upload could end twice |
-| [225](225-one-clock-swept-every-upload.md) | One node's clock swept every multipart upload |
-| [226](226-last-modified-went-backwards.md) | Last-Modified went backwards |
-| [250](250-repeated-signed-headers-killed-a-node.md) | Repeated names in SignedHeaders killed a node |
-| [251](251-silent-heads-filled-the-heap.md) | Strangers' silent requests filled the heap |
-| [252](252-a-node-outlived-its-heap.md) | A node that had run out of memory stayed alive and silent |
-| [253](253-unread-replies-filled-the-heap.md) | Listings and records that were never read killed a node |
-| [254](254-listings-carried-all-metadata.md) | Four listings of objects with much metadata killed a node |
-| [255](255-one-form-shut-out-the-owner.md) | One upload form or one presigned URL shut out the owner |
-| [256](256-small-wrong-answers-of-the-gateway.md) | Small wrong answers of the gateway |
-| [257](257-the-least-memory-did-not-start.md) | A node with the least memory did not start |
-| [320](320-a-revival-let-a-write-into-a-deleted-bucket.md) | After a revival, a confirmed write could be left in a deleted bucket |
-| [321](321-an-idle-delete-skipped-the-fence.md) | On full disks, a delete in a deleted bucket got 204 |
-| [322](322-downloads-that-kept-up-were-cut.md) | Downloads that kept up were cut |
-| [323](323-refusals-for-memory-lacked-their-id.md) | Replies for want of memory lacked the id, or the time to retry |
-| [324](324-the-node-client-rounded-raw-numbers.md) | The Node.js client rounded integers that were given as raw JSON |
-| [325](325-the-least-memory-prepared-no-function.md) | A node with the least memory could prepare no function |
-| [449](449-listings-of-a-large-catalog-killed-a-node.md) | Listings of a large catalog killed a node |
-| [542](542-a-small-policy-killed-a-node.md) | A small bucket policy killed a node |
-| [543](543-a-completion-kept-text-in-no-budget.md) | A multipart completion kept its text in no budget |
-| [590](590-a-forms-key-killed-a-node.md) | A form that repeats its file's name killed a node |
-| [591](591-a-triggers-arguments-killed-a-node.md) | A trigger that repeats its placeholder killed a node |
-| [592](592-a-writer-could-guess-at-a-completed-upload.md) | A key that may only write could test guesses at another's completed upload |
-| [593](593-waiting-requests-kept-what-they-had-parsed.md) | Waiting requests kept what they had parsed in no budget |
-| [594](594-strangers-kept-parsed-headers.md) | Strangers kept parsed headers in no budget |
-| [800](800-key-updates-filled-the-heap.md) | One stranger's TLS key updates filled the heap |
-| [801](801-unfinished-tls-handshakes-were-in-no-budget.md) | Unfinished TLS handshakes were in no budget |
-| [802](802-a-timer-kept-strangers-closed-connections.md) | A timer kept strangers' closed connections in memory |
-| [803](803-evictions-lent-out-memory-that-was-still-held.md) | Evictions lent out memory that was still held |
-| [804](804-batch-deletes-killed-a-node.md) | Batches of deletes killed a node |
-| [805](805-a-form-that-was-not-utf-8-overwrote-another-object.md) | A form that was not UTF-8 overwrote another object |
-| [806](806-strangers-who-kept-asking-shut-out-the-owner.md) | Strangers who kept asking shut out the owner |
-| [860](860-writes-to-a-dead-shard-took-all-buffers.md) | Writes to a shard that was down took every buffer |
-| [861](861-escaped-file-names-became-one-key.md) | Escaped file names in forms became one key |
-| [862](862-half-a-surrogate-pair-became-a-question-mark.md) | Half of a surrogate pair became a question mark |
-| [863](863-a-few-long-hellos-closed-honest-handshakes.md) | A few long hellos closed honest TLS handshakes |
-| [864](864-a-local-run-made-two-files-one-object.md) | A local run made two files one object |
-| [995](995-a-contested-change-was-left-in-doubt.md) | A contested change of the catalog was left in doubt |
-| [633](633-what-a-revival-had-lost-came-back-after-its-removal.md) | A trigger or a key that a revival had lost came back after its removal |
-| [652](652-a-name-with-the-replacement-character-was-refused.md) | A name that really had U+FFFD in it was refused |
-| [653](653-replies-about-odd-keys-were-not-xml.md) | Replies about keys that XML forbids could not be parsed |
-| [655](655-changes-that-had-lost-slowed-the-winner.md) | Changes of the catalog that had lost slowed the winner down |
-| [664](664-resent-completions-slowed-each-other.md) | Resent completions of an upload slowed each other down (partly mended) |
-| [686](686-an-ended-key-kept-its-triggers.md) | A key that a new secret had ended kept its triggers |
-| [687](687-a-cut-off-node-used-deleted-cors-rules.md) | A node that was cut off used CORS rules that had been deleted |
-| [689](689-a-node-that-outlived-a-restore-accepted-revoked-keys.md) | A node that outlived a restore accepted keys that were revoked later |
-| [1035](1035-a-missing-revocation-list-was-made-anew.md) | A missing list of revocations was made anew, and empty |
-| [1036](1036-a-revoked-intermediate-still-counted.md) | A revoked intermediate certificate still counted |
-| [1047](1047-uploads-starve-on-a-thin-link.md) | Uploads that share a thin link starve one another (open) |
-| [1048](1048-a-copy-reported-another-time.md) | A copy reported another time than its object had |
-| [1049](1049-resent-copies-slowed-each-other.md) | Resent copies slowed each other down (partly mended) |
-| [1050](1050-urls-with-dot-segments-got-403.md) | A rendition's URL got 403 if its key had a dot segment |
-| [1070](1070-resent-completions-got-their-errors-in-turn.md) | Resent completions of an upload got their errors in turn |
-| [1090](1090-a-lease-from-mirrors-did-not-notice-a-restore.md) | A lease from mirrors did not notice a restore |
-| [1101](1101-an-authority-without-its-serials-made-an-empty-list.md) | An authority without its serials made an empty list of revocations |
-| [1110](1110-resent-copies-got-their-errors-in-turn.md) | Resent copies got their errors in turn |
-| [691](691-a-download-asked-silent-holders-twice.md) | A download asked its silent holders twice |
-| [1240](1240-a-copy-onto-itself-undid-writes.md) | A copy onto itself undid confirmed writes |
-| [1243](1243-listings-repeated-what-xml-cannot-hold.md) | Listings repeated parameters that XML cannot hold |
-| [1244](1244-a-crash-left-an-authority-unusable.md) | A crash in `driftwood certs` left a folder that it refused |
-| [1245](1245-long-copies-outlasted-their-clients.md) | Long copies and completions outlasted their clients (mended for the AWS SDKs) |
-| [1246](1246-a-move-onto-itself-deleted-the-object.md) | A move to where an object already was deleted it |
-| [1248](1248-revoked-certificates-stayed-valid.md) | `certs --revoke` reported certificates as revoked that were not |
-| [1260](1260-a-download-waited-too-long-for-silent-holders.md) | A download waited too long for silent holders |
-| [1300](1300-an-append-kept-a-stale-digest.md) | After an append, s3cmd and rclone believed a stale digest |
-| [1301](1301-an-upload-was-sent-again-for-ever.md) | A slow upload was sent again for ever |
-| [1302](1302-each-step-of-a-write-had-its-own-time.md) | A put or a copy got its error after 14 s |
-| [1362](1362-a-completion-drew-a-deadline-for-each-step.md) | A completion had a new deadline for each step (partly mended) |
-| [1364](1364-a-new-member-closes-its-clients-connections.md) | A node that becomes a new member closes its clients' connections (open) |
-| [1390](1390-a-revocation-of-several-nodes-stopped-at-the-first.md) | A revocation of several nodes stopped at the first |
-
-### Invocations, triggers and admission
-
-| | The bug |
-|---|---|
-| [290](290-a-late-command-ran-an-id-again.md) | A command that arrived after its id's record had expired ran the call again |
-| [291](291-a-closed-connection-delivered-its-requests-much-later.md) | A closed connection delivered its requests much later |
-| [292](292-a-call-began-to-write-with-too-little-time-left.md) | After an outage, a call began to write with too little time left |
-| [293](293-retries-after-an-outage-made-other-calls-late.md) | Retries after an outage made other calls late |
-| [294](294-a-node-took-11-s-to-notice-a-silent-shard.md) | A node took 11 s to notice a silent shard, and stranded calls between two writes |
-| [295](295-a-silent-home-failed-what-had-written.md) | A silent home failed invocations that had written |
-| [296](296-the-test-of-an-idle-cluster-counted-expiry.md) | The test of an idle cluster took the expiry of records for waiting |
-| [297](297-two-slow-disks-keep-invocations-pending.md) | Two slow disks kept accepted invocations pending (partly mended) |
-| [298](298-a-resend-was-refused-without-the-catalog.md) | A healthy home's outcome was refused while the catalog was out of reach |
-| [330](330-a-failure-listed-eight-writes.md) | A trigger's failure listed only eight writes |
-| [331](331-a-triggered-invocation-ran-for-minutes.md) | A triggered invocation could run for four minutes |
-| [332](332-a-trigger-stopped-at-128-waiting-events.md) | A trigger stopped once 128 events waited |
-| [333](333-triggers-multiplied.md) | Triggers that write under one another's prefix multiplied |
-| [334](334-a-burst-of-long-calls-all-timed-out.md) | A burst of long calls of a cheap function all timed out |
-| [335](335-deep-stacks-starved-one-another.md) | A flood of calls with deep stacks made no progress |
-| [336](336-a-flood-of-many-writes-all-timed-out.md) | A flood of a function with many writes all timed out |
-| [337](337-arca-undercounted-pull.md) | `bench placement --rows arca` printed a wrong ratio |
-| [338](338-an-early-run-is-not-counted.md) | A run that kills its node before it is accepted is not counted |
-| [475](475-a-resend-at-the-end-of-a-short-retention-ran-again.md) | A resend at the end of a short retention ran again |
-| [476](476-a-revived-home-runs-a-lost-invocation-again.md) | A revived home runs a lost invocation again (open) |
-| [477](477-an-invocation-lost-the-time-that-an-outage-had-given-it.md) | An invocation lost the time that an outage had given it |
-| [478](478-a-half-done-invocation-queued-behind-new-work.md) | A half-done invocation queued behind new work |
-| [479](479-five-power-cuts-failed-an-invocation.md) | Five power cuts failed an invocation |
-| [480](480-sixteen-half-done-invocations-stopped-a-trigger.md) | Sixteen half-done invocations stopped a trigger |
-| [481](481-calls-that-were-held-back-were-accepted.md) | Calls that were held back were accepted, and timed out |
-| [550](550-a-function-that-rebooted-machines-was-retried-for-ever.md) | A function that rebooted its machines was retried for ever |
-| [551](551-a-late-purge-let-two-invocations-of-an-object-overlap.md) | A late purge let two invocations of an object overlap |
-| [552](552-a-burst-of-async-calls-was-accepted.md) | A burst of async calls was accepted, and timed out |
-| [553](553-a-burst-of-many-writes-was-accepted.md) | A burst of unexpectedly many writes was accepted, and timed out |
-| [554](554-calls-that-would-soon-have-started-were-refused.md) | Calls that would soon have started were refused |
-| [760](760-triggers-filled-a-segment-of-the-catalog.md) | A key's triggers could fill a segment of the catalog |
-| [761](761-a-resumed-invocation-was-charged-for-its-homes-election.md) | A resumed invocation was charged for its home's election |
-| [762](762-the-end-of-an-outage-throttled-a-warm-node.md) | The end of an outage throttled a warm node |
-| [763](763-a-failed-condition-counted-as-a-write.md) | A write whose condition had failed counted as a write |
-| [764](764-signing-a-url-rounded-its-numbers.md) | Signing a URL rounded its numbers |
-| [765](765-a-long-outage-outlasts-what-an-invocation-read.md) | A long outage outlasted the versions that a suspended invocation read (mostly mended) |
-| [840](840-a-splits-half-did-not-inherit-its-parents-time.md) | A split's half did not inherit its parent's time |
-| [841](841-staggered-restarts-charged-an-invocation-for-a-shards-outage.md) | Staggered restarts charged an invocation for a shard's outage |
-| [842](842-a-gateways-slow-clock-failed-new-calls-after-a-restart.md) | A gateway's slow clock failed new calls after a restart |
-| [843](843-a-revival-could-leave-two-triggers-of-one-name.md) | A revival could leave two triggers of one name |
-| [844](844-one-call-with-many-writes-got-cheap-calls-refused.md) | One call with many writes got its function's cheap calls refused |
-| [880](880-thirty-long-writers-all-timed-out.md) | Thirty calls of 200 writes were all accepted, and all timed out half done |
-| [990](990-an-outage-could-stop-collection-for-ever.md) | An outage, or what looked like one, could stop collection for ever |
-| [1046](1046-a-changed-prefix-lost-events.md) | Changing a trigger's prefix during a cut lost events |
-| [1220](1220-one-wrong-clock-lost-a-triggers-events.md) | One wrong clock lost a trigger's events (mostly mended) |
-| [1221](1221-former-prefixes-were-dropped-silently.md) | A trigger's former prefixes were dropped silently |
-| [1310](1310-corrected-clocks-lost-a-triggers-events.md) | Clocks that were corrected during a cut lost a trigger's events |
-| [1360](1360-a-retry-missed-half-of-a-split-shard.md) | Retrying a trigger's failures missed the half of a shard that split meanwhile |
-| [1361](1361-the-largest-ending-did-not-fit-beside-its-request.md) | The largest ending did not fit in one command with its request |
-| [1363](1363-successors-outlast-the-hold-on-versions.md) | Many successors could outlast the hold on replaced versions (open, and not seen on real nodes) |
-
-### Slow disks, slow nodes and restarts
-
-| | The bug |
-|---|---|
-| [505](505-a-leader-with-a-slow-disk-held-up-its-shards.md) | A leader with a slow disk held up shards that had a quick majority |
-| [506](506-a-slow-commit-was-never-confirmed.md) | A commit that took over 2.5 s was never confirmed |
-| [507](507-a-slow-shard-earned-new-time.md) | A shard that was only slow earned its invocations new time |
-| [508](508-one-slow-shard-held-back-a-whole-function.md) | One slow shard held back all calls of a function |
-| [509](509-cold-nodes-end-invocations-late.md) | Outcomes were late after many nodes restarted into load (partly mended) |
-| [510](510-starved-nodes-end-invocations-late.md) | Starved nodes end invocations late (partly mended) |
-| [511](511-calls-wait-while-a-lead-moves.md) | Calls wait while a shard's lead moves (partly mended) |
-| [523](523-a-spill-at-a-stalled-disk-had-no-deadline.md) | A spill at a stalled disk had no deadline |
-| [524](524-a-stalled-temporary-folder-failed-calls.md) | A stalled temporary folder failed the calls that needed code |
-| [570](570-long-uploads-failed-on-busy-disks.md) | Long uploads failed on disks that were busy with them |
-| [571](571-a-saturated-shard-took-new-calls.md) | A shard on saturated disks took new calls, and ended them late (partly mended) |
-| [572](572-a-waiting-call-was-answered-late.md) | A call that waited was answered after more than 30 s |
-| [580](580-new-calls-competed-with-those-from-before-a-restart.md) | New calls competed with those from before a restart (partly mended) |
-| [581](581-cold-nodes-handed-over-leads-at-the-worst-time.md) | Cold nodes handed over leads at the worst time |
-| [583](583-elections-among-cold-nodes-timed-out.md) | Elections among cold nodes timed out |
-| [820](820-refusals-kept-cold-nodes-from-electing.md) | Refusals kept cold nodes from electing their leaders |
-| [821](821-slow-disks-lost-their-leaders.md) | Shards that needed a slow disk lost their leaders, and elected none (partly mended) |
-| [822](822-cold-nodes-accepted-more-than-they-could-finish.md) | Cold nodes accepted far more than they could finish (partly mended) |
-| [980](980-a-swamped-leader-kept-its-leads.md) | A swamped leader could keep its leads for good |
-| [981](981-a-slow-disk-made-a-starved-follower-impatient.md) | A slow disk made a starved follower impatient |
-| [982](982-recovered-disks-still-failed-invocations.md) | Invocations that had written were failed for disks that had recovered (partly mended) |
-| [656](656-stalled-disks-did-not-count-as-an-outage.md) | Stalled disks did not count as an outage at distant nodes |
-| [1081](1081-a-slow-candidate-was-never-elected.md) | A shard with one sound and two slow disks elected no leader (partly mended) |
-| [1263](1263-a-sound-candidate-never-waited-for-a-slow-vote.md) | A sound candidate never waited for a slow disk's vote |
-| [1402](1402-the-last-campaigns.md) | Campaigns with new seeds still break promises of time (open) |
-
-### Memory and disk space
-
-| | The bug |
-|---|---|
-| [445](445-slow-loads-held-up-all-code.md) | Eight slow loads held up all other loads of code |
-| [446](446-replies-to-resends-were-in-no-budget.md) | Replies to resends and look-ups were in no budget |
-| [447](447-results-of-tasks-were-in-no-budget.md) | The results of a fork's tasks waited in no budget |
-| [448](448-one-key-filled-the-disks-with-records.md) | A key that may only invoke could fill the disks |
-| [450](450-each-election-left-a-configuration-in-memory.md) | Each election left a configuration in memory |
-| [451](451-what-grew-in-the-soak.md) | A node's memory had never been seen to level off |
-| [540](540-a-keys-share-refused-work-on-disks-with-room.md) | A key's share refused work on disks that had room |
-| [1037](1037-a-split-doubled-the-room-of-its-table.md) | A split doubled the room that its table took |
-| [1401](1401-resends-carried-their-large-results.md) | Resends of one id filled a node's heap with their results |
-
-### Media
-
-| | The bug |
-|---|---|
-| [265](265-a-jpeg-whose-tail-is-zeros.md) | A JPEG whose tail is zeros got an invented lower part |
-| [266](266-harmless-damage-in-a-rare-jpeg.md) | Harmless damage was refused in CMYK, RGB and arithmetic JPEGs |
-| [267](267-a-cropped-webp-lost-its-picture.md) | A cropped WebP lost its picture, and a narrow one turned green |
-| [268](268-an-edit-list-gave-a-later-frame.md) | With an edit list, a preview gave a later frame |
-| [269](269-valid-clips-were-called-corrupt.md) | Open groups of H.264, and clips that were trimmed into Matroska, were called corrupt |
-| [270](270-tiffs-lost-their-transparency.md) | TIFFs lost their transparency, or were refused for their depth |
-| [271](271-a-garbled-tiff-passed-its-checksum.md) | A garbled TIFF succeeded although its checksum was wrong |
-| [272](272-deep-pictures-lost-their-shadows.md) | Deep pictures were cut to 8 bits before their curve was applied |
-| [273](273-adobe-rgb-in-exif-was-taken-for-srgb.md) | Adobe RGB that only EXIF names was taken for sRGB |
-| [274](274-valid-recordings-were-called-corrupt.md) | Trimmed, tagged and very short recordings were called corrupt |
-| [275](275-an-ogg-excerpt-was-misplaced-or-cut-short.md) | An excerpt of Ogg FLAC started early, and a cut-off Ogg succeeded |
-| [276](276-a-failed-thumbnail-had-written.md) | A failed thumbnail had replaced an output |
-| [355](355-sound-was-joined-across-a-hole.md) | Sound was joined across a hole, and cut frames passed for an ending |
-| [357](357-deep-pictures-with-tables-lost-their-shadows.md) | Deep pictures whose profile is a look-up table lost their shadows |
-| [460](460-long-filler-got-jpegs-refused.md) | Long filler that is not zeros got some JPEGs refused |
-| [461](461-garbled-jpegs-passed-for-ones-with-filler.md) | Garbled JPEGs passed for ones with a little filler |
-| [462](462-joined-mp3s-were-refused.md) | Two joined MP3s were refused |
-| [463](463-an-mp3-passed-with-a-tail-of-zeros.md) | An MP3 passed with a short tail of zeros |
-| [464](464-edited-sound-was-cut-at-whole-packets.md) | The sound of an MP4 with several edits was misplaced |
-| [465](465-one-edit-left-no-frame-to-show.md) | A clip with one edit had "no frame to show" |
-| [466](466-two-small-differences-from-ffmpeg.md) | Opus in WebM ended late, and `probe` called mono MP3 in an MP4 stereo |
-| [532](532-frames-within-a-tag-were-played.md) | Frames within a tag were played |
-| [720](720-too-long-a-key-was-a-trap.md) | Too long a key was a trap |
-| [721](721-a-limit-on-output-failed-a-call-that-had-written.md) | A limit on output failed a call that had written |
-| [722](722-a-webp-or-avif-whose-tail-is-zeros.md) | A WebP or AVIF whose tail is zeros got an invented part |
-| [723](723-a-pngs-last-checksum-was-not-read.md) | A PNG's last checksum was not read |
-| [724](724-a-png-with-much-text-was-called-corrupt.md) | A PNG with much text was called corrupt |
-| [725](725-a-webp-with-long-exif-was-not-turned.md) | A WebP with long EXIF was not turned upright |
-| [726](726-a-gif-that-was-cut-before-a-frame.md) | A GIF that was cut just before a frame gave a shorter animation |
-| [727](727-transparent-heif-pictures-had-grey-edges.md) | Transparent AVIF and HEIC pictures had grey edges |
-| [728](728-a-fragmented-mp4-that-was-cut-short-passed.md) | A fragmented MP4 that was cut short passed |
-| [729](729-keyframe-gave-another-than-the-nearest.md) | `keyframe` gave another than the nearest |
-| [730](730-one-edit-showed-what-was-cut.md) | One edit showed and played what was cut |
-| [731](731-a-clip-trimmed-into-fragments-began-before-its-cut.md) | A clip that was trimmed into fragments began before its cut |
-| [732](732-some-wavs-that-were-cut-short-passed.md) | Some WAVs that were cut short passed |
-| [733](733-sound-for-unusual-speakers-was-called-corrupt.md) | Sound for unusual speakers was called corrupt |
-| [734](734-a-webm-with-bytes-after-it-was-called-corrupt.md) | A WebM with bytes after it was called corrupt |
-| [920](920-a-clip-that-ends-in-a-list-of-packets-was-refused.md) | A whole clip that ends in a list of packets was called truncated |
-| [921](921-one-edit-of-vorbis-began-late.md) | One edit of Vorbis began late |
-| [922](922-an-rf64-of-unknown-size-was-refused.md) | An RF64 file of unknown size was called truncated |
-| [923](923-plain-filler-got-jpegs-refused.md) | A little plain filler got JPEGs refused |
-| [924](924-what-looked-like-bugs-in-media.md) | What looked like bugs in media, and is not |
-| [983](983-an-mp4-passed-with-a-tail-of-zeros.md) | Vorbis or Opus in an MP4 passed with a tail of zeros |
-| [650](650-a-cut-wav-of-three-gibibytes-passed.md) | A WAV of 2 to 4 GiB that was cut short passed (mostly mended) |
-| [651](651-an-mp4-passed-with-a-hole-of-zeros.md) | Vorbis or Opus in an MP4 passed with a hole of zeros (mostly mended) |
-| [657](657-slow-changes-froze-in-an-animated-webp.md) | What changed slowly was frozen in an animated WebP |
-| [663](663-recordings-that-were-joined-were-misread.md) | Recordings that were joined gave a wrong excerpt (partly mended) |
-| [1051](1051-frames-was-not-the-webps-count.md) | `frames` was not the count that the WebP had |
-| [1052](1052-a-preview-outlasted-its-clip.md) | A moving preview outlasted its clip |
-| [1053](1053-a-pngs-gamma-was-ignored.md) | A PNG's gamma was ignored |
-| [1071](1071-the-largest-animations-ran-out-of-memory.md) | The largest animations ran out of memory |
-| [1080](1080-joined-flacs-and-chained-oggs.md) | Joined FLACs gave the wrong sound, and a chained Ogg the wrong length (mended but for a rare case) |
-| [1111](1111-a-seek-near-a-chains-join-gave-the-wrong-sound.md) | A seek near a chained Ogg's join gave the wrong sound |
-| [1241](1241-a-join-in-silence-passed-unnoticed.md) | A join in long silence passed unnoticed (mended but for large files) |
-| [1242](1242-a-pngs-code-points-were-ignored.md) | A PNG's `cICP` chunk was ignored |
-| [1247](1247-a-false-list-of-fragments-got-a-clip-refused.md) | A whole MP4 whose sound begins late was called truncated |
-| [1330](1330-chained-opus-was-decoded-with-the-first-header.md) | Every Opus stream of a chain was decoded with the first one's header |
-| [1331](1331-an-animation-did-not-declare-its-alpha.md) | An animated WebP did not say that it is transparent |
-
-### The checks themselves
-
-| | The bug |
-|---|---|
-| [490](490-the-checker-took-a-nodes-word.md) | The checker took a node's word for when it owed an answer |
-| [491](491-campaigns-lacked-the-faults-behind-the-bugs.md) | Campaigns lacked the faults and requests behind the bugs |
-| [541](541-a-labs-log-hid-running-out-of-memory.md) | A lab's log hid that its node had run out of memory |
-| [610](610-a-test-never-heard-that-a-move-was-called-off.md) | A test's map never heard that a move was called off |
-| [612](612-what-the-fixes-cost-invocations.md) | What the fixes cost invocations |
-| [823](823-a-mended-log-was-logged-as-an-error.md) | A damaged log that was mended was logged as an error |
-| [824](824-campaigns-on-eight-shared-cores.md) | Campaigns still break promises of time on eight shared cores (open) |
-| [996](996-a-sabotage-was-left-to-chance.md) | A sabotage was left to chance |
-| [997](997-two-more-ways-for-file-names-to-become-one-key.md) | Two more ways for file names in forms to become one key |
-
-### Other bugs
-
-| | The bug |
-|---|---|
-| [365](365-a-replay-near-the-cpu-limit-diverged.md) | A replay near the CPU limit failed as `replay_diverged` |
-| [366](366-a-stale-read-under-a-lock-is-saved-elsewhere.md) | A stale read under a lock can be saved in another file |
-| [367](367-removing-a-folder-saves-half-written-files.md) | Removing a lock or a folder saves half-written files |
-| [368](368-a-url-signed-for-too-long-works-later.md) | A URL that was signed for too long starts to work later |
-| [369](369-empty-seeds-found-a-second-cluster.md) | Seeds that were all empty founded a second cluster |
-| [370](370-a-call-is-accepted-without-its-code.md) | A call that was held up for long could be accepted without its code |
-| [635](635-a-time-of-centuries-failed-every-write.md) | A time of centuries failed every write |
-| [690](690-the-new-release-unpacked-over-the-old.md) | The new release unpacked over the old one |
-
-There is no entry 34. It was merged into 32. Other numbers were never used.
+| [1821](1821-goodput-after-the-codecs.md) | Goodput once the codecs had vectors | |
+| [1826](1826-the-real-shape.md) | The customer's real shape, on separate machines | |
+| [1827](1827-the-new-commit-on-600-nodes.md) | The new commit on 600 nodes | |
+| [1828](1828-the-earlier-runs-on-separate-machines.md) | The earlier runs on separate machines | |
+| [1829](1829-the-figures-of-0-2-0.md) | The figures that the README gave for 0.2.0 | |
+| [1860](1860-where-a-calls-time-is-left.md) | Where the platform's time is left, and what does not help | |
+| [2000](2000-an-outside-check-of-versions-backups-and-indexes.md) | An outside check of versions, backups and indexes | |
+| [2012](2012-separate-machines-again.md) | Separate machines again | |
+| [2100](2100-an-outside-check-of-jobs-streams-and-opened-renditions.md) | An outside check of jobs, streams and opened renditions | |
+| [2120](2120-the-old-bugs-and-the-old-guides-again.md) | The old bugs and the old guides, again | |
+| [2121](2121-breakages-that-a-test-must-catch.md) | Breakages that a test must catch | |
+| [2140](2140-a-short-manual.md) | A short manual | |
+| [2141](2141-the-checkers-rules-in-full.md) | The checker's rules in full | |
+| [2142](2142-thresholds-of-commits-admission-and-placement.md) | The thresholds of commits, admission and placement | |
+| [2143](2143-an-inventory-of-bounds.md) | An inventory of bounds | |
+| [2144](2144-special-cases-of-replication-and-storage.md) | Special cases of replication and storage | |
+| [2145](2145-edge-cases-of-media-wasi-and-s3.md) | Edge cases of media, WASI and S3 | |
+| [2150](2150-overload-on-a-quiet-machine.md) | Overload, viral objects and parked calls on a quiet machine | |
+| [2151](2151-peers-and-codecs-on-a-quiet-machine.md) | Peers, codecs and decoding once on a quiet machine | |
+| [2152](2152-goodput-against-the-release.md) | Goodput against the release | |
+| [2153](2153-the-runs-that-the-manual-gave.md) | The runs that the manual gave | |
+| [2170](2170-a-newcomer-guesses-thirty-names-and-follows-a-thumbnail.md) | A newcomer guesses thirty names, and follows a thumbnail | |

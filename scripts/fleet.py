@@ -2,15 +2,17 @@
 """Runs one machine's share of a large trial cluster from an unpacked release: see docs/capacity.md.
 
 Give every machine the same arguments but for --machine. They then agree on names, ports and crashes without talking.
-Nodes speak plain text, so use a network that you trust.
+Without --certs, nodes speak plain text, so use a network that you trust.
 """
 
 import argparse
+import contextlib
 import hashlib
 import json
 import os
 import random
 import signal
+import ssl
 import subprocess
 import threading
 import time
@@ -39,13 +41,6 @@ class Node:
     def peer(self) -> str:
         return f"{self.host}:{FIRST_PORT + 2 * self.slot + 1}"
 
-    def is_ready(self) -> bool:
-        try:
-            with urllib.request.urlopen(f"http://{self.http}/v1/health", timeout=2):
-                return True
-        except OSError:
-            return False
-
 
 class Fleet:
     def __init__(self, options: argparse.Namespace) -> None:
@@ -60,9 +55,26 @@ class Fleet:
     def secret(self, purpose: str) -> str:
         return hashlib.sha256(purpose.encode() + self.options.secret_file.read_bytes()).hexdigest()
 
+    def url(self, node: Node) -> str:
+        return f"{'https' if self.options.certs else 'http'}://{node.http}"
+
+    def tls_settings(self, node: Node) -> dict[str, str]:
+        if not self.options.certs:
+            return {"tls.plaintext": "peers,clients"}
+        files = {"tls.ca": "ca.pem", "tls.certificate": f"nodes/{node.name}.pem", "tls.key": f"nodes/{node.name}.key"}
+        return {setting: str(self.options.certs.resolve() / file) for setting, file in files.items()}
+
+    def is_ready(self, node: Node) -> bool:
+        trust = ssl.create_default_context(cafile=self.options.certs / "ca.pem") if self.options.certs else None
+        try:
+            with urllib.request.urlopen(f"{self.url(node)}/v1/health", timeout=2, context=trust):
+                return True
+        except OSError:
+            return False
+
     def describe(self) -> None:
         """Print the cluster.json that `driftwood load` takes."""
-        nodes = [{"name": n.name, "role": "storage", "rack": n.rack, "url": f"http://{n.http}"} for n in self.nodes]
+        nodes = [{"name": n.name, "role": "storage", "rack": n.rack, "url": self.url(n)} for n in self.nodes]
         print(json.dumps({"token": self.secret("token"), "nodes": nodes}))
 
     def start(self) -> None:
@@ -73,8 +85,9 @@ class Fleet:
 
     def init(self) -> None:
         """Found the cluster: once, on one machine, while every machine's first start waits."""
-        command = [self.options.release / "bin/driftwood", "init", "--url", f"http://{self.nodes[0].http}", "--wait", "600"]
-        subprocess.run(command, env=os.environ | {"DRIFTWOOD_TOKEN": self.secret("token")}, check=True)
+        command = [self.options.release / "bin/driftwood", "init", "--url", self.url(self.nodes[0]), "--wait", "600"]
+        authority = {"DRIFTWOOD_CA": str(self.options.certs / "ca.pem")} if self.options.certs else {}
+        subprocess.run(command, env=os.environ | authority | {"DRIFTWOOD_TOKEN": self.secret("token")}, check=True)
 
     def kill(self) -> None:
         """End this machine's nodes with SIGKILL."""
@@ -111,6 +124,16 @@ class Fleet:
                     pass
             print(end="", flush=True)
 
+    def evict(self) -> None:
+        """Keep this machine's objects out of the page cache for --seconds, as a full disk's would be."""
+        files = [file for node in self.here for file in (self.options.dir / node.name / "objects").rglob("*")]
+        end = time.time() + self.options.seconds
+        while time.time() < end:
+            for path in files:
+                with contextlib.suppress(OSError), open(path) as file:
+                    os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
+            time.sleep(0.5)
+
     def crash(self, node: Node) -> None:
         began = time.time()
         self.end(node)
@@ -125,14 +148,13 @@ class Fleet:
             "data_dir": node.name,
             "peer.address": node.peer,
             "http.listen": node.http,
-            "tls.plaintext": "peers,clients",
             "cluster.seeds": ",".join(seed.peer for seed in self.nodes[:: self.options.each][:SEEDS]),
             "cluster.founding_nodes": len(self.nodes),
             "cluster.secret": self.secret("cluster"),
             "auth.token": self.secret("token"),
             "auth.access_key": "admin",
             "auth.secret_key": self.secret("key"),
-        } | dict(setting.split("=", 1) for setting in self.options.set)
+        } | self.tls_settings(node) | dict(setting.split("=", 1) for setting in self.options.set)
         config = self.options.dir / f"{node.name}.properties"
         config.touch(mode=0o600)
         config.write_text("".join(f"{key} = {value}\n" for key, value in settings.items()))
@@ -149,7 +171,7 @@ class Fleet:
         return child
 
     def await_ready(self, node: Node, process: subprocess.Popen[bytes]) -> None:
-        while not node.is_ready():
+        while not self.is_ready(node):
             if process.poll() is not None:
                 raise SystemExit(f"{node.name} has ended; see its log in {self.options.dir}")
             time.sleep(0.5)
@@ -169,7 +191,8 @@ class Fleet:
 
 
 def main() -> None:
-    actions = {action.__name__: action for action in (Fleet.describe, Fleet.start, Fleet.init, Fleet.kill, Fleet.churn, Fleet.watch)}
+    methods = (Fleet.describe, Fleet.start, Fleet.init, Fleet.kill, Fleet.churn, Fleet.watch, Fleet.evict)
+    actions = {action.__name__: action for action in methods}
     parser = argparse.ArgumentParser(
         description=__doc__,
         epilog="\n".join(f"{name:9} {action.__doc__}" for name, action in actions.items()),
@@ -178,6 +201,7 @@ def main() -> None:
     parser.add_argument("action", choices=actions)
     parser.add_argument("--hosts", required=True, help="every machine that runs nodes, with commas between")
     parser.add_argument("--secret-file", type=Path, required=True, help="random bytes, the same on every machine")
+    parser.add_argument("--certs", type=Path, help="a folder that `driftwood certs` made for the nodes s0, s1 and so on")
     parser.add_argument("--machine", type=int, help="this one's place among the hosts, from 0")
     parser.add_argument("--each", type=int, default=1, help="nodes on each machine")
     parser.add_argument("--cores", type=int, help="pin each node to so many, in turn; default: an even share")

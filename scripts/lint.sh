@@ -28,11 +28,12 @@ files '*.js' '*.[cm]js' | grep -zv "$console" | xargs -0 "$tools/node_modules/.b
 "$tools/node_modules/.bin/tsc" -p scripts/lint
 
 flags=(-std=gnu2x --target=wasm32-wasi -msimd128 -mrelaxed-simd -D_WASI_EMULATED_{SIGNAL,PROCESS_CLOCKS,GETPID} -DSTACK_BYTES=1048576 -DWITH_PICTURES
-  -Ifunctions/{media,sdk} -isystem functions/sdk/include -isystem /usr/include/stb)
+  '-DMEMBERS=EACH(probe)' -DCHOSEN=probe -Ifunctions/{media,sdk} -isystem functions/sdk/include -isystem /usr/include/stb)
 left_out='^$'
 if [ "${1:-}" = --without-codecs ]; then
   left_out='^./functions/(media|shipped|javascript|codecs)/|/sql\.c$'
 else
   for prefix in $(make --silent --no-print-directory -C functions prefixes); do flags+=(-isystem "$prefix/include"); done
 fi
-files '*.c' | grep -zvE "$left_out" | xargs -0 -P "$(nproc)" -I {} clang-tidy-19 --quiet {} -- -fno-caret-diagnostics "${flags[@]}"
+files '*.c' | grep -zvE "$left_out|^./functions/native/" | xargs -0 -P "$(nproc)" -I {} clang-tidy-19 --quiet {} -- -fno-caret-diagnostics "${flags[@]}"
+clang-tidy-19 --quiet functions/native/*.c -- -fno-caret-diagnostics -std=gnu2x -Wall -Wextra -Ifunctions/sdk

@@ -5,11 +5,12 @@
 size_node() {
   local config=${*: -1} memory=
   config=${config#--config=}
-  if [ -r "$config" ]; then
+  if [ -f "$config" ] && [ -r "$config" ]; then
     # The first step makes lines as the node does: without byte order marks and comments, and with continued lines joined.
     memory=$(LC_ALL=C sed -zE 's/\xEF\xBB\xBF//g; s/\r\n?/\n/g; s/(^|\n)\s*[#!][^\n]*//g; s/\\\n[ \t]*//g' "$config" |
       LC_ALL=C sed -nE 's/^\s*memory\s*[=:[:space:]]\s*([1-9][0-9]*) ?([kmgt]?)(i?b)?\s*$/\1\2/Ip' | tail -n 1)
   fi
+  if [[ ${DRIFTWOOD_MEMORY:-} =~ ^([0-9]+)\ ?([kmgtKMGT]?) ]]; then memory=${BASH_REMATCH[1]}${BASH_REMATCH[2]}; fi
   # A JVM would refuse a tiny size before the node could say which setting is wrong.
   [[ ${memory,,} =~ ^([0-9]+[gt]|[0-9]{3,}m|[0-9]{6,}k|[0-9]{9,})$ ]] || memory=3g
   options+=("-XX:MaxRAM=$memory")

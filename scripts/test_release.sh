@@ -16,6 +16,9 @@ cd "$work"
 
 [ "driftwood-$(bin/driftwood --version | cut -d' ' -f2).tar.gz" = "$(basename "$1")" ]
 [ -s functions/thumbnail.copyright ]
+grep -oP '\]\(\K(?!https?:)[^)#]+' ./*.md docs/*.md | while IFS=: read -r page target; do
+  [ -e "$(dirname "$page")/$target" ] || { echo "$page links to $target, which the archive lacks" >&2; exit 1; }
+done
 
 mkdir -p local/books && printf 'one\ntwo\n' >local/books/short && echo /books/short >local/books/index
 bin/driftwood build functions/examples/count.c -o count.wasm
@@ -34,12 +37,12 @@ djpeg -strict local/books/b.jpg >/dev/null
 subnet=127.254.$((RANDOM % 256))
 bin/driftwood certs "s1=$subnet.1" "s2=$subnet.2" "s3=$subnet.3" >/dev/null
 for secret in secret token secret_key; do head -c 32 /dev/urandom | base64 >"$secret"; done
+mkdir no-compiler && ln -st no-compiler /usr/bin/* && rm no-compiler/{clang*,*lld*}
 for n in 1 2 3; do
   mkdir "s$n" && cp -t "s$n" secret token secret_key certs/{ca,revoked}.pem "certs/nodes/s$n".{pem,key}
   sed -E "s/s0/s$n/; s/r0/r$n/; s#/var/lib/driftwood#data#; /^cluster.seeds/d; /^peer/s/10.0.0.1/$subnet.$n/" etc/node.properties >"s$n/node.properties"
   echo "cluster.seeds = $subnet.1:7401, $subnet.2:7401, $subnet.3:7401" >>"s$n/node.properties"
-  echo "log.json = on" >>"s$n/node.properties"
-  bin/driftwood node --config "s$n/node.properties" >"s$n/log" 2>&1 &
+  DRIFTWOOD_LOG_JSON=on PATH=$work/no-compiler bin/driftwood node --config "s$n/node.properties" >"s$n/log" 2>&1 &
   pids+=($!)
 done
 
@@ -61,7 +64,12 @@ ask 2 /photos/original -T original
 export DRIFTWOOD_URL=https://$subnet.3:7400
 if bin/driftwood status 2>refusal; then exit 1; fi
 grep -q DRIFTWOOD_CA refusal
-DRIFTWOOD_CA=certs/ca.pem bin/driftwood deploy sample functions/sample.wasm >/dev/null
+ask 1 /photos/cover -T docs/console.png
+ask 3 /v1/functions/thumbnail/invocations -o reply -d '{"source": "photos/cover", "output": "photos/small.jpg", "width": 64}'
+ask 2 /photos/small.jpg | djpeg -strict >/dev/null
+ask 1 /v1/engines -o engines
+grep -q '"cannot_compile":"' engines
+if grep -q '"fallback_modules":[^0]' engines; then exit 1; fi
 
 kill -TERM "${pids[0]}"
 wait "${pids[0]}" || [ $? -eq 143 ]
@@ -79,4 +87,4 @@ grep -q '"invocation": *"forgetful".*bad_arguments' s?/log
 bin/driftwood certs --revoke s3 >/dev/null
 cp certs/revoked.pem s2
 timeout 60 sh -c 'until grep -q "Hanging up on CN=s3" s2/log; do sleep 0.2; done'
-echo "The release builds a function, serves over TLS, stops in good order, and hangs up on a revoked node."
+echo "The release builds a function, makes a thumbnail over TLS without a compiler, stops in good order, and hangs up on a revoked node."

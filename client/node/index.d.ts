@@ -4,6 +4,11 @@ export interface Invocation {
   state: "succeeded" | "failed" | "pending";
   result: string | null;
   log: string | null;
+  /** Null once it has succeeded, unless it has a notice. */
+  arguments: unknown;
+  sent: string;
+  /** Null for the cluster's owner. */
+  access_key: string | null;
   /** One for each object that it changed. Only an append has a size, which is that of the version that it made. */
   writes: { key: string; version: number; size?: number }[];
   error: { code: string; message: string } | null;
@@ -11,8 +16,11 @@ export interface Invocation {
 }
 
 export class DriftwoodClient {
-  /** timeoutMs is how long each call goes on resending and waiting. */
-  constructor(options: { nodes: (string | URL)[]; token: string; timeoutMs?: number });
+  /**
+   * timeoutMs is how long each call goes on resending and waiting. Calls in the background give way to all others.
+   * With notify, each call's record is posted to that URL once it has ended.
+   */
+  constructor(options: { nodes: (string | URL)[]; token: string; timeoutMs?: number; background?: boolean; notify?: string | URL });
   /** Save it before the call, to resend after a crash. */
   newId(args?: object): string;
   /** Runs the function once, and resolves when it has succeeded or failed. */

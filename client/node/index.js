@@ -41,13 +41,17 @@ export class DriftwoodClient {
   #nodes;
   #token;
   #timeoutMs;
+  #background;
+  #notify;
   #recentOutputs = new Set();
 
-  constructor({ nodes, token, timeoutMs = USUAL_TIMEOUT_MS }) {
+  constructor({ nodes, token, timeoutMs = USUAL_TIMEOUT_MS, background = false, notify = "" }) {
     if (!Array.isArray(nodes) || nodes.length === 0) throw new TypeError("name at least one node, or a load balancer");
     this.#nodes = nodes.map((node) => new URL(node));
     this.#token = token;
     this.#timeoutMs = timeoutMs;
+    this.#background = background;
+    this.#notify = notify ? { "Driftwood-Notify": new URL(notify).href } : {};
   }
 
   /**
@@ -85,7 +89,8 @@ export class DriftwoodClient {
       throw new TypeError("an id is 1 to 256 printable ASCII characters, with no blank at either end, and is not . or ..");
     }
     const path = `/v1/functions/${escape(name)}/invocations`;
-    const request = { method: "POST", body: jsonText(args), headers: { "Idempotency-Key": id, Prefer: preference } };
+    const headers = { ...this.#notify, "Idempotency-Key": id, Prefer: this.#background ? `${preference}, background` : preference };
+    const request = { method: "POST", body: jsonText(args), headers };
     let mayBeAccepted = false;
     for (let node = this.#anyNode(); ; node++) {
       const reply = await this.#exchange(node, path, request, retries);

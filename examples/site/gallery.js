@@ -83,12 +83,12 @@ export class Gallery {
   #item(id) {
     const source = `${bucketOf(id)}/${id}`;
     const still = (width) => ({ width, path: this.#signer.sign("thumbnail", source, { width, format: "auto" }) });
-    const moving = () => ({ path: this.#signer.sign("preview", source, { max_side: 640, length_ms: 2000, format: "webp" }) });
+    const playlist = () => ({ path: this.#signer.sign("stream", source, { format: "m3u8" }) });
     return {
       id,
       isClip: isClip(id),
       tiles: SIDES.map((side) => ({ width: side, path: `/${SIZES}/${tileKey(side, id)}` })),
-      views: isClip(id) ? [moving()] : VIEW_WIDTHS.map(still),
+      views: isClip(id) ? [playlist()] : VIEW_WIDTHS.map(still),
     };
   }
 

@@ -18,7 +18,7 @@ for (const Bucket of [PHOTOS, CLIPS, SIZES]) {
   });
 }
 
-const CORSConfiguration = { CORSRules: [{ AllowedOrigins: [origin], AllowedMethods: ["POST"], MaxAgeSeconds: 3600 }] };
+const CORSConfiguration = { CORSRules: [{ AllowedOrigins: [origin], AllowedMethods: ["GET", "POST"], MaxAgeSeconds: 3600 }] };
 const Statement = [{ Effect: "Allow", Principal: "*", Action: "s3:GetObject", Resource: `arn:aws:s3:::${SIZES}/*` }];
 await Promise.all([
   cluster.s3(owner, new PutBucketCorsCommand({ Bucket: PHOTOS, CORSConfiguration })),
@@ -26,18 +26,20 @@ await Promise.all([
   cluster.s3(owner, new PutBucketPolicyCommand({ Bucket: SIZES, Policy: JSON.stringify({ Version: "2012-10-17", Statement }) })),
 ]);
 
-// Keys from an earlier run are kept, because revoking one would end the URLs that it has signed.
+// Keys from an earlier run are kept if they still suffice, because revoking one would end the URLs that it has signed.
 const saved = await readFile(siteFile, "utf8").then(JSON.parse, () => ({}));
 const { keys } = await cluster.api(owner, "GET", "/v1/keys");
 const keptOrNew = (old, grants) =>
-  keys.some((key) => key.access_key === old?.access_key) ? old : cluster.api(owner, "POST", "/v1/keys", grants);
+  keys.some((key) => key.access_key === old?.access_key && grants.invoke.every((name) => key.invoke.includes(name)))
+    ? old
+    : cluster.api(owner, "POST", "/v1/keys", grants);
 
 // This key signs what browsers get. It cannot write to the public bucket, so nothing that a visitor sends is served as it came.
 const webKey = await keptOrNew(saved.webKey, {
   name: "gallery-web",
   read: [PHOTOS, CLIPS, SIZES],
   write: [PHOTOS, CLIPS],
-  invoke: ["thumbnail", "preview", "probe"],
+  invoke: ["thumbnail", "stream", "probe"],
 });
 // A trigger can do no more than the key that made it.
 const triggerKey = await keptOrNew(saved.triggerKey, {

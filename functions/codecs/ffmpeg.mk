@@ -2,18 +2,23 @@ PACKAGE := ffmpeg
 include toolchain.mk
 
 # Only these parts are built, and all of them are under the LGPL.
-DEMUXERS := mov matroska ogg mp3 aac flac wav
-PARSERS := mpegaudio flac vorbis opus $(filter-out $(WITHOUT),aac)
-DECODERS := $(filter-out $(WITHOUT),h264 hevc vp8 vp9 libdav1d aac mp3float vorbis opus flac alac) \
-  $(addprefix pcm_,u8 s8 alaw mulaw $(foreach kind,s16 u16 s24 u24 s32 u32 s64 f32 f64,$(kind)le $(kind)be))
+DEMUXERS := mov matroska mpegts mpegps mpegvideo avi ogg mp3 aac ac3 eac3 amr flac wav aiff caf
+MUXERS := mp4 mpegts
+PARSERS := mpegaudio flac vorbis opus ac3 amr mpegvideo $(filter-out $(addsuffix %,$(WITHOUT)),aac aac_latm h264 hevc)
+DECODERS := $(filter-out $(addsuffix %,$(WITHOUT)),h264 hevc aac aac_latm mpeg4 prores eac3 amrnb amrwb) \
+  vp8 vp9 libdav1d mpeg1video mpeg2video h263 mjpeg mp2float mp3float ac3 vorbis opus flac alac \
+  $(addprefix adpcm_,ima_wav ima_qt ms yamaha g722 g726) \
+  $(addprefix pcm_,u8 s8 alaw mulaw bluray dvd $(foreach kind,s16 u16 s24 u24 s32 u32 s64 f32 f64,$(kind)le $(kind)be))
+ENCODERS := $(filter-out $(WITHOUT),aac)
 
 RECIPES := $(dir $(firstword $(MAKEFILE_LIST)))
 
 # Later versions of FFmpeg keep HEVC in a folder of its own.
 hevc = $(wildcard libavcodec/hevc$1.c libavcodec/hevc_$1.c libavcodec/hevc/$1.c libavcodec/hevc/hevc$1.c)
 
-# A small build inlines less, which keeps modules small and quick to compile. The list of decoders is emptied, so that
-# a module links only those that it names: see media/io/ffmpeg.h. A generic processor is taken to lack what WebAssembly has.
+# A small build inlines less, which keeps modules small and quick to compile. The lists of codecs, muxers and filters
+# keep only what FFmpeg itself looks up for us, so that a module links only those that it names: see media/io/ffmpeg.h.
+# A generic processor is taken to lack what WebAssembly has.
 $(OUT)/lib/libavcodec.a: | fit_wasi report_damage drop_rare_depths go_faster copy_hevc_coder
 	./configure --prefix=/ --enable-cross-compile --target-os=none --arch=generic \
 	  --cc='$(WASM_CC)' --host-cc=clang-19 --ar=$(WASM_AR) --nm=llvm-nm-19 --ranlib=true \
@@ -21,9 +26,11 @@ $(OUT)/lib/libavcodec.a: | fit_wasi report_damage drop_rare_depths go_faster cop
 	  --enable-small --disable-asm --disable-pthreads --disable-autodetect --disable-debug \
 	  --disable-network --disable-stripping --disable-all --enable-avcodec --enable-avformat --enable-swresample \
 	  --enable-libdav1d --pkg-config=true --extra-cflags=-I$(NEEDS)/include --extra-libs=$(NEEDS)/lib/libdav1d.a \
-	  $(DEMUXERS:%=--enable-demuxer=%) $(PARSERS:%=--enable-parser=%) $(DECODERS:%=--enable-decoder=%)
+	  $(DEMUXERS:%=--enable-demuxer=%) $(PARSERS:%=--enable-parser=%) $(DECODERS:%=--enable-decoder=%) \
+	  $(MUXERS:%=--enable-muxer=%) $(ENCODERS:%=--enable-encoder=%)
 	sed -i -E 's/(HAVE_FAST_(CLZ|64BIT|UNALIGNED)) 0/\1 1/' config.h
 	sed -i '/&ff_/d' libavcodec/codec_list.c
+	sed -i -E '/&ff_/{/adts_muxer|h264_mp4toannexb|vp9_superframe_split/!d}' libavformat/muxer_list.c libavcodec/bsf_list.c
 	$(MAKE) DESTDIR=$(OUT) install-libs install-headers
 
 # Removes two calls that WASI lacks, from code that is never used, and the log. Writing a message is a call that may

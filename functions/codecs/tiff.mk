@@ -2,7 +2,7 @@ PACKAGE := tiff
 include toolchain.mk
 
 # Only the compressions that need no library but zlib and libjpeg.
-$(OUT)/lib/libtiff.a: | report_damage
+$(OUT)/lib/libtiff.a: | report_damage only_read
 	CC='$(WASM_CC)' CXX='$(WASM_CC)' cmake -B wasm -G 'Unix Makefiles' \
 	  -DCMAKE_SYSTEM_NAME=Generic -DCMAKE_SYSTEM_PROCESSOR=wasm32 -DCMAKE_AR="$$(which $(WASM_AR))" \
 	  -DCMAKE_RANLIB=/bin/true -DCMAKE_BUILD_TYPE=None -DCMAKE_TRY_COMPILE_TARGET_TYPE=STATIC_LIBRARY \
@@ -25,3 +25,8 @@ INFLATE_THE_REST := Bytef spare[256]; uLong wanted = sp->stream.total_out; int e
   do { sp->stream.next_out = spare; sp->stream.avail_out = sizeof spare; } while ((end = inflate(\&sp->stream, Z_NO_FLUSH)) == Z_OK); \
   if (end != Z_STREAM_END \&\& (end != Z_BUF_ERROR || sp->stream.total_out != wanted)) { \
     TIFFErrorExtR(tif, module, "its compressed pixels do not match their checksum"); return 0; }
+
+# Each compression would link its encoder, and libjpeg's with it, and closing a file the writer of directories.
+only_read:
+	sed -i -E 's/tif->tif_(setupencode|preencode|postencode|encoderow|encodestrip|encodetile) = [A-Z]\w+;/;/' libtiff/tif_*.c
+	sed -i 's/TIFFFlush(tif);/;/' libtiff/tif_close.c

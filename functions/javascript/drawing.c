@@ -2,30 +2,12 @@
 
 #include <math.h>
 
+#include "io/bytes.h"
+
 #define STB_TRUETYPE_IMPLEMENTATION
 #include <stb_truetype.h>
 
 enum { MAX_TEXT_PIXELS = 64 << 20 };
-
-static uint8_t scaled(unsigned value, unsigned by) { return (value * by + 127) / 255; }
-
-void draw_picture(dw_picture *target, const dw_picture *source, int left, int top, double opacity) {
-  unsigned strength = lround(opacity * 255);
-  int from_x = fmax(0, -(double)left), to_x = fmin(source->width, (double)target->width - left);
-  int from_y = fmax(0, -(double)top), to_y = fmin(source->height, (double)target->height - top);
-  for (int y = from_y; y < to_y; y++) {
-    for (int x = from_x; x < to_x; x++) {
-      const uint8_t *over = source->pixels + ((size_t)y * source->width + x) * source->channels;
-      uint8_t *under = target->pixels + ((size_t)(top + y) * target->width + left + x) * target->channels;
-      unsigned alpha = scaled(source->channels == 4 ? over[3] : 255, strength);
-      for (int channel = 0; channel < target->channels; channel++) {
-        unsigned added = channel == 3 ? alpha : scaled(over[source->channels == 1 ? 0 : channel], strength);
-        unsigned sum = added + scaled(under[channel], 255 - alpha);
-        under[channel] = sum > 255 ? 255 : sum;
-      }
-    }
-  }
-}
 
 typedef struct {
   stbtt_fontinfo font;
@@ -151,7 +133,7 @@ static uint8_t *grown(const mask *shape, double radius) {
 static void paint(dw_picture *picture, const uint8_t *coverage, colour with) {
   const uint8_t channels[] = {with.red, with.green, with.blue, 255};
   for (int i = 0; i < picture->width * picture->height; i++) {
-    unsigned alpha = scaled(coverage[i], with.alpha);
+    unsigned alpha = scaled_level(coverage[i], with.alpha);
     for (int channel = 0; alpha && channel < 4; channel++) {
       uint8_t *value = &picture->pixels[4 * i + channel];
       *value = (channels[channel] * alpha + *value * (255 - alpha) + 127) / 255;

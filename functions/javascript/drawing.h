@@ -1,4 +1,4 @@
-// Drawing on pictures.
+// Draws text.
 #pragma once
 
 #include <driftwood_picture.h>
@@ -15,9 +15,6 @@ typedef struct {
   colour fill, outline;
   double outline_width;
 } text_style;
-
-// Lays `source` over `target`, which must have 3 or 4 channels. What falls outside the target is left out.
-void draw_picture(dw_picture *target, const dw_picture *source, int left, int top, double opacity);
 
 // The text on a transparent ground. Lines break at newlines, and between words to keep within the greatest width.
 dw_picture picture_of_text(const char *utf8, size_t length, const text_style *style);

@@ -21,6 +21,18 @@ NATIVE(open_object) {
   return found ? JS_NewInt32(js, object.descriptor) : JS_NULL;
 }
 
+// openRendition(function, source, options, isOptional) gives a descriptor, or null.
+NATIVE(open_rendition) {
+  prepare_for_first_look(js, NULL);
+  const char *function = text_of(js, given[0]), *source = text_of(js, given[1]), *options = text_of(js, given[2]);
+  int descriptor = dw_host_open_rendition(function, strlen(function), source, strlen(source), options, strlen(options),
+                                          JS_ToBool(js, given[3]));
+  JS_FreeCString(js, function);
+  JS_FreeCString(js, source);
+  JS_FreeCString(js, options);
+  return descriptor >= 0 ? JS_NewInt32(js, descriptor) : JS_NULL;
+}
+
 NATIVE(describe) { return info_of(js, dw_describe(object_of(js, given[0]))); }
 
 // read(descriptor, offset, length), where the length may be Infinity.
@@ -146,6 +158,7 @@ NATIVE(fork_tasks) {
 
 const native OBJECT_NATIVES[] = {
     {"open", open_object, 1},
+    {"openRendition", open_rendition, 4},
     {"describe", describe, 1},
     {"read", read_range, 3},
     {"close", close_object, 1},

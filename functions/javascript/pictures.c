@@ -42,8 +42,10 @@ static JSValue handed_over(JSContext *js, dw_picture picture) {
 }
 
 static dw_box box_of(JSContext *js, JSValueConst box) {
-  return (dw_box){number_in(js, box, "width"), number_in(js, box, "height"), number_in(js, box, "cover"),
-                  number_in(js, box, "gravityX"), number_in(js, box, "gravityY")};
+  return (dw_box){number_in(js, box, "width"),    number_in(js, box, "height"),   number_in(js, box, "cover"),
+                  number_in(js, box, "gravityX"), number_in(js, box, "gravityY"), number_in(js, box, "smart"),
+                  number_in(js, box, "hasFocus"), number_in(js, box, "focusX"),   number_in(js, box, "focusY"),
+                  number_in(js, box, "dpr"),      number_in(js, box, "enlarge")};
 }
 
 static colour colour_in(JSContext *js, JSValueConst object, const char *name) {
@@ -83,6 +85,40 @@ NATIVE(crop) {
   return handed_over(js, picture);
 }
 
+// rotatePicture(picture, degrees)
+NATIVE(rotate) {
+  dw_picture picture = copied(js, given[0]);
+  dw_picture_rotate(&picture, number_of(js, given[1]));
+  return handed_over(js, picture);
+}
+
+// filterPicture(picture, blur, sharpen)
+NATIVE(filter) {
+  dw_picture picture = copied(js, given[0]);
+  dw_picture_blur(&picture, number_of(js, given[1]));
+  dw_picture_sharpen(&picture, number_of(js, given[2]));
+  return handed_over(js, picture);
+}
+
+// padPicture(picture, margins, rgb), of which the last is empty for a transparent ground
+NATIVE(pad) {
+  dw_picture picture = copied(js, given[0]);
+  dw_bytes rgb = bytes_of(js, given[2]);
+  dw_picture_pad(&picture, number_in(js, given[1], "left"), number_in(js, given[1], "top"),
+                 number_in(js, given[1], "right"), number_in(js, given[1], "bottom"),
+                 rgb.length == 0 ? NULL : rgb.bytes);
+  return handed_over(js, picture);
+}
+
+// hashPicture(picture, isThumbHash)
+NATIVE(hash) {
+  dw_picture picture = borrowed(js, given[0]);
+  char *made = number_of(js, given[1]) ? dw_picture_thumbhash(&picture) : dw_picture_blurhash(&picture);
+  JSValue string = JS_NewString(js, made);
+  free(made);
+  return string;
+}
+
 // savePicture(picture, name, quality)
 NATIVE(save) {
   dw_picture picture = borrowed(js, given[0]);
@@ -95,7 +131,7 @@ NATIVE(save) {
 // drawPicture(target, source, left, top, opacity)
 NATIVE(draw) {
   dw_picture target = borrowed(js, given[0]), source = borrowed(js, given[1]);
-  draw_picture(&target, &source, number_of(js, given[2]), number_of(js, given[3]), number_of(js, given[4]));
+  dw_picture_draw(&target, &source, number_of(js, given[2]), number_of(js, given[3]), number_of(js, given[4]));
   return JS_UNDEFINED;
 }
 
@@ -115,5 +151,6 @@ NATIVE(text) {
 const native PICTURE_NATIVES[] = {
     {"openPicture", open_picture, 2}, {"convertPicture", convert, 4}, {"resizePicture", resize, 2},
     {"cropPicture", crop, 5},         {"savePicture", save, 3},       {"drawPicture", draw, 5},
-    {"pictureOfText", text, 2},       {0},
+    {"pictureOfText", text, 2},       {"rotatePicture", rotate, 2},   {"filterPicture", filter, 3},
+    {"padPicture", pad, 3},           {"hashPicture", hash, 2},       {0},
 };

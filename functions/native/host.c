@@ -1,16 +1,18 @@
 // The host's side of the SDK for an ordinary process, in which objects are files. It lets the shipped
 // functions run natively: as the yardstick for benchmarks, and as a reference for their outputs.
 //
-//   DRIFTWOOD_OBJECTS=DIR [DRIFTWOOD_OUTPUTS=DIR] build/native/NAME '{"source": "BUCKET/KEY", ...}'
+//   DRIFTWOOD_OBJECTS=DIR [DRIFTWOOD_OUTPUTS=DIR] [DRIFTWOOD_RENDITIONS=DIR] build/native/NAME '{"source": "BUCKET/KEY", ...}'
 //
 // It has only the calls that the shipped functions make, and every object is at version 1. A failure
-// prints "CODE: MESSAGE" to standard error, and a success prints "cpu_ns N" there.
+// prints "CODE: MESSAGE" to standard error, and a success prints "cpu_ns N" there. It is like a cluster whose
+// reuse is off, unless it is given a folder for renditions, which must be emptied when an object changes.
 
 #include <driftwood.h>
 #include <errno.h>
 #include <fcntl.h>
 #include <limits.h>
 #include <sys/stat.h>
+#include <sys/wait.h>
 #include <time.h>
 #include <unistd.h>
 
@@ -60,6 +62,43 @@ size_t dw_host_arguments(char *buffer, size_t capacity) {
 int dw_host_open(const char *key, size_t key_length) {
   int descriptor = open(path_of(objects_folder(), key, key_length), O_RDONLY);
   return descriptor < 0 && errno == ENOENT ? DW_HOST_MISSING : check(descriptor);
+}
+
+static uint64_t fnv_hash(const char *text) {
+  uint64_t hash = UINT64_C(0xCBF29CE484222325);
+  while (*text) hash = (hash ^ (uint8_t)*text++) * UINT64_C(0x100000001B3);
+  return hash;
+}
+
+// The output is renamed into place, since other processes may be asking for the same rendition.
+static void render(const char *folder, const char *members, const char *path) {
+  char draft[32], *given = dw_alloc(strlen(members) + 2 * sizeof draft);
+  snprintf(draft, sizeof draft, "drafts/%d", getpid());
+  sprintf(given, "{\"output\": \"%s\", %s", draft, members);
+  int status;
+  pid_t child = check(fork());
+  if (child == 0) {
+    setenv("DRIFTWOOD_OUTPUTS", folder, true);
+    dup2(open("/dev/null", O_WRONLY), STDERR_FILENO);
+    check(execl("/proc/self/exe", "rendition", given, NULL));
+  }
+  check(waitpid(child, &status, 0));
+  if (status == 0) check(rename(path_of(folder, draft, strlen(draft)), path));
+  free(given);
+}
+
+// This program makes it, whichever function is named. The options must not be empty, nor the source need escapes in JSON.
+int dw_host_open_rendition(const char *, size_t, const char *source, size_t source_length, const char *options,
+                           size_t options_length, bool is_optional) {
+  if (!is_optional) dw_fail("io_error", "files have only optional renditions");
+  const char *folder = setting("DRIFTWOOD_RENDITIONS", "");
+  if (*folder == 0) return DW_HOST_MISSING;
+  char members[PATH_MAX], path[PATH_MAX];
+  snprintf(members, sizeof members, "\"source\": \"%.*s\", %.*s", (int)source_length, source, (int)options_length - 1,
+           options + 1);
+  snprintf(path, sizeof path, "%s/%016llx", folder, (unsigned long long)fnv_hash(members));
+  if (access(path, F_OK) != 0) render(folder, members, path);
+  return open(path, O_RDONLY);
 }
 
 void dw_host_describe(int descriptor, dw_info *info) {

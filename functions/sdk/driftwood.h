@@ -57,6 +57,10 @@ int dw_host_argument(dw_look_kind kind, const char *pointer, size_t pointer_leng
 DW_IMPORT(resource) int dw_host_resource(const char *name, size_t name_length, void *buffer, size_t capacity);
 /* Returns a descriptor, or DW_HOST_MISSING. */
 DW_IMPORT(open) int dw_host_open(const char *key, size_t key_length);
+/* The same for a rendition. Unless it is optional, the function fails in place of getting DW_HOST_MISSING. */
+DW_IMPORT(open_rendition)
+int dw_host_open_rendition(const char *function, size_t function_length, const char *source, size_t source_length,
+                           const char *options, size_t options_length, bool is_optional);
 DW_IMPORT(describe) void dw_host_describe(int descriptor, dw_info *info);
 /* Both return how many bytes they gave, fewer only at the object's end. Map needs a whole page's address. */
 DW_IMPORT(read) size_t dw_host_read(int descriptor, int64_t offset, void *buffer, size_t length);
@@ -125,6 +129,27 @@ static inline dw_object dw_open(const char *key) {
   dw_object object;
   if (!dw_try_open(key, &object)) dw_fail("not_found", "there is no object %s", key);
   return object;
+}
+
+/* In place of a function's name: the module that is running, which needs no further right. */
+#define DW_SELF ""
+
+/*
+ * Opens what `function` writes to "output" when it gets the object as "source", with the further arguments in `options`, which
+ * is a JSON object. The cluster computes that once and keeps it: see docs/renditions.md. Its version is its source's. If that
+ * function fails, this one fails with the same code and message.
+ */
+static inline dw_object dw_open_rendition(const char *function, const char *source, const char *options) {
+  return (dw_object){dw_host_open_rendition(function, strlen(function), source, strlen(source), options, strlen(options), false)};
+}
+
+/*
+ * The same for a rendition that only saves work. It is false while the setting `reuse` is off, and if the function is missing,
+ * may not be invoked or fails. It never depends on whether the rendition happens to be kept.
+ */
+static inline bool dw_try_open_rendition(const char *function, const char *source, const char *options, dw_object *object) {
+  object->descriptor = dw_host_open_rendition(function, strlen(function), source, strlen(source), options, strlen(options), true);
+  return object->descriptor >= 0;
 }
 
 static inline dw_info dw_describe(dw_object object) {

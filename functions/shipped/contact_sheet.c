@@ -10,6 +10,7 @@
 #include "io/output.h"
 #include "picture/encoding.h"
 #include "picture/grid.h"
+#include "picture/intermediate.h"
 
 enum { MAX_PHOTOS = MAX_TILES, MAX_LIST_BYTES = 128 << 10 };
 
@@ -33,26 +34,29 @@ static dw_json *read_list(const char *key) {
 
 typedef struct {
   const dw_json *names;
-  framing framing;
+  rendition tile;
 } album;
 
 static dw_bytes make_tile(size_t index, void *context) {
   const album *album = context;
   const dw_json *name = album->names->first;
   while (index-- > 0) name = name->next;
-  picture tile = picture_load(name->string, &album->framing);
-  return tile_encode(&tile);
+  rendition tile = album->tile;
+  picture_render(name->string, &tile, 1);
+  return tile_encode(&tile.picture);
 }
 
 int main(void) {
-  DW_ALLOW_ARGS("source", "output", "max_side", "format", "live_state_kib");
+  if (intermediate_make_if_asked()) return 0;
+  DW_ALLOW_ARGS("source", "output", "max_side", "format", "direct", "live_state_kib");
   const char *source = key_argument("source");
   check_output();
   const picture_encoder *encoder = encoder_for_output(dw_outline(), dw_arg_string_or("format", NULL), ENCODERS);
   framing framing = {.max_side = dw_arg_integer("max_side", 1, MAX_TILE_SIDE)};
+  rendition tile = {.framing = framing, .intermediate_maker = dw_arg_boolean_or("direct", false) ? NULL : "thumbnail"};
   dw_live_state live = dw_live_state_fill();
 
-  album album = {read_list(source), framing};
+  album album = {read_list(source), tile};
   int count = album.names->count;
   picture sheet = grid_of_tiles(dw_fork(count, make_tile, &album), count, framing.max_side);
   buffer encoded = encoder->encode(&sheet, encoder->usual_quality);

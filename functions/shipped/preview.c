@@ -1,5 +1,5 @@
-// Makes a picture of one frame of a clip, a sheet of several, or an animation of a few seconds, reading only what
-// those frames need.
+// Makes a picture of one frame of a clip, a sheet of several, or an animation or MP4 of a part of it, reading only
+// what those frames need.
 
 #include <driftwood.h>
 
@@ -9,20 +9,30 @@
 #include "picture/animation.h"
 #include "picture/encoding.h"
 #include "picture/grid.h"
+#include "video/movie.h"
 
-enum { MAX_LENGTH_MS = 10000, MAX_FPS = 30, USUAL_FPS = 15, FOR_EVER = 0 };
+enum { MAX_ANIMATION_MS = 10000, MAX_MOVIE_MS = 60000, MAX_FPS = 30, ANIMATION_FPS = 15, FOR_EVER = 0 };
 
 // Encoding more than this would take longer than a function may run.
 enum { MAX_MOVING_PIXELS = 1 << 26 };
 
-static const picture_encoder *const STILL_ENCODERS[] = {&JPEG_ENCODER, &WEBP_ENCODER, &PNG_ENCODER, NULL};
-static const picture_encoder *const MOVING_ENCODERS[] = {&WEBP_ENCODER, NULL};
+// Only its name is used.
+static const picture_encoder MP4 = {.name = "mp4"};
 
-typedef struct {
-  buffer encoded;
-  int64_t at_ms, length_ms;
-  int width, height, frames;
-} preview;
+static const picture_encoder *const STILL_ENCODERS[] = {&JPEG_ENCODER, &WEBP_ENCODER, &PNG_ENCODER, NULL};
+static const picture_encoder *const MOVING_ENCODERS[] = {&WEBP_ENCODER, &MP4, NULL};
+
+// A picture's result is described as a movie's is.
+typedef movie preview;
+
+static clip *open_clip(const char *key) { return clip_open(reader_open(key, SEEKING_WINDOW_BYTES)); }
+
+static clip_frame take_frame(const char *key, int64_t at_ms, bool keyframe, const framing *framing) {
+  clip *source = open_clip(key);
+  clip_frame frame = (keyframe ? clip_keyframe : clip_still)(source, at_ms, framing);
+  clip_close(source);
+  return frame;
+}
 
 static preview encode_still(clip_frame frame, const picture_encoder *encoder, int quality) {
   preview result = {.at_ms = frame.at_ms, .width = frame.picture.width, .height = frame.picture.height};
@@ -30,7 +40,8 @@ static preview encode_still(clip_frame frame, const picture_encoder *encoder, in
   return result;
 }
 
-static preview encode_moving(clip *excerpt, const framing *framing, int quality) {
+static preview encode_moving(clip *excerpt, sampling part, bool from_keyframe, const framing *framing, int quality) {
+  clip_choose_excerpt(excerpt, &part, from_keyframe);
   preview result = {0};
   animation *animation = animation_new(quality, FOR_EVER);
   for (clip_frame frame; clip_next(excerpt, framing, &frame); result.frames++) {
@@ -44,7 +55,6 @@ static preview encode_moving(clip *excerpt, const framing *framing, int quality)
     result.length_ms += frame.duration_ms;
     animation_add(animation, &frame.picture, frame.duration_ms);
   }
-  clip_close(excerpt);
   result.encoded = animation_finish(animation, &result.frames);
   return result;
 }
@@ -74,7 +84,7 @@ static void read_times(storyboard *board) {
 
 static dw_bytes make_tile(size_t index, void *context) {
   const storyboard *board = context;
-  clip_frame frame = (board->keyframe ? clip_keyframe : clip_still)(board->source, board->at_ms[index], &board->framing);
+  clip_frame frame = take_frame(board->source, board->at_ms[index], board->keyframe, &board->framing);
   return tile_encode(&frame.picture);
 }
 
@@ -108,13 +118,16 @@ int main(void) {
   const char *source = key_argument("source");
   check_output();
   bool is_sheet = dw_has_arg("frames_at_ms");
-  framing framing = {.max_side = dw_arg_integer("max_side", 1, is_sheet ? MAX_TILE_SIDE : MAX_OUTPUT_SIDE)};
   int64_t at_ms = dw_arg_integer_or("at_ms", 0, INT32_MAX, 0);
   bool keyframe = dw_arg_boolean_or("keyframe", false), moves = dw_has_arg("length_ms");
-  int length_ms = dw_arg_integer_or("length_ms", 1, MAX_LENGTH_MS, 0), fps = dw_arg_integer_or("fps", 1, MAX_FPS, USUAL_FPS);
   if (dw_has_arg("fps") && !moves) dw_fail("bad_arguments", "the argument \"fps\" needs \"length_ms\"");
   const picture_encoder *encoder =
       encoder_for_output(dw_outline(), dw_arg_string_or("format", NULL), moves ? MOVING_ENCODERS : STILL_ENCODERS);
+  bool is_movie = encoder == &MP4;
+  if (is_movie && dw_has_arg("quality")) dw_fail("bad_arguments", "the argument \"quality\" is only for pictures");
+  framing framing = {.max_side = dw_arg_integer("max_side", 1, is_sheet ? MAX_TILE_SIDE : is_movie ? MAX_MOVIE_SIDE : MAX_OUTPUT_SIDE)};
+  sampling part = {at_ms, dw_arg_integer_or("length_ms", 1, is_movie ? MAX_MOVIE_MS : MAX_ANIMATION_MS, 0),
+                   .per_second = dw_arg_integer_or("fps", 1, MAX_FPS, is_movie ? MAX_FPS : ANIMATION_FPS)};
   const picture_encoder *alpha_encoder =
       encoder_named("alpha_format", dw_arg_string_or("alpha_format", NULL), STILL_ENCODERS) ?: encoder;
   int quality = dw_arg_integer_or("quality", 1, 100, encoder->usual_quality);
@@ -124,9 +137,11 @@ int main(void) {
   if (is_sheet) {
     made = encode_sheet((storyboard){.source = source, .framing = framing, .keyframe = keyframe}, encoder, quality);
   } else if (moves) {
-    made = encode_moving(clip_open(source, at_ms, keyframe, length_ms, fps), &framing, quality);
+    clip *whole = open_clip(source);
+    made = is_movie ? movie_of_excerpt(whole, part, keyframe, framing.max_side) : encode_moving(whole, part, keyframe, &framing, quality);
+    clip_close(whole);
   } else {
-    clip_frame frame = (keyframe ? clip_keyframe : clip_still)(source, at_ms, &framing);
+    clip_frame frame = take_frame(source, at_ms, keyframe, &framing);
     made = encode_still(frame, frame.picture.layout == RGBA ? alpha_encoder : encoder, quality);
   }
   printf("{");

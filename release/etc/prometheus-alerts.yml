@@ -36,6 +36,19 @@ groups:
         annotations:
           summary: "One invocation in a hundred waits more than 3 s. Compare driftwood_function_backlog_seconds across nodes."
 
+      - alert: DriftwoodDiskFilling
+        expr: driftwood_disk_free_bytes / driftwood_disk_size_bytes <= 0.2
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.path }} on {{ $labels.instance }} is at least 80% full. Add storage while there is room to repair a lost node."
+
+      - alert: DriftwoodCertificateExpiring
+        expr: driftwood_tls_expiry_timestamp_seconds - time() < 14 * 86400
+        labels: {severity: warning}
+        annotations:
+          summary: "The certificate of {{ $labels.instance }} expires within 14 days. Make a new one with driftwood certs."
+
       - alert: DriftwoodDiskLow
         expr: driftwood_consensus_disk_low == 1
         for: 5m
@@ -98,6 +111,13 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "{{ $labels.instance }} lacks files and is fetching none, so some objects have fewer than three copies."
+
+      - alert: DriftwoodDiskFailed
+        expr: driftwood_store_failed_disks > 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "A disk of {{ $labels.instance }} is out of service. Its log says which."
 
       - alert: DriftwoodDiskDamagingFiles
         expr: increase(driftwood_store_damaged_files_total[1h]) > 0

@@ -1,3 +1,4 @@
+import { play } from "./player.js";
 import { api, Rejection, sleep, upload, withRetries } from "./upload.js";
 
 const IMAGE_TRIES = 4;
@@ -30,25 +31,36 @@ function tile(item) {
   return button;
 }
 
+function clip([{ path }], onFailed) {
+  const video = Object.assign(document.createElement("video"), { controls: true, autoplay: true, playsInline: true });
+  const playing = play(video, path, () => findNode().then(() => node, () => node), onFailed);
+  $("dialog").addEventListener("close", async () => (await playing)(), { once: true });
+  return video;
+}
+
 async function enlarge(item) {
   $("#view").replaceChildren();
   $("#facts").textContent = $("#view-url").textContent = "";
   $("#view-note").textContent = "Making this size…";
   $("dialog").showModal();
   await findNode().catch(() => {});
+  if (!$("dialog").open) return;
 
-  const img = image(item.views, "min(56rem, 88vw)", () => {
-    if (img.isConnected) $("#view-note").textContent = "This size could not be made.";
-  });
-  img.onload = () => {
-    if (!img.isConnected) return;
-    $("#view-note").textContent = "This is a rendition URL. Its first request computed the picture, and later ones read it.";
-    $("#view-url").textContent = $("#view-url").href = img.currentSrc;
+  const onFailed = () => {
+    if (view.isConnected) $("#view-note").textContent = "This size could not be made.";
   };
-  $("#view").replaceChildren(img);
+  const view = item.isClip ? clip(item.views, onFailed) : image(item.views, "min(56rem, 88vw)", onFailed);
+  view.onload = view.onloadeddata = () => {
+    if (!view.isConnected) return;
+    $("#view-note").textContent = item.isClip
+      ? "This playlist is a rendition URL. Each segment is made when it is first watched."
+      : "This is a rendition URL. Its first request computed the picture, and later ones read it.";
+    $("#view-url").textContent = $("#view-url").href = item.isClip ? node + item.views[0].path : view.currentSrc;
+  };
+  $("#view").replaceChildren(view);
 
   const { format, width, height, bytes } = await api(`items/${item.id}/facts`).catch(() => ({}));
-  if (format && img.isConnected) {
+  if (format && view.isConnected) {
     $("#facts").textContent = `The original is ${format.toUpperCase()}, ${width} × ${height}, ${(bytes / 2 ** 20).toFixed(1)} MiB`;
   }
 }

@@ -1,8 +1,21 @@
 // AV1's constrained directional enhancement filter (section 7.15.2 of the standard). dav1d has copied the block and its
 // surroundings into a patch. We filter that in one long loop, which also computes the margins between the rows.
-#include "loops.h"
+#include "av1_direction.h"
 
 enum { PATCH_STRIDE = 12 };
+
+// For a block that has neighbours on all sides. Each row's last store overlaps its first.
+INLINE void copy_to_patch(int16_t *patch, const pixel *block, ptrdiff_t stride, const pixel (*left)[2], const pixel *top, const pixel *bottom,
+                          int width, int height) {
+  ROLLED (int y = -2; y < height + 2; y++) {
+    const pixel *row = y < 0 ? top + (y + 2) * PXSTRIDE(stride) : y < height ? block + y * PXSTRIDE(stride) : bottom + (y - height) * PXSTRIDE(stride);
+    v128_t start = (v128_t)load_pixels((const uint8_t *)(row - 2), BITDEPTH);
+    // The block to the left has been filtered, so its former pixels are kept apart.
+    if (y >= 0 && y < height) start = wasm_i32x4_replace_lane(start, 0, left[y][0] | left[y][1] << 16);
+    wasm_v128_store(patch + y * PATCH_STRIDE - 2, start);
+    if (width == 8) wasm_v128_store(patch + y * PATCH_STRIDE + 2, (v128_t)load_pixels((const uint8_t *)(row + 2), BITDEPTH));
+  }
+}
 
 // A neighbour pulls a pixel towards itself by their difference, less and less as that grows beyond the strength.
 INLINE int pull(int neighbour, int pixel, int strength, int shift) {

@@ -8,14 +8,14 @@ INLINE v128_t with_next(const uint8_t *from, int width) {
   return zip_low8(load_row(from, width), load_row(from + 1, width));
 }
 
-INLINE void predict_chroma(uint8_t *to, const uint8_t *from, ptrdiff_t stride, int width, int height, int x, int y,
-                           bool blends) {
+INLINE void predict_chroma(uint8_t *to, ptrdiff_t to_stride, const uint8_t *from, ptrdiff_t stride, int width, int height,
+                           int x, int y, bool blends) {
   // At a whole row, the one below the block has no weight, and may lie outside the frame.
   const uint8_t *next = y == 0 ? from : from + stride;
   int lower_weight = y == 0 ? 8 : y, across = (8 - x) | x << 8;
   v128_t upper = wasm_i16x8_splat((8 - lower_weight) * across), lower = wasm_i16x8_splat(lower_weight * across),
          above = with_next(from, width);
-  ROLLED (int row = 0; row < height; row++, to += stride, next += stride) {
+  ROLLED (int row = 0; row < height; row++, to += to_stride, next += stride) {
     v128_t below = with_next(next, width),
            sums = rounded_shift(wasm_i16x8_add(weigh_pairs(above, upper), weigh_pairs(below, lower)), 6);
     v128_t pixels = wasm_u8x16_narrow_i16x8(sums, sums);
@@ -24,9 +24,11 @@ INLINE void predict_chroma(uint8_t *to, const uint8_t *from, ptrdiff_t stride, i
   }
 }
 
+// OpenH264's encoder shares what is above. The rest is for FFmpeg's build, which defines this name.
+#ifdef HAVE_AV_CONFIG_H
 #define PREDICTOR(name, width, blends)                                                             \
   static void name(uint8_t *to, const uint8_t *from, ptrdiff_t stride, int height, int x, int y) { \
-    predict_chroma(to, from, stride, width, height, x, y, blends);                                 \
+    predict_chroma(to, stride, from, stride, width, height, x, y, blends);                         \
   }
 PREDICTOR(put_chroma8, 8, false)
 PREDICTOR(put_chroma4, 4, false)
@@ -40,3 +42,4 @@ INLINE void use_h264_chroma_motion(H264ChromaContext *context, int depth) {
   context->avg_h264_chroma_pixels_tab[0] = (void *)avg_chroma8;
   context->avg_h264_chroma_pixels_tab[1] = (void *)avg_chroma4;
 }
+#endif

@@ -52,6 +52,8 @@ INLINE void deblock(uint8_t *at, ptrdiff_t stride, int alpha, int beta, const in
   }
 }
 
+// OpenH264's encoder shares what is above. The rest is for FFmpeg's build, which defines this name.
+#ifdef HAVE_AV_CONFIG_H
 #define DEBLOCKERS(name, is_luma, is_vertical)                                           \
   static void name(uint8_t *at, ptrdiff_t stride, int alpha, int beta, int8_t *limits) { \
     deblock(at, stride, alpha, beta, limits, false, is_luma, is_vertical);               \
@@ -76,3 +78,4 @@ INLINE void use_h264_deblocking(H264DSPContext *context, int depth, int chroma_f
   context->h264_h_loop_filter_chroma = chroma_between_columns;
   context->h264_h_loop_filter_chroma_intra = intra_chroma_between_columns;
 }
+#endif

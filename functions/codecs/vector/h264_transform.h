@@ -1,12 +1,15 @@
 // H.264's inverse transforms for 8 bits (sections 8.5.12 and 8.5.13 of the standard), in which every sum fits 16 bits.
 // FFmpeg keeps the coefficients transposed, and expects them to be zeroed.
 #include "lanes.h"
-#include "libavcodec/h264dec.h"
 
 INLINE void transform_4(lanes v[4]) {
   lanes sum = v[0] + v[2], difference = v[0] - v[2], minor = (v[1] >> 1) - v[3], major = v[1] + (v[3] >> 1);
   v[0] = sum + major, v[1] = difference + minor, v[2] = difference - minor, v[3] = sum - major;
 }
+
+// OpenH264's encoder shares what is above. The rest is for FFmpeg's build, which defines this name.
+#ifdef HAVE_AV_CONFIG_H
+#include "libavcodec/h264dec.h"
 
 INLINE void transform_8(lanes v[8]) {
   lanes even[4] = {v[0], v[2], v[4], v[6]};
@@ -70,3 +73,4 @@ INLINE void use_h264_transform(H264DSPContext *context, int depth, int chroma_fo
   context->h264_idct8_add4 = add_luma_8x8;
   if (chroma_format <= 1) context->h264_idct_add8 = add_chroma;
 }
+#endif

@@ -12,25 +12,39 @@ INLINE lanes are_flat(const lanes *q, int first, int end) {
   return steps <= 1;
 }
 
-// A moving average in which the middle counts twice. It reads `reach` lines of each side, and repeats the outermost.
+// A moving average in which the middle line counts twice, or the middle three if `reach` is odd.
+// It reads `reach` lines of each side, and repeats the outermost.
 INLINE void blur(lanes *to, const lanes *q, int reach, lanes applies) {
-  lanes sum = all(reach);
+  lanes sum = all(reach <= 4 ? 4 : 8);
   UNROLLED (int i = 1 - 2 * reach; i < 0; i++) sum += q[most(i, -reach)];
   UNROLLED (int i = 1 - reach; i < reach - 1; i++) {
     sum += q[least(i + reach - 1, reach - 1)] - q[most(i - reach, -reach)];
-    to[i] = choose(applies, (sum + q[i]) >> (reach == 4 ? 3 : 4), to[i]);
+    to[i] = choose(applies, (sum + q[i] + (reach % 2 ? q[i - 1] + q[i + 1] : all(0))) >> (reach <= 4 ? 3 : 4), to[i]);
   }
 }
 
 INLINE lanes as_signed_byte(lanes values) { return between(values, all(INT8_MIN), all(INT8_MAX)); }
 
-INLINE void filter_narrowly(lanes *to, const lanes *q, lanes applies, int detail_limit) {
-  lanes has_detail = larger_step(q, 1, 0) > all(detail_limit);
+INLINE void filter_narrowly(lanes *to, const lanes *q, lanes applies, lanes detail_limit) {
+  lanes has_detail = larger_step(q, 1, 0) > detail_limit;
   lanes step = applies & as_signed_byte(3 * (q[0] - q[-1]) + (has_detail & as_signed_byte(q[-2] - q[1])));
   lanes down = as_signed_byte(step + 4) >> 3, outer = ~has_detail & (down + 1) >> 1;
   to[-2] += outer, to[-1] += as_signed_byte(step + 3) >> 3, to[0] -= down, to[1] -= outer;
 }
 
+// Loads the outer four lines of each side, and stores all sixteen.
+INLINE void blur_widely(lanes *to, lanes *q, uint8_t *at, ptrdiff_t stride, int reach, lanes is_flat, bool is_vertical) {
+  ptrdiff_t four_lines = is_vertical ? 4 : 4 * stride;
+  load_edge(q - EDGE_LINES, at - four_lines, stride, is_vertical, 4, 8);
+  load_edge(q, at + four_lines, stride, is_vertical, 4, 8);
+  UNROLLED (int i = 4; i < 8; i++) to[i] = q[i], to[-1 - i] = q[-1 - i];
+  blur(to, q, reach, is_flat & are_flat(q, 4, reach));
+  store_edge(to - EDGE_LINES, at - four_lines, stride, is_vertical, 4, 8);
+  store_edge(to, at + four_lines, stride, is_vertical, 4, 8);
+}
+
+// AV1 shares what is above. The rest is for FFmpeg's build, which defines this name.
+#ifdef HAVE_AV_CONFIG_H
 INLINE void deblock(uint8_t *at, ptrdiff_t stride, int edge_limit, int inner_limit, int detail_limit, int width,
                     bool is_vertical) {
   lanes old[2 * EDGE_LINES], new[2 * EDGE_LINES], *q = old + EDGE_LINES, *to = new + EDGE_LINES;
@@ -38,18 +52,11 @@ INLINE void deblock(uint8_t *at, ptrdiff_t stride, int edge_limit, int inner_lim
   lanes applies = 2 * magnitude(q[0] - q[-1]) + (magnitude(q[1] - q[-2]) >> 1) <= all(edge_limit);
   UNROLLED (int i = 0; i < 3; i++) applies &= larger_step(q, i, i + 1) <= all(inner_limit);
   UNROLLED (int i = -4; i < 4; i++) to[i] = q[i];
-  filter_narrowly(to, q, applies, detail_limit);
+  filter_narrowly(to, q, applies, all(detail_limit));
   lanes is_flat = applies & are_flat(q, 1, 4);
   if (width >= 8) blur(to, q, 4, is_flat);
   if (width < 16 || !any(is_flat)) return store_edge(to - Q0, at, stride, is_vertical, 3, 8);
-
-  ptrdiff_t four_lines = is_vertical ? 4 : 4 * stride;
-  load_edge(old, at - four_lines, stride, is_vertical, 4, 8);
-  load_edge(q, at + four_lines, stride, is_vertical, 4, 8);
-  UNROLLED (int i = 4; i < 8; i++) to[i] = q[i], to[-1 - i] = q[-1 - i];
-  blur(to, q, 8, is_flat & are_flat(q, 4, 8));
-  store_edge(new, at - four_lines, stride, is_vertical, 4, 8);
-  store_edge(to, at + four_lines, stride, is_vertical, 4, 8);
+  blur_widely(to, q, at, stride, 8, is_flat, is_vertical);
 }
 
 // FFmpeg filters 16 pixels of an edge in one call where it can. Where the halves have limits of their own, each has a
@@ -90,3 +97,4 @@ DEBLOCKERS(1)
 INLINE void use_vp9_deblocking(VP9DSPContext *context, int depth) {
   if (depth == 8) use_deblockers_0(context), use_deblockers_1(context);
 }
+#endif

@@ -1,13 +1,17 @@
-// Pictures from clips: H.264, HEVC, VP8, VP9 and AV1, in MP4, MOV, WebM and Matroska.
+// Pictures from clips.
 //
 // Times count from the clip's first frame. A frame is the one that was asked for, or else the function fails.
 #pragma once
 
-#include <stdbool.h>
-
-#include "picture/picture.h"
+#include "clip/timeline.h"
 
 typedef struct clip clip;
+
+// Takes over the reader.
+clip *clip_open(reader source);
+void clip_close(clip *self);
+
+timeline *clip_timeline(clip *self);
 
 // A frame as a player shows it: upright, with square pixels, in sRGB, and shrunk to fit.
 typedef struct {
@@ -17,17 +21,33 @@ typedef struct {
 } clip_frame;
 
 // The frame that is on screen at `at_ms`.
-clip_frame clip_still(const char *key, int64_t at_ms, const framing *framing);
+clip_frame clip_still(clip *self, int64_t at_ms, const framing *framing);
 
 // The keyframe that is nearest to `at_ms`, before or after it. It costs one frame, however the clip was encoded.
-clip_frame clip_keyframe(const char *key, int64_t at_ms, const framing *framing);
+clip_frame clip_keyframe(clip *self, int64_t at_ms, const framing *framing);
 
-// Opens an excerpt, of which at most `frames_per_second` frames are kept. It ends early if the clip does. If
-// `from_keyframe` is set, it begins at the keyframe that is nearest to `at_ms`.
-clip *clip_open(const char *key, int64_t at_ms, bool from_keyframe, int64_t length_ms, int frames_per_second);
+// Any frame that is on screen between the two times: a keyframe, if there is one.
+clip_frame clip_glimpse(clip *self, int64_t from_ms, int64_t to_ms, const framing *framing);
+
+// Reads an excerpt, which ends early if the clip does. If `from_keyframe` is set, `part` is moved to begin at the nearest keyframe.
+const excerpt *clip_choose_excerpt(clip *self, sampling *part, bool from_keyframe);
+
+int clip_frame_count(const clip *self);
 
 // Gives the excerpt's next frame, whose picture the caller frees. All have the size of the first. False at the end.
 bool clip_next(clip *self, const framing *framing, clip_frame *frame);
 
-int clip_frame_count(const clip *self);
-void clip_close(clip *self);
+// The same for an encoder of video: Y, and Cb and Cr of half its width and height, in BT.709 and the limited range.
+typedef struct {
+  picture planes[RGB];
+  int64_t start, end;  // Of its time on screen, in ticks.
+} clip_planes;
+
+bool clip_next_planes(clip *self, const framing *framing, clip_planes *frame);
+
+typedef struct {
+  int width, height;
+} frame_size;
+
+// The size that such a frame will have, as far as the header tells.
+frame_size clip_planes_size(const container *file, int max_side);

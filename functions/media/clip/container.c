@@ -2,8 +2,12 @@
 
 #include <libavutil/avstring.h>
 
+#include "clip/broadcast.h"
+#include "clip/descriptions.h"
 #include "clip/fragments.h"
 #include "clip/joins.h"
+#include "clip/motion_photo.h"
+#include "io/bytes.h"
 
 enum { DEMUXER_BUFFER_BYTES = 32 << 10 };
 
@@ -11,7 +15,7 @@ enum { DEMUXER_BUFFER_BYTES = 32 << 10 };
 enum { MEANINGLESS_PROBE_SCORE = 1 };
 
 // The same as in codecs/ffmpeg.mk. The native build links a library that has hundreds more.
-static const char DEMUXERS[] = "mov,matroska,ogg,mp3,aac,flac,wav";
+static const char DEMUXERS[] = "mov,matroska,mpegts,mpeg,avi,ogg,mp3,aac,ac3,eac3,amr,flac,wav,aiff,caf";
 
 static int on_read(void *context, uint8_t *to, int count) {
   container *self = context;
@@ -46,13 +50,15 @@ static void open_demuxer(container *self, const AVInputFormat *format) {
   if (self->demuxer == NULL) container_check(self, AVERROR(ENOMEM));
   self->demuxer->pb = self->input;
   // FFmpeg suspects that PCM in WAV is another codec in disguise, and would spend milliseconds searching it.
-  self->demuxer->max_probe_packets = 1;
+  if (strcmp(format->name, "wav") == 0) self->demuxer->max_probe_packets = 1;
   AVDictionary *options = NULL;
   if (self->ignores_edits) container_check(self, av_dict_set(&options, "ignore_editlist", "1", 0));
   container_check(self, avformat_open_input(&self->demuxer, NULL, format, &options));
   av_dict_free(&options);
   // These two keep each frame as a packet of its own. The other formats need a parser to find where frames end.
   if (container_is(self, "mov") || container_is(self, "matroska")) self->demuxer->flags |= AVFMT_FLAG_NOPARSE;
+  if (container_is(self, "mov")) restore_frame_sizes(self);
+  if (is_broadcast(self)) broadcast_find_tracks(self);
 }
 
 // An MP3 of a frame or two is too short for FFmpeg to recognise, but for the encoder's tag. That follows the first
@@ -70,7 +76,7 @@ static bool has_encoders_tag(container *self) {
 void container_open(container *self, reader source, const char *expected) {
   *self = (container){.source = source};
   // The function is most likely to move at its first read, and has least to carry before FFmpeg has started.
-  self->stream = without_tags(&self->source);
+  if (!find_motion_photos_clip(&self->source, &self->stream)) self->stream = without_tags(&self->source);
   self->source.position = self->stream.start;
 
   av_log_set_level(AV_LOG_QUIET);
@@ -87,6 +93,7 @@ void container_open(container *self, reader source, const char *expected) {
 }
 
 void container_rewind(container *self) {
+  if (is_broadcast(self)) return broadcast_rewind(self);
   const AVInputFormat *format = self->demuxer->iformat;
   unsigned selected = self->track->index;
   avformat_close_input(&self->demuxer);
@@ -102,6 +109,9 @@ void container_ignore_edits(container *self) {
 }
 
 void container_close(container *self) {
+  buffer_free(&self->seek_points);
+  av_parser_close(self->field_parser);
+  avcodec_free_context(&self->parsed);
   avformat_close_input(&self->demuxer);
   av_free(self->input->buffer);
   avio_context_free(&self->input);
@@ -183,6 +193,7 @@ static int64_t end_for_seeking(container *self, int64_t time) {
 }
 
 bool container_seek(container *self, int64_t time) {
+  if (is_broadcast(self)) return broadcast_seek(self, time);
   if (self->has_fragments && has_false_list_of_fragments(self)) {
     container_rewind(self);
     return false;
@@ -212,15 +223,28 @@ static bool is_cut_mp4(container *self) {
   return last != NULL && last->pos + last->size > self->stream.end - self->stream.start;
 }
 
+//   AVI  "RIFF" | size (4) | contents, and the same again for each further GiB. A writer to a pipe leaves all ones as the size.
+static bool is_cut_avi(container *self) {
+  uint8_t header[8];
+  int64_t at = self->stream.start, demuxers_position = self->source.position;
+  for (; at < self->stream.end; at += sizeof header + (int64_t)little32(header + 4)) {
+    container_peek(self, at, header, sizeof header);
+    if (memcmp(header, "RIFF", 4) != 0 || little32(header + 4) == UINT32_MAX) break;
+  }
+  self->source.position = demuxers_position;
+  return at > self->stream.end;
+}
+
 bool container_read(container *self, AVPacket *packet) {
-  bool is_mp4 = container_is(self, "mov");
+  bool is_mp4 = container_is(self, "mov"), is_avi = container_is(self, "avi");
   do {
     av_packet_unref(packet);
     int status = av_read_frame(self->demuxer, packet);
-    if (status == AVERROR_EOF && !(is_mp4 && is_cut_mp4(self))) return false;
+    if (status == AVERROR_EOF && !(is_mp4 && is_cut_mp4(self)) && !(is_avi && is_cut_avi(self))) return false;
     container_check(self, status);
-  } while (packet->stream_index != self->track->index || packet->size == 0);
-  if (is_mp4 && (packet->flags & AV_PKT_FLAG_CORRUPT)) reader_fail_truncated(&self->source);
+  } while (packet->stream_index != self->track->index || packet->size == 0 || FFMAX(0, packet->pos) < self->sought_position);
+  self->sought_position = 0;
+  if ((is_mp4 || is_avi) && (packet->flags & AV_PKT_FLAG_CORRUPT)) reader_fail_truncated(&self->source);
   return true;
 }
 
@@ -239,6 +263,18 @@ int64_t container_declared_ms(const container *self) {
     }
   }
   return longest > 0 || self->demuxer->duration <= 0 ? longest : av_rescale(self->demuxer->duration, 1000, AV_TIME_BASE);
+}
+
+int64_t container_measure_ms(container *self) {
+  AVPacket *packet = av_packet_alloc();
+  int64_t first = INT64_MAX, end = INT64_MIN;
+  while (container_read(self, packet)) {
+    if (packet->pts == AV_NOPTS_VALUE) continue;
+    first = FFMIN(first, packet->pts);
+    end = FFMAX(end, av_sat_add64(packet->pts, packet->duration));
+  }
+  av_packet_free(&packet);
+  return first > end ? 0 : av_rescale_q(av_sat_sub64(end, first), self->track->time_base, (AVRational){1, 1000});
 }
 
 const uint8_t *track_side_data(const AVStream *track, enum AVPacketSideDataType type) {

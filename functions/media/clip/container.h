@@ -1,11 +1,12 @@
-// FFmpeg's demuxers on ranged reads, for clips and recordings alike: MP4 and MOV, WebM and Matroska, Ogg, MP3, ADTS,
-// FLAC and WAV. A container reads its index, and then only the part of one track that it is asked for.
+// FFmpeg's demuxers on ranged reads, for clips and recordings alike. A container reads its index, and then only the part
+// of one track that it is asked for.
 #pragma once
 
 #include <libavcodec/avcodec.h>
 #include <libavformat/avformat.h>
 
 #include "clip/tags.h"
+#include "io/memory.h"
 #include "io/reader.h"
 #include "picture/orientation.h"
 
@@ -23,12 +24,18 @@ typedef struct {
   AVIOContext *input;
   AVFormatContext *demuxer;
   AVStream *track;  // The one that is being read.
+  // For clip/broadcast.h.
+  int64_t latest_dts;
+  int64_t sought_position;  // Unless it is 0, packets are dropped until one begins there or later.
+  buffer seek_points;
+  AVCodecParserContext *field_parser;
+  AVCodecContext *parsed;
 } container;
 
 // The decoder that a function has for a codec, or NULL.
 typedef const AVCodec *decoder_finder(enum AVCodecID codec);
 
-// Takes over the reader. Fails the function if the object is in none of the formats above; `expected` completes the
+// Takes over the reader. Fails the function if the object is in none of our formats; `expected` completes the
 // message "it is not ...". The container must stay where it is in memory until it is closed.
 void container_open(container *self, reader source, const char *expected);
 void container_close(container *self);
@@ -68,6 +75,9 @@ void container_peek(container *self, int64_t at, uint8_t *to, int count);
 
 // How long the header says that the longest track lasts, or 0 if it does not say.
 int64_t container_declared_ms(const container *self);
+
+// A browser's recorder, or a program that wrote to a pipe, never went back to put the length in the header. This reads the rest of the selected track.
+int64_t container_measure_ms(container *self);
 
 // A block of the track's side data, or NULL.
 const uint8_t *track_side_data(const AVStream *track, enum AVPacketSideDataType type);

@@ -3,19 +3,10 @@
 #include <libavutil/pixdesc.h>
 
 #include "picture/frame_light.h"
-#include "picture/planes.h"
-#include "picture/tone_mapping.h"
 
 enum { NO_COLOUR = 128 };
 
-// One plane of a frame. Samples of more than 8 bits take two bytes each.
-typedef struct {
-  const uint8_t *samples;
-  int stride, width, height, depth;
-  int x_shift, y_shift;  // By how many powers of two it is smaller than the frame.
-} plane;
-
-static plane plane_of(const AVFrame *frame, int component) {
+plane plane_of(const AVFrame *frame, int component) {
   const AVPixFmtDescriptor *format = av_pix_fmt_desc_get(frame->format);
   int x_shift = component == 0 ? 0 : format->log2_chroma_w, y_shift = component == 0 ? 0 : format->log2_chroma_h;
   int index = format->comp[component].plane;
@@ -29,7 +20,7 @@ static plane plane_of(const AVFrame *frame, int component) {
 }
 
 static bool is_grey(const AVFrame *frame) { return av_pix_fmt_desc_get(frame->format)->nb_components < RGB; }
-static bool is_rgb(const AVFrame *frame) { return av_pix_fmt_desc_get(frame->format)->flags & AV_PIX_FMT_FLAG_RGB; }
+bool is_rgb(const AVFrame *frame) { return av_pix_fmt_desc_get(frame->format)->flags & AV_PIX_FMT_FLAG_RGB; }
 
 // These exist only for deep video, so a tag that names one of them in a clip of 8 bits is a mistake.
 static bool needs_deep_samples(enum AVColorSpace matrix) {
@@ -76,7 +67,7 @@ static const uint8_t *row_of(plane plane, int y, uint8_t *spare) {
   return spare;
 }
 
-static picture resize_plane(plane plane, resizing plan) {
+picture resize_plane(plane plane, resizing plan) {
   plan = plan_for_plane(plan, 1.0 / (1 << plane.x_shift), 1.0 / (1 << plane.y_shift));
   resizer *resizer = resizer_new(plan, plane.width, plane.height, GREY);
   uint8_t *spare = allocate(plane.width, 1);
@@ -175,20 +166,6 @@ static void average_blocks(float *means, int count, plane plane, int block_row, 
   }
 }
 
-// In place, from Y, Cb and Cr on the scale of 8 bits to red, green and blue from 0 to 1.
-static void apply_matrix(float *rows[RGB], int count, colour_standard standard) {
-  float black = standard.full_range ? 0 : 16, luma_scale = 1.0f / (standard.full_range ? 255 : 219);
-  float chroma_scale = 2.0f / (standard.full_range ? 255 : 224), red = standard.red, blue = standard.blue;
-  for (int x = 0; x < count; x++) {
-    float luma = (rows[0][x] - black) * luma_scale;
-    float b = luma + (rows[1][x] - NO_COLOUR) * chroma_scale * (1 - blue);
-    float r = luma + (rows[2][x] - NO_COLOUR) * chroma_scale * (1 - red);
-    rows[0][x] = r;
-    rows[1][x] = (luma - red * r - blue * b) / (1 - red - blue);
-    rows[2][x] = b;
-  }
-}
-
 static picture convert_mapped(const AVFrame *frame, colour_standard standard, resizing plan, const tone_mapping *mapping) {
   double shrink = fmin((plan.x.end - plan.x.start) / plan.width, (plan.y.end - plan.y.start) / plan.height);
   int side = fmax(1, shrink / LEFT_FOR_THE_RESIZER);
@@ -235,20 +212,33 @@ static void complete_colour_description(AVFrame *frame, const AVCodecParameters 
   if (frame->color_trc == AVCOL_TRC_UNSPECIFIED) frame->color_trc = track->color_trc;
 }
 
+// NULL if it needs none.
+static tone_mapping *mapping_for(const container *file, const AVFrame *frame) {
+  if (!needs_tone_mapping(frame->color_primaries, frame->color_trc)) return NULL;
+  return tone_mapping_new(frame->color_primaries, frame->color_trc, peak_light_or(frame_peak_light(frame), track_peak_light(file->track)));
+}
+
 picture frame_to_picture(const container *file, AVFrame *frame, const AVFrame *alpha, resizing plan) {
+  const AVPixFmtDescriptor *format = av_pix_fmt_desc_get(frame->format);
+  if ((format->flags & AV_PIX_FMT_FLAG_PAL) || (format->nb_components > 1 && !(format->flags & AV_PIX_FMT_FLAG_PLANAR))) {
+    dw_fail("bad_media", "%s is unsupported: its pixels are %s", file->source.key, format->name);
+  }
   complete_colour_description(frame, file->track->codecpar);
   colour_standard standard = standard_of(file, frame, frame->colorspace);
-  tone_mapping *mapping = NULL;
-  if (needs_tone_mapping(frame->color_primaries, frame->color_trc)) {
-    peak_light peak = peak_light_or(frame_peak_light(frame), track_peak_light(file->track));
-    mapping = tone_mapping_new(frame->color_primaries, frame->color_trc, peak);
-  }
+  tone_mapping *mapping = mapping_for(file, frame);
   if (alpha != NULL && (alpha->width != frame->width || alpha->height != frame->height)) {
     container_fail_corrupt(file, "its alpha has another size than its colours");
   }
+  bool has_own_alpha = format->nb_components == RGBA;
   picture result = alpha != NULL     ? convert_transparent(frame, plane_of(alpha, 0), standard, plan, mapping)
+                   : has_own_alpha   ? convert_transparent(frame, plane_of(frame, RGB), standard, plan, mapping)
                    : mapping != NULL ? convert_mapped(frame, standard, plan, mapping)
                                      : convert_plain(frame, standard, plan);
   free(mapping);
   return result;
+}
+
+recolouring *recolouring_for(const container *file, AVFrame *frame) {
+  complete_colour_description(frame, file->track->codecpar);
+  return recolouring_new(standard_of(file, frame, frame->colorspace), mapping_for(file, frame));
 }

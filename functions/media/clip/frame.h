@@ -4,8 +4,23 @@
 #include <libavutil/frame.h>
 
 #include "clip/container.h"
-#include "picture/resizer.h"
+#include "clip/recolouring.h"
 
 // Shrinks first, and only then converts the few pixels that remain. What the frame does not say about its colours is
 // taken from the container's selected track. `alpha` is NULL if it is opaque.
 picture frame_to_picture(const container *file, AVFrame *frame, const AVFrame *alpha, resizing plan);
+
+recolouring *recolouring_for(const container *file, AVFrame *frame);
+
+// One plane of a frame. Samples of more than 8 bits take two bytes each.
+typedef struct {
+  const uint8_t *samples;
+  int stride, width, height, depth;
+  int x_shift, y_shift;  // By how many powers of two it is smaller than the frame.
+} plane;
+
+plane plane_of(const AVFrame *frame, int component);
+bool is_rgb(const AVFrame *frame);
+
+// The plan is that of the whole frame. The result has 8 bits.
+picture resize_plane(plane plane, resizing plan);

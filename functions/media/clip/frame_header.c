@@ -5,6 +5,7 @@ enum { H264_LENGTH_SIZE_AT = 4, HEVC_LENGTH_SIZE_AT = 21 };
 
 enum { H264_ORDINARY_SLICE = 1, H264_IDR_SLICE = 5, H264_I_SLICE = 2, H264_SLICE_KINDS = 5 };
 enum { HEVC_FIRST_KEYFRAME_SLICE = 16, HEVC_LAST_SLICE = 31 };
+enum { MPEG2_PICTURE = 0, MPEG2_SEQUENCE = 0xB3, MPEG4_PICTURE = 0xB6 };
 
 static bool is_h264_slice(const uint8_t *unit) {
   return (unit[0] & 31) == H264_ORDINARY_SLICE || (unit[0] & 31) == H264_IDR_SLICE;
@@ -12,10 +13,24 @@ static bool is_h264_slice(const uint8_t *unit) {
 
 static bool is_hevc_slice(const uint8_t *unit) { return (unit[0] >> 1 & 63) <= HEVC_LAST_SLICE; }
 
-// A packet is a series of NAL units, each after its length. At least two bytes of the result can be read.
+// What follows the next start code, which is the bytes 0, 0 and 1. At least two bytes of it can be read.
+static const uint8_t *next_unit(const AVPacket *packet, const uint8_t *from) {
+  for (; packet->data + packet->size - from >= 5; from++) {
+    if (from[0] == 0 && from[1] == 0 && from[2] == 1) return from + 3;
+  }
+  return NULL;
+}
+
+static const uint8_t *first_unit(const AVPacket *packet, bool is_wanted(const uint8_t *)) {
+  const uint8_t *unit = packet->data;
+  while ((unit = next_unit(packet, unit)) != NULL && !is_wanted(unit)) continue;
+  return unit;
+}
+
+// A packet is a series of NAL units, each after its length or a start code. At least two bytes of the result can be read.
 static const uint8_t *first_slice(const AVCodecParameters *track, const AVPacket *packet, int length_size_at,
                                   bool is_slice(const uint8_t *)) {
-  if (track->extradata_size <= length_size_at || track->extradata[0] != 1) return NULL;
+  if (track->extradata_size <= length_size_at || track->extradata[0] != 1) return first_unit(packet, is_slice);
   int length_bytes = (track->extradata[length_size_at] & 3) + 1;
   for (int64_t at = 0, length; at + length_bytes + 2 <= packet->size; at += length) {
     length = 0;
@@ -30,7 +45,8 @@ static const uint8_t *first_slice(const AVCodecParameters *track, const AVPacket
 static frame_header h264_header(const uint8_t *slice) {
   if (slice == NULL || slice[1] <= 0x87) return (frame_header){0};
   int code = slice[1] & 0x7F, zeros = __builtin_clz(code) - 25, type = (code >> (6 - 2 * zeros)) - 1;
-  return (frame_header){.is_predicted = (slice[0] & 31) != H264_IDR_SLICE && type % H264_SLICE_KINDS != H264_I_SLICE};
+  bool is_idr = (slice[0] & 31) == H264_IDR_SLICE;
+  return (frame_header){.is_predicted = !is_idr && type % H264_SLICE_KINDS != H264_I_SLICE, .is_idr = is_idr};
 }
 
 static frame_header hevc_header(const uint8_t *slice) {
@@ -49,12 +65,32 @@ static frame_header vp8_header(uint8_t first) {
   return (frame_header){.is_predicted = first & 1, .is_hidden = !(first & 0x10)};
 }
 
+static bool is_mpeg2_picture_or_sequence(const uint8_t *unit) { return unit[0] == MPEG2_PICTURE || unit[0] == MPEG2_SEQUENCE; }
+
+// Decoding needs the header of a sequence, unless the track's parameters hold that.
+static frame_header mpeg2_header(const AVCodecParameters *track, const AVPacket *packet) {
+  const uint8_t *unit = first_unit(packet, is_mpeg2_picture_or_sequence);
+  return (frame_header){.is_predicted = unit == NULL || (unit[0] != MPEG2_SEQUENCE && track->extradata_size == 0)};
+}
+
+static bool is_mpeg4_picture(const uint8_t *unit) { return unit[0] == MPEG4_PICTURE; }
+
+// The first two bits of a picture are its type. DivX and Xvid put two pictures in one packet, and then a copy of the first one's header.
+static frame_header mpeg4_header(const AVPacket *packet) {
+  enum { MOST_HEADER_BYTES = 19 };
+  const uint8_t *picture = first_unit(packet, is_mpeg4_picture);
+  return (frame_header){.is_predicted = picture == NULL || picture[1] >> 6 != 0 || packet->size <= MOST_HEADER_BYTES};
+}
+
 frame_header read_frame_header(const AVCodecParameters *track, const AVPacket *packet) {
   switch (track->codec_id) {
     case AV_CODEC_ID_H264: return h264_header(first_slice(track, packet, H264_LENGTH_SIZE_AT, is_h264_slice));
     case AV_CODEC_ID_HEVC: return hevc_header(first_slice(track, packet, HEVC_LENGTH_SIZE_AT, is_hevc_slice));
     case AV_CODEC_ID_VP8: return vp8_header(packet->data[0]);
     case AV_CODEC_ID_VP9: return vp9_header(packet->data[0]);
+    case AV_CODEC_ID_MPEG1VIDEO:
+    case AV_CODEC_ID_MPEG2VIDEO: return mpeg2_header(track, packet);
+    case AV_CODEC_ID_MPEG4: return mpeg4_header(packet);
     default: return (frame_header){0};
   }
 }

@@ -9,6 +9,7 @@
 typedef struct {
   bool is_predicted;  // From other frames, so that decoding cannot start here.
   bool is_hidden;     // It is only there for other frames to refer to.
+  bool is_idr;        // In H.264: no frame that follows it in the file refers to one before it.
   int temporal_layer;
 } frame_header;
 

@@ -1,6 +1,7 @@
 #include "clip/probe.h"
 
 #include "clip/alpha.h"
+#include "clip/broadcast.h"
 #include "clip/container.h"
 #include "clip/joins.h"
 
@@ -11,8 +12,6 @@ enum { PARSED_BYTES = 16 << 10 };
 enum { DOCUMENT_TYPE_WITHIN = 64 };
 
 enum { FLAC_STREAM_INFO_BYTES = 34, ADTS_HEADER_BYTES = 7, AAC_FRAME_SAMPLES = 1024 };
-
-static const AVRational MILLISECOND = {1, 1000};
 
 static const char *format_of(container *file) {
   if (container_is(file, "mov")) {
@@ -94,17 +93,20 @@ static void describe_raw_stream(clip_info *info, container *file) {
   info->duration_is_estimate = goes_on;
 }
 
-// A browser's recorder, or a program that wrote to a pipe, never went back to put the length in the header.
-static int64_t measure_duration_ms(container *file) {
-  AVPacket *packet = av_packet_alloc();
-  int64_t first = INT64_MAX, end = INT64_MIN;
-  while (container_read(file, packet)) {
-    if (packet->pts == AV_NOPTS_VALUE) continue;
-    first = FFMIN(first, packet->pts);
-    end = FFMAX(end, av_sat_add64(packet->pts, packet->duration));
-  }
-  av_packet_free(&packet);
-  return first > end ? 0 : av_rescale_q(av_sat_sub64(end, first), file->track->time_base, MILLISECOND);
+// A piece that was cut from a longer Matroska file may keep its times, and its header may then count from the original's start.
+// The demuxer has stopped after the first cluster's id. Each size has as many bytes after its first as that has leading zeros.
+//
+//   size | perhaps a checksum: BF 84 (4) | E7 | size | the cluster's time
+static bool begins_late(container *file) {
+  enum { LATEST_USUAL_START_MS = 1000, CHECKSUM = 0xBF, CHECKSUM_BYTES = 6, TIME = 0xE7 };
+  uint8_t cluster[32];
+  int64_t demuxers_position = file->source.position, time = 0;
+  container_peek(file, file->stream.start + avio_tell(file->input), cluster, sizeof cluster);
+  file->source.position = demuxers_position;
+  const uint8_t *at = cluster + 8 - av_log2(cluster[0]);
+  if (at[0] == CHECKSUM) at += CHECKSUM_BYTES;
+  for (int i = 0; at[0] == TIME && i < (at[1] & 7); i++) time = time << 8 | at[2 + i];
+  return av_rescale_q(time, file->track->time_base, (AVRational){1, 1000}) > LATEST_USUAL_START_MS;
 }
 
 clip_info clip_probe(reader source) {
@@ -115,7 +117,7 @@ clip_info clip_probe(reader source) {
   if (video == NULL && sound == NULL) container_fail_corrupt(&file, "it has neither video nor sound");
   container_select(&file, video ?: sound);
 
-  clip_info info = {.duration_ms = container_declared_ms(&file)};
+  clip_info info = {.duration_ms = container_is(&file, "matroska") && begins_late(&file) ? 0 : container_declared_ms(&file)};
   if (video != NULL) describe_video(&info, &file, video);
   if (sound != NULL) {
     info.sound_codec = codec_of(sound);
@@ -132,8 +134,10 @@ clip_info clip_probe(reader source) {
   } else if (container_is(&file, "ogg") && first_stream_end(&file, file.stream.end) < file.stream.end) {
     info.duration_ms = ogg_chain_ms(&file) ?: info.duration_ms;
     info.duration_is_estimate = true;
+  } else if (is_broadcast(&file)) {
+    info.duration_ms = broadcast_measure(&file).ms;
   } else if (info.duration_ms == 0) {
-    info.duration_ms = measure_duration_ms(&file);
+    info.duration_ms = container_measure_ms(&file);
   }
   container_close(&file);
   return info;

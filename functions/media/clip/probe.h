@@ -4,7 +4,7 @@
 #include "io/reader.h"
 
 typedef struct {
-  const char *format;  // "mp4", "mov", "webm", "matroska", "ogg", "mp3", "aac", "flac" or "wav".
+  const char *format;  // "mp4", "mov", "webm", or else the name of FFmpeg's demuxer.
   int64_t duration_ms;
   bool duration_is_estimate;  // From the size and the bit rate, since nothing in the file says how long it is.
 

@@ -4,7 +4,11 @@
 #include "clip/timeline.h"
 
 #include "clip/alpha.h"
+#include "clip/broadcast.h"
 #include "clip/frame_header.h"
+
+// Reordering and the delay of an encoder put the first frame no later than this.
+enum { LATEST_USUAL_START_US = 250000 };
 
 // No format lets more frames than this be decoded before a frame that is shown earlier than all of them.
 enum { MAX_REORDERED_FRAMES = 16 };
@@ -17,6 +21,9 @@ enum { FIRST_STEP_BACK_MS = 100, MAX_STEPS_BACK = 24 };
 // Frames from before time zero are stored among the first few that follow it.
 enum { TIMELESS_FRAMES_WITHIN_MS = 2000 };
 
+// A keyframe is shown at most this long after it is decoded, or so many frames if that is longer.
+enum { MAX_KEYFRAME_DELAY_MS = 300, MAX_KEYFRAME_DELAY_FRAMES = 8 };
+
 static const AVRational MILLISECOND = {1, 1000};
 
 static int64_t in_track_units(const timeline *self, int64_t ms) {
@@ -26,6 +33,12 @@ static int64_t in_track_units(const timeline *self, int64_t ms) {
 static int64_t in_milliseconds(const timeline *self, int64_t length) {
   return av_rescale_q_rnd(length, self->file->track->time_base, MILLISECOND, AV_ROUND_UP);
 }
+
+static int64_t in_ticks(const timeline *self, int64_t length) {
+  return av_rescale_q_rnd(length, self->file->track->time_base, (AVRational){1, TICKS_PER_SECOND}, AV_ROUND_UP);
+}
+
+int64_t timeline_ticks(const timeline *self, int64_t time) { return in_ticks(self, av_sat_sub64(time, self->start)); }
 
 static const piece *piece_at(const timeline *self, int64_t ms) {
   const piece *found = self->edits.pieces, *last = found + self->edits.count - 1;
@@ -44,7 +57,7 @@ static int64_t shown_at(const piece *piece, int64_t time) {
 }
 
 static wanted_frame want(const timeline *self, const piece *piece, int64_t pts) {
-  return (wanted_frame){pts, in_milliseconds(self, shown_at(piece, pts))};
+  return (wanted_frame){pts, in_milliseconds(self, shown_at(piece, pts)), in_ticks(self, shown_at(piece, pts))};
 }
 
 static bool is_cut_up(const timeline *self) { return self->file->ignores_edits; }
@@ -54,6 +67,11 @@ static bool is_visible(const AVPacket *packet) { return !(packet->flags & AV_PKT
 
 static bool is_keyframe(const AVPacket *packet) { return packet->flags & AV_PKT_FLAG_KEY; }
 
+static bool reorders_frames(const container *file) {
+  enum AVCodecID codec = file->track->codecpar->codec_id;
+  return avcodec_descriptor_get(codec)->props & AV_CODEC_PROP_REORDER;
+}
+
 // Returns NULL at the end. The demuxer announces new codec parameters only once, perhaps on a packet that we drop. So
 // every keyframe that we read carries the current ones.
 static AVPacket *read_packet(timeline *self) {
@@ -61,6 +79,20 @@ static AVPacket *read_packet(timeline *self) {
   if (!container_read(self->file, packet)) {
     av_packet_free(&packet);
     return NULL;
+  }
+  if (self->has_decoding_times) packet->pts = packet->dts;
+  if (broadcast_clock_jumps(self->file, packet) && self->is_after_keyframe) {
+    self->has_clock_jumped = true;
+    av_packet_free(&packet);
+    return NULL;
+  }
+  // Only from a keyframe on is it known which fields belong together.
+  self->is_after_keyframe |= is_keyframe(packet) && packet->pts != AV_NOPTS_VALUE;
+  if (self->is_after_keyframe) {
+    broadcast_join_fields(self->file, packet);
+  } else if (is_broadcast(self->file)) {
+    packet->flags = AV_PKT_FLAG_DISCARD;
+    return packet;
   }
   if (packet->pts == AV_NOPTS_VALUE) {
     // A Matroska clip that was trimmed may begin with frames from before the cut, whose times are negative.
@@ -95,7 +127,7 @@ static AVPacket *read_packet(timeline *self) {
 
 static AVPacket *read_keyframe(timeline *self) {
   AVPacket *packet;
-  self->has_passed_frames = false;
+  self->has_passed_frames = self->is_after_keyframe = false;
   while ((packet = read_packet(self)) != NULL && !is_keyframe(packet)) {
     self->has_passed_frames |= is_visible(packet);
     av_packet_free(&packet);
@@ -103,9 +135,24 @@ static AVPacket *read_keyframe(timeline *self) {
   return packet;
 }
 
+// Times count from the first frame. If that comes late, the header's length counts from somewhere else, and only a whole
+// track's own start and length tell where the clip ends. Returns 0 if there is no such track.
+static int64_t declared_ms_from(const container *file, int64_t start_us) {
+  int64_t longest_us = 0;
+  for (unsigned i = 0; i < file->demuxer->nb_streams && !file->has_fragments; i++) {
+    const AVStream *track = file->demuxer->streams[i];
+    bool is_played = track == file->track || track->codecpar->codec_type == AVMEDIA_TYPE_AUDIO;
+    if (!is_played || track->duration <= 0) continue;
+    int64_t end = av_sat_add64(track->start_time == AV_NOPTS_VALUE ? 0 : track->start_time, track->duration);
+    longest_us = FFMAX(longest_us, av_sat_sub64(av_rescale_q(end, track->time_base, AV_TIME_BASE_Q), start_us));
+  }
+  return av_rescale(longest_us, 1, 1000);
+}
+
 static timeline open_following(container *file, bool follows_one_edit) {
   timeline self = {file, edit_list_read(file), .start = file->track->start_time, .declared_ms = container_declared_ms(file)};
   self.has_one_edit = self.edits.count == 1;
+  self.has_decoding_times = container_is(file, "avi") && reorders_frames(file);
   if (self.edits.is_cut_up || follows_one_edit) {
     const piece *last = &self.edits.pieces[self.edits.count - 1];
     if (self.start > 0) self.declared_ms -= in_milliseconds(&self, self.start);
@@ -124,6 +171,8 @@ static timeline open_following(container *file, bool follows_one_edit) {
     self.start = 0;
   }
   if (!is_cut_up(&self)) {
+    self.start_us = av_rescale_q(self.start, file->track->time_base, AV_TIME_BASE_Q);
+    if (self.start_us > LATEST_USUAL_START_US) self.declared_ms = declared_ms_from(file, self.start_us);
     free(self.edits.pieces);
     self.edits = (edit_list){allocate(1, sizeof(piece)), .count = 1};
     *self.edits.pieces = (piece){0, FFMIN(self.start, INT64_MAX - 1), INT64_MAX};
@@ -173,8 +222,7 @@ static int on_screen_at(const excerpt *excerpt, int64_t time) {
 // Reads, from where the demuxer is, every frame that appears up to `last`, but keeps none from before the last keyframe
 // at or before `first`. Returns false if the track ended before any later frame.
 static bool read_through(timeline *self, excerpt *excerpt, int64_t first, int64_t last) {
-  enum AVCodecID codec = self->file->track->codecpar->codec_id;
-  int most_later = codec == AV_CODEC_ID_H264 || codec == AV_CODEC_ID_HEVC ? MAX_REORDERED_FRAMES : 0, later = 0;
+  int most_later = reorders_frames(self->file) ? MAX_REORDERED_FRAMES : 0, later = 0;
   int64_t bytes = 0;
   keep_packets(excerpt, 0);
   for (AVPacket *packet = read_keyframe(self); packet != NULL; packet = read_packet(self)) {
@@ -212,6 +260,7 @@ static bool step_back(timeline *self, int64_t time, int step) {
 }
 
 static bool seek_and_read_through(timeline *self, excerpt *excerpt, int64_t first, int64_t last) {
+  if (self->has_decoding_times) first -= FFMAX(in_track_units(self, MAX_KEYFRAME_DELAY_MS), MAX_KEYFRAME_DELAY_FRAMES);
   for (int step = 0;; step++) {
     bool may_be_late = step_back(self, first, step), goes_on = read_through(self, excerpt, first, last);
     if (!may_be_late || on_screen_at(excerpt, first) >= 0) return goes_on;
@@ -220,6 +269,7 @@ static bool seek_and_read_through(timeline *self, excerpt *excerpt, int64_t firs
 
 // For an excerpt that reaches the end of its clip. The last frame stays on screen for as long as the sound goes on.
 static int64_t find_end_ms(const timeline *self, const excerpt *excerpt, int64_t at_ms) {
+  if (self->has_clock_jumped) broadcast_fail_joined(self->file);
   int64_t end_ms = self->declared_ms;
   for (int i = 0; i < excerpt->packet_count && !is_cut_up(self); i++) {
     const AVPacket *packet = excerpt->packets[i];
@@ -241,8 +291,22 @@ static int64_t earliest_frame(const excerpt *excerpt) {
   return earliest;
 }
 
+static int looks_per_second(sampling sampling) { return sampling.follows_frames ? 1000 : sampling.per_second; }
+
 static int64_t moment_ms(sampling sampling, int look) {
-  return sampling.at_ms + (look * 1000 + sampling.per_second - 1) / sampling.per_second;
+  return sampling.at_ms + (look * 1000 + looks_per_second(sampling) - 1) / looks_per_second(sampling);
+}
+
+// Leaves out the frames that come too soon. A phone's frames do not come quite evenly, so each may be somewhat early.
+static void limit_rate(excerpt *self, int per_second) {
+  int64_t period = TICKS_PER_SECOND / per_second, slack = period / 4, due = 0;
+  int kept = 0;
+  for (int i = 0; i < self->wanted_count; i++) {
+    if (self->wanted[i].at_ticks < due - slack) continue;
+    due = FFMAX(due - period / 100, self->wanted[i].at_ticks) + period;
+    self->wanted[kept++] = self->wanted[i];
+  }
+  self->wanted_count = kept;
 }
 
 // For the looks from `first` to just before `end`, which all fall within one piece. NULL if FFmpeg, in following an edit,
@@ -264,7 +328,7 @@ static excerpt *read_piece(timeline *self, sampling sampling, int first, int end
   if (!goes_on || is_cut_up(self)) result->end_ms = FFMIN(result->end_ms, find_end_ms(self, result, sampling.at_ms));
 
   if (earliest == INT64_MAX) container_fail_corrupt(self->file, "it has no frame to show at that time");
-  int needed = 0;
+  int needed = self->has_decoding_times ? result->packet_count : 0;
   for (int i = first; i < end && (i == first || moment_ms(sampling, i) < result->end_ms); i++) {
     int index = on_screen_at(result, FFMAX(time_of(self, piece, moment_ms(sampling, i)), earliest));
     int64_t pts = result->packets[index]->pts;
@@ -273,13 +337,14 @@ static excerpt *read_piece(timeline *self, sampling sampling, int first, int end
     }
     needed = FFMAX(needed, index + 1);
   }
+  if (sampling.follows_frames) limit_rate(result, sampling.per_second);
   keep_packets(result, needed);
   result->packets = realloc(result->packets, needed * sizeof *result->packets) ?: result->packets;
   return result;
 }
 
 excerpt *timeline_read_excerpt(timeline *self, sampling sampling) {
-  int looks = FFMAX(1, (sampling.length_ms * sampling.per_second + 999) / 1000);
+  int looks = FFMAX(1, (sampling.length_ms * looks_per_second(sampling) + 999) / 1000);
   excerpt *result = NULL, *last = NULL;
   for (int first = 0, end = 1; first < looks; first = end++) {
     const piece *piece = piece_at(self, moment_ms(sampling, first));
@@ -338,8 +403,8 @@ static void search_piece(timeline *self, const piece *piece, int64_t at_ms, keyf
     found = consider(self, read_keyframe(self), piece, best);
   }
   if (found == time) return;
-  // The demuxer knows only the keyframes of those fragments that it has read.
-  if (self->file->has_fragments) return search_packets(self, piece, best);
+  // The demuxer knows only the keyframes of those fragments that it has read, and none of a broadcast.
+  if (self->file->has_fragments || is_broadcast(self->file)) return search_packets(self, piece, best);
   // Without flags, this seeks forwards. It fails if no keyframe follows, and in Matroska also if the rest is lost.
   if (av_seek_frame(self->file->demuxer, self->file->track->index, time, 0) >= 0) {
     consider(self, read_keyframe(self), piece, best);
@@ -358,8 +423,15 @@ excerpt *timeline_read_nearest_keyframe(timeline *self, int64_t at_ms) {
     if (own - away >= 0) search_piece(self, &pieces[own - away], at_ms, &best);
     if (away > 0 && own + away < self->edits.count) search_piece(self, &pieces[own + away], at_ms, &best);
   }
+  // This fails if the time lies beyond the join.
+  if (self->has_clock_jumped) excerpt_free(timeline_read_excerpt(self, (sampling){at_ms, .per_second = 1}));
   // A clip that was trimmed may show none of its keyframes. Its first frame is the nearest thing to one.
   if (best.packet == NULL) return timeline_read_excerpt(self, (sampling){.per_second = 1});
+  if (self->has_decoding_times) {
+    int64_t keyframe_ms = want(self, best.piece, best.packet->pts).at_ms;
+    av_packet_free(&best.packet);
+    return timeline_read_excerpt(self, (sampling){keyframe_ms, .per_second = 1});
+  }
 
   excerpt *result = excerpt_new(1, 1);
   result->packets[result->packet_count++] = best.packet;

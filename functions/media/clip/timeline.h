@@ -1,20 +1,28 @@
 // Finds out, without decoding anything, which frames of a clip are on screen at which times, and reads the packets
 // that those frames depend on. Reading comes first so that a function has no decoder to carry if it moves.
 //
-// Times in milliseconds count from the clip's first frame. All others are in the video track's own unit.
+// Times in milliseconds and in ticks count from the clip's first frame. All others are in the video track's own unit.
 #pragma once
 
 #include "clip/edit_list.h"
 #include "io/memory.h"
 
+// MPEG's unit of time, in which the frames of every usual rate have whole lengths.
+enum { TICKS_PER_MS = 90, TICKS_PER_SECOND = 1000 * TICKS_PER_MS };
+
 typedef struct {
   container *file;
   edit_list edits;      // A clip that was not cut up is one piece without an end.
   int64_t start;        // When the first frame that the demuxer gives is shown.
-  int64_t latest;       // When the last one that it gave is.
+  int64_t start_us;     // When the clip's first frame is shown, on the clock that its tracks share.
+  int64_t latest;       // When the last frame that the demuxer gave is shown.
   int64_t declared_ms;  // How long the header says that the clip is, or 0.
   buffer parameters;    // The codec's latest parameters, if they have changed since the header.
   bool has_one_edit;
+  // AVI says only when each packet is decoded. Its frames then have the same times, but in the order in which the decoder gives them.
+  bool has_decoding_times;
+  bool is_after_keyframe;
+  bool has_clock_jumped;  // In a broadcast. Nothing beyond that place is read.
   bool has_passed_frames;  // That are shown, on the way to the latest keyframe.
 } timeline;
 
@@ -22,11 +30,13 @@ typedef struct {
 typedef struct {
   int64_t at_ms, length_ms;
   int per_second;
+  bool follows_frames;  // The viewer looks whenever a frame appears, but on average no more often than that.
 } sampling;
 
 typedef struct {
   int64_t pts;
   int64_t at_ms;  // When it appears. This is rounded up, so that asking for it gives the same frame.
+  int64_t at_ticks;
 } wanted_frame;
 
 // What is needed of one piece of the clip.
@@ -42,6 +52,9 @@ typedef struct excerpt {
 // The container's video track must be selected, and nothing read from it yet.
 timeline timeline_open(container *file);
 void timeline_close(timeline *self);
+
+// For a clip that was not cut up.
+int64_t timeline_ticks(const timeline *self, int64_t time);
 
 // These two fail the function if `at_ms` is past the clip's end.
 excerpt *timeline_read_excerpt(timeline *self, sampling sampling);

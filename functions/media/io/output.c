@@ -17,6 +17,7 @@ const char *content_type_of(const buffer *encoded) {
   if (has_signature(encoded, 0, "\x89PNG")) return "image/png";
   if (has_signature(encoded, 0, "RIFF") && has_signature(encoded, 8, "WEBP")) return "image/webp";
   if (has_signature(encoded, 4, "ftypavif")) return "image/avif";
+  if (has_signature(encoded, 4, "ftypisom")) return "video/mp4";
   if (has_signature(encoded, 0, "OggS")) return "audio/ogg";
   return is_mp3(encoded) ? "audio/mpeg" : "application/octet-stream";
 }

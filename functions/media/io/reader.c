@@ -2,32 +2,57 @@
 
 #include "io/memory.h"
 
-reader reader_open(const char *key, size_t window_bytes) {
-  dw_object object = dw_open(key);
+reader reader_open(const char *key, size_t window_bytes) { return reader_of(dw_open(key), key, window_bytes); }
+
+reader reader_of(dw_object object, const char *key, size_t window_bytes) {
   int64_t size = dw_size(object);
   size_t capacity = size < (int64_t)window_bytes ? (size_t)size : window_bytes;
   return (reader){key, size, .object = object, .window = allocate(capacity, 1), .window_capacity = capacity};
 }
 
+reader reader_share(const reader *self) {
+  reader second = *self;
+  second.is_shared = true;
+  second.window = allocate(self->window_capacity, 1);
+  second.position = second.window_start = second.window_end = 0;
+  return second;
+}
+
 void reader_close(reader *self) {
-  dw_close(self->object);
+  if (!self->is_shared) dw_close(self->object);
   free(self->window);
+}
+
+void reader_grow_window(reader *self, size_t window_bytes) {
+  if (window_bytes <= self->window_capacity) return;
+  free(self->window);
+  self->window = allocate(window_bytes, 1);
+  self->window_capacity = window_bytes;
+  self->window_start = self->window_end = 0;
 }
 
 void reader_widen(reader *self, size_t window_bytes) {
   if (self->size <= (int64_t)self->window_capacity || self->size > (int64_t)window_bytes) return;
-  free(self->window);
-  self->window = allocate(self->size, 1);
-  self->window_capacity = self->size;
-  self->window_start = 0;
-  self->window_end = dw_read(self->object, 0, self->window, self->size);
+  reader_grow_window(self, self->size);
+  self->window_end = dw_read(self->object, self->origin, self->window, self->size);
+}
+
+void reader_narrow(reader *self, int64_t start, int64_t size) {
+  if (start < 0 || size < 0 || size > self->size - start) reader_fail_truncated(self);
+  self->origin += start;
+  self->size = size;
+  self->position = 0;
+  self->window_start -= start;
+  self->window_end = self->window_end - start < size ? self->window_end - start : size;
 }
 
 size_t reader_borrow(reader *self, const uint8_t **bytes, size_t at_most) {
   if (self->position >= self->size) return 0;
   if (self->position < self->window_start || self->position >= self->window_end) {
     self->window_start = self->position;
-    self->window_end = self->position + dw_read(self->object, self->position, self->window, self->window_capacity);
+    int64_t left = self->size - self->position;
+    size_t wanted = left < (int64_t)self->window_capacity ? (size_t)left : self->window_capacity;
+    self->window_end = self->position + dw_read(self->object, self->origin + self->position, self->window, wanted);
   }
   size_t held = self->window_end - self->position, count = held < at_most ? held : at_most;
   *bytes = self->window + (self->position - self->window_start);

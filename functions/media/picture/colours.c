@@ -25,7 +25,7 @@ struct colour_transform {
   uint8_t to_level[FULL_LIGHT + 1];
 };
 
-static double srgb_light(double level) { return level <= 0.04045 ? level / 12.92 : pow((level + 0.055) / 1.055, 2.4); }
+double srgb_light(double level) { return level <= 0.04045 ? level / 12.92 : pow((level + 0.055) / 1.055, 2.4); }
 
 static int32_t fixed_light(double light) { return lrint(fmin(1, fmax(0, light)) * FULL_LIGHT); }
 

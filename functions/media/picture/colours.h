@@ -4,6 +4,9 @@
 #include "picture/code_points.h"
 #include "picture/picture.h"
 
+// Both go from 0 to 1.
+double srgb_light(double level);
+
 // NULL is the transform that changes nothing.
 typedef struct colour_transform colour_transform;
 

@@ -10,19 +10,24 @@ enum { MAX_FRAMES = 4096, MAX_ANIMATION_SOURCE_PIXELS = 1 << 28, MAX_ANIMATION_O
 // A box with one unlimited side could otherwise ask for more than WebP, the strictest format, can hold.
 enum { MAX_ENCODED_SIDE = 16383 };
 
+// In a sharp picture, a block that keeps only just enough frequencies loses 1 dB or more. This adds about one frequency.
+static const double SPARE_SCALE_OF_A_SHARP_SOURCE = 0.1;
+
 // One rendition that is under way.
 typedef struct {
   rendition *rendition;
-  resizing plan;
+  framing_plan plan;
+  smart_crop crop;
   animation *animation;     // NULL if it takes only the first frame.
   resizer *resizers[RGBA];  // One for each plane of the frame, or NULLs if it does not take this frame.
 } output;
 
 struct decoding {
   const reader *source;
-  orientation orientation;
   colour_transform *colours;
   colour_standard standard;
+  const int *original_sides;  // NULL unless the source stands in for another.
+  bool is_sharp;
   int planes, frames_ended, count;
   output outputs[];
 };
@@ -35,6 +40,12 @@ decoding *decoding_new(const reader *source, rendition renditions[], int count) 
   for (int i = 0; i < count; i++) self->outputs[i].rendition = &renditions[i];
   return self;
 }
+
+void decoding_stand_in(decoding *self, const int original_sides[AXES]) {
+  self->original_sides = original_sides;
+}
+
+void decoding_expect_sharpness(decoding *self) { self->is_sharp = true; }
 
 void decoding_finish(decoding *self) {
   for (output *out = self->outputs; out < self->outputs + self->count; out++) {
@@ -56,22 +67,42 @@ static void require_affordable_animation(const decoding *self, const picture_hea
   }
 }
 
+// Without a size, or by enlarging, a result can be larger than any box.
+static void require_affordable_result(const decoding *self, const output *out) {
+  int width = out->rendition->width, height = out->rendition->height;
+  int64_t held = fmax((double)width * height, (double)out->plan.resizing.width * out->plan.resizing.height);
+  bool is_encoded = out->rendition->encoder != NULL;
+  if (is_encoded ? width > MAX_ENCODED_SIDE || height > MAX_ENCODED_SIDE || held > MAX_HELD_PIXELS
+                 : held > MAX_STREAMED_PIXELS) {
+    dw_fail("too_large",
+            "%s would become %d x %d pixels, and the limit is %d to a side, and %d megapixels before any smart crop",
+            self->source->key, width, height, MAX_ENCODED_SIDE, MAX_HELD_PIXELS / 1000000);
+  }
+}
+
+static framing_plan plan_for(const decoding *self, const picture_header *header, const framing *wanted) {
+  const int *original = self->original_sides;
+  if (original == NULL) return plan_framing(header->width, header->height, header->orientation, wanted);
+  framing_plan plan = plan_framing(original[X_AXIS], original[Y_AXIS], (orientation){0}, wanted);
+  plan.resizing = plan_for_plane(plan.resizing, (double)header->width / original[X_AXIS],
+                                 (double)header->height / original[Y_AXIS]);
+  return plan;
+}
+
 void decoding_start(decoding *self, const picture_header *header, uint32_t max_pixels) {
   require_decodable_size(self->source, header->width, header->height, max_pixels);
-  self->orientation = header->orientation;
   uint64_t animated_pixels = 0;
   for (output *out = self->outputs; out < self->outputs + self->count; out++) {
     rendition *rendition = out->rendition;
-    out->plan = plan_resizing(header->width, header->height, header->orientation, &rendition->framing);
-    rendition->width = header->orientation.transpose ? out->plan.height : out->plan.width;
-    rendition->height = header->orientation.transpose ? out->plan.width : out->plan.height;
-    if (rendition->encoder != NULL && (rendition->width > MAX_ENCODED_SIDE || rendition->height > MAX_ENCODED_SIDE)) {
-      dw_fail("too_large", "%s would become %d x %d pixels, and the limit is %d to a side", self->source->key,
-              rendition->width, rendition->height, MAX_ENCODED_SIDE);
-    }
+    out->plan = plan_for(self, header, &rendition->framing);
+    rendition->source_sides[header->orientation.transpose] = header->width;
+    rendition->source_sides[!header->orientation.transpose] = header->height;
+    rendition->width = finished_side(&out->plan, &rendition->edits, X_AXIS);
+    rendition->height = finished_side(&out->plan, &rendition->edits, Y_AXIS);
+    require_affordable_result(self, out);
     if (header->frames > 1 && rendition->encoder == &WEBP_ENCODER) {
       out->animation = animation_new(rendition->quality, header->plays);
-      animated_pixels += (uint64_t)out->plan.width * out->plan.height;
+      animated_pixels += (uint64_t)rendition->width * rendition->height;
     }
   }
   if (animated_pixels > 0) require_affordable_animation(self, header, animated_pixels);
@@ -86,9 +117,11 @@ static bool has_jpeg_colours(const decoding *self) { return self->colours == NUL
 static bool stays_in_planes(const decoding *self, const output *out) {
   // In a small picture neighbours differ more, and converting every pixel costs little.
   enum { MIN_PIXELS_TO_CONVERT_HALVED = 1 << 18 };
-  bool is_large = (int64_t)out->plan.width * out->plan.height >= MIN_PIXELS_TO_CONVERT_HALVED;
-  return out->rendition->encoder == &JPEG_ENCODER && jpeg_halves_colour(out->rendition->quality) &&
-         self->planes != RGBA && self->standard.full_range && self->standard.red > 0 &&
+  bool is_large = (int64_t)out->rendition->width * out->rendition->height >= MIN_PIXELS_TO_CONVERT_HALVED;
+  return out->rendition->encoder == &JPEG_ENCODER &&
+         (jpeg_halves_colour(out->rendition->quality) || out->rendition->may_halve_colour) &&
+         !needs_finishing(&out->plan, &out->rendition->edits) && out->rendition->hash == NULL && self->planes != RGBA &&
+         self->standard.full_range && self->standard.red > 0 &&
          (has_jpeg_colours(self) || (is_large && colour_transform_is_mild(self->colours)));
 }
 
@@ -100,22 +133,23 @@ static span halve_axis(span wanted, int *size, bool is_mirrored) {
 }
 
 static resizing plan_of(const decoding *self, const output *out, int plane) {
-  resizing plan = out->plan;
+  resizing plan = out->plan.resizing;
   if (plane > 0 && stays_in_planes(self, out)) {
-    plan.x = halve_axis(plan.x, &plan.width, self->orientation.mirror_x);
-    plan.y = halve_axis(plan.y, &plan.height, self->orientation.mirror_y);
+    plan.x = halve_axis(plan.x, &plan.width, out->plan.turn.mirror_x);
+    plan.y = halve_axis(plan.y, &plan.height, out->plan.turn.mirror_y);
   }
   return plan;
 }
 
 demand decoding_demand(const decoding *self, int plane) {
+  double spare = self->is_sharp ? SPARE_SCALE_OF_A_SHARP_SOURCE : 0;
   demand all = {{INFINITY, 0}, {INFINITY, 0}, 0, 0};
   for (const output *out = self->outputs; out < self->outputs + self->count; out++) {
     resizing plan = plan_of(self, out, plane);
     all.x = (span){fmin(all.x.start, plan.x.start), fmax(all.x.end, plan.x.end)};
     all.y = (span){fmin(all.y.start, plan.y.start), fmax(all.y.end, plan.y.end)};
-    all.x_scale = fmax(all.x_scale, plan.width / (plan.x.end - plan.x.start));
-    all.y_scale = fmax(all.y_scale, plan.height / (plan.y.end - plan.y.start));
+    all.x_scale = fmax(all.x_scale, spare + plan.width / (plan.x.end - plan.x.start));
+    all.y_scale = fmax(all.y_scale, spare + plan.height / (plan.y.end - plan.y.start));
   }
   return all;
 }
@@ -156,8 +190,9 @@ static void end_output(decoding *self, output *out, int duration_ms) {
     out->resizers[plane] = NULL;
   }
   rendition->frames++;
+  if (rendition->judge != NULL) rendition->verdict = rendition->judge(planes);
   if (self->planes == RGB && stays_in_planes(self, out)) {
-    for (int plane = 0; plane < RGB; plane++) picture_turn_upright(&planes[plane], self->orientation);
+    for (int plane = 0; plane < RGB; plane++) picture_turn_upright(&planes[plane], out->plan.turn);
     if (!has_jpeg_colours(self)) transform_halved_planes(planes, self->standard, self->colours);
     rendition->encoded = jpeg_encode_planes(planes, rendition->quality);
     return;
@@ -166,7 +201,9 @@ static void end_output(decoding *self, output *out, int duration_ms) {
   if (self->planes == RGBA) picture_add_alpha(&frame, &planes[RGB]);
   colour_transform_apply(self->colours, &frame);
   if (frame.layout == RGBA) picture_tidy_alpha(&frame);
-  picture_turn_upright(&frame, self->orientation);
+  picture_turn_upright(&frame, out->plan.turn);
+  finish_frame(&frame, &out->plan, &rendition->edits, &out->crop);
+  if (rendition->hash != NULL && rendition->frames == 1) rendition->placeholder = rendition->hash(&frame);
   if (out->animation != NULL) {
     animation_add(out->animation, &frame, duration_ms);
   } else if (rendition->encoder != NULL) {

@@ -17,6 +17,15 @@
 decoding *decoding_new(const reader *source, rendition renditions[], int count);
 void decoding_finish(decoding *self);
 
+// Runs the decoder of the source's format, and finishes the decoding.
+void picture_decode(reader *source, decoding *decoding);
+
+// Says that the source is a shrunken copy of an upright picture of these sides, to which the framings apply.
+void decoding_stand_in(decoding *self, const int original_sides[AXES]);
+
+// The source is sharper than a camera's picture, as text and shrunken photos are, so it is decoded more finely.
+void decoding_expect_sharpness(decoding *self);
+
 // Fails the function if the picture, or the animation that is wanted of it, is too large.
 void decoding_start(decoding *self, const picture_header *header, uint32_t max_pixels);
 

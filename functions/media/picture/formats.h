@@ -1,13 +1,22 @@
-// The formats that can be read. Each has a call that reads only its header, and one that decodes it. They are kept
-// apart, so that a module that only probes links no decoder.
+// The formats that can be read. Each has a call that reads only its header, and one that decodes it.
 #pragma once
 
 #include "io/reader.h"
-#include "picture/orientation.h"
+#include "picture/exif.h"
 
-typedef enum { NO_PICTURE, JPEG_FILE, PNG_FILE, WEBP_FILE, GIF_FILE, TIFF_FILE, HEIF_FILE } picture_file;
+typedef enum {
+  NO_PICTURE,
+  JPEG_FILE,
+  PNG_FILE,
+  WEBP_FILE,
+  GIF_FILE,
+  TIFF_FILE,
+  HEIF_FILE,
+  JXL_FILE,
+  BMP_FILE
+} picture_file;
 
-// Looks only at the signature.
+// Looks only at the signature. Every camera's raw file counts as a TIFF.
 picture_file picture_file_of(reader *source);
 
 typedef struct {
@@ -28,6 +37,8 @@ picture_header webp_probe(reader *source);
 picture_header gif_probe(reader *source);
 picture_header tiff_probe(reader *source);
 picture_header heif_probe(reader *source);
+picture_header jxl_probe(reader *source);
+picture_header bmp_probe(reader *source);
 
 typedef struct decoding decoding;
 
@@ -37,3 +48,8 @@ void webp_load(reader *source, decoding *decoding);
 void gif_load(reader *source, decoding *decoding);
 void tiff_load(reader *source, decoding *decoding);
 void heif_load(reader *source, decoding *decoding);
+void jxl_load(reader *source, decoding *decoding);
+void bmp_load(reader *source, decoding *decoding);
+
+// For a JPEG inside another file. What that file says about it counts in place of its own EXIF, unless that is NULL.
+void jpeg_load_embedded(reader *source, decoding *decoding, const exif *outer);

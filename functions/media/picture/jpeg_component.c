@@ -138,10 +138,11 @@ static inline __attribute__((always_inline)) void transform_row(int n, int y, ui
     inverse(n, in, (MID_GREY << SHIFT) + (1 << (SHIFT - 1)), out);
 #pragma unroll
     for (int x = 0; x < n; x++) words[x / 4] |= (uint32_t)clamp_to_byte(out[x] >> SHIFT) << 8 * (x % 4);
-    left_samples[block] = words[0];
+    if (n == 1) samples[block] = words[0];
+    if (n > 1) left_samples[block] = words[0];
     if (n > 4) right_samples[block] = words[1];
   }
-  for (int block = 0; block < BATCH_BLOCKS; block++) {
+  for (int block = 0; n > 1 && block < BATCH_BLOCKS; block++) {
     memcpy(samples + block * n, &left_samples[block], n < 3 ? n : 4);
     if (n > 4) memcpy(samples + block * n + 4, &right_samples[block], n < 7 ? n - 4 : 4);
   }

@@ -54,13 +54,13 @@ static void write_headers(jpeg_writer *self, j_compress_ptr jpeg) {
   APPEND(to, 0, DCTSIZE2 - 1, 0);
 }
 
-static jpeg_writer writer_new(int width, int height, int planes, int quality) {
+static jpeg_writer writer_new(int width, int height, int planes, int quality, bool halves_colour) {
   if (width > JPEG_MAX_DIMENSION || height > JPEG_MAX_DIMENSION) {
     dw_fail("too_large", "a JPEG cannot have %d x %d pixels: the limit is %ld to a side", width, height,
             JPEG_MAX_DIMENSION);
   }
   jpeg_writer self = {width, height, planes,
-                      .unit_side = planes == RGB && jpeg_halves_colour(quality) ? 2 * DCTSIZE : DCTSIZE};
+                      .unit_side = planes == RGB && halves_colour ? 2 * DCTSIZE : DCTSIZE};
   self.stride = cache_friendly_stride(width + BAND_ROWS);
   self.bands = dw_alloc(RGB * BAND_ROWS * self.stride);
   self.unescaped = allocate(RGB * self.stride / DCTSIZE, MAX_WRITTEN_BLOCK_BYTES);
@@ -125,7 +125,7 @@ static buffer writer_finish(jpeg_writer *self) {
 
 buffer jpeg_encode(picture *self, int quality) {
   if (self->layout == RGBA) picture_to_rgb(self);
-  jpeg_writer writer = writer_new(self->width, self->height, self->layout, quality);
+  jpeg_writer writer = writer_new(self->width, self->height, self->layout, quality, jpeg_halves_colour(quality));
   for (int top = 0; top < self->height; top += writer.unit_side) {
     for (int y = 0; y < writer.unit_side; y++) {
       uint8_t *rows[] = {band_row(&writer, 0, y), band_row(&writer, 1, y), band_row(&writer, 2, y)};
@@ -144,7 +144,7 @@ buffer jpeg_encode(picture *self, int quality) {
 }
 
 buffer jpeg_encode_planes(picture planes[RGB], int quality) {
-  jpeg_writer writer = writer_new(planes[0].width, planes[0].height, RGB, quality);
+  jpeg_writer writer = writer_new(planes[0].width, planes[0].height, RGB, quality, true);
   for (int top = 0; top < writer.height; top += BAND_ROWS) {
     for (int c = 0; c < RGB; c++) {
       for (int y = 0, shift = c > 0, width = planes[c].width; y < BAND_ROWS >> shift; y++) {

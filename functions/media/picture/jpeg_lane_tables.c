@@ -14,29 +14,48 @@ static value_step value_step_of(symbol next, uint64_t word, unsigned known_bits)
   return (value_step){step_of(next), signed_value(digits & mask, mask) - digits, 64 - length};
 }
 
-// It holds only symbols that `runs` has, so a lane that stands at a value that it could not keep stays there.
-static uint32_t skip_of(const lane_tables *self, uint64_t word) {
-  uint32_t skip = 0;
-  for (unsigned used = 0; used < SKIP_INDEX_BITS; used = skip & BIT_MASK) {
-    uint32_t step = self->runs[index_of(word << used, VALUE_INDEX_BITS, true)].step;
-    if (skip + step >= NO_STEP || ((skip + step) & BIT_MASK) > MAX_SHORT_SKIP_BITS) break;
-    if (used + code_bits(huffman_peek(self->run_code, word << used)) > SKIP_INDEX_BITS) break;
-    skip += step;
-  }
-  return skip ?: NO_STEP;
+// Skips and endings hold only symbols that `runs` has, so a lane that stands at a value that it could not keep stays there.
+static uint32_t step_within(const lane_tables *self, uint64_t word, int known_bits) {
+  bool is_known = (int)code_bits(huffman_peek(self->run_code, word)) <= known_bits;
+  return is_known ? self->runs[index_of(word, VALUE_INDEX_BITS, true)].step : NO_STEP;
 }
+
+static ending ending_of(const lane_tables *self, uint64_t word) {
+  ending digits = 0;
+  for (uint32_t done = 0, used; done >> COUNT_SHIFT < MOST_LEFT && (used = done & BIT_MASK) <= MAX_ENDING_BITS;) {
+    ending digit = 1u << 4 * (MOST_LEFT - (done >> COUNT_SHIFT));
+    digits |= (used + 1) * digit;  // A full block has no end mark.
+    symbol next = huffman_peek(self->run_code, word << used);
+    if (next != NO_SYMBOL && ends_block(next) && used + code_bits(next) <= ENDING_INDEX_BITS) {
+      digits |= (used + code_bits(next) + 1) * 0x11111111 & (digit - 1);
+    }
+    done += step_within(self, word << used, ENDING_INDEX_BITS - used);
+  }
+  return digits;
+}
+
+static uint32_t skip_of(const lane_tables *self, uint64_t word, int known_bits, unsigned most_bits, uint32_t otherwise) {
+  if (self->endings[word >> (64 - ENDING_INDEX_BITS)] & 15) return NO_STEP;
+  for (uint32_t skip = 0;;) {
+    int used = skip & BIT_MASK;
+    uint32_t longer = skip + step_within(self, word << used, known_bits - used);
+    if (longer >= NO_STEP || (longer & BIT_MASK) > most_bits) return skip ?: otherwise;
+    skip = longer;
+  }
+}
+
+static int bits_of(int index) { return index < 1 << VALUE_INDEX_BITS ? VALUE_INDEX_BITS : LONG_INDEX_BITS; }
 
 void lane_tables_fill(lane_tables *self) {
   for (int index = 0; index < (1 << VALUE_INDEX_BITS) + LONG_ENTRIES; index++) {
     uint64_t word = word_of(index, VALUE_INDEX_BITS);
-    bool is_long = index >= 1 << VALUE_INDEX_BITS;
     symbol run = huffman_peek(self->run_code, word);
-    self->runs[index] =
-        value_step_of(ends_block(run) ? NO_SYMBOL : run, word, is_long ? LONG_INDEX_BITS : VALUE_INDEX_BITS);
-    if (is_long) continue;
+    self->runs[index] = value_step_of(ends_block(run) ? NO_SYMBOL : run, word, bits_of(index));
+  }
+  for (int index = 0; index < 1 << CHANGE_INDEX_BITS; index++) {
+    uint64_t word = word_of(index, CHANGE_INDEX_BITS);
     symbol change = huffman_peek(self->change_code, word);
-    self->changes[index] = value_step_of(coefficients_in(change) == 1 ? change : NO_SYMBOL, word, VALUE_INDEX_BITS);
-    self->end_bits[index] = ends_block(run) && code_bits(run) <= VALUE_INDEX_BITS ? code_bits(run) : 0;
+    self->changes[index] = value_step_of(coefficients_in(change) == 1 ? change : NO_SYMBOL, word, CHANGE_INDEX_BITS);
   }
   for (int index = 0; index < 1 << SHORT_INDEX_BITS; index++) {
     uint64_t word = word_of(index, SHORT_INDEX_BITS);
@@ -45,10 +64,10 @@ void lane_tables_fill(lane_tables *self) {
     value_step nothing = {.bias = -index, .shift = 64 - SHORT_INDEX_BITS};
     self->short_runs[index] = run.step == NO_STEP || (run.step & BIT_MASK) > MAX_SHORT_RUN_BITS ? nothing : run;
   }
+  for (int index = 0; index < 1 << ENDING_INDEX_BITS; index++)
+    self->endings[index] = ending_of(self, word_of(index, ENDING_INDEX_BITS));
   for (int index = 0; index < 1 << SKIP_INDEX_BITS; index++)
-    self->skips[index] = skip_of(self, word_of(index, SKIP_INDEX_BITS));
-  for (int i = 0; i < LONG_ENTRIES; i++)
-    self->skips[(1 << SKIP_INDEX_BITS) + i] = self->runs[(1 << VALUE_INDEX_BITS) + i].step;
-  // At a long code, a lane waits for the step that looks for such codes.
-  for (int i = 1; i <= 1 << (SKIP_INDEX_BITS - LONG_ONES); i++) self->skips[(1 << SKIP_INDEX_BITS) - i] = 0;
+    self->short_skips[index] = skip_of(self, word_of(index, SKIP_INDEX_BITS), SKIP_INDEX_BITS, MAX_SHORT_SKIP_BITS, 0);
+  for (int index = 0; index < (1 << VALUE_INDEX_BITS) + LONG_ENTRIES; index++)
+    self->skips[index] = skip_of(self, word_of(index, VALUE_INDEX_BITS), bits_of(index), BIT_MASK, NO_STEP);
 }

@@ -4,9 +4,9 @@
 #include "picture/jpeg_huffman.h"
 #include "picture/vectors.h"
 
-// A load gives 57 bits: those of three symbols with their values, or of two skips and the index of a third.
-enum { STEPS = 3, MAX_SHORT_RUN_BITS = 15, MAX_VALUE_STEP_BITS = 27, MAX_SHORT_SKIP_BITS = 20 };
-enum { SKIP_INDEX_BITS = 12, VALUE_INDEX_BITS = 11, SHORT_INDEX_BITS = 9 };
+// A load gives 57 bits: those of three symbols with their values, or of three skips and the long index of a fourth.
+enum { STEPS = 3, MAX_SHORT_RUN_BITS = 15, MAX_VALUE_STEP_BITS = 27, SHORT_SKIPS = 3, MAX_SHORT_SKIP_BITS = 13 };
+enum { SKIP_INDEX_BITS = 11, VALUE_INDEX_BITS = 11, SHORT_INDEX_BITS = 9, CHANGE_INDEX_BITS = 9, ENDING_INDEX_BITS = 10 };
 
 // Long codes begin with ones. A table goes on with entries for them, by the bits that follow those ones.
 enum { LONG_ONES = 7, LONG_INDEX_BITS = MAX_CODE_BITS + 1, LONG_ENTRIES = 1 << (LONG_INDEX_BITS - LONG_ONES) };
@@ -25,11 +25,17 @@ typedef struct {
   uint8_t shift;
 } value_step;
 
+// How a block ends, in a digit of 4 bits for each number of coefficients that it has left. That is one more than the bits
+// up to its end, or 0 if the index does not reach so far. The highest digit is for none, and the lowest for MOST_LEFT or more.
+typedef uint32_t ending;
+enum { MOST_LEFT = 7, MAX_ENDING_BITS = 14 };
+
 typedef struct {
-  value_step changes[1 << VALUE_INDEX_BITS], runs[(1 << VALUE_INDEX_BITS) + LONG_ENTRIES];
-  value_step short_runs[1 << SHORT_INDEX_BITS];           // At any other code, a step and a value of 0.
-  uint32_t skips[(1 << SKIP_INDEX_BITS) + LONG_ENTRIES];  // Over every symbol whose code lies within the index.
-  uint8_t end_bits[1 << VALUE_INDEX_BITS];                // Of the code that ends a block, or 0 at any other.
+  value_step changes[1 << CHANGE_INDEX_BITS], runs[(1 << VALUE_INDEX_BITS) + LONG_ENTRIES];
+  value_step short_runs[1 << SHORT_INDEX_BITS];  // At any other code, a step and a value of 0.
+  // A skip passes over every symbol whose code lies within the index. A short one is 0 at a symbol that is too long for it.
+  uint32_t skips[(1 << VALUE_INDEX_BITS) + LONG_ENTRIES], short_skips[1 << SKIP_INDEX_BITS];
+  ending endings[1 << ENDING_INDEX_BITS];
   const huffman_code *change_code, *run_code;
 } lane_tables;
 

@@ -13,16 +13,16 @@ static lane_tables brightness_tables, colour_tables;
 static int16_t values[LANES][LANE_VALUES + DCTSIZE2], latest[LANES][(1 << (32 - COUNT_SHIFT)) + DCTSIZE2];
 enum { FIRST_COUNT = COUNT_BIAS + 1 };
 static uint32_t unit_starts[LANES][MAX_LANE_UNITS + 1];
-static uint32_t next_bits[LANES];
 
-// Where a component's blocks are among a lane's values and in its batches, in the order of the file.
-typedef struct {
-  uint32_t from[BATCH_BLOCKS * MAX_SAMP_FACTOR], to[BATCH_BLOCKS * MAX_SAMP_FACTOR];
-  uint32_t top_row[BATCH_BLOCKS];
-} block_order;
+// Being volatile keeps the lanes' steps in turn. The compiler would put each lane's together, and a processor then has room
+// to overlap only three lanes (journal 2080). States that lay side by side would be made into slow vectors.
+static struct {
+  volatile uint32_t state;
+  uint32_t next_bit;
+} cursors[LANES];
 
 static struct {
-  block_order orders[RGB];
+  uint32_t top_rows[RGB][BATCH_BLOCKS];  // Where the first row of a batch's blocks is among a lane's values.
   int blocks[RGB], block_values[RGB], most_block_values, unit_values;
   int units_read, most_units_read;  // By each lane.
   int first_sound[LANES];           // The unit after the lane's last bad one.
@@ -57,56 +57,75 @@ static __attribute__((noinline)) uint32_t read_slowly(const huffman_code *code, 
   return state;
 }
 
-typedef enum { KEEP_VALUES, SKIP_MANY, SKIP_ONE } step_kind;
+INLINE void try_step(int lane, uint32_t tried[LANES], uint64_t words[LANES], uint32_t step) {
+  uint32_t before = cursors[lane].state, after = tried[lane] += step;
+  words[lane] <<= step & 63;
+  cursors[lane].state = __builtin_unpredictable((int32_t)after < 0) ? before : after;
+}
 
 // Takes each lane as far as one load goes, without a branch. Returns whether any that is short of `goal` may go on.
-INLINE bool take_steps(const lane_tables *tables, uint32_t states[LANES], step_kind kind, uint32_t goal) {
-  uint32_t least = UINT32_MAX;
-  EACH_LANE {
-    uint32_t tried = states[lane];
-    uint64_t word = word_at(tried);
-    UNROLLED (int i = 1; i <= STEPS; i++) {
-      const value_step *run = i == STEPS ? &tables->runs[index_of(word, VALUE_INDEX_BITS, true)]
-                                         : &tables->short_runs[index_of(word, SHORT_INDEX_BITS, false)];
-      uint32_t step = kind == SKIP_MANY ? tables->skips[index_of(word, SKIP_INDEX_BITS, i == STEPS)] : run->step;
-      tried += step;
-      states[lane] = __builtin_unpredictable((int32_t)tried < 0) ? states[lane] : tried;
-      if (kind == KEEP_VALUES) latest[lane][tried >> COUNT_SHIFT] |= (word >> run->shift) + run->bias;
-      word <<= step & 63;
+INLINE bool keep_values(const lane_tables *tables, uint32_t goal) {
+  uint32_t tried[LANES], least = UINT32_MAX;
+  uint64_t words[LANES];
+  UNROLLED (int i = 1; i <= STEPS; i++) {
+    EACH_LANE {
+      if (i == 1) words[lane] = word_at(tried[lane] = cursors[lane].state);
+      const value_step *run = i == STEPS ? &tables->runs[index_of(words[lane], VALUE_INDEX_BITS, true)]
+                                         : &tables->short_runs[index_of(words[lane], SHORT_INDEX_BITS, false)];
+      int16_t value = (words[lane] >> run->shift) + run->bias;
+      try_step(lane, tried, words, run->step);
+      latest[lane][tried[lane] >> COUNT_SHIFT] |= value;
     }
-    least = kind != KEEP_VALUES ? least & tried : least < tried ? least : tried;
   }
+  EACH_LANE least = least < tried[lane] ? least : tried[lane];
   return least < goal;
+}
+
+// Likewise, up to the end of the block.
+INLINE bool skip_values(const lane_tables *tables) {
+  uint32_t tried[LANES], all = UINT32_MAX;
+  uint64_t words[LANES];
+  UNROLLED (int i = 0; i < SHORT_SKIPS; i++) {
+    EACH_LANE {
+      if (i == 0) words[lane] = word_at(tried[lane] = cursors[lane].state);
+      try_step(lane, tried, words, tables->short_skips[index_of(words[lane], SKIP_INDEX_BITS, false)]);
+    }
+  }
+  EACH_LANE try_step(lane, tried, words, tables->skips[index_of(words[lane], VALUE_INDEX_BITS, true)]);
+  EACH_LANE all &= tried[lane];
+  return (int32_t)all >= 0;
+}
+
+// Returns whether every lane's block has ended. Those that the table cannot end are left, unless it `insists`.
+INLINE bool end_blocks(const lane_tables *tables, bool insists) {
+  const uint32_t earliest = state_after(DCTSIZE2 - MOST_LEFT);
+  int any = 0;
+  EACH_LANE {
+    uint32_t state = cursors[lane].state, place = (state > earliest ? state : earliest) >> COUNT_SHIFT & MOST_LEFT;
+    int bits = (int)(tables->endings[word_at(state) >> (64 - ENDING_INDEX_BITS)] >> 4 * place & 15) - 1;
+    state = insists && __builtin_expect(bits < 0, false) ? read_slowly(tables->run_code, lane, state, DCTSIZE2) : state + bits;
+    cursors[lane].next_bit = state & BIT_MASK;
+    any |= bits;
+  }
+  return any >= 0;
 }
 
 // Every lane reads one block. So all are at the same block of their units, and share its tables.
 INLINE void read_block(const lane_tables *tables, uint32_t at, uint32_t count) {
-  const uint32_t full = state_after(DCTSIZE2), overrun = state_after(DCTSIZE2 + 1);
-  uint32_t states[LANES];
   EACH_LANE {
-    uint32_t start = state_after(0) | next_bits[lane];
+    uint32_t start = state_after(0) | cursors[lane].next_bit;
     uint64_t word = word_at(start);
-    const value_step *change = &tables->changes[word >> (64 - VALUE_INDEX_BITS)];
+    const value_step *change = &tables->changes[word >> (64 - CHANGE_INDEX_BITS)];
     latest[lane][FIRST_COUNT] = (word >> change->shift) + change->bias;
-    states[lane] = start + change->step;
+    cursors[lane].state = start + change->step;
     if (__builtin_expect(change->step == NO_STEP, false))
-      states[lane] = read_slowly(tables->change_code, lane, start, 1);
+      cursors[lane].state = read_slowly(tables->change_code, lane, start, 1);
   }
-  while (count > 1 && take_steps(tables, states, KEEP_VALUES, state_after(count))) continue;
-  while (take_steps(tables, states, SKIP_MANY, overrun)) continue;
-  for (bool has_stepped = false;; has_stepped = true) {
-    bool is_any_open = false;
-    EACH_LANE {
-      uint32_t state = states[lane], end_bits = tables->end_bits[word_at(state) >> (64 - VALUE_INDEX_BITS)];
-      uint32_t needs_end = (int32_t)(state - full) >> 31;
-      bool is_open = (end_bits | ~needs_end) == 0;
-      if (has_stepped && is_open) state = read_slowly(tables->run_code, lane, state, DCTSIZE2);
-      next_bits[lane] = (state + (end_bits & needs_end)) & BIT_MASK;
-      is_any_open |= is_open;
-    }
-    if (has_stepped || !is_any_open) break;
-    // A full block has no end mark, so its last skip would have reached into the next block.
-    while (take_steps(tables, states, SKIP_ONE, overrun)) continue;
+  while (count > 1 && keep_values(tables, state_after(count))) continue;
+  // Most blocks of colour are nearly empty.
+  if (tables == &brightness_tables || !end_blocks(tables, false)) {
+    while (skip_values(tables)) continue;
+    end_blocks(tables, true);
   }
   EACH_LANE values[lane][at % LANE_VALUES] = latest[lane][FIRST_COUNT];
   // Lanes overshoot, so this clears as much as any component keeps.
@@ -130,8 +149,8 @@ static __attribute__((noinline)) void read_colour(uint32_t at, uint32_t count) {
 static bool try_to_join(int lane) {
   int *theirs = &lanes.from[lane + 1];
   const uint32_t *starts = unit_starts[lane + 1];
-  while (*theirs < lanes.units_read && starts[*theirs] < next_bits[lane]) ++*theirs;
-  return starts[*theirs] == next_bits[lane];
+  while (*theirs < lanes.units_read && starts[*theirs] < cursors[lane].next_bit) ++*theirs;
+  return starts[*theirs] == cursors[lane].next_bit;
 }
 
 // Reads until every lane has joined the next or can do no more.
@@ -139,7 +158,7 @@ static void read_ahead(uint32_t start, uint32_t stretch, uint32_t end, int most_
   bool has_joined[LANES] = {0};
   int first_sound[LANES] = {0};
   for (int lane = 0; lane < LANES; lane++) {
-    next_bits[lane] = unit_starts[lane][0] = start + lane * stretch;
+    cursors[lane].next_bit = unit_starts[lane][0] = start + lane * stretch;
     lanes.from[lane] = lanes.to[lane] = lanes.first_sound[lane] = 0;
   }
   lanes.units_read = 0;
@@ -151,9 +170,9 @@ static void read_ahead(uint32_t start, uint32_t stretch, uint32_t end, int most_
     }
     lanes.units_read++;
     busy = false;
-    EACH_LANE unit_starts[lane][lanes.units_read] = next_bits[lane] = next_bits[lane] > end ? end + 1 : next_bits[lane];
+    EACH_LANE unit_starts[lane][lanes.units_read] = cursors[lane].next_bit = cursors[lane].next_bit > end ? end + 1 : cursors[lane].next_bit;
     EACH_LANE {
-      if (has_joined[lane] || next_bits[lane] > end) continue;
+      if (has_joined[lane] || cursors[lane].next_bit > end) continue;
       lanes.to[lane] = lanes.units_read;
       first_sound[lane] = lanes.first_sound[lane];
       if (lane < LANES - 1) busy |= !(has_joined[lane] = try_to_join(lane));
@@ -206,16 +225,27 @@ static void store_frequencies(const jpeg_component *component, int16_t *to, cons
   }
 }
 
+// Turns the changes into averages, and returns the last. Inlined for the usual shapes of a unit.
+INLINE int add_up_changes(int16_t *to, const int16_t *from, int units, int across, int down, int row_length, int count, int sum) {
+  for (int stride = lanes.unit_values; units > 0; units--, to += across, from += stride) {
+    for (int y = 0; y < down; y++) {
+      for (int x = 0; x < across; x++) to[y * row_length + x] = sum += from[(y * across + x) * count];
+    }
+  }
+  return (int16_t)sum;
+}
+
 // The units must be in one batch.
 static void hand_on(const jpeg_component *component, int *average, const int16_t *from, int first, int units) {
-  int count = component->last_wanted + 1, across = component->across, down = component->down, sum = *average;
+  int count = component->last_wanted + 1, across = component->across, down = component->down;
   int row_length = component->batches_across * component->batch_length;
   int16_t *batch = jpeg_block_at(component, first * across, 0);
-  const block_order *order = &lanes.orders[component->index];
-  for (int i = 0; i < units * across * down; i++) batch[order->to[i]] = sum = (int16_t)(sum + from[order->from[i]]);
-  *average = sum;
+  *average = across * down == 1         ? add_up_changes(batch, from, units, 1, 1, row_length, count, *average)
+             : across == 2 && down == 2 ? add_up_changes(batch, from, units, 2, 2, row_length, count, *average)
+                                        : add_up_changes(batch, from, units, across, down, row_length, count, *average);
   for (int y = 0; count > 1 && y < down; y++) {
-    store_frequencies(component, batch + y * row_length, from + y * across * count, order->top_row, units * across);
+    store_frequencies(component, batch + y * row_length, from + y * across * count, lanes.top_rows[component->index],
+                      units * across);
   }
 }
 
@@ -251,13 +281,8 @@ void jpeg_lanes_open(const jpeg_scan *scan, const huffman_code *const changes[2]
     lanes.unit_values += lanes.blocks[c] * lanes.block_values[c];
   }
   for (int c = 0; c < scan->jpeg->num_components; c++) {
-    const jpeg_component *component = &scan->components[c];
-    for (int i = 0; i < BATCH_BLOCKS * component->down; i++) {
-      int unit = i / lanes.blocks[c], block = i % lanes.blocks[c];
-      int x = unit * component->across + block % component->across, y = block / component->across;
-      lanes.orders[c].from[i] = unit * lanes.unit_values + block * lanes.block_values[c];
-      lanes.orders[c].to[i] = y * component->batches_across * component->batch_length + x;
-      if (y == 0) lanes.orders[c].top_row[x] = lanes.orders[c].from[i];
+    for (int x = 0, across = scan->components[c].across; x < BATCH_BLOCKS; x++) {
+      lanes.top_rows[c][x] = x / across * lanes.unit_values + x % across * lanes.block_values[c];
     }
   }
   int64_t unit_bytes = scan->source->size / (scan->units_across * scan->units_down) + 1;

@@ -39,7 +39,7 @@ picture_header jpeg_probe(reader *source) {
   return header;
 }
 
-static colour_transform *transform_of(j_decompress_ptr jpeg, const reader *source) {
+static colour_transform *transform_of(j_decompress_ptr jpeg, const reader *source, bool is_adobe_rgb) {
   J_COLOR_SPACE space = jpeg->out_color_space;
   if (space != JCS_GRAYSCALE && space != JCS_RGB && space != JCS_CMYK) {
     dw_fail("bad_media", "%s is an unsupported JPEG: it is neither grey, RGB nor CMYK", source->key);
@@ -47,7 +47,7 @@ static colour_transform *transform_of(j_decompress_ptr jpeg, const reader *sourc
   uint8_t *profile = NULL;
   unsigned length = 0;
   jpeg_read_icc_profile(jpeg, &profile, &length);
-  if (length == 0 && space == JCS_RGB && read_exif(jpeg).is_adobe_rgb) return colour_transform_from_adobe_rgb();
+  if (length == 0 && space == JCS_RGB && is_adobe_rgb) return colour_transform_from_adobe_rgb();
   colour_model model = space == JCS_GRAYSCALE ? GREY_MODEL : space == JCS_RGB ? RGB_MODEL : CMYK_MODEL;
   colour_transform *transform = colour_transform_from_profile(profile, length, model);
   free(profile);
@@ -116,12 +116,16 @@ static void check_scans(jpeg_file *file, reader *source) {
   jpeg_scan_free(scan);
 }
 
-void jpeg_load(reader *source, decoding *decoding) {
+void jpeg_load(reader *source, decoding *decoding) { jpeg_load_embedded(source, decoding, NULL); }
+
+void jpeg_load_embedded(reader *source, decoding *decoding, const exif *outer) {
   jpeg_file file = {0};
   j_decompress_ptr jpeg = &file.jpeg;
   picture_header header = jpeg_open(&file, source, true);
+  exif metadata = outer != NULL ? *outer : read_exif(jpeg);
+  header.orientation = metadata.orientation;
   decoding_start(decoding, &header, MAX_STREAMED_PIXELS);
-  decoding_set_colours(decoding, transform_of(jpeg, source));
+  decoding_set_colours(decoding, transform_of(jpeg, source, metadata.is_adobe_rgb));
   if (!jpeg_is_plain_sequential(jpeg) && !jpeg_is_plain_progressive(jpeg)) {
     decode_rare(jpeg, source, decoding);
     // libjpeg itself passes over what comes before a restart marker.

@@ -18,12 +18,12 @@ orientation orientation_from_tag(uint32_t value) {
   return BY_TAG_VALUE[value < sizeof BY_TAG_VALUE / sizeof *BY_TAG_VALUE ? value : 0];
 }
 
-int orientation_stored_side(orientation self, int seen_side) {
-  static const int TRANSPOSED[] = {[LEFT] = TOP, [TOP] = LEFT, [RIGHT] = BOTTOM, [BOTTOM] = RIGHT};
-  static const int OPPOSITE[] = {[LEFT] = RIGHT, [TOP] = BOTTOM, [RIGHT] = LEFT, [BOTTOM] = TOP};
-  int side = self.transpose ? TRANSPOSED[seen_side] : seen_side;
-  bool mirrored = side == LEFT || side == RIGHT ? self.mirror_x : self.mirror_y;
-  return mirrored ? OPPOSITE[side] : side;
+orientation orientation_from_degrees(int degrees) { return BY_TAG_VALUE[(int[]){1, 6, 3, 8}[degrees / 90 & 3]]; }
+
+orientation orientation_then(orientation first, orientation second) {
+  return (orientation){first.mirror_x != (first.transpose ? second.mirror_y : second.mirror_x),
+                       first.mirror_y != (first.transpose ? second.mirror_x : second.mirror_y),
+                       first.transpose != second.transpose};
 }
 
 // Inlined once for each layout.

@@ -5,15 +5,13 @@
 
 #include "picture/picture.h"
 
-// The mirrors apply to the stored axes, and then the axes are swapped. {0} is upright.
-typedef struct {
-  bool mirror_x, mirror_y, transpose;
-} orientation;
-
 // The meaning of a value of the orientation tag of TIFF and EXIF. One that has none means upright.
 orientation orientation_from_tag(uint32_t value);
 
-// Which stored side a viewer sees as LEFT, TOP, RIGHT or BOTTOM.
-int orientation_stored_side(orientation self, int seen_side);
+// A turn clockwise by a multiple of 90 degrees.
+orientation orientation_from_degrees(int degrees);
+
+// One turn that does what these two do, one after the other.
+orientation orientation_then(orientation first, orientation second);
 
 void picture_turn_upright(picture *self, orientation orientation);

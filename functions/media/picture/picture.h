@@ -14,22 +14,50 @@ typedef struct {
   uint8_t *pixels;
 } picture;
 
+// An axis is also the index of the side at which it starts.
+enum { X_AXIS, Y_AXIS, AXES };
 enum { LEFT, TOP, RIGHT, BOTTOM, SIDES };
 
-// What is wanted of a picture, as a viewer sees it: upright. It is cut first, and then shrunk to fit within a box.
-// It is never enlarged. {0} asks for all of it, at its own size.
+// How pixels must be turned. The mirrors apply first, and then the axes are swapped. {0} changes nothing.
 typedef struct {
+  bool mirror_x, mirror_y, transpose;
+} orientation;
+
+// Where one rectangle lies in another. {0} is the middle.
+typedef struct {
+  double gravity[AXES];  // -1 is the left or the top, and 1 is the right or the bottom.
+  double offset[AXES];   // Away from that side, or rightwards and downwards from the middle. Under 1, it is a fraction.
+  bool is_focus;         // The offset is instead the point, in fractions, that its middle should be on.
+  bool is_smart;         // The picture itself decides.
+} anchor;
+
+typedef enum {
+  CONTAIN,  // All of the picture is within the box.
+  COVER,    // It fills the box, and the rest is cut off. One that is too small is still cut to the box's shape.
+  CLIP,     // The same, but one that is too small loses only what sticks out.
+  STRETCH,  // It gives up its shape.
+  AUTO_FIT  // CLIP if the picture and the box are both wide or both tall, and otherwise CONTAIN.
+} fit;
+
+// What is wanted of a picture, as a viewer sees it: upright. It is turned, cut, and then fitted to a box, in that
+// order. {0} asks for all of it, at its own size.
+typedef struct {
+  orientation turn;
   double cut[SIDES];  // The fraction to cut from each side.
+  struct {
+    double sides[AXES];  // In the source's pixels. Under 1 it is a fraction, and zero is all.
+    anchor anchor;
+  } region;
+
   int width, height;  // The box. Zero leaves that side unlimited.
   int max_side;       // A square box, in place of the two above.
-
-  // With `cover`, the picture is also cut to the shape of the box, so that it fills it. The gravity says which part
-  // stays: -1 is the left or the top, 0 is the middle, and 1 is the right or the bottom.
-  bool cover;
-  double gravity_x, gravity_y;
+  double dpr;         // Multiplies the box, unless it is zero.
+  bool enlarges;
+  fit fit;
+  anchor anchor;  // Which part stays, of a picture that sticks out of the box.
 } framing;
 
-enum { MAX_OUTPUT_SIDE = 4096, DEFAULT_QUALITY = 85 };
+enum { MAX_OUTPUT_SIDE = 4096, MAX_DPR = 8, DEFAULT_QUALITY = 85 };
 
 // Decodes a stored picture, or the first frame of an animated one.
 picture picture_load(const char *key, const framing *framing);
@@ -45,8 +73,17 @@ void picture_free(picture *self);
 static inline size_t picture_stride(const picture *self) { return (size_t)self->width * self->layout; }
 static inline uint8_t *picture_row(const picture *self, int y) { return self->pixels + y * picture_stride(self); }
 
-// Draws `tile` over an RGB `canvas` that has room for it.
-void picture_draw(picture *canvas, const picture *tile, int left, int top);
+// A copy of a rectangle that lies within the picture.
+picture picture_part(const picture *self, int left, int top, int width, int height);
+
+// Lays `tile` over a `canvas` that is not grey. What falls outside it is left out.
+void picture_blend(picture *canvas, const picture *tile, int left, int top, double opacity);
+static inline void picture_draw(picture *canvas, const picture *tile, int left, int top) {
+  picture_blend(canvas, tile, left, top, 1);
+}
+
+// Lays it on a ground that is larger by these margins. That is of this colour, or else transparent.
+void picture_pad(picture *self, const int margins[SIDES], const uint8_t *rgb);
 
 // Turns a picture to RGB, on white where it is transparent.
 void picture_to_rgb(picture *self);

@@ -2,6 +2,7 @@
 
 #include "picture/formats.h"
 #include "picture/heif_file.h"
+#include "picture/raw_preview.h"
 
 picture_file picture_file_of(reader *source) {
   if (reader_sees(source, 0, "\xFF\xD8\xFF")) return JPEG_FILE;
@@ -11,13 +12,16 @@ picture_file picture_file_of(reader *source) {
   // The byte order, and then 42 in that order, or 43 for a file with 64-bit offsets.
   if (reader_sees(source, 0, "II*") || reader_sees(source, 0, "II+")) return TIFF_FILE;
   if (reader_sees(source, 0, "MM") && (reader_sees(source, 3, "*") || reader_sees(source, 3, "+"))) return TIFF_FILE;
+  if (reader_sees(source, 0, "\xFF\x0A") || reader_sees(source, 3, "\x0CJXL \r\n")) return JXL_FILE;
+  if (is_raf(source) || is_cr3(source) || is_rw2(source)) return TIFF_FILE;
+  if (reader_sees(source, 0, "BM")) return BMP_FILE;
   return heif_has_signature(source) ? HEIF_FILE : NO_PICTURE;
 }
 
 bool picture_probe(reader *source, picture_info *info) {
   static picture_header (*const PROBES[])(reader *) = {
-      [JPEG_FILE] = jpeg_probe, [PNG_FILE] = png_probe,   [WEBP_FILE] = webp_probe,
-      [GIF_FILE] = gif_probe,   [TIFF_FILE] = tiff_probe, [HEIF_FILE] = heif_probe,
+      [JPEG_FILE] = jpeg_probe, [PNG_FILE] = png_probe,   [WEBP_FILE] = webp_probe, [GIF_FILE] = gif_probe,
+      [TIFF_FILE] = tiff_probe, [HEIF_FILE] = heif_probe, [JXL_FILE] = jxl_probe,   [BMP_FILE] = bmp_probe,
   };
   picture_file file = picture_file_of(source);
   if (file == NO_PICTURE) return false;

@@ -4,7 +4,7 @@
 #include "io/reader.h"
 
 typedef struct {
-  const char *format;  // "jpeg", "png", "webp", "gif", "tiff", "heic" or "avif".
+  const char *format;  // "jpeg", "png", "webp", "gif", "tiff", "raw", "heic", "avif", "jxl" or "bmp".
   int width, height;   // As a viewer sees it: upright.
   bool has_alpha;
   int frames;           // One for a still picture. Counting those of an animation walks through its file.

@@ -13,6 +13,7 @@ typedef struct {
   int taps;
   int *first;
   int16_t *weights;
+  bool only_copies;
 } filter;
 
 // Rows are blended first, a group at a time, which leaves only the output's rows to be narrowed. A band of those is
@@ -43,23 +44,45 @@ static double lanczos(double distance) {
   return x < FILTER_RADIUS ? sinc(x) * sinc(x * (1.0 / FILTER_RADIUS)) : 0;
 }
 
+// A power stands in for the exponential, for the same reason.
+static double bell(gaussian blur, double distance) {
+  if (fabs(distance) > blur.reach) return 0;
+  double height = 1 - distance * distance / (2048 * blur.sigma * blur.sigma);
+  for (int i = 0; i < 10; i++) height *= fmax(0, height);
+  return distance == 0 ? 1 : height;
+}
+
+// The first and the last pixel also stand for those beyond them.
+static double bell_within(gaussian blur, int pixel, double centre, int low, int high) {
+  double weight = bell(blur, pixel - centre);
+  for (int beyond = low - 1; pixel == low && beyond >= centre - blur.reach; beyond--)
+    weight += bell(blur, beyond - centre);
+  for (int beyond = high; pixel == high - 1 && beyond <= centre + blur.reach; beyond++)
+    weight += bell(blur, beyond - centre);
+  return weight;
+}
+
 static int pairs_of(int taps) { return (taps + 1) / 2; }
 
 static int16_t *weights_of(filter self, int pixel) { return self.weights + pixel * 2 * pairs_of(self.taps); }
 
 // No tap lies outside `span`, so that nothing that was cropped away bleeds back in.
-static filter filter_new(span span, int source_size, int size) {
+static filter filter_new(span span, int source_size, int size, gaussian blur) {
   int low = clamp(floor(span.start), 0, source_size - 1), high = clamp(ceil(span.end), low + 1, source_size);
   double step = (span.end - span.start) / size, width = step > 1 ? step : 1;
-  bool only_copies = step == 1 && span.start == low;
-  double reach = only_copies ? 0.5 : FILTER_RADIUS * width;
+  bool only_copies = step == 1 && span.start == low && blur.sigma == 0;
+  double reach = blur.sigma > 0 ? floor(blur.reach) + 0.5 : only_copies ? 0.5 : FILTER_RADIUS * width;
   int taps = clamp(ceil(2 * reach), 1, high - low);
-  filter self = {taps, allocate(size, sizeof(int)), dw_alloc((size_t)size * pairs_of(taps) * sizeof(int16_t[2]))};
+  filter self = {taps, allocate(size, sizeof(int)), dw_alloc((size_t)size * pairs_of(taps) * sizeof(int16_t[2])),
+                 only_copies && low + size <= high};
   double *running = allocate(taps, sizeof *running), narrowing = 1 / width;
   for (int i = 0; i < size; i++) {
     double centre = fmin(high - 0.5, span.start + (i + 0.5) * step) - 0.5, total = 0;
     int first = self.first[i] = clamp(floor(centre - reach) + 1, low, high - taps);
-    for (int t = 0; t < taps; t++) running[t] = total += lanczos((first + t - centre) * narrowing);
+    for (int t = 0; t < taps; t++) {
+      running[t] = total +=
+          blur.sigma > 0 ? bell_within(blur, first + t, centre, low, high) : lanczos((first + t - centre) * narrowing);
+    }
     // Rounding the running sum makes the weights add up to exactly one, however many there are.
     double scale = ONE / total;
     for (int t = 0, before = 0; t < taps; t++) {
@@ -87,10 +110,14 @@ static int most_overlapping(filter self, int size) {
 }
 
 resizer *resizer_new(resizing plan, int source_width, int source_height, layout layout) {
+  return resizer_new_blurring(plan, source_width, source_height, layout, (gaussian){0});
+}
+
+resizer *resizer_new_blurring(resizing plan, int source_width, int source_height, layout layout, gaussian blur) {
   resizer *self = allocate(1, sizeof *self);
   *self = (resizer){
-      .across = filter_new(plan.x, source_width, plan.width),
-      .down = filter_new(plan.y, source_height, plan.height),
+      .across = filter_new(plan.x, source_width, plan.width, blur),
+      .down = filter_new(plan.y, source_height, plan.height, blur),
       .result = picture_new(plan.width, plan.height, layout),
   };
   self->start = self->across.first[0] * layout;
@@ -210,6 +237,10 @@ static __attribute__((noinline)) void blend_group(resizer *self, int top) {
 void resizer_push(resizer *self, const uint8_t *row) {
   int y = self->rows_in++, end = self->down.first[self->result.height - 1] + self->down.taps;
   if (y < self->down.first[0] || y >= end) return;
+  if (self->across.only_copies && self->down.only_copies) {
+    memcpy(picture_row(&self->result, self->rows_out++), row + self->start, self->length);
+    return;
+  }
   memcpy(self->group + y % GROUP_ROWS * self->stride, row + self->start, self->length);
   if (y % GROUP_ROWS == GROUP_ROWS - 1 || y == end - 1) blend_group(self, y - y % GROUP_ROWS);
 }

@@ -21,6 +21,14 @@ typedef struct resizer resizer;
 
 resizer *resizer_new(resizing plan, int source_width, int source_height, layout layout);
 
+// A bell curve that is cut off at this distance from its middle. Both are in the source's pixels.
+typedef struct {
+  double sigma, reach;
+} gaussian;
+
+// The same with this filter in place of Lanczos's, unless it is {0}.
+resizer *resizer_new_blurring(resizing plan, int source_width, int source_height, layout layout, gaussian blur);
+
 // Takes the source's next row, from the top. RGBA rows must be premultiplied.
 void resizer_push(resizer *self, const uint8_t *row);
 

@@ -3,6 +3,7 @@
 #include <driftwood_picture.h>
 #include <math.h>
 
+#include "picture/filters.h"
 #include "picture/rendition.h"
 
 static const picture_encoder *const USUAL_ENCODERS[] = {&JPEG_ENCODER, &WEBP_ENCODER, &PNG_ENCODER, NULL};
@@ -17,15 +18,25 @@ static picture imported(const dw_picture *self) {
   return (picture){self->width, self->height, self->channels, self->pixels};
 }
 
+static void require(bool is_met, const char *rule) {
+  if (!is_met) dw_fail("bad_arguments", "%s", rule);
+}
+
+static bool is_within(double value, double least, double most) { return value >= least && value <= most; }
+
 static framing framing_of(dw_box box) {
-  if (box.width < 0 || box.height < 0 || !(fabs(box.gravity_x) <= 1 && fabs(box.gravity_y) <= 1)) {
-    dw_fail("bad_arguments", "a box needs sides that are not negative, and a gravity from -1 to 1");
-  }
+  require(box.width >= 0 && box.height >= 0 && fabs(box.gravity_x) <= 1 && fabs(box.gravity_y) <= 1,
+          "a box needs sides that are not negative, and a gravity from -1 to 1");
+  require(is_within(box.focus_x, 0, 1) && is_within(box.focus_y, 0, 1) && is_within(box.dpr, 0, MAX_DPR),
+          "a box needs a focus from 0 to 1, and a dpr from 0 to 8");
+  anchor anchor = {.gravity = {box.gravity_x, box.gravity_y}, .is_focus = box.has_focus, .is_smart = box.smart};
+  if (box.has_focus) anchor.offset[X_AXIS] = box.focus_x, anchor.offset[Y_AXIS] = box.focus_y;
   return (framing){.width = box.width,
                    .height = box.height,
-                   .cover = box.cover,
-                   .gravity_x = box.gravity_x,
-                   .gravity_y = box.gravity_y};
+                   .dpr = box.dpr,
+                   .enlarges = box.enlarge,
+                   .fit = box.cover ? COVER : CONTAIN,
+                   .anchor = anchor};
 }
 
 dw_picture dw_picture_open(const char *key, dw_box box) {
@@ -51,11 +62,7 @@ static picture copy_of_part(const dw_picture *self, int left, int top, int width
     dw_fail("bad_arguments", "cannot crop %d x %d pixels at %d, %d from a picture of %d x %d", width, height, left, top,
             source.width, source.height);
   }
-  picture part = picture_new(width, height, source.layout);
-  for (int y = 0; y < height; y++) {
-    memcpy(picture_row(&part, y), picture_row(&source, top + y) + left * source.layout, picture_stride(&part));
-  }
-  return part;
+  return picture_part(&source, left, top, width, height);
 }
 
 void dw_picture_crop(dw_picture *self, int left, int top, int width, int height) {
@@ -63,6 +70,53 @@ void dw_picture_crop(dw_picture *self, int left, int top, int width, int height)
   free(self->pixels);
   *self = exported(part);
 }
+
+void dw_picture_rotate(dw_picture *self, int degrees) {
+  require(degrees % 90 == 0, "a picture can be rotated only by a multiple of 90 degrees");
+  picture changed = imported(self);
+  picture_turn_upright(&changed, orientation_from_degrees(degrees));
+  *self = exported(changed);
+}
+
+void dw_picture_blur(dw_picture *self, double sigma) {
+  require(is_within(sigma, 0, MAX_BLUR_SIGMA), "a blur needs a sigma from 0 to 1000");
+  picture changed = imported(self);
+  if (sigma > 0) picture_blur(&changed, sigma);
+  *self = exported(changed);
+}
+
+void dw_picture_sharpen(dw_picture *self, double sigma) {
+  require(is_within(sigma, 0, MAX_SHARPEN_SIGMA), "sharpening needs a sigma from 0 to 10");
+  picture changed = imported(self);
+  if (sigma > 0) picture_sharpen(&changed, sigma);
+}
+
+void dw_picture_pad(dw_picture *self, int left, int top, int right, int bottom, const uint8_t *rgb) {
+  int margins[] = {left, top, right, bottom};
+  for (int side = 0; side < SIDES; side++)
+    require(is_within(margins[side], 0, MAX_OUTPUT_SIDE), "padding must be 0 to 4096 pixels");
+  picture changed = imported(self);
+  picture_pad(&changed, margins, rgb);
+  *self = exported(changed);
+}
+
+void dw_picture_draw(dw_picture *self, const dw_picture *other, int left, int top, double opacity) {
+  require(is_within(opacity, 0, 1) && self->pixels != other->pixels,
+          "drawing needs another picture, and an opacity from 0 to 1");
+  picture canvas = imported(self), tile = imported(other);
+  if (canvas.layout == GREY) picture_to_rgb(&canvas);
+  if (left < canvas.width && top < canvas.height) picture_blend(&canvas, &tile, left, top, opacity);
+  *self = exported(canvas);
+}
+
+static char *hash_of(const dw_picture *self, placeholder (*hash)(const picture *)) {
+  picture source = imported(self);
+  placeholder made = hash(&source);
+  return memcpy(dw_alloc(sizeof made.text), made.text, sizeof made.text);
+}
+
+char *dw_picture_blurhash(const dw_picture *self) { return hash_of(self, picture_blurhash); }
+char *dw_picture_thumbhash(const dw_picture *self) { return hash_of(self, picture_thumbhash); }
 
 static int quality_for(const picture_encoder *encoder, int quality) {
   if (quality < 0 || quality > 100) dw_fail("bad_arguments", "the quality must be from 1 to 100, or 0");

@@ -1,8 +1,9 @@
-// Reads the first page of a TIFF file, a strip or a row of tiles at a time.
+// Reads the first page of a TIFF file, or the preview in a raw file, a strip or a row of tiles at a time.
 
 #include <tiffio.h>
 
 #include "picture/decoding.h"
+#include "picture/raw_preview.h"
 #include "picture/tiff_samples.h"
 
 enum { MAX_ALLOCATION_BYTES = 400 << 20, MAX_HELD_BYTES = 256 << 20, MESSAGE_BYTES = 1024 };
@@ -60,7 +61,8 @@ static int on_warning(TIFF *file, void *state, const char *part, const char *for
   return is_damage && ((tiff *)state)->reads_pixels ? on_error(file, state, part, format, values) : true;
 }
 
-static picture_header tiff_open(tiff *self) {
+static picture_header tiff_open(tiff *self, const raw_preview *preview) {
+  self->source->position = 0;
   TIFFOpenOptions *options = TIFFOpenOptionsAlloc();
   TIFFOpenOptionsSetMaxSingleMemAlloc(options, MAX_ALLOCATION_BYTES);
   TIFFOpenOptionsSetErrorHandlerExtR(options, on_error, self);
@@ -68,31 +70,35 @@ static picture_header tiff_open(tiff *self) {
   self->file = TIFFClientOpenExt("", "rm", self->source, read_input, refuse_output, seek_input, close_input, input_size,
                                  NULL, NULL, options);
   TIFFOpenOptionsFree(options);
-  if (self->file == NULL) fail(self);
+  if (self->file == NULL || (preview->is_raw && !TIFFSetSubDirectory(self->file, preview->directory))) fail(self);
 
   picture_header header = {.format = "tiff"};
   uint16_t orientation = 0;
   TIFFGetField(self->file, TIFFTAG_IMAGEWIDTH, &header.width);
   TIFFGetField(self->file, TIFFTAG_IMAGELENGTH, &header.height);
   TIFFGetField(self->file, TIFFTAG_ORIENTATION, &orientation);
-  header.orientation = orientation_from_tag(orientation);
+  header.orientation = preview->is_raw ? preview->exif.orientation : orientation_from_tag(orientation);
   self->samples = tiff_samples_of(self->file);
   header.has_alpha = self->samples.alpha > 0;
   return header;
 }
 
-picture_header tiff_probe(reader *source) {
+static picture_header probe_page(reader *source, const raw_preview *preview) {
+  if (preview->jpeg_bytes > 0) return jpeg_probe_within(source, preview->jpeg_start, preview->jpeg_bytes);
   tiff self = {.source = source};
-  picture_header header = tiff_open(&self);
+  picture_header header = tiff_open(&self, preview);
   TIFFClose(self.file);
   return header;
 }
 
-// A raw file from a camera is a TIFF whose first page is a small preview, which must not pass for the photograph.
-static void require_full_picture(tiff *self) {
-  uint32_t kind = 0;
-  TIFFGetField(self->file, TIFFTAG_SUBFILETYPE, &kind);
-  if (kind & FILETYPE_REDUCEDIMAGE) refuse(self, "its first page is only a preview, as in a camera's raw file");
+picture_header tiff_probe(reader *source) {
+  raw_preview preview = raw_preview_find(source);
+  picture_header header = probe_page(source, &preview);
+  if (!preview.is_raw) return header;
+  bool is_full = raw_preview_is_full(&preview, header.width, header.height);
+  return (picture_header){"raw", is_full ? header.width : preview.full_width,
+                          is_full ? header.height : preview.full_height, preview.exif.orientation,
+                          .has_alpha = header.has_alpha};
 }
 
 // Luma and chroma may be subsampled, which libtiff's own reader undoes. It also says why it refuses any other kind.
@@ -148,10 +154,9 @@ static void push_samples(tiff *self, const colour_transform *colours, picture *b
   free(blocks);
 }
 
-void tiff_load(reader *source, decoding *decoding) {
+static void load_page(reader *source, const raw_preview *preview, decoding *decoding) {
   tiff self = {.source = source};
-  picture_header header = tiff_open(&self);
-  require_full_picture(&self);
+  picture_header header = tiff_open(&self, preview);
   decoding_start(decoding, &header, MAX_STREAMED_PIXELS);
   const char *flaw = tiff_samples_flaw(&self.samples, self.file);
   if (flaw != NULL) refuse(&self, flaw);
@@ -180,4 +185,28 @@ void tiff_load(reader *source, decoding *decoding) {
   picture_free(&band);
   TIFFClose(self.file);
   decoding_end_frame(decoding, 0);
+}
+
+// A small preview must not pass for the photograph, so it serves only results that are smaller still.
+static void require_enough(const reader *source, const raw_preview *preview, const picture_header *header,
+                           const decoding *decoding) {
+  if (raw_preview_is_full(preview, header->width, header->height)) return;
+  if (!raw_preview_has_its_shape(preview, header->width, header->height) || decoding_demand(decoding, 0).x_scale >= 1) {
+    dw_fail("bad_media",
+            "%s is a raw file of %u x %u pixels that has only a preview of %u x %u, which is not enough for this",
+            source->key, preview->full_width, preview->full_height, header->width, header->height);
+  }
+}
+
+void tiff_load(reader *source, decoding *decoding) {
+  raw_preview preview = raw_preview_find(source);
+  if (!preview.is_raw) return load_page(source, &preview, decoding);
+  picture_header header = probe_page(source, &preview);
+  if (preview.jpeg_bytes > 0) {
+    reader_narrow(source, preview.jpeg_start, preview.jpeg_bytes);
+    jpeg_load_embedded(source, decoding, &preview.exif);
+  } else {
+    load_page(source, &preview, decoding);
+  }
+  require_enough(source, &preview, &header, decoding);
 }

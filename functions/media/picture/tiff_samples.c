@@ -2,6 +2,8 @@
 
 #include <string.h>
 
+#include "io/bytes.h"
+
 enum { INKS = 4, MAX_BITS = 16, BATCH_PIXELS = 256 };
 
 static int colour_count_of(int photometric) {
@@ -49,6 +51,7 @@ static void read_palette(tiff_samples *self, TIFF *file) {
 tiff_samples tiff_samples_of(TIFF *file) {
   tiff_samples self = {0};
   uint16_t arrangement;
+  TIFFGetFieldDefaulted(file, TIFFTAG_SAMPLEFORMAT, &self.format);
   TIFFGetFieldDefaulted(file, TIFFTAG_BITSPERSAMPLE, &self.bits);
   TIFFGetFieldDefaulted(file, TIFFTAG_SAMPLESPERPIXEL, &self.count);
   TIFFGetFieldDefaulted(file, TIFFTAG_PLANARCONFIG, &arrangement);
@@ -63,12 +66,18 @@ tiff_samples tiff_samples_of(TIFF *file) {
   return self;
 }
 
+static bool has_known_depth(const tiff_samples *self) {
+  int bits = self->bits;
+  if (self->format != SAMPLEFORMAT_IEEEFP)
+    return (bits >= 1 && bits <= MAX_BITS) || (bits == 32 && self->format == SAMPLEFORMAT_UINT);
+  return self->photometric != PHOTOMETRIC_PALETTE && (bits == 16 || bits == 24 || bits == 32 || bits == 64);
+}
+
 const char *tiff_samples_flaw(const tiff_samples *self, TIFF *file) {
-  uint16_t format, inks;
-  TIFFGetFieldDefaulted(file, TIFFTAG_SAMPLEFORMAT, &format);
+  uint16_t inks;
   TIFFGetFieldDefaulted(file, TIFFTAG_INKSET, &inks);
-  if (format == SAMPLEFORMAT_IEEEFP || format > SAMPLEFORMAT_VOID) return "its samples are not whole numbers";
-  if (self->bits < 1 || self->bits > MAX_BITS) return "its samples have more than 16 bits, or none";
+  if (self->format > SAMPLEFORMAT_VOID) return "its samples are complex numbers";
+  if (!has_known_depth(self)) return "its samples have an unusual number of bits";
   if (self->count < self->colour_count) return "its pixels have too few samples for their colours";
   if (self->photometric == PHOTOMETRIC_PALETTE && self->palette_gain == 0) return "it lacks its palette";
   if (self->model == CMYK_MODEL && inks != INKSET_CMYK) return "its inks are not CMYK";
@@ -92,9 +101,35 @@ static inline uint32_t sample_at(const uint8_t *row, size_t index, int bits) {
   return word >> (-end % 8) & ((1 << bits) - 1);
 }
 
+// A float of 16 or 24 bits is a sign, an exponent of 5 or 7 bits, and a fraction.
+static inline float widened(uint32_t word, int bits, int exponent_bits) {
+  uint32_t single = word << (24 + exponent_bits - bits);
+  float value;
+  memcpy(&value, &single, sizeof value);
+  return word >> (bits - 1) ? 0 : value * (exponent_bits == 5 ? 0x1p112f : 0x1p64f);
+}
+
+// Black is 0 and white is 1.
+static inline float fraction_at(const tiff_samples *self, const uint8_t *row, size_t index) {
+  if (self->format != SAMPLEFORMAT_IEEEFP) return ((const uint32_t *)row)[index] * 0x1p-32f;
+  switch (self->bits) {
+    case 16: return widened(((const uint16_t *)row)[index], 16, 5);
+    case 24: return widened(little16(row + 3 * index) | row[3 * index + 2] << 16, 24, 7);
+    case 32: return ((const float *)row)[index];
+    default: return ((const double *)row)[index];
+  }
+}
+
 // Fills one channel of RGBA. An index into a palette stays as it is, and any other sample is stretched to 16 bits.
 static void unpack(const tiff_samples *self, const uint8_t *row, int sample, int left, int count, uint16_t *to) {
   size_t step = self->has_planes ? 1 : self->count, index = left * step + (self->has_planes ? 0 : sample);
+  if (self->format == SAMPLEFORMAT_IEEEFP || self->bits > MAX_BITS) {
+    for (int x = 0; x < count; x++, index += step) {
+      float fraction = fraction_at(self, row, index);
+      to[x * RGBA] = fraction >= 1 ? DEEP_WHITE : fraction > 0 ? (int)(fraction * DEEP_WHITE + 0.5f) : 0;
+    }
+    return;
+  }
   bool is_index = self->photometric == PHOTOMETRIC_PALETTE && sample == 0;
   uint32_t gain = is_index ? 1u << 16 : ((uint32_t)DEEP_WHITE << 16) / ((1 << self->bits) - 1);
   for (int x = 0; x < count; x++, index += step) to[x * RGBA] = (sample_at(row, index, self->bits) * gain + 0x8000) >> 16;

@@ -1,5 +1,5 @@
-// Turns the samples of a TIFF file into pixels: grey, palette, RGB, CMYK or Lab, of 1 to 16 bits, with or without alpha.
-// libtiff's own reader of RGBA knows only some of those, and ignores the alpha of others.
+// Turns the samples of a TIFF file into pixels: grey, palette, RGB, CMYK or Lab, whole or in floating point, with or
+// without alpha. libtiff's own reader of RGBA knows only some of those, and ignores the alpha of others.
 #pragma once
 
 #include <tiffio.h>
@@ -7,8 +7,8 @@
 #include "picture/colours.h"
 
 typedef struct {
-  uint16_t photometric, bits, count;  // The last is how many samples a pixel has.
-  bool has_planes;                    // Whether each of them is stored apart from the others.
+  uint16_t photometric, format, bits, count;  // The last is how many samples a pixel has.
+  bool has_planes;                            // Whether each of them is stored apart from the others.
   int colour_count;
   int alpha;  // Which sample it is, or 0 if none is.
   bool is_premultiplied;

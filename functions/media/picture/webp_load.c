@@ -5,6 +5,7 @@
 #include "io/bytes.h"
 #include "picture/decoding.h"
 #include "picture/exif.h"
+#include "picture/vectors.h"
 
 // libwebp's own parser of chunks wants the whole file in memory, so we walk them here:
 //
@@ -22,12 +23,16 @@ enum { OVERSAMPLING = 3 };
 // Its arithmetic overflows on a plane that is one sample wide. A strip this narrow is cheap to hold as it is.
 enum { LEAST_SHRUNK_SIDE = 8 };
 
+// Planes are held whole, and these take 24 MiB.
+enum { MAX_PIXELS_IN_PLANES = 1 << 24 };
+
 // A decoder stops within so many bytes of where its encoder did.
 enum { SLACK_BYTES = 8 };
 
 // What only decoding needs.
 typedef struct {
   buffer profile;
+  bool is_lossy;
   int64_t last_picture;  // Where the chunks of an animation's last frame begin, or else 0.
 } details;
 
@@ -54,7 +59,10 @@ static void read_chunk(reader *source, const uint8_t *name, uint32_t size, pictu
     header->frames++;
     if (details != NULL) details->last_picture = source->position;
     header->duration_ms += little32(data + 12) & 0xFFFFFF;
-  } else if (memcmp(name, "ICCP", 4) == 0 && details != NULL && details->profile.length == 0 && size <= MAX_PROFILE_BYTES) {
+  } else if (memcmp(name, "VP8 ", 4) == 0 && details != NULL) {
+    details->is_lossy = true;
+  } else if (memcmp(name, "ICCP", 4) == 0 && details != NULL && details->profile.length == 0 &&
+             size <= MAX_PROFILE_BYTES) {
     details->profile.length = reader_read(source, buffer_reserve(&details->profile, size), size);
   }
 }
@@ -153,7 +161,38 @@ static void require_true_end(reader *source, int64_t last_picture) {
   WebPFreeDecBuffer(&config.output);
 }
 
-static void load_still(reader *source, decoding *decoding, bool has_alpha) {
+// WebP has JPEG's colours in the narrow range. Widening it after shrinking would leave some levels out.
+static void push_widened(const uint8_t *rows, int stride, sample_grid grid, int plane, decoding *decoding) {
+  v128_t zero = wasm_i16x8_splat(plane == 0 ? 16 : 128), wide_zero = wasm_i16x8_splat(plane == 0 ? 0 : 128);
+  v128_t growth = wasm_i16x8_splat(INT16_MAX * (255.0 / (plane == 0 ? 219 : 224) - 1));
+  uint8_t *row = dw_alloc(grid.width + VECTOR_BYTES);
+  for (int y = 0; y < grid.height; y++) {
+    memcpy(row, rows + y * stride, grid.width);
+    for (int x = 0; x < grid.width; x += 8) {
+      v128_t narrow = wasm_i16x8_sub(wasm_u16x8_load8x8(row + x), zero);
+      store_as_pixels(row + x,
+                      wasm_i16x8_add(wasm_i16x8_add(narrow, wide_zero), wasm_i16x8_relaxed_q15mulr(narrow, growth)), 8);
+    }
+    decoding_push(decoding, plane, row);
+  }
+  free(row);
+}
+
+static void push_planes(const WebPDecBuffer *decoded, sample_grid grid, decoding *decoding) {
+  sample_grid halved = {(grid.width + 1) / 2, (grid.height + 1) / 2, 0.5, 0.5, grid.left, grid.top};
+  decoding_expect_planes(decoding, RGB, (sample_grid[]){grid, halved, halved}, JPEG_COLOURS);
+  const WebPYUVABuffer *planes = &decoded->u.YUVA;
+  push_widened(planes->y, planes->y_stride, grid, 0, decoding);
+  push_widened(planes->u, planes->u_stride, halved, 1, decoding);
+  push_widened(planes->v, planes->v_stride, halved, 2, decoding);
+}
+
+static void push_rows(const WebPDecBuffer *decoded, layout layout, sample_grid grid, decoding *decoding) {
+  decoding_expect_rows(decoding, layout, grid);
+  for (int y = 0; y < grid.height; y++) decoding_push(decoding, 0, decoded->u.RGBA.rgba + y * decoded->u.RGBA.stride);
+}
+
+static void load_still(reader *source, decoding *decoding, bool has_alpha, bool is_lossy) {
   WebPDecoderConfig config;
   WebPInitDecoderConfig(&config);
   WebPDecoderOptions *options = &config.options;
@@ -166,6 +205,13 @@ static void load_still(reader *source, decoding *decoding, bool has_alpha) {
   options->use_scaling = fmin(options->crop_width, options->crop_height) >= LEAST_SHRUNK_SIDE &&
                          (options->scaled_width < options->crop_width || options->scaled_height < options->crop_height);
   config.output.colorspace = has_alpha ? MODE_rgbA : MODE_RGB;
+  // Our filter shrinks the stored planes faster than libwebp averages them. Their blocks' edges then hardly show.
+  double scale = fmax(wanted.x_scale, wanted.y_scale);
+  if (is_lossy && !has_alpha && scale < 1 && options->crop_width * options->crop_height <= MAX_PIXELS_IN_PLANES) {
+    config.output.colorspace = MODE_YUV;
+    options->use_scaling = false;
+    options->bypass_filtering = scale < 0.25;
+  }
   WebPIDecoder *decoder = decoder_new(source, &config);
   if (!feed(decoder, source, source->size)) reader_fail_truncated(source);
   WebPIDelete(decoder);
@@ -179,8 +225,11 @@ static void load_still(reader *source, decoding *decoding, bool has_alpha) {
       .left = options->crop_left,
       .top = options->crop_top,
   };
-  decoding_expect_rows(decoding, has_alpha ? RGBA : RGB, grid);
-  for (int y = 0; y < shrunk->height; y++) decoding_push(decoding, 0, shrunk->u.RGBA.rgba + y * shrunk->u.RGBA.stride);
+  if (shrunk->colorspace == MODE_YUV) {
+    push_planes(shrunk, grid, decoding);
+  } else {
+    push_rows(shrunk, has_alpha ? RGBA : RGB, grid, decoding);
+  }
   WebPFreeDecBuffer(&config.output);
   decoding_end_frame(decoding, 0);
 }
@@ -213,6 +262,6 @@ void webp_load(reader *source, decoding *decoding) {
   if (header.frames > 0) {
     load_animation(source, decoding, &header);
   } else {
-    load_still(source, decoding, header.has_alpha);
+    load_still(source, decoding, header.has_alpha, details.is_lossy || reader_sees(source, FILE_HEADER_BYTES, "VP8 "));
   }
 }

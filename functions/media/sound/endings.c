@@ -59,7 +59,30 @@ static bool is_cut_ogg(container *file) {
   return is_cut;
 }
 
+//   AIFF  "FORM" | size of the rest (4) | ...
+static bool is_cut_aiff(container *file) {
+  uint8_t header[CHUNK_HEADER_BYTES];
+  container_peek(file, file->stream.start, header, sizeof header);
+  return !is_unknown_size(big32(header + 4)) && big32(header + 4) > file->stream.end - file->stream.start;
+}
+
+//   CAF    "caff" | version and flags (4) | chunks
+//   chunk  name (4) | size (8), or -1 if it is the last and was not known | contents
+static bool is_cut_caf(container *file) {
+  uint8_t chunk[12];
+  for (int64_t i = 0, at = file->stream.start + 8, size; i < MAX_CHUNKS && at < file->stream.end; i++, at += size) {
+    container_peek(file, at, chunk, sizeof chunk);
+    at += sizeof chunk;
+    size = (uint64_t)big32(chunk + 4) << 32 | big32(chunk + 8);
+    if (size > file->stream.end - at) return memcmp(chunk, "data", 4) == 0;
+    if (size < 0) break;
+  }
+  return false;
+}
+
 bool is_cut_short(container *file) {
+  if (container_is(file, "aiff")) return is_cut_aiff(file);
+  if (container_is(file, "caf")) return is_cut_caf(file);
   return container_is(file, "wav") ? is_cut_wav(file) : container_is(file, "ogg") && is_cut_ogg(file);
 }
 

@@ -73,3 +73,13 @@ int limiter_apply(limiter *self, AVFrame *frame, bool is_lossless) {
   }
   return status;
 }
+
+void limiter_amplify(limiter *self, int16_t *samples, int frames, int channels, int rate, double gain) {
+  const double ceiling = 0.891 * INT16_MAX;
+  for (int i = 0; i < frames; i++, samples += channels) {
+    int peak = 0;
+    for (int c = 0; c < channels; c++) peak = FFMAX(peak, abs(samples[c]));
+    double limited = gain * next_gain(self, gain * peak / ceiling, 1, rate);
+    for (int c = 0; c < channels; c++) samples[c] = (int16_t)rint(limited * samples[c]);
+  }
+}

@@ -13,3 +13,6 @@ typedef struct {
 
 // Changes the frame's samples. Returns 0, or one of FFmpeg's errors.
 int limiter_apply(limiter *self, AVFrame *frame, bool is_lossless);
+
+// Multiplies interleaved samples by `gain`, and limits them to 1 dB below full scale, which leaves room for an encoder's overshoot.
+void limiter_amplify(limiter *self, int16_t *samples, int frames, int channels, int rate, double gain);

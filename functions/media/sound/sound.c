@@ -5,10 +5,10 @@
 
 #include <libswresample/swresample.h>
 
-#include "clip/container.h"
+#include "clip/broadcast.h"
 #include "clip/edit_list.h"
-#include "io/ffmpeg.h"
 #include "sound/continuity.h"
+#include "sound/decoders.h"
 #include "sound/endings.h"
 #include "sound/frames.h"
 #include "sound/limiter.h"
@@ -36,15 +36,17 @@ struct sound {
   AVCodecContext *decoder;
   AVPacket *packet;
   AVFrame *decoded;
-  limiter limiter;
+  limiter limiter, amplifiers_limiter;
+  double gain;  // Or 0.
   SwrContext *converter;
-  int rate, channels;
-  bool is_lossless, has_sought;
+  int rate, channels, first_block_frames;
+  bool is_lossless, has_sought, may_be_empty;
   int64_t origin;                // The timestamp of the first sample.
   int64_t start, position, end;  // Of the excerpt, and of the next frame to give.
   AVFrame *block;                // The latest sound that was decoded, in the format that we give.
   int64_t block_start;           // Or UNKNOWN, after a seek.
   int64_t packets_end;           // The timestamp at which the latest packet ends.
+  int64_t clock_shift;           // What is added to the timestamps of a recording that was joined on.
   int16_t *silence;
 
   // If the track is shown in several pieces, each is an excerpt of its own, and these count in what is shown.
@@ -52,25 +54,6 @@ struct sound {
   int next_piece;
   int64_t shown_start, shown, shown_end;
 };
-
-#define PCM(ID, name) case AV_CODEC_ID_PCM_##ID: return FFMPEG_DECODER(pcm_##name)
-#define PCM_IN_BOTH_ORDERS(ID, name) PCM(ID##LE, name##le); PCM(ID##BE, name##be)
-
-static const AVCodec *find_decoder(enum AVCodecID codec) {
-  switch (codec) {
-    case AV_CODEC_ID_AAC: return aac_decoder();
-    case AV_CODEC_ID_MP3: return FFMPEG_DECODER(mp3float);
-    case AV_CODEC_ID_VORBIS: return FFMPEG_DECODER(vorbis);
-    case AV_CODEC_ID_OPUS: return FFMPEG_DECODER(opus);
-    case AV_CODEC_ID_FLAC: return FFMPEG_DECODER(flac);
-    case AV_CODEC_ID_ALAC: return FFMPEG_DECODER(alac);
-    PCM(U8, u8); PCM(S8, s8); PCM(ALAW, alaw); PCM(MULAW, mulaw);
-    PCM_IN_BOTH_ORDERS(S16, s16); PCM_IN_BOTH_ORDERS(S24, s24); PCM_IN_BOTH_ORDERS(S32, s32); PCM_IN_BOTH_ORDERS(S64, s64);
-    PCM_IN_BOTH_ORDERS(U16, u16); PCM_IN_BOTH_ORDERS(U24, u24); PCM_IN_BOTH_ORDERS(U32, u32);
-    PCM_IN_BOTH_ORDERS(F32, f32); PCM_IN_BOTH_ORDERS(F64, f64);
-    default: return NULL;
-  }
-}
 
 int sound_rate(const sound *self) { return self->rate; }
 int sound_channels(const sound *self) { return self->channels; }
@@ -107,17 +90,29 @@ static void follow_opus_header(sound *self) {
     return;
   }
   avcodec_free_context(&self->decoder);
-  self->decoder = container_new_decoder(&self->file, find_decoder);
+  self->decoder = container_new_decoder(&self->file, find_sound_decoder);
   container_check(&self->file, avcodec_open2(self->decoder, NULL, NULL));
+}
+
+// A recording whose clock starts again follows the one before it. A long step forward could be a join or a pause.
+static void follow_joins(sound *self) {
+  if (self->packet->pts == AV_NOPTS_VALUE) return;
+  if (broadcast_clock_jumps(&self->file, self->packet)) {
+    if (self->packet->pts + self->clock_shift > self->packets_end) broadcast_fail_joined(&self->file);
+    self->clock_shift = self->packets_end - self->packet->pts;
+  }
+  self->packet->pts += self->clock_shift;
 }
 
 static bool read_packet(sound *self) {
   bool has_packet = has_bare_frames(self)              ? frames_read(&self->frames, &self->file, self->packet)
                     : container_is(&self->file, "ogg") ? continuity_read(&self->continuity, &self->file, self->packet)
+                    : is_broadcast(&self->file)        ? broadcast_read(&self->file, self->packet)
                                                        : container_read(&self->file, self->packet);
   if (!has_packet || must_rewind(self)) return false;
   if (container_is(&self->file, "ogg") && !self->has_sought) follow_opus_header(self);
   if (is_lost_to_zeros(&self->file, self->packet)) reader_fail_truncated(&self->file.source);
+  follow_joins(self);
   // The pages of the header end at zero, wherever the sound begins.
   if (self->packet->pts == 0 && is_ogg_flac(self)) self->packet->pts = AV_NOPTS_VALUE;
   if (self->packet->pts != AV_NOPTS_VALUE) self->packets_end = av_sat_add64(self->packet->pts, self->packet->duration);
@@ -171,17 +166,26 @@ static void convert(sound *self) {
   }
 }
 
+// Matroska rounds times to a millisecond. A lossy codec's packets are multiples of a length that is longer, which gives the exact place.
+static int64_t place_of(const sound *self, int64_t time) {
+  enum { PACKET_STEP_FRAMES = 64 };
+  int64_t rounded = frames_in(self, time - self->origin);
+  if (self->is_lossless || !container_is(&self->file, "matroska")) return rounded;
+  int64_t exact = self->first_block_frames + av_rescale(rounded - self->first_block_frames, 1, PACKET_STEP_FRAMES) * PACKET_STEP_FRAMES;
+  return llabs(exact - rounded) <= self->rate / 2000 + 1 ? exact : rounded;
+}
+
 // Puts the piece that was just decoded after the one before it. A clip may have pauses in its sound, which are given as
 // silence. In FLAC a gap means that the demuxer has skipped something damaged. Ogg's timestamps are too often wrong to
 // mean anything, and the other formats have none of their own.
 static void take_decoded(sound *self) {
   int64_t counted = decoded_end(self);
-  int64_t stamped = self->decoded->pts == AV_NOPTS_VALUE ? counted : frames_in(self, self->decoded->pts - self->origin);
+  int64_t stamped = self->decoded->pts == AV_NOPTS_VALUE ? counted : place_of(self, self->decoded->pts);
   // A short pause before the excerpt must count, as it would have if we had found our place by seeking.
   bool is_before_excerpt = self->start > 0 && self->position == self->start;
   bool has_gap = counted != UNKNOWN && stamped > counted + slack_frames(self) / (is_before_excerpt ? 3 : 1);
   if (has_gap && container_is(&self->file, "flac")) container_fail_corrupt(&self->file, "a part of its sound is missing");
-  bool has_pause = has_gap && (container_is(&self->file, "mov") || container_is(&self->file, "matroska"));
+  bool has_pause = has_gap && (container_is(&self->file, "mov") || container_is(&self->file, "matroska") || is_broadcast(&self->file));
   self->block_start = counted == UNKNOWN || has_pause ? stamped : counted;
   convert(self);
 }
@@ -197,9 +201,10 @@ static void check_end(sound *self) {
   }
 }
 
-static _Noreturn void fail_past_end(sound *self) {
+static void start_past_end(sound *self) {
   if (is_cut_short(&self->file)) reader_fail_truncated(&self->file.source);
-  dw_fail("bad_arguments", "the argument \"start_ms\" is past the end of %s", self->file.source.key);
+  if (!self->may_be_empty) dw_fail("bad_arguments", "the argument \"start_ms\" is past the end of %s", self->file.source.key);
+  self->end = self->position;
 }
 
 // Decodes from `lead` frames before the excerpt. False if the demuxer lands too late, as one without an index may.
@@ -240,6 +245,32 @@ static void skip_to_start(sound *self, int64_t lead) {
   self->block_start = UNKNOWN;
 }
 
+// A seek would read as much, stop at a join, and in a program stream land within a packet.
+static void read_to_start(sound *self, int64_t lead) {
+  avcodec_flush_buffers(self->decoder);
+  self->block_start = UNKNOWN;
+  while (read_packet(self)) {
+    if (frames_in(self, self->packets_end - self->origin) <= self->start - lead) continue;
+    return container_check(&self->file, avcodec_send_packet(self->decoder, self->packet));
+  }
+}
+
+// Bare AC-3 has no times, and FFmpeg's own add up their rounding. It finds its place in a WAV by the bit rate, which is rounded in ADPCM.
+static bool has_inexact_times(const sound *self) {
+  bool is_adpcm = strncmp(self->decoder->codec->name, "adpcm", strlen("adpcm")) == 0;
+  return container_is(&self->file, "ac3") || container_is(&self->file, "eac3") || (is_adpcm && container_is(&self->file, "wav"));
+}
+
+// A packet may hold several blocks, so the count begins again at the first.
+static void count_to_start(sound *self, int64_t lead) {
+  container_rewind(&self->file);
+  avcodec_flush_buffers(self->decoder);
+  self->block_start = -self->block->nb_samples;
+  for (int64_t frames = 0; decoded_end(self) + frames < self->start - lead && read_packet(self); self->block_start += frames) {
+    frames = av_get_audio_frame_duration(self->decoder, self->packet->size) ?: self->block->nb_samples;
+  }
+}
+
 // Ogg FLAC says only when each page ends, and one that was trimmed does not begin at zero. So we count back from the first.
 static void find_origin(sound *self) {
   for (int64_t counted = self->decoded->nb_samples; decode(self); counted += self->decoded->nb_samples) {
@@ -252,19 +283,23 @@ static void find_origin(sound *self) {
 static void go_to_start(sound *self) {
   int64_t lead = self->is_lossless ? 1 : PREROLL_MS * self->rate / 1000;
   if (has_bare_frames(self)) return skip_to_start(self, lead);
+  if (is_broadcast(&self->file)) return read_to_start(self, lead);
+  if (has_inexact_times(self)) return count_to_start(self, lead);
   if (is_ogg_flac(self)) find_origin(self);
   while (!seek_to_start(self, lead) && lead < self->start) lead = FFMIN(self->start, 2 * lead + self->rate);
 }
 
 static void open_decoder(sound *self) {
-  container_select_decodable(&self->file, AVMEDIA_TYPE_AUDIO, find_decoder);
+  container_select_decodable(&self->file, AVMEDIA_TYPE_AUDIO, find_sound_decoder);
   self->edits = edit_list_read(&self->file);
   // FFmpeg skips to an edit by counting samples, and forgets that the first packet of Vorbis gives none.
   bool is_miscounted = self->edits.count == 1 && self->file.track->codecpar->codec_id == AV_CODEC_ID_VORBIS && !self->file.has_fragments;
   if (self->edits.is_cut_up || is_miscounted) container_ignore_edits(&self->file);
-  self->decoder = container_new_decoder(&self->file, find_decoder);
+  self->decoder = container_new_decoder(&self->file, find_sound_decoder);
   self->is_lossless = avcodec_descriptor_get(self->decoder->codec_id)->props & AV_CODEC_PROP_LOSSLESS;
-  if (self->decoder->codec_id == AV_CODEC_ID_FLAC) self->decoder->err_recognition = AV_EF_CRCCHECK | AV_EF_EXPLODE;
+  enum AVCodecID codec = self->decoder->codec_id;
+  bool has_checksums = codec == AV_CODEC_ID_FLAC || codec == AV_CODEC_ID_AC3 || codec == AV_CODEC_ID_EAC3;
+  if (has_checksums) self->decoder->err_recognition = AV_EF_CRCCHECK | AV_EF_EXPLODE;
   container_check(&self->file, avcodec_open2(self->decoder, NULL, NULL));
   self->packet = av_packet_alloc();
   self->decoded = av_frame_alloc();
@@ -272,48 +307,55 @@ static void open_decoder(sound *self) {
   self->converter = swr_alloc();
 }
 
-sound *sound_open(const char *key, int64_t start_ms, int64_t length_ms) {
-  reader source = reader_open(key, SEEKING_WINDOW_BYTES);
+sound *sound_open(reader source) {
   sound *self = dw_alloc(sizeof *self);
-  container_open(&self->file, source, "WAV, FLAC, MP3, AAC, Ogg, or an MP4, MOV or WebM clip");
+  container_open(&self->file, source, "WAV, FLAC, MP3, AAC, Ogg, AIFF, CAF, AC-3, AMR or a clip");
   open_decoder(self);
   self->block_start = UNKNOWN;
 
   // Only the first samples tell for sure where the track begins, and at which rate: AAC's header may give half of it.
-  if (!decode(self)) dw_fail("bad_media", "%s is truncated, or holds no sound", key);
+  if (!decode(self)) dw_fail("bad_media", "%s is truncated, or holds no sound", source.key);
   require_usual_format(self);
   self->rate = self->decoded->sample_rate;
   self->channels = FFMIN(self->decoded->ch_layout.nb_channels, STEREO);
   self->origin = self->decoded->pts == AV_NOPTS_VALUE ? 0 : self->decoded->pts;
   self->block_start = 0;
+  convert(self);
+  self->first_block_frames = self->block->nb_samples;
+  // In fragments, what comes before an edit only has negative times. An encoder's mere delay is played, as in FFmpeg.
+  if (is_cut_up(self) || (self->file.has_fragments && frames_in(self, self->origin) < -LOSSY_SLACK_FRAMES)) {
+    self->block_start = frames_in(self, self->origin);
+    self->origin = 0;
+  }
+  return self;
+}
+
+int64_t sound_start_us(const sound *self) { return av_rescale_q(self->origin, self->file.track->time_base, AV_TIME_BASE_Q); }
+
+void sound_choose(sound *self, int64_t start_ms, int64_t length_ms) {
   self->position = self->start = start_ms * self->rate / 1000;
   self->end = self->start + length_ms * self->rate / 1000;
-  convert(self);
   if (is_cut_up(self)) {
     self->shown = self->shown_start = self->start;
     self->shown_end = self->end;
     self->end = self->position;
-    self->block_start = frames_in(self, self->origin);
-    self->origin = 0;
-    return self;
-  }
-
-  // In fragments, what comes before an edit only has negative times. An encoder's mere delay is played, as in FFmpeg.
-  if (self->file.has_fragments && frames_in(self, self->origin) < -LOSSY_SLACK_FRAMES) {
-    self->block_start = frames_in(self, self->origin);
-    self->origin = 0;
+    return;
   }
   // FFmpeg follows a single edit, but on to the end of a packet. That of a fragmented clip may know only its first fragment.
   if (self->edits.count == 1 && !self->file.has_fragments) {
     self->end = FFMIN(self->end, frames_in(self, self->edits.pieces->to - self->edits.pieces->from));
-    if (self->end <= self->start) fail_past_end(self);
+    if (self->end <= self->start) return start_past_end(self);
   }
-  if (start_ms <= (self->is_lossless ? LEAST_LOSSLESS_SEEK_MS : LEAST_LOSSY_SEEK_MS)) return self;
-  // The length of an Ogg file leaves out whatever comes before time zero, and that of an MP3 whatever was joined to it.
-  bool knows_length = self->file.track->duration > 0 && !container_is(&self->file, "ogg") && !has_bare_frames(self);
-  if (knows_length && start_ms > container_declared_ms(&self->file) + PREROLL_MS) fail_past_end(self);
+  if (start_ms <= (self->is_lossless ? LEAST_LOSSLESS_SEEK_MS : LEAST_LOSSY_SEEK_MS)) return;
+  // The length of an Ogg file leaves out whatever comes before time zero, and that of an MP3 or a broadcast whatever was joined to it.
+  bool knows_length = self->file.track->duration > 0 && !container_is(&self->file, "ogg") && !has_bare_frames(self) && !is_broadcast(&self->file);
+  if (knows_length && start_ms > container_declared_ms(&self->file) + PREROLL_MS) return start_past_end(self);
   go_to_start(self);
-  return self;
+}
+
+void sound_choose_what_exists(sound *self, int64_t start_ms, int64_t length_ms) {
+  self->may_be_empty = true;
+  sound_choose(self, start_ms, length_ms);
 }
 
 static sound_block silence(sound *self, int64_t frames) {
@@ -330,7 +372,7 @@ static sound_block next_stored(sound *self) {
         continue;
       }
       check_end(self);
-      if (self->position == self->start && !is_cut_up(self)) fail_past_end(self);
+      if (self->position == self->start && !is_cut_up(self)) start_past_end(self);
       self->end = self->position;
       return (sound_block){0};
     }
@@ -371,11 +413,17 @@ static sound_block next_shown(sound *self) {
     enter_piece(self, next);
   }
   self->shown += block.frames;
-  if (self->shown == self->shown_start) fail_past_end(self);
+  if (self->shown == self->shown_start) start_past_end(self);
   return block;
 }
 
-sound_block sound_next(sound *self) { return is_cut_up(self) ? next_shown(self) : next_stored(self); }
+void sound_amplify(sound *self, double gain) { self->gain = gain; }
+
+sound_block sound_next(sound *self) {
+  sound_block block = is_cut_up(self) ? next_shown(self) : next_stored(self);
+  if (self->gain > 0) limiter_amplify(&self->amplifiers_limiter, (int16_t *)block.samples, block.frames, self->channels, self->rate, self->gain);
+  return block;
+}
 
 int64_t sound_close(sound *self) {
   int64_t given = is_cut_up(self) ? self->shown - self->shown_start : self->position - self->start;

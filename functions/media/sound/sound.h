@@ -2,6 +2,7 @@
 #pragma once
 
 #include "io/memory.h"
+#include "io/reader.h"
 
 typedef struct sound sound;
 
@@ -11,8 +12,19 @@ typedef struct {
   int frames;
 } sound_block;
 
-// Times count from the track's first sample. The excerpt ends early if the track does.
-sound *sound_open(const char *key, int64_t start_ms, int64_t length_ms);
+// Takes over the reader. One excerpt must then be chosen.
+sound *sound_open(reader source);
+
+// Times count from the track's first sample. The excerpt ends early if the track does. The first call fails the function if
+// nothing is left of it then.
+void sound_choose(sound *self, int64_t start_ms, int64_t length_ms);
+void sound_choose_what_exists(sound *self, int64_t start_ms, int64_t length_ms);
+
+// Multiplies the samples by `gain`, or by less in a passage that would be clipped.
+void sound_amplify(sound *self, double gain);
+
+// When the first sample is heard, on the clock that a clip's tracks share.
+int64_t sound_start_us(const sound *self);
 
 int sound_rate(const sound *self);
 
@@ -27,3 +39,6 @@ int64_t sound_close(sound *self);
 
 buffer encode_as_opus(sound *self, int kbit_s);
 buffer encode_as_mp3(sound *self, int kbit_s);
+
+// The lowest and the highest sample of each stretch, in the JSON of the BBC's audiowaveform, which players' libraries read.
+buffer encode_as_waveform(sound *self, int points_per_second);

@@ -33,9 +33,9 @@ class OpenObject {
   #store;
   #descriptor;
 
-  constructor(name) {
-    this.#store = storeOf(name);
-    this.#descriptor = openDescriptor(this.#store, name);
+  constructor(store, descriptor) {
+    this.#store = store;
+    this.#descriptor = descriptor;
   }
 
   get size() {
@@ -60,6 +60,20 @@ class OpenObject {
     if (this.#descriptor === null) throw new TypeError("the object has been closed");
     return this.#descriptor;
   }
+}
+
+/**
+ * @param {boolean} isOptional
+ * @param {string} functionName empty for this script itself
+ * @param {string} source
+ * @param {object} [options]
+ * @returns {OpenObject | null}
+ */
+function openRendition(isOptional, functionName, source, options = {}) {
+  if (options?.constructor !== Object) throw new TypeError("the options of a rendition must be a plain object");
+  requireName(functionName, "a function's name");
+  const descriptor = host.openRendition(functionName, requireName(source), JSON.stringify(options), isOptional);
+  return descriptor === null ? null : new OpenObject(host, descriptor);
 }
 
 function read(name, offset = 0, length = Infinity) {
@@ -135,7 +149,9 @@ export const driftwood = {
   },
   read,
   readText: (name, offset, length) => host.decodeUtf8(read(name, offset, length), false),
-  open: (name) => new OpenObject(name),
+  open: (name) => new OpenObject(storeOf(name), openDescriptor(storeOf(name), name)),
+  openRendition: (functionName, source, options) => openRendition(false, functionName, source, options),
+  tryOpenRendition: (functionName, source, options) => openRendition(true, functionName, source, options),
   stat: (name) => storeOf(name).stat(name),
   list,
   write,

@@ -3,6 +3,7 @@
 import { bytesOf, host, requireInteger, requireName, requireNumber, requireOptions, requireString } from "./host.js";
 
 const MAX_SIDE = 65535;
+const BOX_OPTIONS = ["width", "height", "fit", "gravity", "focus", "dpr", "enlarge"];
 const COLOURS = { black: "#000", white: "#fff", red: "#f00", yellow: "#ff0", transparent: "#0000" };
 const ALIGNMENTS = { left: 0, centre: 0.5, center: 0.5, right: 1 };
 const GRAVITIES = {
@@ -29,8 +30,12 @@ function pixels(value, what, least) {
 }
 
 function boxOf(options) {
-  const { width, height, fit = "contain", gravity = "center" } = requireOptions(options, "width", "height", "fit", "gravity");
-  const [gravityX, gravityY] = choose(GRAVITIES, gravity, "the gravity");
+  const { width, height, fit = "contain", gravity, focus, dpr = 1, enlarge = false } = requireOptions(options, ...BOX_OPTIONS);
+  const [gravityX, gravityY] = choose({ ...GRAVITIES, smart: [0, 0] }, gravity ?? "center", "the gravity");
+  if (focus !== undefined && (!Array.isArray(focus) || focus.length !== 2 || gravity !== undefined)) {
+    throw new TypeError("the focus must be two fractions, [x, y], and takes the place of the gravity");
+  }
+  const [focusX, focusY] = (focus ?? [0, 0]).map((fraction) => requireNumber(fraction, "the focus", 0, 1));
   const cover = choose({ contain: false, cover: true }, fit, "the fit");
   if (cover && (width === undefined || height === undefined)) throw new TypeError("to cover a box takes both its sides");
   return {
@@ -39,6 +44,12 @@ function boxOf(options) {
     cover,
     gravityX,
     gravityY,
+    smart: gravity === "smart",
+    hasFocus: focus !== undefined,
+    focusX,
+    focusY,
+    dpr: requireNumber(dpr, "the dpr", 0.1, 8),
+    enlarge: Boolean(enlarge),
   };
 }
 
@@ -81,7 +92,7 @@ export class Picture {
   }
 
   static convert(source, output, options) {
-    const { quality, ...box } = requireOptions(options, "width", "height", "fit", "gravity", "quality");
+    const { quality, ...box } = requireOptions(options, ...BOX_OPTIONS, "quality");
     host.convertPicture(requireName(source), requireName(output), boxOf(box), qualityOf(quality));
   }
 
@@ -121,6 +132,39 @@ export class Picture {
     const across = Math.round(requireNumber(width, "the width", 1, this.width - left));
     const down = Math.round(requireNumber(height, "the height", 1, this.height - top));
     return new Picture(host.cropPicture(checked(this), x, y, Math.min(across, this.width - x), Math.min(down, this.height - y)));
+  }
+
+  /** @param {number} degrees clockwise, a multiple of 90 */
+  rotate(degrees) {
+    if (requireInteger(degrees, "the angle", -360, 360) % 90 !== 0) throw new RangeError("the angle must be a multiple of 90");
+    return new Picture(host.rotatePicture(checked(this), degrees));
+  }
+
+  /** @param {number} sigma */
+  blur(sigma) {
+    return new Picture(host.filterPicture(checked(this), requireNumber(sigma, "sigma", 0, 1000), 0));
+  }
+
+  /** @param {number} sigma */
+  sharpen(sigma) {
+    return new Picture(host.filterPicture(checked(this), 0, requireNumber(sigma, "sigma", 0, 10)));
+  }
+
+  /**
+   * @param {number | number[]} padding for every side, or as [left, top, right, bottom]
+   * @param {string} colour of the ground, which also shows where the picture is transparent
+   */
+  pad(padding, colour = "transparent") {
+    const sides = Array.isArray(padding) && padding.length === 4 ? padding : [padding, padding, padding, padding];
+    const [left, top, right, bottom] = sides.map((side) => Math.round(requireNumber(side, "the padding", 0, 4096)));
+    const rgba = colourOf(colour);
+    if (rgba[3] % 255 !== 0) throw new RangeError("the ground must be opaque or transparent");
+    return new Picture(host.padPicture(checked(this), { left, top, right, bottom }, rgba.slice(0, rgba[3] === 0 ? 0 : 3)));
+  }
+
+  /** @param {"blurhash" | "thumbhash"} kind */
+  placeholder(kind) {
+    return host.hashPicture(checked(this), choose({ blurhash: false, thumbhash: true }, kind, "the placeholder"));
   }
 
   // Lays another picture over this one, and returns this one. The margin keeps it from the edges that it is drawn to.

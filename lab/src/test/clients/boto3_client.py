@@ -1,5 +1,6 @@
 """boto3 against a running cluster. RealClientsTest provides the addresses and the keys."""
 
+import base64
 import contextlib
 import hashlib
 import io
@@ -10,6 +11,7 @@ import unittest
 import urllib.error
 import urllib.parse
 import urllib.request
+import zlib
 from unittest import mock
 
 import boto3
@@ -134,6 +136,41 @@ class Multipart(Case):
             self.assert_fails(code, one.complete_multipart_upload, MultipartUpload={"Parts": named}, **upload)
         self.assert_fails("NoSuchUpload", one.upload_part, Key="another", UploadId=upload["UploadId"], PartNumber=1)
         self.assert_fails("NoSuchKey", one.get_object, Key="bad")
+
+    def test_parts_keep_their_checksums_and_a_completion_is_checked_against_them(self):
+        def sha(body):
+            return base64.b64encode(hashlib.sha256(body).digest()).decode()
+
+        bodies = [os.urandom(5 * MIB), b"end"]
+        upload, parts = self.begin("summed", *bodies)
+        one.upload_part(Bucket=BUCKET, PartNumber=1, Body=bodies[0], ChecksumSHA256=sha(bodies[0]), **upload)
+        listed = other.list_parts(Bucket=BUCKET, **upload)["Parts"]
+        self.assertEqual([part.get("ChecksumSHA256") for part in listed], [sha(bodies[0]), None])
+
+        def naming(contents):
+            return {"Parts": [{**part, "ChecksumSHA256": sha(contents[i])} for i, part in enumerate(parts)]}
+
+        for wrong in ([b"other", bodies[1]], [bodies[0], b"other"]):
+            self.assert_fails("BadDigest", one.complete_multipart_upload, MultipartUpload=naming(wrong), **upload)
+        one.complete_multipart_upload(Bucket=BUCKET, MultipartUpload=naming(bodies), **upload)
+
+        kept = other.get_object_attributes(Bucket=BUCKET, Key="summed", ObjectAttributes=["ObjectParts"])
+        self.assertEqual([part["ChecksumSHA256"] for part in kept["ObjectParts"]["Parts"]], list(map(sha, bodies)))
+        last = other.get_object(Bucket=BUCKET, Key="summed", PartNumber=2, ChecksumMode="ENABLED")
+        self.assertEqual((last["ChecksumSHA256"], last["Body"].read()), (sha(b"end"), b"end"))
+
+    def test_the_crc_of_a_whole_object_is_checked(self):
+        def crc(body):
+            return base64.b64encode(zlib.crc32(body).to_bytes(4, "big")).decode()
+
+        first = os.urandom(5 * MIB)
+        upload, parts = self.begin("whole", first, b"end")
+        complete = {**upload, "MultipartUpload": {"Parts": parts}}
+        self.assert_fails("BadDigest", one.complete_multipart_upload, ChecksumCRC32=crc(b"end" + first), **complete)
+        one.complete_multipart_upload(Bucket=BUCKET, ChecksumCRC32=crc(first + b"end"), **complete)
+
+        head = other.head_object(Bucket=BUCKET, Key="whole", ChecksumMode="ENABLED")
+        self.assertEqual(head["ChecksumCRC32"], crc(first + b"end"))
 
     def test_unfinished_uploads_can_be_listed_and_aborted(self):
         uploads = [self.begin("open/%d" % n, b"a", b"bb", b"ccc")[0] for n in range(3)]

@@ -57,6 +57,8 @@ def main(site, *files):
         settle(browser)
         tiles = each(browser, "#gallery img", "currentSrc")
         views = {"photo": enlarge(browser, "button:not(.clip)"), "clip": enlarge(browser, ".clip")}
+        browser.evaluate("Object.assign(document.querySelector('video'), { muted: true }).play()")
+        until(browser, "document.querySelector('video').ended")
         print(json.dumps({"errors": errors, "tiles": tiles, **views}))
 
 

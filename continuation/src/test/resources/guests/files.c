@@ -1,4 +1,4 @@
-/* One case for each thing that docs/functions.md says of files and of WASI's calls: files CASE. It aborts if one is untrue. */
+/* One case for each thing that docs/programs.md says of files and of WASI's calls: files CASE. It aborts if one is untrue. */
 #include <dirent.h>
 #include <driftwood.h>
 #include <errno.h>

@@ -229,6 +229,7 @@ const SUPPORTED = {
   GetBucketRequestPayment: () => {},
   PutBucketLifecycleConfiguration: () => ({LifecycleConfiguration: {Rules: [{Status: "Enabled", Filter: {}, Expiration: {Days: 9}}]}}),
   GetBucketLifecycleConfiguration: () => {}, DeleteBucketLifecycle: () => {},
+  PutBucketVersioning: () => ({VersioningConfiguration: {Status: "Enabled"}}),
 };
 
 // What S3 answers for a bucket without that configuration.

@@ -28,9 +28,9 @@ import org.slf4j.LoggerFactory;
  * </pre>
  *
  * @param format the version of the contents' layout
- * @param earlierFormats versions that have the same layout, and are read too. Any other is refused, not misread
+ * @param otherFormats versions that have the same layout, and are read too. Any other is refused, not misread
  */
-public record ChecksummedFile(Path path, int format, List<Integer> earlierFormats) {
+public record ChecksummedFile(Path path, int format, List<Integer> otherFormats) {
     private static final Logger log = LoggerFactory.getLogger(ChecksummedFile.class);
 
     public ChecksummedFile(Path path, int format) {
@@ -42,13 +42,9 @@ public record ChecksummedFile(Path path, int format, List<Integer> earlierFormat
         return readWhole().map(ChecksummedFile::contentsOf);
     }
 
-    /** Seals a file of an earlier format with the present one, and returns the format that it had. Any other is left alone. */
-    public Optional<Integer> upgrade() throws IOException {
-        Optional<byte[]> earlier = readWhole().filter(file -> formatOf(file) != format);
-        if (earlier.isPresent()) {
-            replace(contentsOf(earlier.get()));
-        }
-        return earlier.map(ChecksummedFile::formatOf);
+    /** The format that it was written with, unless it is missing or damaged. */
+    public Optional<Integer> formatOnDisk() throws IOException {
+        return readWhole().map(ChecksummedFile::formatOf);
     }
 
     private Optional<byte[]> readWhole() throws IOException {
@@ -63,14 +59,14 @@ public record ChecksummedFile(Path path, int format, List<Integer> earlierFormat
             log.warn("Ignoring {}, which fails its checksum", path);
             return Optional.empty();
         }
-        if (file.getInt(0) != format && !earlierFormats.contains(file.getInt(0))) {
+        if (file.getInt(0) != format && !otherFormats.contains(file.getInt(0))) {
             throw new IOException(
                     ("%s has format %d, and this release reads only the formats %s. Nothing was changed. Run the release"
                                     + " that wrote this data folder, or start with an empty one")
                             .formatted(
                                     path,
                                     file.getInt(0),
-                                    Stream.concat(earlierFormats.stream(), Stream.of(format))
+                                    Stream.concat(otherFormats.stream(), Stream.of(format))
                                             .toList()));
         }
         return Optional.of(file.array());

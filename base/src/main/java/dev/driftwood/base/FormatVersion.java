@@ -1,14 +1,18 @@
 package dev.driftwood.base;
 
 import java.nio.file.Path;
+import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
 
 /**
  * One number for everything that a node writes to its disk or sends to a peer: schemas, table rows, the layouts and
  * names of files, and continuations. There is one number because a log entry is a message and a file at once.
  *
- * <p>A node seals the number into its data folder and states it in every handshake, and it refuses a peer that has
- * another. It opens a folder of the present version or of an earlier one that was released, and no other. Versions are only ever appended. {@code FormatVersionTest} fails when a format differs from the
+ * <p>A release speaks a range of versions, and uses the one that is {@linkplain #active active} in its cluster. A node seals that number into
+ * its data folder, and refuses a peer that cannot speak it. It opens a folder of a version that it speaks or that was released, and no other.
+ * Versions are only ever appended. {@code FormatVersionTest} fails when a format differs from the
  * last version's fingerprint, and prints the line to append.
  */
 public enum FormatVersion {
@@ -64,10 +68,17 @@ public enum FormatVersion {
     V38("b1e8d2aae5e3", "Commands newer than V37 say so, only init founds, and V37 is upgraded"),
     V39("d9433a8b7fac", "Rounds and staged rows, turns, revivals by plan, times of syncs, and no clock in replies"),
     V40("49cb47b81855", "Blob files, states that travel as files, lifecycle rules, tags, checksums, and turns by age"),
+    V41("59f5448e71b9", "Versions, indexes, walks, notices, presets, several disks, and a range of formats"),
+    V42("b3f2bf2efe28", "Appends that only catch up, acceptance that awaits a commit, and the wait for admission"),
     ;
 
     /** Each was a release's, so every later release opens what it stored. None is ever removed. */
     private static final List<FormatVersion> RELEASED = List.of(V37);
+
+    /** The versions from which a cluster rolls to this release without a stop, the oldest first. V37 could speak to no other. */
+    private static final List<FormatVersion> ALSO_SPOKEN = List.of();
+
+    private static volatile FormatVersion active = oldestSpoken();
 
     private final String fingerprint;
     private final String change;
@@ -77,18 +88,46 @@ public enum FormatVersion {
         this.change = change;
     }
 
-    /** The only version that this release writes, and speaks to its peers. */
+    /** The newest version that this release speaks. */
     public static FormatVersion current() {
         return values()[values().length - 1];
     }
 
-    /** A file that is written with the present version's number, and whose layout is the same in every released version. */
+    public static FormatVersion oldestSpoken() {
+        return ALSO_SPOKEN.isEmpty() ? current() : ALSO_SPOKEN.getFirst();
+    }
+
+    /** The newest version that this process may send or store. A replicated machine asks its table instead. */
+    public static FormatVersion active() {
+        return active;
+    }
+
+    /** Call it only once the data folder is sealed with this version. It never lowers the active one. */
+    public static synchronized void activate(FormatVersion version) {
+        active = Collections.max(List.of(active, version));
+    }
+
+    /** The version that this release uses where that number is in force. Nothing if the number is a later release's. */
+    public static Optional<FormatVersion> spokenAt(int number) {
+        return Stream.of(values())
+                .filter(version ->
+                        version.number() == Math.max(number, oldestSpoken().number()))
+                .findAny();
+    }
+
+    /** A file whose layout is the same in every version that this release opens. The release before it can read it too. */
     public static ChecksummedFile checksummedFile(Path path) {
-        List<Integer> earlier = RELEASED.stream()
-                .filter(version -> version != current())
+        return oldestSpoken().seal(path);
+    }
+
+    /** The same, but no release that lacks this version reads it. */
+    public ChecksummedFile seal(Path path) {
+        List<Integer> others = Stream.of(values())
+                .filter(version ->
+                        version != this && (RELEASED.contains(version) || version.compareTo(oldestSpoken()) >= 0))
                 .map(FormatVersion::number)
                 .toList();
-        return new ChecksummedFile(path, current().number(), earlier);
+        return new ChecksummedFile(path, number(), others);
     }
 
     public int number() {

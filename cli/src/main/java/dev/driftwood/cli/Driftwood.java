@@ -1,7 +1,11 @@
 package dev.driftwood.cli;
 
+import dev.driftwood.base.Release;
 import dev.driftwood.cli.author.BuildCommand;
 import dev.driftwood.cli.author.RunCommand;
+import dev.driftwood.cli.backup.BackupCommand;
+import dev.driftwood.cli.backup.RestoreCommand;
+import dev.driftwood.cli.backup.UndeleteCommand;
 import dev.driftwood.cli.bench.BenchCommand;
 import dev.driftwood.cli.chaos.ChaosCommand;
 import dev.driftwood.cli.client.DeployCommand;
@@ -10,15 +14,22 @@ import dev.driftwood.cli.client.FunctionsCommand;
 import dev.driftwood.cli.client.GetCommand;
 import dev.driftwood.cli.client.InitCommand;
 import dev.driftwood.cli.client.InvocationCommand;
+import dev.driftwood.cli.client.InvocationsCommand;
 import dev.driftwood.cli.client.InvokeCommand;
+import dev.driftwood.cli.client.JobCommand;
 import dev.driftwood.cli.client.KeyCommand;
+import dev.driftwood.cli.client.NoticeCommand;
+import dev.driftwood.cli.client.PresetCommand;
 import dev.driftwood.cli.client.PutCommand;
 import dev.driftwood.cli.client.ReviveCommand;
+import dev.driftwood.cli.client.RollbackCommand;
 import dev.driftwood.cli.client.StatusCommand;
 import dev.driftwood.cli.client.TriggerCommand;
 import dev.driftwood.cli.client.TrustCommand;
 import dev.driftwood.cli.client.UndeployCommand;
+import dev.driftwood.cli.client.UpgradeCommand;
 import dev.driftwood.cli.client.UrlCommand;
+import dev.driftwood.cli.client.VersionsCommand;
 import dev.driftwood.cli.cluster.DownCommand;
 import dev.driftwood.cli.cluster.LabCommand;
 import dev.driftwood.cli.cluster.UpCommand;
@@ -64,20 +75,30 @@ import picocli.CommandLine.UnmatchedArgumentException;
             InitCommand.class,
             StatusCommand.class,
             DrainCommand.class,
+            UpgradeCommand.class,
             TrustCommand.class,
             ReviveCommand.class,
             PutCommand.class,
             GetCommand.class,
+            UndeleteCommand.class,
+            BackupCommand.class,
+            RestoreCommand.class,
             BuildCommand.class,
             RunCommand.class,
             DeployCommand.class,
+            VersionsCommand.class,
+            RollbackCommand.class,
             UndeployCommand.class,
             FunctionsCommand.class,
             InvokeCommand.class,
             InvocationCommand.class,
+            InvocationsCommand.class,
             CertsCommand.class,
             UrlCommand.class,
+            PresetCommand.class,
             TriggerCommand.class,
+            JobCommand.class,
+            NoticeCommand.class,
             KeyCommand.class,
             LabCommand.class,
             LoadCommand.class,
@@ -107,7 +128,7 @@ public final class Driftwood {
     static final class Version implements IVersionProvider {
         @Override
         public String[] getVersion() {
-            return new String[] {"driftwood " + Driftwood.class.getPackage().getImplementationVersion()};
+            return new String[] {"driftwood " + Release.NAME};
         }
     }
 

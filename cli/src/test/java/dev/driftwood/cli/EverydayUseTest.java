@@ -16,6 +16,7 @@ import dev.driftwood.tooling.Json;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -138,6 +139,28 @@ class EverydayUseTest {
         await().atMost(PATIENCE).until(() -> client.get("notes/crc/in/a").text().equals("cbf43926"));
         TERMINAL.succeeds("trigger", "delete", "crc");
         assertThat(TERMINAL.fails("trigger", "failures", "crc")).contains("No trigger is named 'crc'");
+    }
+
+    @Test
+    @Order(2)
+    void aJobIsWatchedAndItsFailureIsFoundMendedAndSentAgain() {
+        String arguments = "{\"source\": \"{object}\", \"output\": \"{object}.crc\", \"offset\": %d, \"length\": 9}";
+        List.of("a.txt", "b.xmp").forEach(key -> TERMINAL.succeeds("put", "notes/old/" + key, HELLO.toString()));
+        TERMINAL.succeeds("job", "start", "sums", "notes/old/", "sample", arguments.formatted(99), "--suffix", ".txt");
+        assertThat(TERMINAL.fails("job", "watch", "sums")).contains("job failures sums");
+        assertThat(TERMINAL.succeeds("invocations", "--failed", "--function", "sample", "--since", "1d")
+                        .out())
+                .contains("\"source\":\"notes/old/a.txt\"");
+
+        TERMINAL.succeeds("job", "change", "sums", "--arguments", arguments.formatted(0), "--rate", "0");
+        TERMINAL.succeeds("job", "retry", "sums");
+        assertThat(TERMINAL.succeeds("job", "watch", "sums").out()).contains("1 succeeded, 0 failed");
+        assertThat(TERMINAL.succeeds("job", "list").out()).containsPattern("sums +notes/old/ +sample +done +1 +0 +1");
+        TERMINAL.succeeds("job", "cancel", "sums");
+
+        assertThat(TERMINAL.succeeds("notice", "retry").out()).contains("0 retried");
+        assertThat(TERMINAL.succeeds("versions", "sample").out()).hasLineCount(2);
+        assertThat(TERMINAL.fails("rollback", "sample")).contains("keeps no version");
     }
 
     @Test

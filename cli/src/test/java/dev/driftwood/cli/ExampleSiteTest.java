@@ -53,7 +53,17 @@ class ExampleSiteTest {
         String clip = folder.resolve("clip.mov").toString();
         ExternalCommand.of("convert", "-size", "1600x1200", "plasma:", photo).run();
         ExternalCommand.of("heif-enc", "-o", heic, photo).run();
-        ExternalCommand.of("ffmpeg", "-v", "error", "-f", "lavfi", "-i", "testsrc=d=1", "-pix_fmt", "yuv420p", clip)
+        ExternalCommand.of(
+                        "ffmpeg",
+                        "-v",
+                        "error",
+                        "-f",
+                        "lavfi",
+                        "-i",
+                        "testsrc=d=3[out0];sine=d=3[out1]",
+                        "-c:v",
+                        "mjpeg",
+                        clip)
                 .run();
         Path text = folder.resolve("notes.jpg");
         Folders.replace(text, "This is no picture.");
@@ -73,7 +83,7 @@ class ExampleSiteTest {
         assertThat(seen.at("/errors/1").asText()).contains("huge.jpg", "too large");
         assertThat(seen.path("tiles")).hasSize(3).allMatch(url -> url.asText().contains("/gallery-sizes/480/"));
         assertThat(seen.path("photo").asText()).contains("1600 × 1200", "/v1/render/thumbnail/", "width=1280");
-        assertThat(seen.path("clip").asText()).contains("320 × 240", "/v1/render/preview/");
+        assertThat(seen.path("clip").asText()).contains("320 × 240", "/v1/render/stream/");
     }
 
     @Test

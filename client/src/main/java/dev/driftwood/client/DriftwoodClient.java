@@ -10,11 +10,14 @@ import java.net.http.HttpRequest.BodyPublisher;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.net.http.HttpResponse.BodyHandlers;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.IntSupplier;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /**
  * Invokes functions on a cluster, through whichever of its nodes answers. Thread-safe.
@@ -42,6 +45,7 @@ public final class DriftwoodClient {
     private final String token;
     private final HttpClient http;
     private final Duration timeout;
+    private final Map<String, String> callHeaders;
     private final RoutedIds ids = new RoutedIds();
 
     /** A reply that is a node's own, and not a proxy's. */
@@ -63,7 +67,13 @@ public final class DriftwoodClient {
         }
     }
 
-    private DriftwoodClient(List<URI> nodes, IntSupplier firstNode, String token, HttpClient http, Duration timeout) {
+    private DriftwoodClient(
+            List<URI> nodes,
+            IntSupplier firstNode,
+            String token,
+            HttpClient http,
+            Duration timeout,
+            Map<String, String> callHeaders) {
         if (nodes.isEmpty()) {
             throw new IllegalArgumentException("name at least one node, or a load balancer");
         }
@@ -72,13 +82,14 @@ public final class DriftwoodClient {
         this.token = token;
         this.http = http;
         this.timeout = timeout;
+        this.callHeaders = callHeaders;
     }
 
     public static DriftwoodClient of(List<URI> nodes, String token) {
         var http = NodeClient.connections().connectTimeout(Duration.ofSeconds(3));
         int count = nodes.size();
         IntSupplier anyNode = () -> ThreadLocalRandom.current().nextInt(count);
-        return new DriftwoodClient(nodes, anyNode, token, http.build(), USUAL_TIMEOUT);
+        return new DriftwoodClient(nodes, anyNode, token, http.build(), USUAL_TIMEOUT, Map.of());
     }
 
     /** Each call begins at this one of the nodes, and not at a random one. It still resends through the others. */
@@ -87,17 +98,33 @@ public final class DriftwoodClient {
         if (index < 0) {
             throw new IllegalArgumentException(node + " is not one of " + nodes);
         }
-        return new DriftwoodClient(nodes, () -> index, token, http, timeout);
+        return new DriftwoodClient(nodes, () -> index, token, http, timeout, callHeaders);
     }
 
     /** For a cluster whose certificates come from its own authority, or that is behind a proxy. */
     public DriftwoodClient withHttpClient(HttpClient other) {
-        return new DriftwoodClient(nodes, firstNode, token, other, timeout);
+        return new DriftwoodClient(nodes, firstNode, token, other, timeout, callHeaders);
     }
 
     /** @param other how long each call goes on resending and waiting */
     public DriftwoodClient withTimeout(Duration other) {
-        return new DriftwoodClient(nodes, firstNode, token, http, other);
+        return new DriftwoodClient(nodes, firstNode, token, http, other, callHeaders);
+    }
+
+    /** Its calls give way to those that somebody is waiting for, so they are refused sooner when the cluster is busy. */
+    public DriftwoodClient inBackground() {
+        return withCallHeader("Prefer", "background");
+    }
+
+    /** The record of each of its calls is posted there once the call has ended. The cluster must list the host. */
+    public DriftwoodClient notifying(URI receiver) {
+        return withCallHeader("Driftwood-Notify", receiver.toASCIIString());
+    }
+
+    private DriftwoodClient withCallHeader(String name, String value) {
+        var headers = new HashMap<>(callHeaders);
+        headers.put(name, value);
+        return new DriftwoodClient(nodes, firstNode, token, http, timeout, headers);
     }
 
     /** A new id, which makes the call cheaper if the arguments name an {@code output}. Save it to resend after a crash. */
@@ -146,12 +173,18 @@ public final class DriftwoodClient {
         }
         BodyPublisher body = BodyPublishers.ofString(JsonText.of(arguments));
         String path = "/v1/functions/" + UrlEscaping.escape(function) + "/invocations";
+        var named = new HashMap<>(callHeaders);
+        named.put("Idempotency-Key", id);
+        named.merge("Prefer", preference, (first, second) -> first + ", " + second);
+        String[] headers = named.entrySet().stream()
+                .flatMap(header -> Stream.of(header.getKey(), header.getValue()))
+                .toArray(String[]::new);
         boolean mayBeAccepted = false;
         for (int node = firstNode.getAsInt(); ; node++) {
             RefusedException last;
             Duration retryAfter = Duration.ZERO;
             try {
-                Reply reply = exchange(node, retries, "POST", path, body, "Idempotency-Key", id, "Prefer", preference);
+                Reply reply = exchange(node, retries, "POST", path, body, headers);
                 if (reply.hasRecord()) {
                     return new Invocation(reply.json());
                 }

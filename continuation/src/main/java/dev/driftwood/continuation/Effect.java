@@ -16,6 +16,28 @@ public sealed interface Effect {
     /** Pins the object's current version, in order to read it. Answer: found or missing. */
     record Open(String key) implements Effect {}
 
+    /**
+     * Pins what a function makes of the object's current version, in order to read that. Answer: {@link EffectAnswer.Rendition} or
+     * {@link EffectAnswer.Declined}.
+     *
+     * @param function empty for the one that asks
+     */
+    record OpenRendition(String key, String function, RenditionArguments arguments) implements Effect {
+        private static final int MAX_DEPTH = 3;
+
+        /** @param depth how many functions wait, each for the next, for the one that asks */
+        public Optional<EffectAnswer> obstacle(int depth, boolean hasWrittenSource) {
+            if (depth == MAX_DEPTH) {
+                return Optional.of(
+                        EffectAnswer.Declined.because("renditions may open others only " + MAX_DEPTH + " deep"));
+            }
+            return hasWrittenSource
+                    ? Optional.of(EffectAnswer.Declined.because(
+                            "it has written " + key + ", which no other function can see yet"))
+                    : Optional.empty();
+        }
+    }
+
     /** Looks the object up, with no sign that it will be read. Answer: found or missing. */
     record Stat(String key) implements Effect {}
 

@@ -15,6 +15,20 @@ public sealed interface EffectAnswer {
 
     record Missing() implements EffectAnswer {}
 
+    /** Its reads have this key, which is no object's and which the function never sees, and its source's version. */
+    record Rendition(String key, long version, long size) implements EffectAnswer {}
+
+    /** There is no such rendition. A function that cannot do without it fails in this way. */
+    record Declined(String code, String message) implements EffectAnswer {
+        public static Declined because(String why) {
+            return new Declined(Outcome.Failed.REJECTED, why);
+        }
+
+        public static Declined forLackOf(String source) {
+            return new Declined("not_found", "there is no object " + source);
+        }
+    }
+
     /**
      * They are copied straight to where the function wants them, on its thread and before any of its code runs. What
      * the source throws closes the continuation, and is thrown by {@link Continuation#resume}.

@@ -5,28 +5,41 @@ import dev.driftwood.base.Deadline;
 import dev.driftwood.base.MonotonicClock;
 import dev.driftwood.base.load.AdmissionController;
 import dev.driftwood.cluster.membership.Membership;
+import dev.driftwood.gateway.api.BucketEndpoints;
 import dev.driftwood.gateway.api.ClusterEndpoints;
 import dev.driftwood.gateway.api.Endpoint;
+import dev.driftwood.gateway.api.FailureEndpoints;
 import dev.driftwood.gateway.api.FunctionEndpoints;
 import dev.driftwood.gateway.api.InvocationEndpoints;
 import dev.driftwood.gateway.api.JsonApi;
 import dev.driftwood.gateway.api.NodeEndpoints;
 import dev.driftwood.gateway.api.Readiness;
 import dev.driftwood.gateway.api.RevivalEndpoints;
+import dev.driftwood.gateway.api.ShardSurveys;
 import dev.driftwood.gateway.api.TriggerEndpoints;
 import dev.driftwood.gateway.auth.Authenticator;
 import dev.driftwood.gateway.auth.Credentials;
 import dev.driftwood.gateway.auth.UrlLifetime;
+import dev.driftwood.gateway.backup.CatalogBackupEndpoints;
+import dev.driftwood.gateway.backup.ObjectBackupEndpoints;
 import dev.driftwood.gateway.console.Console;
 import dev.driftwood.gateway.http.HttpLimits;
 import dev.driftwood.gateway.http.HttpServer;
 import dev.driftwood.gateway.keys.AccessKeys;
 import dev.driftwood.gateway.keys.KeyEndpoints;
+import dev.driftwood.gateway.notice.NoticeHosts;
+import dev.driftwood.gateway.render.ImgproxyEndpoints;
+import dev.driftwood.gateway.render.ImgproxySettings;
+import dev.driftwood.gateway.render.PresetEndpoints;
 import dev.driftwood.gateway.render.RenditionEndpoints;
 import dev.driftwood.gateway.route.RequestAdmission;
 import dev.driftwood.gateway.s3.HostAddressing;
 import dev.driftwood.gateway.s3.S3Api;
 import dev.driftwood.invocation.InvocationService;
+import dev.driftwood.invocation.failure.FailureSearch;
+import dev.driftwood.invocation.home.HomeMachine;
+import dev.driftwood.invocation.notice.NoticeService;
+import dev.driftwood.invocation.trigger.Trigger;
 import dev.driftwood.invocation.trigger.TriggerService;
 import dev.driftwood.net.tls.Tls;
 import dev.driftwood.net.transport.Transport;
@@ -57,6 +70,8 @@ public final class Gateway implements AutoCloseable {
             Credentials credentials,
             UrlLifetime urlLifetime,
             Duration renditionMaxAge,
+            ImgproxySettings imgproxy,
+            NoticeHosts noticeHosts,
             long bodyBytes,
             long connectionBytes) {}
 
@@ -69,6 +84,7 @@ public final class Gateway implements AutoCloseable {
             ObjectStore store,
             InvocationService functions,
             TriggerService triggers,
+            NoticeService notices,
             AdmissionController admission,
             Supplier<Readiness> readiness,
             Supplier<String> scrapeMetrics) {}
@@ -77,7 +93,7 @@ public final class Gateway implements AutoCloseable {
     public Gateway(Settings settings, Services node, MeterRegistry meters) throws IOException {
         InstantSource clock = InstantSource.system();
         long quarter = settings.bodyBytes() / 4;
-        var keys = new AccessKeys(node.store().catalog(), settings.credentials());
+        var keys = new AccessKeys(node.store().catalog(), settings.credentials(), clock);
         var authenticator =
                 new Authenticator(settings.credentials(), keys::permissionsOf, settings.urlLifetime(), clock);
         RequestAdmission objects =
@@ -85,29 +101,56 @@ public final class Gateway implements AutoCloseable {
         gauge("http_public", objects.budget()::bytesUsedByStrangers, meters);
         var s3 = new S3Api(node.store(), node.functions().breaker()::mayAnswer, authenticator, objects, clock);
         var console = new Console(node.transport(), node.maps(), meters, node.functions(), node.readiness(), clock);
+        var renditions = new RenditionEndpoints(
+                node.functions().renditions(), authenticator, objects, settings.renditionMaxAge(), clock);
+        var surveys = new ShardSurveys();
         List<Endpoint> endpoints = Stream.of(
-                        new InvocationEndpoints(node.functions().invocations(), node.functions()::countRefusal)
+                        new InvocationEndpoints(
+                                        node.functions().invocations(),
+                                        settings.noticeHosts(),
+                                        node.functions()::countRefusal)
                                 .endpoints(),
-                        new RenditionEndpoints(
-                                        node.functions().renditions(),
-                                        authenticator,
-                                        objects,
-                                        settings.renditionMaxAge(),
-                                        clock)
-                                .endpoints(),
+                        renditions.endpoints(),
+                        new PresetEndpoints(renditions, node.functions().functions(), node.store()).endpoints(),
+                        new ImgproxyEndpoints(renditions, settings.imgproxy()).endpoints(),
+                        renditions.endpoints(),
+                        new BucketEndpoints(node.store()).endpoints(),
                         new FunctionEndpoints(node.functions().functions()).endpoints(),
-                        new TriggerEndpoints(node.triggers(), node.functions().functions(), node.store(), clock)
-                                .endpoints(),
+                        Stream.of(Trigger.Kind.values())
+                                .map(kind -> new TriggerEndpoints(
+                                        kind,
+                                        node.triggers(),
+                                        node.functions().functions(),
+                                        node.store(),
+                                        settings.noticeHosts(),
+                                        surveys,
+                                        clock))
+                                .flatMap(triggers -> triggers.endpoints().stream())
+                                .toList(),
                         new ClusterEndpoints(
                                         node.membership(),
                                         node.maps(),
                                         node.groups(),
                                         new WitnessAdmin(node.transport()))
                                 .endpoints(),
+                        new FailureEndpoints(
+                                        new FailureSearch(node.groups(), node.maps()::current, HomeMachine.ID),
+                                        node.functions().invocations(),
+                                        node.notices(),
+                                        settings.credentials(),
+                                        surveys)
+                                .endpoints(),
                         new RevivalEndpoints(node.groups(), MonotonicClock.SYSTEM).endpoints(),
                         new NodeEndpoints(node.readiness(), node.scrapeMetrics(), node.functions()::usePlacement)
                                 .endpoints(),
                         new KeyEndpoints(keys, settings.credentials()).endpoints(),
+                        new ObjectBackupEndpoints(node.store()).endpoints(),
+                        new CatalogBackupEndpoints(
+                                        node.store(),
+                                        node.functions().functions().backups(),
+                                        keys,
+                                        node.maps())
+                                .endpoints(),
                         console.endpoints())
                 .flatMap(List::stream)
                 .toList();
@@ -115,7 +158,13 @@ public final class Gateway implements AutoCloseable {
                 endpoints,
                 admission(Budget.forClients("http_requests", quarter, quarter / 2), node.admission(), meters));
         var router = new RequestRouter(
-                authenticator, settings.addressing(), json, s3, node.transport().lag()::isStarved, meters);
+                authenticator,
+                settings.addressing(),
+                settings.imgproxy(),
+                json,
+                s3,
+                node.transport().lag()::isStarved,
+                meters);
         this.server = new HttpServer(
                 settings.address(),
                 settings.tls(),

@@ -1,5 +1,6 @@
 package dev.driftwood.gateway;
 
+import dev.driftwood.base.MonotonicClock;
 import dev.driftwood.gateway.api.JsonApi;
 import dev.driftwood.gateway.auth.Authenticator;
 import dev.driftwood.gateway.auth.Authenticator.Authenticated;
@@ -12,7 +13,11 @@ import dev.driftwood.gateway.http.Request;
 import dev.driftwood.gateway.http.RequestFailure;
 import dev.driftwood.gateway.http.RequestTarget;
 import dev.driftwood.gateway.http.Response;
+import dev.driftwood.gateway.render.ImgproxySettings;
+import dev.driftwood.gateway.render.ImgproxyUrl;
+import dev.driftwood.gateway.render.PresetEndpoints;
 import dev.driftwood.gateway.route.Api;
+import dev.driftwood.gateway.route.RequestDeadline;
 import dev.driftwood.gateway.route.StoreFailures;
 import dev.driftwood.gateway.s3.HostAddressing;
 import dev.driftwood.gateway.s3.KeepAliveReply;
@@ -48,13 +53,14 @@ final class RequestRouter implements HttpHandler {
     /** All that a node answers while it is starved of CPU. */
     private static final Set<String> FOR_OPERATORS = Set.of("/v1/health", "/metrics");
 
-    /** The slashes before the bucket in {@code /v1/render/FUNCTION/BUCKET/KEY}. */
+    /** The slashes before the bucket in {@code /v1/render/FUNCTION/BUCKET/KEY}, and in the path of a preset. */
     private static final int BUCKET_IN_RENDITION_PATH = 4;
 
     private static final Pattern SLASH = Pattern.compile("/|%2[Ff]");
 
     private final Authenticator authenticator;
     private final HostAddressing addressing;
+    private final ImgproxySettings imgproxy;
     private final JsonApi json;
     private final S3Api s3;
     private final BooleanSupplier isStarved;
@@ -63,12 +69,14 @@ final class RequestRouter implements HttpHandler {
     RequestRouter(
             Authenticator authenticator,
             HostAddressing addressing,
+            ImgproxySettings imgproxy,
             JsonApi json,
             S3Api s3,
             BooleanSupplier isStarved,
             MeterRegistry meters) {
         this.authenticator = authenticator;
         this.addressing = addressing;
+        this.imgproxy = imgproxy;
         this.json = json;
         this.s3 = s3;
         this.isStarved = isStarved;
@@ -80,6 +88,13 @@ final class RequestRouter implements HttpHandler {
 
     @Override
     public void handle(HttpExchange exchange) throws IOException {
+        var _ = new RequestDeadline(MonotonicClock.SYSTEM, exchange::awaitedNanos).govern(() -> {
+            answer(exchange);
+            return exchange;
+        });
+    }
+
+    private void answer(HttpExchange exchange) throws IOException {
         long start = System.nanoTime();
         Optional<String> bucket = addressing.bucketIn(exchange.host());
         // Under a bucket's own host name every path is a key, even one that starts with /v1/.
@@ -149,8 +164,13 @@ final class RequestRouter implements HttpHandler {
     }
 
     /** The bucket whose CORS rules apply, which for a rendition is its source's. It need not exist, nor be well named. */
-    private static Optional<String> bucketInPath(String rawPath, Api api) {
-        if (api instanceof JsonApi && !rawPath.startsWith(RenditionUrl.PREFIX)) {
+    private Optional<String> bucketInPath(String rawPath, Api api) {
+        if (rawPath.startsWith(ImgproxyUrl.PREFIX)) {
+            return ImgproxyUrl.bucketIn(rawPath, imgproxy);
+        }
+        if (api instanceof JsonApi
+                && !rawPath.startsWith(RenditionUrl.PREFIX)
+                && !rawPath.startsWith(PresetEndpoints.PREFIX)) {
             return Optional.empty();
         }
         int position = api instanceof JsonApi ? BUCKET_IN_RENDITION_PATH : 1;

@@ -3,7 +3,9 @@ package dev.driftwood.invocation;
 import dev.driftwood.invocation.wire.Ending;
 import dev.driftwood.invocation.wire.Entry;
 import dev.driftwood.invocation.wire.Fault;
+import dev.driftwood.invocation.wire.Request;
 import dev.driftwood.invocation.wire.TracedHop;
+import java.time.Instant;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -29,7 +31,23 @@ public record InvocationRecord(
         List<Hop> trace,
         int attempts,
         boolean reused,
-        long cpuMicros) {
+        long cpuMicros,
+        Call call) {
+    /**
+     * @param arguments JSON. It is null once the invocation has succeeded, unless it has a notice
+     * @param accessKey the caller's, or null for the cluster's owner
+     */
+    public record Call(
+            @Nullable String arguments,
+            Instant sent,
+            @Nullable String accessKey) {
+        static Call of(Request request) {
+            return new Call(
+                    request.getArguments().isEmpty() ? null : request.getArguments(),
+                    Instant.ofEpochMilli(request.getTimeMillis()),
+                    request.getAccount().isEmpty() ? null : request.getAccount());
+        }
+    }
 
     public enum State {
         PENDING,
@@ -64,7 +82,7 @@ public record InvocationRecord(
             long atMicros,
             int task) {}
 
-    static InvocationRecord of(Entry entry) {
+    public static InvocationRecord of(Entry entry) {
         Ending ending = entry.getEnding();
         Fault fault = ending.getFault();
         State state = !entry.hasEnding() ? State.PENDING : ending.hasFault() ? State.FAILED : State.SUCCEEDED;
@@ -83,7 +101,8 @@ public record InvocationRecord(
                 ending.getTraceList().stream().map(InvocationRecord::hop).toList(),
                 entry.getAttempts(),
                 ending.getReused(),
-                ending.getCpuMicros());
+                ending.getCpuMicros(),
+                Call.of(entry.getRequest()));
     }
 
     private static Hop hop(TracedHop hop) {

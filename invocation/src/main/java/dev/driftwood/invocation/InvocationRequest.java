@@ -13,6 +13,7 @@ import java.util.Optional;
  * @param rendition present if it computes one. That names the version of the function, which may no longer be the newest
  * @param traceparent the caller's W3C trace context, or empty. It plays no part in recognising a resend
  * @param account the key whose share of the disks its record takes, or empty if it has no limit but the disks'
+ * @param handling that of the send that is accepted counts. It plays no part in recognising a resend
  */
 public record InvocationRequest(
         String id,
@@ -21,11 +22,39 @@ public record InvocationRequest(
         Grants callersGrants,
         Optional<RenditionOrder> rendition,
         String traceparent,
-        String account) {
+        String account,
+        Handling handling) {
     public static final int MAX_ID_LENGTH = 256;
     public static final int MAX_ARGUMENTS_BYTES = 64 * 1024;
 
+    /**
+     * @param isBackground whether it gives way to the calls that somebody waits for
+     * @param notifyUrl where its record is posted once it has ended, or empty
+     */
+    public record Handling(boolean isBackground, String notifyUrl) {
+        public static final Handling USUAL = new Handling(false, "");
+    }
+
+    public InvocationRequest(
+            String id,
+            String function,
+            String arguments,
+            Grants callersGrants,
+            Optional<RenditionOrder> rendition,
+            String traceparent,
+            String account) {
+        this(id, function, arguments, callersGrants, rendition, traceparent, account, Handling.USUAL);
+    }
+
     public InvocationRequest(String id, String function, String arguments, Grants callersGrants) {
         this(id, function, arguments, callersGrants, Optional.empty(), "", "");
+    }
+
+    /**
+     * Whether a call that has been admitted waits for it, so that refusing it would only waste that call's work. Deeper renditions
+     * are new work, or one call could multiply itself without limit.
+     */
+    boolean isPartOfAdmittedCall() {
+        return rendition.filter(order -> order.getCapture().getDepth() == 1).isPresent();
     }
 }

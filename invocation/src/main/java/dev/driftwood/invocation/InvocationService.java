@@ -24,7 +24,6 @@ import dev.driftwood.invocation.home.v37.V37Closing;
 import dev.driftwood.invocation.home.v37.V37HomeMachine;
 import dev.driftwood.invocation.host.AttemptExecutor;
 import dev.driftwood.invocation.host.AttemptHeartbeats;
-import dev.driftwood.invocation.host.BacklogLimiter;
 import dev.driftwood.invocation.host.BootTime;
 import dev.driftwood.invocation.host.CompletionNotifier;
 import dev.driftwood.invocation.host.ContinuationShipper;
@@ -44,7 +43,9 @@ import dev.driftwood.invocation.placement.AttemptTrace;
 import dev.driftwood.invocation.placement.FunctionProfiles;
 import dev.driftwood.invocation.placement.HotObjects;
 import dev.driftwood.invocation.placement.PlacementPolicy;
+import dev.driftwood.invocation.placement.RenditionLoadView;
 import dev.driftwood.invocation.placement.SwitchablePlacement;
+import dev.driftwood.invocation.rendition.OpenedRenditions;
 import dev.driftwood.invocation.rendition.Renderer;
 import dev.driftwood.invocation.rendition.RenditionOutputTransfer;
 import dev.driftwood.invocation.rendition.Renditions;
@@ -112,6 +113,7 @@ public final class InvocationService implements AutoCloseable {
 
     private final MonotonicClock clock = MonotonicClock.SYSTEM;
     private final ObjectHeat heat;
+    private final AdmissionController controller;
     private final GuestMemoryPool guestMemoryPool;
     private final SwitchablePlacement placement;
     private final FunctionService functions;
@@ -121,7 +123,8 @@ public final class InvocationService implements AutoCloseable {
     private final SlowStart slowStart;
     private final AttemptHeartbeats attemptHeartbeats;
     private final Tracing tracing;
-    private final InvocationStatistics statistics = new InvocationStatistics(InstantSource.system());
+    private final InvocationStatistics statistics;
+    private final WorkerPool workers;
     private final InvocationAdmission admission;
     private final ShardCircuitBreaker breaker;
     private final HomeRecoverySupervisor localHomes;
@@ -131,14 +134,16 @@ public final class InvocationService implements AutoCloseable {
 
     public InvocationService(Settings settings, Cluster cluster, MeterRegistry metrics) throws IOException {
         Transport transport = cluster.transport();
+        statistics = new InvocationStatistics(InstantSource.system(), metrics);
 
         long reuseBytes = settings.memoryBytes() / MEMORY_OVER_REUSE;
         var memory = new Budget("functions", settings.memoryBytes() - reuseBytes);
-        var workers = new WorkerPool(settings.cores());
+        workers = new WorkerPool(settings.cores());
         guestMemoryPool = new GuestMemoryPool(
                 memory, new SpillFolder(settings.spillFolder(), SPILL_OVER_MEMORY * settings.memoryBytes()), workers);
         heat = cluster.store().heat();
-        slowStart = new SlowStart(settings.cores(), System::nanoTime);
+        controller = cluster.admission();
+        slowStart = new SlowStart(System::nanoTime);
         var functionProfiles = new FunctionProfiles();
         var peerLoadTable =
                 new PeerLoadTable(transport, cluster.maps(), cluster.liveness(), cluster.store(), workers, slowStart);
@@ -157,7 +162,6 @@ public final class InvocationService implements AutoCloseable {
         var store = new StoreEffects(cluster.store(), breaker, memory);
         admission = new InvocationAdmission(
                 cluster.admission(),
-                new BacklogLimiter(cluster.admission()::schedulingDelay, slowStart::isCold, System::nanoTime),
                 workers::waitFor,
                 () -> guestMemoryPool.hasRoom() && workers.hasRoomToWait() && store.hasRoomToWait(settings.cores()),
                 new HotObjects(heat),
@@ -173,8 +177,6 @@ public final class InvocationService implements AutoCloseable {
         };
         var shipping = new ContinuationShipper(
                 transport, cluster.liveness(), memory, peerLoadTable, functionProfiles, metrics);
-        var reuse = new PrefixSharing(settings.reuse(), reuseBytes, transport, store, metrics);
-        placement = new SwitchablePlacement(settings.placement(), peerLoadTable);
         var drafts = new RenditionOutputTransfer(transport, memory);
         var tasks = new ForkTaskRouter(transport, memory);
         var coordinator = new CommitCoordinator(
@@ -192,6 +194,11 @@ public final class InvocationService implements AutoCloseable {
                 new CompilerMemory(settings.compilerBytes(), memory, cluster.store()::lendMemory),
                 functionProfiles::retainOnly,
                 metrics);
+        var dependencies = new RenditionDependencies(store, functions.functions()::resolve);
+        var reuse = new PrefixSharing(settings.reuse(), reuseBytes, transport, dependencies, metrics);
+        var opened = new OpenedRenditions(settings.reuse(), functions.functions());
+        placement = new SwitchablePlacement(
+                settings.placement(), new RenditionLoadView(peerLoadTable, transport.self(), opened::isCopiedHere));
         var handler = new EffectHandler(
                 placement,
                 shipping,
@@ -200,7 +207,8 @@ public final class InvocationService implements AutoCloseable {
                 new AttemptCommitter(coordinator, store),
                 new Forks(tasks),
                 reuse,
-                new CapturedOutputs(drafts, cluster.secret()));
+                new CapturedOutputs(drafts, cluster.secret()),
+                opened);
         attemptHeartbeats = new AttemptHeartbeats(transport, cluster.maps(), claims, tasks, workers);
         var host = new AttemptExecutor(
                 new AttemptTrace.Stop(transport.self().name(), functionProfiles, effectCounter(metrics)),
@@ -231,11 +239,13 @@ public final class InvocationService implements AutoCloseable {
                         time -> Deadline.after(clock, time).pause(time)));
         renditions = new Renditions(
                 settings.renditions(),
+                settings.reuse(),
                 cluster,
                 functions.functions(),
                 new Renderer(invocations, drafts, metrics),
-                new RenditionDependencies(store),
+                dependencies,
                 metrics);
+        opened.takeFrom(renditions);
         warmUp = new StartUpPreloader(cluster.maps(), homes, functions, slowStart);
         localHomes = new HomeRecoverySupervisor(
                 cluster.groups(),
@@ -259,6 +269,11 @@ public final class InvocationService implements AutoCloseable {
         var _ = ticker.scheduleWithFixedDelay(this::tick, TICK.toNanos(), TICK.toNanos(), TimeUnit.NANOSECONDS);
     }
 
+    /** Whether this node is serving calls that somebody waits for. */
+    public boolean hasCallers() {
+        return workers.hasCallers();
+    }
+
     public Invocations invocations() {
         return invocations;
     }
@@ -274,6 +289,9 @@ public final class InvocationService implements AutoCloseable {
     /** Call it once, when this node's replicas are running, so that it takes no time from them. It waits. */
     public void warmUp() {
         warmUp.run();
+        if (slowStart.isCold()) {
+            controller.beginSlowStart();
+        }
         isWarm = true;
     }
 

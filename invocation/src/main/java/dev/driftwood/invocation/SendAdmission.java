@@ -2,7 +2,6 @@ package dev.driftwood.invocation;
 
 import dev.driftwood.base.Budget;
 import dev.driftwood.base.MonotonicClock;
-import dev.driftwood.base.load.AdmissionFlow;
 import dev.driftwood.continuation.RunSupervisor;
 import dev.driftwood.invocation.InvocationReply.Reason;
 import dev.driftwood.invocation.function.Functions;
@@ -40,24 +39,18 @@ final class SendAdmission {
     record Rejected(Reason reason, String message) implements Answer {}
 
     /** Its function may have been deleted, or the catalog be out of reach, and a resend must still get its answer. */
-    record WithoutFunction(Reason reason, String message, Place place) implements Answer {}
-
-    /** A call's place among those that are open at this node. */
-    interface Place extends AutoCloseable {
-        @Override
-        void close();
-    }
+    record WithoutFunction(Reason reason, String message, Budget.Lease place) implements Answer {}
 
     /**
-     * @param flow empty if it is not new work
+     * @param isNewWork whether it has passed its flow's limiter
      * @param knownObstacle what stopped the same send before. If that is present, the send may only join its id's invocation
      */
     record Permit(
             Request request,
             long arrivedAtNanos,
-            Optional<AdmissionFlow> flow,
+            boolean isNewWork,
             Optional<Blocked> knownObstacle,
-            Place place)
+            Budget.Lease place)
             implements AutoCloseable {
         @Override
         public void close() {
@@ -101,23 +94,20 @@ final class SendAdmission {
 
     /** It may wait for the flow's turn. The caller must close the permit or the place in the answer. */
     Answer admit(InvocationRequest request, Optional<Origin> origin) {
-        if (!slowStart.tryOpen()) {
+        if (!slowStart.hasBegun() && !request.isPartOfAdmittedCall()) {
             return new Rejected(
-                    Reason.OVERLOADED,
-                    "this node has just started, and takes load gradually; try again, or try another");
+                    Reason.OVERLOADED, "this node has just started, and is warming up; try again, or try another");
         }
-        Optional<Budget.Lease> lease = memory.tryTake(bytesToWait(request));
-        Place place = () -> {
-            lease.ifPresent(Budget.Lease::close);
-            slowStart.close();
-        };
+        if (breaker.isOpen(InvocationIds.homeOf(request.id()))) {
+            return new Rejected(Reason.UNAVAILABLE, "the home shard of this id is unavailable; try again later");
+        }
+        Budget.Lease place = memory.tryTake(bytesToWait(request)).orElse(null);
+        if (place == null) {
+            return OVERLOADED;
+        }
         Answer answer = OVERLOADED;
         try {
-            if (breaker.isOpen(InvocationIds.homeOf(request.id()))) {
-                answer = new Rejected(Reason.UNAVAILABLE, "the home shard of this id is unavailable; try again later");
-            } else if (lease.isPresent()) {
-                answer = resolveAndAdmit(request, origin, place);
-            }
+            answer = resolveAndAdmit(request, origin, place);
             return answer;
         } finally {
             if (answer instanceof Rejected) {
@@ -151,7 +141,7 @@ final class SendAdmission {
         return WAITER_BYTES + ARGUMENT_WEIGHT * request.arguments().length();
     }
 
-    private Answer resolveAndAdmit(InvocationRequest request, Optional<Origin> origin, Place place) {
+    private Answer resolveAndAdmit(InvocationRequest request, Optional<Origin> origin, Budget.Lease place) {
         long arrivedAtNanos = clock.nanos();
         Optional<Code> code;
         try {
@@ -168,11 +158,12 @@ final class SendAdmission {
         Request described = describe(request, origin, code.get());
         Optional<Blocked> knownObstacle = blockedSends.obstacleOf(described);
         // Triggers have been admitted already, as background work.
-        boolean isNewWork = knownObstacle.isEmpty() && origin.isEmpty();
-        Optional<AdmissionFlow> flow = isNewWork ? host.admit(described) : Optional.empty();
-        boolean isAdmitted = isNewWork ? flow.isPresent() : knownObstacle.isEmpty() || host.admitQuestion();
-        return isAdmitted
-                ? new Admitted(new Permit(described, arrivedAtNanos, flow, knownObstacle, place))
+        boolean isNewWork = knownObstacle.isEmpty() && origin.isEmpty() && !request.isPartOfAdmittedCall();
+        Optional<Request> admitted = isNewWork
+                ? host.admit(described)
+                : Optional.of(described).filter(_ -> knownObstacle.isEmpty() || host.admitQuestion());
+        return admitted.isPresent()
+                ? new Admitted(new Permit(admitted.get(), arrivedAtNanos, isNewWork, knownObstacle, place))
                 : OVERLOADED;
     }
 
@@ -185,6 +176,8 @@ final class SendAdmission {
                 .setCode(Grants.of(code).within(request.callersGrants()).applyTo(code))
                 .setArguments(request.arguments())
                 .setAccount(request.account())
+                .setNotify(request.handling().notifyUrl())
+                .setIsBackground(request.handling().isBackground())
                 .setSeed(seeds.nextLong())
                 .setTimeMillis(InstantSource.system().millis())
                 .setGateway(self.toString())

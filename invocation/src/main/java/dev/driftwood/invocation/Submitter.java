@@ -2,7 +2,6 @@ package dev.driftwood.invocation;
 
 import dev.driftwood.base.Deadline;
 import dev.driftwood.base.MonotonicClock;
-import dev.driftwood.base.load.AdmissionFlow;
 import dev.driftwood.invocation.home.HomeClient;
 import dev.driftwood.invocation.home.HomeUnreachable;
 import dev.driftwood.invocation.home.InvocationIds;
@@ -22,7 +21,6 @@ import dev.driftwood.replication.liveness.ShardCircuitBreaker;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
-import java.util.Optional;
 
 /** Sees one admitted send through: starts it here, has its home accept it, and waits for its end. Thread-safe. */
 record Submitter(
@@ -75,13 +73,16 @@ record Submitter(
                         .<Result>map(Result.Withdrawn::new)
                         .orElseGet(() -> new Result.Denied("its event is not waiting"));
             }
-            permit.flow().ifPresent(flow -> host.observeCommit(flow, send.commitLatency()));
+            if (permit.isNewWork()) {
+                host.observeCommit(request, send.commitLatency());
+            }
             var digest = RequestDigests.ofRequest(request.getCode().getFunction(), request.getArguments());
             if (!verdict.getEntry().getRequestDigest().equals(digest)) {
                 return new Result.Denied("this id already names a request with another function or other arguments");
             }
             Deadline deadline = Deadline.after(clock, send.timeToWait(wait));
             if (PendingSubmission.isRunnable(verdict)
+                    && !send.wasDeferred()
                     && overdueAt.remaining().compareTo(wait) < 0
                     && !waiter.hasEndedBy(overdueAt)) {
                 hedge(request);
@@ -101,8 +102,13 @@ record Submitter(
             throws HomeUnreachable {
         if (permit.knownObstacle().isPresent()) {
             send.withdraw(permit.knownObstacle().get());
-        } else if ((isWorthStartingEarly(permit.flow(), wait) && speculation.mayStartEarly())
-                || mayHaveToBeRefused(permit.request())) {
+        } else if (startsEarly(permit, wait)) {
+            // A client that does not wait may have to act before its function can end, so only a crowd delays its
+            // reply.
+            if (!waitsForTheEnd(wait)
+                    && !host.hasRivals(permit.request().getCode().getHash())) {
+                send.acceptWithoutAwaitingCommit();
+            }
             startThenAccept(send, overdueAt);
         } else {
             send.acceptFirst().ifPresent(host::start);
@@ -127,23 +133,38 @@ record Submitter(
         }
     }
 
+    /** Where resends are common, a look-up tells them from new calls. Accepting each first would leave no way to refuse it. */
+    private boolean startsEarly(SendAdmission.Permit permit, Duration wait) throws HomeUnreachable {
+        boolean isWorthIt = isWorthStartingEarly(permit, wait);
+        // The breaker is asked first, since that is also what makes it probe the shards that no call has met.
+        return (isWorthIt && speculation.mayStartEarly())
+                || ((mayHaveToBeRefused(permit.request()) || isWorthIt)
+                        && homes.find(permit.request().getId()).isEmpty());
+    }
+
+    private static boolean waitsForTheEnd(Duration wait) {
+        return wait.compareTo(CLAIM_PATIENCE) > 0;
+    }
+
     /** It delays the reply to a client that does not wait, but a burst that was all accepted at once might never be finished. */
-    private boolean isWorthStartingEarly(Optional<AdmissionFlow> flow, Duration wait) {
-        return wait.compareTo(CLAIM_PATIENCE) > 0
-                || flow.filter(host::isInBurst).isPresent();
+    private boolean isWorthStartingEarly(SendAdmission.Permit permit, Duration wait) {
+        return waitsForTheEnd(wait) || (permit.isNewWork() && host.isInBurst(permit.request()));
     }
 
     /**
      * Only running a function shows whether it needs an unavailable shard, or is held back, and only until acceptance can it be
      * refused.
      */
-    private boolean mayHaveToBeRefused(Request request) throws HomeUnreachable {
-        return (breaker.isAnyOpen() || host.isCrowdedBy(request.getCode().getHash()))
-                && homes.find(request.getId()).isEmpty();
+    private boolean mayHaveToBeRefused(Request request) {
+        String code = request.getCode().getHash();
+        return breaker.isAnyOpen()
+                || breaker.waitsForSlowDisk(InvocationIds.homeOf(request.getId()))
+                || host.isCrowdedBy(code)
+                || host.hasRivals(code);
     }
 
     private void startThenAccept(PendingSubmission send, Deadline overdueAt) throws HomeUnreachable {
-        host.startEarly(send.request());
+        host.startEarly(send.request(), send.age());
         while (!send.awaitClaim(overdueAt)) {
             boolean isHeldBack = host.isCrowdedBy(send.request().getCode().getHash());
             if (!isHeldBack || Thread.currentThread().isInterrupted() || !send.deferOrRefuse()) {

@@ -12,7 +12,6 @@ import dev.driftwood.invocation.home.HomeClient;
 import dev.driftwood.invocation.home.MemoryHome;
 import dev.driftwood.invocation.host.AttemptExecutor;
 import dev.driftwood.invocation.host.AttemptHeartbeats;
-import dev.driftwood.invocation.host.BacklogLimiter;
 import dev.driftwood.invocation.host.CompletionNotifier;
 import dev.driftwood.invocation.host.EarlyAttemptClaimService;
 import dev.driftwood.invocation.host.InvocationAdmission;
@@ -97,7 +96,6 @@ class CrowdedGatewayTest {
         var meters = new SimpleMeterRegistry();
         var admission = new InvocationAdmission(
                 new AdmissionController(1, () -> Duration.ZERO, System::nanoTime),
-                new BacklogLimiter(() -> Duration.ZERO, () -> false, System::nanoTime),
                 _ -> Duration.ZERO,
                 () -> true,
                 new HotObjects(new ObjectHeat(System::nanoTime)),
@@ -111,7 +109,7 @@ class CrowdedGatewayTest {
             Thread.onSpinWait();
         }
         var nanos = new AtomicLong();
-        var slowStart = new SlowStart(1, nanos::get);
+        var slowStart = new SlowStart(nanos::get);
         nanos.set(Duration.ofDays(1).toNanos());
         ShardCircuitBreaker breaker = LookUps.breakerOfOneHealthyShard();
         var memory = new Budget("waiters", 1 << 20);

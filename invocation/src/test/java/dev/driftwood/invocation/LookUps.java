@@ -11,6 +11,7 @@ import java.lang.reflect.Proxy;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Consumer;
 
 /** A store that has no objects, and may only be asked to look them up. */
@@ -18,10 +19,21 @@ public final class LookUps {
     private LookUps() {}
 
     public static ShardCircuitBreaker breakerOfOneHealthyShard() {
+        return breakerWithASlowShardFor(Set.of());
+    }
+
+    /** All other keys are in one healthy shard. */
+    public static ShardCircuitBreaker breakerWithASlowShardFor(Set<KeyHash> slowKeys) {
+        var slow = new ShardId(2);
         var shard = new ShardCircuitBreaker.Shards() {
             @Override
             public ShardId shardFor(KeyHash key) {
-                return new ShardId(1);
+                return slowKeys.contains(key) ? slow : new ShardId(1);
+            }
+
+            @Override
+            public boolean waitsForSlowDisk(ShardId id) {
+                return id.equals(slow);
             }
 
             @Override

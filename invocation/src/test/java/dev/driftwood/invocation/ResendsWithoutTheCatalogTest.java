@@ -73,7 +73,7 @@ class ResendsWithoutTheCatalogTest implements GroupCalls {
     @SuppressWarnings("NullAway")
     private InvocationReply invoke(String id) {
         var nanos = new AtomicLong();
-        var slowStart = new SlowStart(1, nanos::get);
+        var slowStart = new SlowStart(nanos::get);
         nanos.set(Duration.ofDays(1).toNanos());
         ShardCircuitBreaker breaker = LookUps.breakerOfOneHealthyShard();
         var memory = new Budget("waiters", 1 << 20);

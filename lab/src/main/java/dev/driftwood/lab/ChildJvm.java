@@ -11,7 +11,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 
-/** A JVM like this one, with the same classes. */
+/** A JVM like this one, with the same classes unless its options name others. */
 public final class ChildJvm {
     private ChildJvm() {}
 
@@ -24,8 +24,9 @@ public final class ChildJvm {
         command.add("@" + Checkout.root().resolve("jvm.options"));
         command.add("-Ddriftwood.home=" + Checkout.root());
         command.add("-D" + PreparedCache.PROPERTY + "=" + PreparedCode.cache().folder());
+        command.addAll(List.of("-cp", classPath));
         command.addAll(options);
-        command.addAll(List.of("-cp", classPath, main));
+        command.add(main);
         command.addAll(List.of(arguments));
         return new ExternalCommand(command);
     }

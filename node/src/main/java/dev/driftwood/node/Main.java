@@ -9,13 +9,15 @@ import dev.driftwood.node.config.NodeConfig;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Runs one node in the foreground, until SIGTERM or SIGINT. Secrets are in its file, never in its arguments. */
+/** Runs one node in the foreground, until SIGTERM or SIGINT. Secrets are in its file or its environment, never in its arguments. */
 public final class Main {
     private static final Logger log = LoggerFactory.getLogger(Main.class);
     private static final int CANNOT_START = 1;
@@ -36,16 +38,17 @@ public final class Main {
         this.config = config;
     }
 
+    /** For the nodes of a lab, which share one environment and so take no setting from it. */
     public static void main(String[] args) {
         if (args.length != 2 || !args[0].equals("--config")) {
             System.err.println("usage: driftwood node --config FILE");
             System.exit(BAD_CONFIGURATION);
         }
-        System.exit(run(Path.of(args[1])));
+        System.exit(run(Optional.of(Path.of(args[1])), Map.of()));
     }
 
     /** Returns the process's exit status. */
-    public static int run(Path configFile) {
+    public static int run(Optional<Path> configFile, Map<String, String> environment) {
         Libc.stopTranslatingErrors();
         try {
             FifoVirtualThreadScheduler.install();
@@ -53,7 +56,7 @@ public final class Main {
             log.warn("This JDK keeps its own scheduler, so under overload answers and timeouts may come late", e);
         }
         try {
-            new Main(NodeConfig.read(configFile)).serve();
+            new Main(NodeConfig.read(configFile, environment)).serve();
             return 0;
         } catch (BadConfiguration e) {
             System.err.println("driftwood: " + e.getMessage());

@@ -1,13 +1,16 @@
 package dev.driftwood.node;
 
 import dev.driftwood.base.Deadline;
+import dev.driftwood.base.MonotonicClock;
 import dev.driftwood.base.PeriodicTask;
 import dev.driftwood.base.load.AdmissionController;
 import dev.driftwood.cluster.membership.Membership;
 import dev.driftwood.gateway.Gateway;
 import dev.driftwood.gateway.auth.Permissions;
 import dev.driftwood.gateway.keys.AccessKeys;
+import dev.driftwood.gateway.notice.WebhookSender;
 import dev.driftwood.invocation.InvocationService;
+import dev.driftwood.invocation.notice.NoticeService;
 import dev.driftwood.invocation.trigger.TriggerService;
 import dev.driftwood.net.identity.Identity;
 import dev.driftwood.net.tls.CertificateRevocations;
@@ -19,13 +22,14 @@ import dev.driftwood.replication.RatisGroups;
 import dev.driftwood.replication.liveness.PeerSuspicion;
 import dev.driftwood.replication.map.MapCache;
 import dev.driftwood.store.ReplicatedStore;
+import dev.driftwood.store.file.DiskFolders;
 import dev.driftwood.store.file.RetiredFiles;
-import io.micrometer.core.instrument.Gauge;
-import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.time.Duration;
+import java.time.InstantSource;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.concurrent.Executors;
@@ -42,14 +46,23 @@ final class Node implements AutoCloseable {
     /** When the whole cluster stops at once, nobody is left to take the lead. */
     private static final Duration RESIGNING_WAIT = Duration.ofSeconds(2);
 
+    private static final Duration RETIRED_FILES_INTERVAL = Duration.ofMinutes(1);
+
     private final Deque<AutoCloseable> parts = new ArrayDeque<>();
     private final RatisGroups groups;
     private final InvocationService functions;
     private final Gateway gateway;
 
     Node(NodeConfig config, Identity identity) throws IOException {
-        identity.retiredFolders()
-                .forEach(retired -> RetiredFiles.keep(config.store().folder(), retired));
+        DiskFolders disks = config.store().folders();
+        for (Path retired : identity.retiredFolders()) {
+            RetiredFiles.keep(disks, retired);
+        }
+        own(new PeriodicTask(
+                        "retired-files",
+                        RETIRED_FILES_INTERVAL,
+                        () -> RetiredFiles.keepOnly(disks, identity.retiredFolders())))
+                .start();
         own(new SpareCarriers());
         var meters = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
         var maps = new MapCache(config.dataDir());
@@ -80,21 +93,26 @@ final class Node implements AutoCloseable {
                 admission,
                 config.transport().secret());
         functions = own(new InvocationService(config.functions(), cluster, meters));
-        var keys = new AccessKeys(store.catalog(), config.gateway().credentials());
+        var keys = new AccessKeys(store.catalog(), config.gateway().credentials(), InstantSource.system());
         var triggers = own(new TriggerService(
                 cluster,
                 functions,
-                key -> keys.permissionsOf(key).map(Permissions::objects),
+                key -> keys.permissionsOf(key).map(Permissions::grants),
                 config.functions().cores(),
                 meters));
 
-        config.transport().tls().ifPresent(tls -> watchCertificates(tls, meters));
+        var webhooks = own(new WebhookSender(
+                config.gateway().noticeHosts(), config.gateway().credentials(), InstantSource.system()));
+        var notices = own(new NoticeService(cluster, webhooks, InstantSource.system(), MonotonicClock.SYSTEM, meters));
+        MachineMeters.register(config, meters);
+        config.transport().tls().ifPresent(tls -> watchCertificates(tls));
 
         groups.coldWhile(functions::isCatchingUp);
         groups.start();
         membership.start();
         store.start();
         triggers.start();
+        notices.start();
 
         var health = own(new HealthCheck(transport, maps, liveness, groups, membership, functions));
         var services = new Gateway.Services(
@@ -105,6 +123,7 @@ final class Node implements AutoCloseable {
                 store,
                 functions,
                 triggers,
+                notices,
                 admission,
                 health::readiness,
                 meters::scrape);
@@ -132,11 +151,7 @@ final class Node implements AutoCloseable {
         }
     }
 
-    private void watchCertificates(Tls tls, MeterRegistry meters) {
-        Gauge.builder("driftwood.tls.expiry.timestamp", () -> tls.expiry().getEpochSecond())
-                .description("When this node's certificate expires")
-                .baseUnit("seconds")
-                .register(meters);
+    private void watchCertificates(Tls tls) {
         tls.revocations()
                 .ifPresent(list -> own(new PeriodicTask(
                                 "revocations", CertificateRevocations.REREAD_INTERVAL, list::reread))

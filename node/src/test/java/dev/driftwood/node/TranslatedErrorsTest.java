@@ -14,6 +14,8 @@ import java.lang.foreign.Linker;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Map;
+import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -32,7 +34,7 @@ class TranslatedErrorsTest {
         speakGerman(folder);
         assertThat(failureOfAFullDisk()).hasMessage(GERMAN);
 
-        Main.run(folder.resolve("no such configuration"));
+        Main.run(Optional.of(folder.resolve("no such configuration")), Map.of());
 
         assertThat(OutOfSpaceException.isShownBy(failureOfAFullDisk())).isTrue();
     }

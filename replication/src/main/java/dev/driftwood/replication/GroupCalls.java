@@ -3,11 +3,18 @@ package dev.driftwood.replication;
 import com.google.protobuf.ByteString;
 import dev.driftwood.base.Deadline;
 import dev.driftwood.replication.map.GroupRecipient;
+import java.time.Duration;
 
 /** Commands and queries for any group, from any node. Calls block until their deadline. */
 public interface GroupCalls {
     /** Larger commands are refused. Bulk data belongs in files, not in a log. */
     int MAX_COMMAND_BYTES = 1 << 20;
+
+    /**
+     * For background work that needs every shard. Among thousands there is nearly always one that lacks a majority, so it waits
+     * for each for as long as a node takes to restart.
+     */
+    Duration TIME_TO_OUTLAST_A_RESTART = Duration.ofMinutes(1);
 
     /**
      * Commits a command on a majority, and returns what the machine made of it. It follows redirects and waits out

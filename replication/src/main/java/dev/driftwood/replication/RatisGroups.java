@@ -16,8 +16,10 @@ import dev.driftwood.replication.map.HashRange;
 import dev.driftwood.replication.map.MapCache;
 import dev.driftwood.replication.map.ShardId;
 import dev.driftwood.replication.ratis.BatchingPolicy;
+import dev.driftwood.replication.ratis.RecentBacklog;
 import dev.driftwood.replication.ratis.ReplicaHost;
 import dev.driftwood.replication.ratis.patches.RatisPatches;
+import dev.driftwood.replication.replica.CatchUpQueue;
 import dev.driftwood.replication.replica.DiscardedCopyCollector;
 import dev.driftwood.replication.replica.LeaderReclaimThrottle;
 import dev.driftwood.replication.replica.LocalReplica;
@@ -95,7 +97,8 @@ public final class RatisGroups implements Groups, AutoCloseable {
                 metrics,
                 memoryBytes,
                 diskReserveBytes,
-                new BatchingPolicy(transport.lag()::recent));
+                new BatchingPolicy(
+                        transport.lag()::recent, new RecentBacklog(transport::ownBacklog, MonotonicClock.SYSTEM)));
     }
 
     /** For a node that is given its maps, and so has no seeds. */
@@ -126,7 +129,7 @@ public final class RatisGroups implements Groups, AutoCloseable {
         Map<GroupId, LocalReplica> running = new ConcurrentHashMap<>();
         var witnesses =
                 new Witnesses(identity, transport, maps, seeds, () -> LocalReplicas.progressOf(running.values()));
-        var memory = new RocksMemoryBudget(memoryBytes);
+        var memory = new RocksMemoryBudget(memoryBytes, System::nanoTime);
         var reserve = new DiskReserve(identity.stateDir(), diskReserveBytes);
         host = new ReplicaHost(
                 identity,
@@ -154,7 +157,9 @@ public final class RatisGroups implements Groups, AutoCloseable {
     /** Opens the replicas on the disk, in the background. They take part once witnesses have confirmed the disk. */
     public void start() {
         var leaderReclaimThrottle = new LeaderReclaimThrottle(host.transport().lag(), host.isCold());
-        new ReplicaRpcService(host, replicas, upkeep, leaderReclaimThrottle, this::meetsPromotionConditions).serve();
+        var catchUps = new CatchUpQueue(host.transport().ownDisk()::hasBeenSlow);
+        new ReplicaRpcService(host, replicas, upkeep, leaderReclaimThrottle, catchUps, this::meetsPromotionConditions)
+                .serve();
         new GroupRequestService(host, replicas).serve();
         revivals.serve();
         gauge("replicas", "Replicas running on this node", () -> replicas().size());

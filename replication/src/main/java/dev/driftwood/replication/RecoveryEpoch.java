@@ -37,6 +37,11 @@ public record RecoveryEpoch(int number) {
                 index < FIRST_REVIVED_INDEX ? 0 : (int) ((index - FIRST_REVIVED_INDEX) >> INDEX_BITS) + 1);
     }
 
+    /** Rises with each revival, but not when a log runs on into the next epoch. */
+    public int revival() {
+        return number / SPACING;
+    }
+
     public long firstIndex() {
         return number == 0 ? 0 : FIRST_REVIVED_INDEX + ((number - 1L) << INDEX_BITS);
     }

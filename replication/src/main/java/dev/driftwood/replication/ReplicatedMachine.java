@@ -36,7 +36,18 @@ public interface ReplicatedMachine {
         return Optional.empty();
     }
 
-    /** Answers from one consistent state. An exception fails this query alone. */
+    /**
+     * Whether no other command has to wait for this one's result. On a node whose cores are busy it may then take up to 0.1 s
+     * longer, so as to share its work with those of other groups. Only the leader asks.
+     */
+    default boolean mayWaitForCompany(ByteString command) {
+        return false;
+    }
+
+    /**
+     * Answers from one consistent state. An exception fails this query alone. One that the table throws must not be caught:
+     * the query may then be run again from its start.
+     */
     ByteString query(ByteString query, TableView state, ApplyContext context);
 
     /**

@@ -1,6 +1,7 @@
 package dev.driftwood.replication;
 
 import com.google.protobuf.ByteString;
+import dev.driftwood.base.FormatVersion;
 
 /** A machine's keys while it applies a command. Reads see earlier writes, and a command's writes are atomic. */
 public interface Table extends TableView {
@@ -20,6 +21,11 @@ public interface Table extends TableView {
      */
     default boolean isCommandFromV37() {
         return false;
+    }
+
+    /** A machine may do what is new in a format only once its group has reached that format. */
+    default FormatVersion format() {
+        return FormatMachine.formatIn(of(FormatMachine.ID));
     }
 
     /** Another machine's keys in the same group, for a command that has to change both in one atomic step. */

@@ -77,6 +77,17 @@ class BusyNodesTest {
         assertThat(gapAt(Duration.ofSeconds(1))).isBetween(Duration.ofMillis(50), Duration.ofMillis(100));
     }
 
+    @Test
+    void andTheGapBetweenRoundsFollowsTheWaitForACore() {
+        assertThat(roundGapAt(Duration.ofMillis(5))).isZero();
+        assertThat(roundGapAt(Duration.ofMillis(40))).isEqualTo(Duration.ofMillis(20));
+        assertThat(roundGapAt(Duration.ofSeconds(5))).isEqualTo(Duration.ofMillis(50));
+    }
+
+    private static Duration roundGapAt(Duration backlog) {
+        return new BatchingPolicy(() -> Duration.ZERO, () -> backlog).roundGap();
+    }
+
     private static Duration gapAt(Duration schedulingDelay) {
         return new BatchingPolicy(() -> schedulingDelay).gap();
     }
@@ -100,6 +111,6 @@ class BusyNodesTest {
     }
 
     private static BatchingPolicy alwaysBusy() {
-        return new BatchingPolicy(() -> Duration.ofMillis(20));
+        return new BatchingPolicy(() -> Duration.ofMillis(20), () -> Duration.ofMillis(20));
     }
 }

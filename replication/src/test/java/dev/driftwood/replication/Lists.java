@@ -18,6 +18,11 @@ final class Lists implements ReplicatedMachine {
         return ID;
     }
 
+    @Override
+    public boolean mayWaitForCompany(ByteString item) {
+        return true;
+    }
+
     /** Returns the list's new length. */
     @Override
     public ByteString apply(ByteString item, Table state, ApplyContext context) {

@@ -209,6 +209,28 @@ class SlowDisksTest {
     }
 
     @Test
+    void aFollowerThatIsBehindYieldsItsDiskOnlyWhileItsGroupCanDoWithoutIt() throws Exception {
+        try (var cluster = new TestCluster(folder, 3)) {
+            cluster.settle();
+            var isCatchUp = new AtomicBoolean();
+            cluster.node(1).tap(RaftReplica.MESSAGE, (request, caller, node) -> {
+                if (request.getKind() == Envelope.Kind.APPEND
+                        && request.getBody().toStringUtf8().contains("missed")) {
+                    isCatchUp.set(request.getIsCatchUp());
+                    throw new CallFailed.Refused("it stays behind");
+                }
+                return node.handle(request, caller);
+            });
+            cluster.node(0).save("missed");
+            cluster.runUntil(isCatchUp::get);
+
+            cluster.node(cluster.node(2).leads() ? 0 : 2).stop();
+
+            cluster.runUntil(() -> !isCatchUp.get());
+        }
+    }
+
+    @Test
     void aSoundLeaderKeepsItsLeadWhileSlowFollowersTakeLongerThanItsCallsLast() throws Exception {
         try (var cluster = new TestCluster(folder, 3)) {
             cluster.settle();

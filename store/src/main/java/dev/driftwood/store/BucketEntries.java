@@ -100,7 +100,10 @@ record BucketEntries(Catalog catalog) implements BucketIds {
     }
 
     void reopen(Entry<BucketRecord> entry) {
-        tidy(entry, transaction -> put(entry.name(), entry.value().toBuilder().setState(OPEN), transaction));
+        tidy(
+                entry,
+                transaction -> put(
+                        entry.name(), entry.value().toBuilder().setState(OPEN).clearUnchecked(), transaction));
     }
 
     /** Makes the change if the entry is still as it was, and if the catalog can be changed now. */

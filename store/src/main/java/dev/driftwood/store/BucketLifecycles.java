@@ -7,7 +7,6 @@ import dev.driftwood.store.catalog.Catalog;
 import dev.driftwood.store.catalog.CatalogSnapshot;
 import dev.driftwood.store.lifecycle.BucketLifecycle;
 import dev.driftwood.store.lifecycle.LifecycleSource;
-import dev.driftwood.store.object.StoreException;
 import dev.driftwood.store.peer.ShardClient;
 import dev.driftwood.store.wire.LifecycleRule;
 import dev.driftwood.store.wire.LifecycleRules;
@@ -21,21 +20,8 @@ public record BucketLifecycles(Catalog catalog, ShardClient shards) implements L
 
     /** Returns false if there is no such bucket, and otherwise once no shard would apply a delete that the old rules ordered. */
     boolean set(String bucket, Optional<LifecycleRules> rules, Deadline deadline) {
-        if (!new BucketSettings(catalog).set(bucket, SETTING, rules.map(LifecycleRules::toByteString), deadline)) {
-            return false;
-        }
-        try {
-            shards.fence(
-                    catalog.latest(deadline)
-                            .get(BucketEntries.BUCKETS, bucket)
-                            .map(BucketEntries.BUCKETS::revisionOf)
-                            .orElse(SegmentRevision.getDefaultInstance()),
-                    deadline);
-            return true;
-        } catch (StoreException.Unavailable failure) {
-            throw new StoreException.OutcomeUnknown(
-                    "the rules are saved, but a shard may still apply deletes that the old ones had ordered", failure);
-        }
+        return new BucketSettings(catalog)
+                .setAndFence(bucket, SETTING, rules.map(LifecycleRules::toByteString), shards, deadline);
     }
 
     @Override
@@ -66,6 +52,7 @@ public record BucketLifecycles(Catalog catalog, ShardClient shards) implements L
             return new BucketLifecycle(
                     bucket,
                     BucketEntries.sightIn(snapshot, bucket),
+                    BucketVersioning.in(snapshot, bucket),
                     LifecycleRules.parseFrom(stored).getRulesList().stream()
                             .filter(LifecycleRule::getIsEnabled)
                             .toList());

@@ -7,11 +7,14 @@ import dev.driftwood.base.Deadline;
 import dev.driftwood.store.catalog.Catalog;
 import dev.driftwood.store.catalog.CatalogSection.Entry;
 import dev.driftwood.store.catalog.CatalogSnapshot;
+import dev.driftwood.store.index.BucketIndexes;
 import dev.driftwood.store.object.ObjectName;
 import dev.driftwood.store.object.StoreException;
 import dev.driftwood.store.wire.BucketRecord;
 import dev.driftwood.store.wire.SegmentRevision;
+import dev.driftwood.store.wire.Versioning;
 import dev.driftwood.store.write.BucketGate;
+import dev.driftwood.store.write.BucketGate.Pass;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -25,8 +28,10 @@ final class BucketWritePermits implements BucketGate {
 
     private final Catalog catalog;
     private final BucketEntries entries;
+    private final BucketIndexes indexes;
 
-    BucketWritePermits(Catalog catalog) {
+    BucketWritePermits(Catalog catalog, BucketIndexes indexes) {
+        this.indexes = indexes;
         this.catalog = catalog;
         this.entries = new BucketEntries(catalog);
     }
@@ -56,7 +61,7 @@ final class BucketWritePermits implements BucketGate {
             }
             SegmentRevision revision = BucketEntries.revisionFor(bucket, snapshot);
             if (entry.get().value().getState() == OPEN && revision.getRevision() > refused) {
-                return Optional.of(new BucketPass(bucket, entry.get().value().getId(), revision));
+                return Optional.of(new BucketPass(bucket, entry.get().value(), revision));
             }
             if (!deadline.pause(RETRY_PAUSE)) {
                 throw new StoreException.Unavailable("a request to delete the bucket has yet to be decided", null);
@@ -69,18 +74,28 @@ final class BucketWritePermits implements BucketGate {
 
     private final class BucketPass implements Pass {
         private final String bucket;
-        private final long id;
+        private final BucketRecord record;
         private final SegmentRevision revision;
 
-        BucketPass(String bucket, long id, SegmentRevision revision) {
+        BucketPass(String bucket, BucketRecord record, SegmentRevision revision) {
             this.bucket = bucket;
-            this.id = id;
+            this.record = record;
             this.revision = revision;
         }
 
         @Override
         public long bucketId() {
-            return id;
+            return record.getId();
+        }
+
+        @Override
+        public void announce(String name, Deadline deadline) {
+            indexes.announce(name, record, revision.getRevision(), deadline);
+        }
+
+        @Override
+        public Versioning versioning() {
+            return BucketVersioning.of(record);
         }
 
         @Override
@@ -97,7 +112,7 @@ final class BucketWritePermits implements BucketGate {
         public Optional<Pass> renew(Deadline deadline) {
             Optional<BucketPass> next = awaitOpen(bucket, catalog.latest(deadline), revision.getRevision(), deadline);
             // Its sender may have meant the old bucket, whose policy was another, or may know only the new one.
-            if (next.filter(pass -> pass.id != id).isPresent()) {
+            if (next.filter(pass -> pass.bucketId() != bucketId()).isPresent()) {
                 throw new StoreException.Unavailable("the bucket has been deleted and made again", null);
             }
             return next.map(Pass.class::cast);
@@ -114,6 +129,14 @@ final class BucketWritePermits implements BucketGate {
         public long bucketId() {
             return 0;
         }
+
+        @Override
+        public Versioning versioning() {
+            return Versioning.UNVERSIONED;
+        }
+
+        @Override
+        public void announce(String name, Deadline deadline) {}
 
         @Override
         public Optional<SegmentRevision> admittedBy() {

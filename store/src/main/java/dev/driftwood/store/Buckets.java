@@ -10,19 +10,19 @@ import static dev.driftwood.store.wire.BucketState.DELETED;
 import static dev.driftwood.store.wire.BucketState.OPEN;
 
 import dev.driftwood.base.Deadline;
+import dev.driftwood.replication.map.HashRange;
 import dev.driftwood.store.ObjectStore.BucketRemoval;
 import dev.driftwood.store.catalog.Catalog;
 import dev.driftwood.store.catalog.CatalogSection.Entry;
 import dev.driftwood.store.catalog.CatalogTransaction;
-import dev.driftwood.store.commit.StagedRowResolver;
-import dev.driftwood.store.object.Listing;
+import dev.driftwood.store.listing.EmptinessCheck;
 import dev.driftwood.store.object.ObjectName;
 import dev.driftwood.store.object.StoreException;
-import dev.driftwood.store.peer.ShardClient;
-import dev.driftwood.store.read.ListingPageBuilder;
 import dev.driftwood.store.wire.BucketRecord;
+import dev.driftwood.store.wire.ShardsLeft;
 import java.security.SecureRandom;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicBoolean;
 
@@ -41,6 +41,9 @@ import java.util.concurrent.atomic.AtomicBoolean;
  * and the entry is still unchanged. A revival can lose a mark's removal, so a mark from before one is made anew. No clock takes part. A fence is for a whole segment, so that a shard keeps a fixed number
  * of them. Writers to the segment's other buckets read the catalog again, and go on.
  *
+ * <p><b>Why the shards need not be well at one moment.</b> What a shard has shown stays true while the mark stays. So a deletion that some
+ * shards have not answered leaves the mark, with a list of those, and the next asks only them.
+ *
  * <p><b>Why a revived shard lets no late write in.</b> It may have lost fences, so it takes no write to a bucket until it has been
  * given the revisions that the catalog had after the revival. A mark is published before its fence is set, so those are as high.
  *
@@ -55,17 +58,13 @@ import java.util.concurrent.atomic.AtomicBoolean;
 final class Buckets {
     private static final Duration RETRY_PAUSE = Duration.ofMillis(20);
 
-    private final ObjectCalls store;
-    private final ShardClient shards;
-    private final StagedRowResolver rows;
+    private final EmptinessCheck emptiness;
     private final Catalog catalog;
     private final BucketEntries entries;
     private final SecureRandom random = new SecureRandom();
 
-    Buckets(ObjectCalls store, ShardClient shards, StagedRowResolver rows, Catalog catalog) {
-        this.store = store;
-        this.shards = shards;
-        this.rows = rows;
+    Buckets(EmptinessCheck emptiness, Catalog catalog) {
+        this.emptiness = emptiness;
         this.catalog = catalog;
         this.entries = new BucketEntries(catalog);
     }
@@ -119,7 +118,10 @@ final class Buckets {
                 return BucketRemoval.NO_SUCH_BUCKET;
             }
             // The usual refusal should hold up no writer.
-            if (isLive(seen.get()) && !isEmpty(bucket, deadline)) {
+            if (isLive(seen.get())
+                    && uncheckedShardsOf(seen.get()).isEmpty()
+                    && emptiness.findsAnObject(
+                            bucket, deadline.atMost(deadline.remaining().dividedBy(3)))) {
                 return BucketRemoval.NOT_EMPTY;
             }
             Optional<Entry<BucketRecord>> closing = close(bucket, deadline);
@@ -161,17 +163,43 @@ final class Buckets {
 
     /** Returns nothing if somebody else changed the entry first. */
     private Optional<BucketRemoval> decide(Entry<BucketRecord> closing, Deadline deadline) {
+        EmptinessCheck.Result result;
         try {
-            shards.fence(BUCKETS.revisionOf(closing), deadline);
-            if (!staysEmpty(closing.name(), deadline)) {
+            List<HashRange> shards = uncheckedShardsOf(closing).orElseGet(emptiness::allShards);
+            result = emptiness.behindFence(closing.name(), BUCKETS.revisionOf(closing), shards, deadline);
+            if (result.foundAnObject()) {
                 entries.reopen(closing);
                 return Optional.of(BucketRemoval.NOT_EMPTY);
             }
-            return markDeleted(closing, deadline) ? Optional.of(BucketRemoval.REMOVED) : Optional.empty();
+            if (result.unchecked().isEmpty()) {
+                return markDeleted(closing, deadline) ? Optional.of(BucketRemoval.REMOVED) : Optional.empty();
+            }
         } catch (StoreException failure) {
             entries.reopen(closing);
             throw failure;
         }
+        leaveToTheNextDeletion(closing, result.unchecked());
+        throw new StoreException.Unavailable(
+                result.unchecked().size()
+                        + " of the shards did not say in time whether they have objects of the bucket",
+                null);
+    }
+
+    private void leaveToTheNextDeletion(Entry<BucketRecord> closing, List<HashRange> unchecked) {
+        if (unchecked.size() > UnfinishedShards.MOST) {
+            entries.reopen(closing);
+            return;
+        }
+        entries.tidy(closing, transaction -> {
+            if (isMarked(closing, transaction)) {
+                ShardsLeft left = UnfinishedShards.encode(unchecked, closing.name(), transaction);
+                put(closing.name(), closing.value().toBuilder().setUnchecked(left), transaction);
+            }
+        });
+    }
+
+    private static Optional<List<HashRange>> uncheckedShardsOf(Entry<BucketRecord> entry) {
+        return UnfinishedShards.decode(entry.value().getUnchecked(), entry);
     }
 
     /** Returns whether this call deleted the bucket. If so, no node believes in it any more. */
@@ -204,22 +232,5 @@ final class Buckets {
     private void freeName(Entry<BucketRecord> deleted) {
         catalog.awaitOldLeases();
         entries.tidy(deleted, transaction -> transaction.remove(BUCKETS, deleted.name()));
-    }
-
-    /** A row that was staged before the fence could still become an object. */
-    private boolean staysEmpty(String bucket, Deadline deadline) {
-        ListingPageBuilder.Source source =
-                (hash, scan, until) -> rows.scanAsWriter(scan, each -> shards.scan(hash, each, until), until);
-        return ListingPageBuilder.list(source, shards.ranges(), firstObjectOf(bucket), deadline)
-                .objects()
-                .isEmpty();
-    }
-
-    private boolean isEmpty(String bucket, Deadline deadline) {
-        return store.list(firstObjectOf(bucket), deadline).objects().isEmpty();
-    }
-
-    private static Listing.Request firstObjectOf(String bucket) {
-        return new Listing.Request(bucket, "", "", "", 1);
     }
 }

@@ -10,9 +10,11 @@ import dev.driftwood.store.object.PutRequest;
 import dev.driftwood.store.object.StoreException;
 import dev.driftwood.store.object.WriteResult;
 import dev.driftwood.store.read.ObjectReader;
+import dev.driftwood.store.shard.KeyHistory;
 import dev.driftwood.store.shard.OrphanedObjects;
 import dev.driftwood.store.wire.BucketSighting;
 import dev.driftwood.store.wire.Version;
+import dev.driftwood.store.wire.Versioning;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.ReadableByteChannel;
@@ -29,7 +31,7 @@ record LostBuckets(ObjectStore store, Catalog catalog, MonotonicClock clock) {
     private static final Logger log = LoggerFactory.getLogger(LostBuckets.class);
     private static final Duration PATIENCE = Duration.ofSeconds(10);
 
-    /** Returns whether the object is in that bucket now. Every holder may do this at once, since only the first copy counts. */
+    /** Returns whether the object is in that bucket now. Every holder may do this at once, since only the first copy counts. A noncurrent version may be kept twice. */
     boolean recover(String object, Version version) {
         ObjectName name = ObjectName.parse(object);
         // Only the primary knows of a creation that is not published yet, and even an empty change begins by reading
@@ -39,13 +41,23 @@ record LostBuckets(ObjectStore store, Catalog catalog, MonotonicClock clock) {
         if (!OrphanedObjects.isHidden(version, bucket) || OrphanedObjects.isOfADeletedBucket(version, bucket)) {
             return false;
         }
-        var copy = ObjectName.of("recovered-" + HexFormat.of().toHexDigits(version.getBucketId()), name.key());
+        if (version.getIsDeleteMarker()) {
+            return true;
+        }
+        boolean isCurrent = version.getNoncurrentMillis() == 0;
+        var copy = ObjectName.of(
+                "recovered-" + HexFormat.of().toHexDigits(version.getBucketId()) + (isCurrent ? "" : "-versions"),
+                name.key());
         if (store.createBucket(copy.bucket(), Deadline.after(clock, PATIENCE))) {
             log.warn("A revival has lost the bucket {}. Its objects are moved to {}", name.bucket(), copy.bucket());
         }
+        if (!isCurrent && store.versioning().lastKnown(copy.bucket()) != Versioning.ENABLED) {
+            var _ = store.versioning().set(copy.bucket(), true, Deadline.after(clock, PATIENCE));
+        }
         var metadata = new Metadata(version.getContentType(), version.getUserMetadataMap());
-        try (var body = new Body(store.reader(name, version.getNumber()), version.getSize(), clock)) {
-            WriteResult result = store.put(new PutRequest(copy, metadata, Condition.ABSENT), body, PATIENCE);
+        try (var body = new Body(store.reader(name, KeyHistory.firstNumberOf(version)), version.getSize(), clock)) {
+            WriteResult result = store.put(
+                    new PutRequest(copy, metadata, isCurrent ? Condition.ABSENT : Condition.ALWAYS), body, PATIENCE);
             return result instanceof WriteResult.Written || result instanceof WriteResult.ConditionFailed;
         } catch (IOException e) {
             throw new StoreException.Unavailable("cannot read " + name, e);

@@ -3,7 +3,6 @@ package dev.driftwood.store;
 import com.google.protobuf.ByteString;
 import dev.driftwood.base.Deadline;
 import dev.driftwood.base.load.DiskLoad;
-import dev.driftwood.replication.map.KeyHash;
 import dev.driftwood.store.commit.AppendPlace;
 import dev.driftwood.store.commit.Commits;
 import dev.driftwood.store.commit.ContentPiece;
@@ -11,6 +10,7 @@ import dev.driftwood.store.commit.KeyState;
 import dev.driftwood.store.commit.KeyTurn;
 import dev.driftwood.store.commit.TurnAnswer;
 import dev.driftwood.store.heat.ObjectHeat;
+import dev.driftwood.store.listing.Listings;
 import dev.driftwood.store.object.Bucket;
 import dev.driftwood.store.object.Listing;
 import dev.driftwood.store.object.ObjectName;
@@ -20,7 +20,6 @@ import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
-import java.util.function.Predicate;
 
 /** The part of the {@link ObjectStore} whose every call can be repeated freely, from any node. */
 public interface ObjectCalls {
@@ -61,8 +60,8 @@ public interface ObjectCalls {
     /** Shows every write that was saved before the call began. An absent bucket lists as empty. */
     Listing list(Listing.Request request, Deadline deadline);
 
-    /** Lists only the shards whose first hash is accepted. The objects that it shows exist, but others may be left out. */
-    Listing listSome(Listing.Request request, Predicate<KeyHash> isAsked, Deadline deadline);
+    /** The other ways to list, and the indexes. */
+    Listings listings();
 
     List<Bucket> buckets(Deadline deadline);
 
@@ -87,6 +86,9 @@ public interface ObjectCalls {
 
     /** Waits for this node's own disk to bring the range into memory, and returns whether it is then {@linkplain #isAtHand at hand}. */
     boolean load(ObjectName name, long version, long offset, int length, long since, Deadline deadline);
+
+    /** Keeps what this node has loaded or queued of the range for others, until one more reader has passed it. Each reader calls it once. */
+    void expectReader(ObjectName name, long version, long offset, long length);
 
     /** Has the store do without so much of the memory into which it reads, until it is told another amount. */
     void lendMemory(long bytes);

@@ -5,6 +5,7 @@ import dev.driftwood.store.catalog.Catalog;
 import dev.driftwood.store.commit.RoundHomes;
 import dev.driftwood.store.object.Bucket;
 import dev.driftwood.store.object.Listing;
+import dev.driftwood.store.object.MultipartCompletion;
 import dev.driftwood.store.object.MultipartId;
 import dev.driftwood.store.object.Mutation;
 import dev.driftwood.store.object.ObjectName;
@@ -20,6 +21,7 @@ import java.time.Duration;
 import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /**
@@ -55,6 +57,8 @@ public interface ObjectStore extends ObjectCalls {
     /** Names a new multipart upload, and changes nothing. The upload counts as aborted after seven days of its shard's time. */
     MultipartId beginMultipart(ObjectName name, Deadline deadline);
 
+    WriteResult completeMultipart(MultipartCompletion completion, Deadline deadline);
+
     /** The version that completed the upload, or {@link WriteResult.Barred} if it was aborted, or nothing if it has not ended. */
     Optional<WriteResult> endOfMultipart(MultipartId upload, Deadline deadline);
 
@@ -88,17 +92,28 @@ public interface ObjectStore extends ObjectCalls {
     /** Sets or removes a bucket's rules, and returns once the old ones can delete nothing. Returns false if there is no such bucket. */
     boolean setLifecycle(String bucket, Optional<LifecycleRules> rules, Deadline deadline);
 
+    BucketVersioning versioning();
+
     enum BucketRemoval {
         REMOVED,
         NO_SUCH_BUCKET,
         NOT_EMPTY
     }
 
-    /** The objects of a whole listing, whose pages are fetched as they are needed, each within {@code patience}. */
+    /** A whole listing, with so much time for each page. */
     default Stream<ObjectVersion> listAll(
             String bucket, String prefix, String delimiter, String after, Duration patience) {
+        return listAll(bucket, prefix, delimiter, after, () -> Deadline.after(patience));
+    }
+
+    /** The objects of a whole listing, whose pages are fetched as they are needed, each by a deadline that is drawn then. */
+    default Stream<ObjectVersion> listAll(
+            String bucket, String prefix, String delimiter, String after, Supplier<Deadline> deadline) {
+        long walk = Listing.newWalk();
         Function<String, Listing> pageAfter = last -> list(
-                new Listing.Request(bucket, prefix, delimiter, last, Listing.MAX_ENTRIES), Deadline.after(patience));
+                new Listing.Request(bucket, prefix, delimiter, last, Listing.MAX_ENTRIES)
+                        .inWalk(last.equals(after) ? Listing.NO_WALK : walk),
+                deadline.get());
         return Stream.iterate(
                         Optional.of(pageAfter.apply(after)),
                         Optional::isPresent,

@@ -9,12 +9,11 @@ import dev.driftwood.base.load.DiskLoad;
 import dev.driftwood.net.transport.Transport;
 import dev.driftwood.replication.Groups;
 import dev.driftwood.replication.liveness.PeerSuspicion;
-import dev.driftwood.replication.map.HashRange;
-import dev.driftwood.replication.map.KeyHash;
 import dev.driftwood.replication.map.MapCache;
 import dev.driftwood.store.ObjectStore.BucketRemoval;
 import dev.driftwood.store.catalog.Catalog;
 import dev.driftwood.store.catalog.CatalogMachine;
+import dev.driftwood.store.catalog.LeaseTree;
 import dev.driftwood.store.commit.AppendPlace;
 import dev.driftwood.store.commit.Commits;
 import dev.driftwood.store.commit.Committer;
@@ -31,11 +30,16 @@ import dev.driftwood.store.file.BlobStore;
 import dev.driftwood.store.file.BufferPool;
 import dev.driftwood.store.file.DeletionFence;
 import dev.driftwood.store.heat.ObjectHeat;
+import dev.driftwood.store.index.BucketIndexes;
+import dev.driftwood.store.index.IndexMachine;
 import dev.driftwood.store.lifecycle.LifecycleEnforcer;
 import dev.driftwood.store.lifecycle.MajorityClock;
+import dev.driftwood.store.listing.EmptinessCheck;
+import dev.driftwood.store.listing.Listings;
 import dev.driftwood.store.meter.StoreCounter;
 import dev.driftwood.store.object.Bucket;
 import dev.driftwood.store.object.Listing;
+import dev.driftwood.store.object.MultipartCompletion;
 import dev.driftwood.store.object.MultipartId;
 import dev.driftwood.store.object.Mutation;
 import dev.driftwood.store.object.ObjectName;
@@ -48,12 +52,13 @@ import dev.driftwood.store.peer.FileService;
 import dev.driftwood.store.peer.HolderDiskLoads;
 import dev.driftwood.store.peer.ReplicaLookUps;
 import dev.driftwood.store.peer.ShardClient;
-import dev.driftwood.store.read.BudgetedLister;
 import dev.driftwood.store.read.ObjectReader;
 import dev.driftwood.store.read.ReaderResources;
 import dev.driftwood.store.read.VersionLookUp;
+import dev.driftwood.store.shard.KeyEvents;
 import dev.driftwood.store.shard.ObjectMachine;
 import dev.driftwood.store.turn.TurnService;
+import dev.driftwood.store.upkeep.BucketUsageMeter;
 import dev.driftwood.store.upkeep.StaleRowResolver;
 import dev.driftwood.store.upkeep.StoreMaintenance;
 import dev.driftwood.store.wire.LifecycleRules;
@@ -74,7 +79,6 @@ import java.time.InstantSource;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.LongSupplier;
-import java.util.function.Predicate;
 
 /** One node's part in the store. Construct it before the groups start, and {@link #start} it after. */
 public final class ReplicatedStore implements ObjectStore, AutoCloseable {
@@ -88,7 +92,7 @@ public final class ReplicatedStore implements ObjectStore, AutoCloseable {
     private final ObjectWriter writer;
     private final Catalog catalog;
     private final Buckets buckets;
-    private final BudgetedLister listings;
+    private final Listings listings;
     private final StoreMaintenance upkeep;
     private final Counter refusedReads;
     private final LateBoundHomes homes = new LateBoundHomes();
@@ -97,8 +101,10 @@ public final class ReplicatedStore implements ObjectStore, AutoCloseable {
     private final TurnService turns;
     private final PeriodicTask staleRows;
     private final BucketLifecycles lifecycles;
+    private final BucketVersioning versioning;
     private final LifecycleEnforcer enforcer;
     private final PeriodicTask expiry;
+    private final PeriodicTask usage;
 
     public ReplicatedStore(
             StoreSettings settings,
@@ -110,11 +116,16 @@ public final class ReplicatedStore implements ObjectStore, AutoCloseable {
             throws IOException {
         cacheBytes = settings.cacheBytes();
         long sixteenth = settings.memoryBytes() / 16;
-        pool = new BufferPool(settings.bufferPoolBytes(), settings.readCacheBytes(), System::nanoTime);
-        BlobStore shelf = new BlobStore(settings.folder(), settings.diskReserveBytes(), pool);
+        pool = new BufferPool(
+                settings.bufferPoolBytes(),
+                settings.readCacheBytes(),
+                1 + settings.folders().extra().size(),
+                System::nanoTime);
+        BlobStore shelf = new BlobStore(settings.folders(), settings.diskReserveBytes(), pool);
         DeletionFence deletionFence = new DeletionFence(shelf);
         ChunkFetcher puller = new ChunkFetcher(transport, maps, liveness, meters);
         catalog = new Catalog(groups, meters);
+        new LeaseTree(transport, maps::current).join(catalog);
         var bucketIds = new BucketEntries(catalog);
         shards = new ShardClient(groups, maps, bucketIds);
         upkeep = new StoreMaintenance(
@@ -130,9 +141,9 @@ public final class ReplicatedStore implements ObjectStore, AutoCloseable {
         var port = new ClusterShardPort(uploads);
         var rows = new StagedRowResolver(port, homes);
         versions = new VersionLookUp(shards, new ReplicaLookUps(transport, maps, shards), rows, heat, sixteenth);
-        listings = new BudgetedLister(
-                (hash, scan, deadline) -> rows.scan(scan, each -> shards.scan(hash, each, deadline), deadline),
-                sixteenth);
+        var indexes = new BucketIndexes(catalog, BucketEntries.BUCKETS, groups, shards::lastRevival);
+        var listed = new Listings.Node(groups, maps::current, shards, rows, catalog);
+        listings = new Listings(listed, indexes, sixteenth, MonotonicClock.SYSTEM);
         RemoteFiles remote = new RemoteFiles(
                 puller,
                 new FileCache(shelf, cacheBytes, heat, System::nanoTime),
@@ -148,12 +159,15 @@ public final class ReplicatedStore implements ObjectStore, AutoCloseable {
                 new HolderDiskLoads(transport, maps, liveness),
                 upkeep,
                 StoreCounter.READ.in(meters, "from", "here"));
-        buckets = new Buckets(this, shards, rows, catalog);
+        buckets = new Buckets(new EmptinessCheck(listed), catalog);
         lifecycles = new BucketLifecycles(catalog, shards);
+        versioning = new BucketVersioning(this, catalog, shards, rows);
         var time = new MajorityClock(transport, maps, InstantSource.system());
         enforcer = new LifecycleEnforcer(shards, lifecycles, time, MonotonicClock.SYSTEM);
         expiry = new PeriodicTask("store-expiry", LifecycleEnforcer.INTERVAL, enforcer);
-        var permits = new BucketWritePermits(catalog);
+        usage = new PeriodicTask(
+                "store-usage", BucketUsageMeter.INTERVAL, new BucketUsageMeter(shards, MonotonicClock.SYSTEM, meters));
+        var permits = new BucketWritePermits(catalog, indexes);
         var dates = new VerifiedWallClock(InstantSource.system(), MonotonicClock.SYSTEM, time);
         writer = new ObjectWriter(uploads, settings.uploadLife(), permits, dates, rows, catalog::leased);
         encoder = new UploadingEncoder(writer, uploads, permits, readers::ofUpload);
@@ -168,11 +182,11 @@ public final class ReplicatedStore implements ObjectStore, AutoCloseable {
                 .register(meters);
         new FileService(shelf, deletionFence, upkeep, remote, new Budget("served ranges", 2 * sixteenth), meters)
                 .serveOn(transport);
-        transport.mentionDiskLoad(shelf::diskLoad);
+        transport.mentionDiskLoad(shelf.disks()::load);
         refusedReads = StoreCounter.REFUSED_READS.in(meters);
         Gauge.builder(
                         "driftwood.store.disk.wait",
-                        () -> shelf.diskLoad().typicalTime().toMillis() / 1000.0)
+                        () -> shelf.disks().load().typicalTime().toMillis() / 1000.0)
                 .description("How long 4 MiB that are not in memory would take to read, queueing included")
                 .baseUnit("seconds")
                 .register(meters);
@@ -181,7 +195,8 @@ public final class ReplicatedStore implements ObjectStore, AutoCloseable {
                 .register(meters);
         groups.register(new ObjectMachine(heat));
         groups.register(new CatalogMachine());
-        groups.register(new OutboxMachine());
+        groups.register(new IndexMachine());
+        groups.register(new OutboxMachine(KeyEvents::visitHeads));
         groups.promoteWhen(upkeep::isFit);
         groups.behindWhen(upkeep::lacksFiles);
     }
@@ -194,6 +209,8 @@ public final class ReplicatedStore implements ObjectStore, AutoCloseable {
         upkeep.start();
         staleRows.start();
         expiry.start();
+        usage.start();
+        listings.start();
         readers.remote().start();
     }
 
@@ -242,15 +259,12 @@ public final class ReplicatedStore implements ObjectStore, AutoCloseable {
 
     @Override
     public Listing list(Listing.Request request, Deadline deadline) {
-        return listSome(request, _ -> true, deadline);
+        return listings.list(request, deadline);
     }
 
     @Override
-    public Listing listSome(Listing.Request request, Predicate<KeyHash> isAsked, Deadline deadline) {
-        List<HashRange> asked = shards.ranges().stream()
-                .filter(shard -> isAsked.test(new KeyHash(shard.first())))
-                .toList();
-        return listings.list(asked, request, deadline);
+    public Listings listings() {
+        return listings;
     }
 
     @Override
@@ -296,6 +310,11 @@ public final class ReplicatedStore implements ObjectStore, AutoCloseable {
     }
 
     @Override
+    public WriteResult completeMultipart(MultipartCompletion completion, Deadline deadline) {
+        return writer.completeMultipart(completion, deadline);
+    }
+
+    @Override
     public WriteResult abortMultipart(MultipartId upload, Deadline deadline) {
         return writer.abortMultipart(upload, deadline);
     }
@@ -318,6 +337,11 @@ public final class ReplicatedStore implements ObjectStore, AutoCloseable {
     @Override
     public boolean load(ObjectName name, long version, long offset, int length, long since, Deadline deadline) {
         return readers.load(name, version, offset, length, since, deadline);
+    }
+
+    @Override
+    public void expectReader(ObjectName name, long version, long offset, long length) {
+        readers.expectReader(name, version, offset, length);
     }
 
     @Override
@@ -370,7 +394,7 @@ public final class ReplicatedStore implements ObjectStore, AutoCloseable {
 
     @Override
     public DiskLoad diskLoad() {
-        return readers.shelf().diskLoad();
+        return readers.shelf().disks().load();
     }
 
     @Override
@@ -404,6 +428,11 @@ public final class ReplicatedStore implements ObjectStore, AutoCloseable {
     }
 
     @Override
+    public BucketVersioning versioning() {
+        return versioning;
+    }
+
+    @Override
     public List<Bucket> buckets(Deadline deadline) {
         return new BucketEntries(catalog).list(deadline);
     }
@@ -413,6 +442,8 @@ public final class ReplicatedStore implements ObjectStore, AutoCloseable {
         readers.remote().close();
         staleRows.close();
         expiry.close();
+        usage.close();
+        listings.close();
         upkeep.close();
         // A successor in this process has a pool of its own.
         pool.lend(Long.MAX_VALUE);

@@ -1,10 +1,10 @@
 package dev.driftwood.store;
 
-import java.nio.file.Path;
+import dev.driftwood.store.file.DiskFolders;
 import java.time.Duration;
 
 /**
- * @param folder where this node keeps its files
+ * @param folders where this node keeps its files
  * @param memoryBytes for uploads, reading ahead, ranges being served to other nodes, and cached look-ups
  * @param bufferPoolBytes the memory into which files are read
  * @param readCacheBytes how much of that may keep what has been read
@@ -17,7 +17,7 @@ import java.time.Duration;
  * @param scrubPause the rest between two passes over a shard's files
  */
 public record StoreSettings(
-        Path folder,
+        DiskFolders folders,
         long memoryBytes,
         long bufferPoolBytes,
         long readCacheBytes,

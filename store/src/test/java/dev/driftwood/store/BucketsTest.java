@@ -396,6 +396,32 @@ class BucketsTest extends StoreScenario {
         assertThat(c.read(ObjectName.of(recovered.getFirst(), "log"))).isEqualTo(TEXT.toByteArray());
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aWriteToARemadeBucketDoesNotDestroyTheLostObjectOfItsKey(boolean isDelete) {
+        var log = ObjectName.of("accounts", "log");
+        writeToABucketWhoseCreationIsLost(log);
+        assertThat(b.store().createBucket(log.bucket(), deadline())).isTrue();
+        var line = ByteString.copyFromUtf8("line");
+        if (isDelete) {
+            b.store().write(new Mutation.Delete(log, Condition.ALWAYS), deadline());
+        }
+        b.store().write(new Mutation.Append(log, line), deadline());
+        // The rig's map has no epochs, so only a shard's revival starts the collector.
+        rig.log.leaveAReplicaOfTheShardBehind().run();
+
+        a.store().start();
+
+        eventually()
+                .untilAsserted(() -> assertThat(c.store().buckets(deadline()))
+                        .filteredOn(bucket -> bucket.name().startsWith("recovered-"))
+                        .map(bucket -> ObjectName.of(bucket.name(), "log"))
+                        .filteredOn(copy -> c.store().open(copy, deadline()).isPresent())
+                        .map(c::read)
+                        .containsExactly(TEXT.toByteArray()));
+        assertThat(c.read(log)).isEqualTo(line.toByteArray());
+    }
+
     @Test
     void aBucketThatIsMadeAgainAtOnceShowsNothingOfItsLostNamesakeInAShardThatWasNotRevived() {
         var log = ObjectName.of("accounts", "folder/log");

@@ -16,6 +16,7 @@ import dev.driftwood.replication.map.MapCache;
 import dev.driftwood.replication.map.Member;
 import dev.driftwood.replication.map.Role;
 import dev.driftwood.replication.map.Shard;
+import dev.driftwood.store.file.DiskFolders;
 import dev.driftwood.store.lifecycle.MajorityClock;
 import dev.driftwood.store.object.ObjectName;
 import dev.driftwood.store.object.ObjectVersion;
@@ -50,6 +51,8 @@ final class StoreRig implements AutoCloseable {
 
     /** For the nodes that are added from now on. */
     long diskReserveBytes;
+
+    List<Path> extraDisks = List.of();
 
     Duration keepReplaced = Duration.ofSeconds(1);
     Duration uploadLife = Duration.ofHours(1);
@@ -150,7 +153,7 @@ final class StoreRig implements AutoCloseable {
         var transport = transport(id, maps, meters);
         var groups = log.new View(id);
         var settings = new StoreSettings(
-                dir.resolve("objects"),
+                new DiskFolders(dir.resolve("objects"), extraDisks),
                 128 * MIB,
                 16 * MIB,
                 cacheBytes,
@@ -164,7 +167,8 @@ final class StoreRig implements AutoCloseable {
         var store = new ReplicatedStore(settings, transport, maps, new PeerSuspicion(transport, maps), groups, meters);
         store.resolveRoundsAt(homes);
         members.add(new Member(id, Role.STORAGE, rack, transport.address()));
-        nodes.add(new Node(store, transport, maps, groups, meters, settings.folder()));
+        nodes.add(new Node(
+                store, transport, maps, groups, meters, settings.folders().main()));
         return nodes.getLast();
     }
 

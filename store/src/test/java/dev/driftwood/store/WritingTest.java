@@ -31,9 +31,12 @@ import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.SequenceInputStream;
+import java.nio.ByteBuffer;
 import java.nio.channels.Channels;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -256,14 +259,21 @@ class WritingTest extends StoreScenario {
     }
 
     @Test
-    void differentContentsWithOneEtagAreNotConfused() throws IOException {
-        for (int size = 2000; size < 2004; size++) {
-            var completion = new PutRequest.Completion(a.store().beginMultipart(NAME, deadline()), 0, "same");
-            var request = new PutRequest(NAME, Metadata.NONE, Condition.ALWAYS, Optional.of(completion));
-            a.store().put(request, Channels.newChannel(new ByteArrayInputStream(random(size))), StoreRig.PATIENCE);
+    void differentContentsWithOneEtagAreNotConfused() {
+        var etags = new HashSet<String>();
+        for (char letter : "AEAAEEAE".toCharArray()) {
+            // Marc Stevens's collision of MD5, which any common ending keeps.
+            String text = "TEXTCOLLBYfGiJUETHQ4h" + letter + "cKSMd5zYpgqf1YRDhkmxHkhPWptrkoyz28wnI9V0aHeAuaKnak";
+            byte[] content = ByteBuffer.allocate(2000)
+                    .put(text.getBytes(StandardCharsets.US_ASCII))
+                    .put((byte) 0x80)
+                    .putLong(120, Long.reverseBytes(8L * text.length()))
+                    .array();
+            etags.add(((WriteResult.Written) put(content)).etag());
 
-            assertThat(b.read(NAME)).isEqualTo(random(size));
+            assertThat(b.read(NAME)).isEqualTo(content);
         }
+        assertThat(etags).hasSize(1);
     }
 
     @Test

@@ -22,8 +22,11 @@ public final class Checkout {
 
     /** The module of each shipped function that has been built, by the function's name. */
     public static SortedMap<String, Path> shippedFunctions() {
+        return modulesIn(root().resolve("build/functions"));
+    }
+
+    public static SortedMap<String, Path> modulesIn(Path folder) {
         var modules = new TreeMap<String, Path>();
-        Path folder = root().resolve("build/functions");
         try (var files = Files.newDirectoryStream(folder, "*" + WASM)) {
             for (Path file : files) {
                 String name = file.getFileName().toString();

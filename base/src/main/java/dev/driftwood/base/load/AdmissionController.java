@@ -16,7 +16,7 @@ import java.util.function.Supplier;
  * that the excess waits or is refused here, where it costs little and is in nobody else's way. Thread-safe.
  *
  * <p>It goes by queueing delay and not by the latency of requests, because an election or a dead peer makes requests slow without
- * anything being overloaded. Each flow has a {@link FlowTokenBucket} of its own, since flows meet different queues: one for
+ * anything being overloaded. Each flow has a {@link FlowLimiter} of its own, since flows meet different queues: one for
  * a hot object meets only those of the object's holders. {@link FlowRateController} says why that is fair, and why it settles.
  */
 public final class AdmissionController {
@@ -30,14 +30,18 @@ public final class AdmissionController {
 
     private static final int MAX_FLOWS = 4096;
 
+    /** Each function and each hot object is a flow, so a bound for each flow is none for the node. */
+    private static final int MOST_CALLS_WHILE_OVERWHELMED = 4;
+
     private final int cores;
     private final Supplier<Duration> schedulingDelay;
     private final LongSupplier nanoTime;
     private final Executor nextTick;
     private final QueueDelayForecast ofAllFunctions;
-    private final SequencedMap<AdmissionFlow, FlowTokenBucket> byRecentUse = new LinkedHashMap<>();
-    private final Set<FlowTokenBucket> limited = new LinkedHashSet<>();
-    private int sheddingFlows;
+    private final NodeCongestion congestion;
+    private final SequencedMap<AdmissionFlow, FlowLimiter> byRecentUse = new LinkedHashMap<>();
+    private final Set<FlowLimiter> limited = new LinkedHashSet<>();
+    private FlowLimiter.Rivals rivals = FlowLimiter.Rivals.NONE;
 
     /** @param schedulingDelay how long messages wait for a thread, here or at the peers that this node calls */
     public AdmissionController(int cores, Supplier<Duration> schedulingDelay, LongSupplier nanoTime) {
@@ -56,6 +60,7 @@ public final class AdmissionController {
         this.nanoTime = nanoTime;
         this.nextTick = nextTick;
         ofAllFunctions = new QueueDelayForecast(nanoTime.getAsLong());
+        congestion = new NodeCongestion(nanoTime.getAsLong());
     }
 
     /**
@@ -64,8 +69,49 @@ public final class AdmissionController {
      * @param cpu about what it will cost the cluster
      */
     public synchronized CompletableFuture<Boolean> admit(AdmissionFlow flow, Duration cpu) {
-        FlowTokenBucket limiter = advanced(limiterOf(flow));
-        CompletableFuture<Boolean> verdict = limiter.join(costOf(cpu));
+        FlowLimiter limiter = advanced(limiterOf(flow));
+        limiter.asked(costOf(cpu));
+        return watch(limiter, limiter.join(costOf(cpu)));
+    }
+
+    /** The same for an invocation, which counts in its flow's backlog until it is refused or {@linkplain #release released}. */
+    public synchronized CompletableFuture<Boolean> admit(AdmissionFlow flow, Duration cpu, Object call) {
+        FlowLimiter limiter = advanced(limiterOf(flow));
+        limiter.asked(costOf(cpu));
+        congestion.sample(nanoTime.getAsLong(), schedulingDelay.get());
+        if (isFullWhileOverwhelmed() || !limiter.tryAddToBacklog(call, cpu, congestion)) {
+            return watch(limiter, CompletableFuture.completedFuture(false));
+        }
+        return watch(limiter, limiter.join(costOf(cpu))).whenComplete((isAdmitted, _) -> {
+            if (!isAdmitted) {
+                limiter.backlog().remove(call, false);
+            }
+        });
+    }
+
+    private boolean isFullWhileOverwhelmed() {
+        return congestion.isOverwhelmed()
+                && byRecentUse.values().stream()
+                                .mapToInt(limiter -> limiter.backlog().sizeAt(nanoTime.getAsLong()))
+                                .sum()
+                        >= MOST_CALLS_WHILE_OVERWHELMED;
+    }
+
+    /** @param hasEnded false for a send that has left nothing running */
+    public synchronized void release(AdmissionFlow flow, Object call, boolean hasEnded) {
+        advanced(limiterOf(flow)).backlog().remove(call, hasEnded);
+    }
+
+    public synchronized int backlogOf(AdmissionFlow flow) {
+        return limiterOf(flow).backlog().size();
+    }
+
+    /** For a node that has just started. Each flow then has a few calls under way, and more only as those end quickly. */
+    public synchronized void beginSlowStart() {
+        congestion.startedAt(nanoTime.getAsLong());
+    }
+
+    private CompletableFuture<Boolean> watch(FlowLimiter limiter, CompletableFuture<Boolean> verdict) {
         if (limiter.isLimited() && limited.add(limiter) && limited.size() == 1) {
             nextTick.execute(this::tick);
         }
@@ -99,22 +145,24 @@ public final class AdmissionController {
     /** Exactly one tick is pending while {@link #limited} has a member, because only a tick removes any. */
     private synchronized void tick() {
         limited.removeIf(limiter -> !advanced(limiter).isLimited());
-        sheddingFlows =
-                (int) limited.stream().filter(FlowTokenBucket::isShedding).count();
+        rivals = new FlowLimiter.Rivals(
+                limited.size(),
+                (int) limited.stream().filter(FlowLimiter::isShedding).count(),
+                limited.stream().mapToDouble(FlowLimiter::demand).max().orElse(0));
         if (!limited.isEmpty()) {
             nextTick.execute(this::tick);
         }
     }
 
-    private FlowTokenBucket advanced(FlowTokenBucket limiter) {
-        limiter.advance(nanoTime.getAsLong(), (double) schedulingDelay.get().toNanos(), sheddingFlows);
+    private FlowLimiter advanced(FlowLimiter limiter) {
+        limiter.advance(nanoTime.getAsLong(), (double) schedulingDelay.get().toNanos(), rivals);
         return limiter;
     }
 
-    private FlowTokenBucket limiterOf(AdmissionFlow flow) {
-        FlowTokenBucket known = byRecentUse.get(flow);
-        FlowTokenBucket limiter =
-                known != null ? known : new FlowTokenBucket(flow, ofAllFunctions, cores, nanoTime.getAsLong());
+    private FlowLimiter limiterOf(AdmissionFlow flow) {
+        FlowLimiter known = byRecentUse.get(flow);
+        FlowLimiter limiter =
+                known != null ? known : new FlowLimiter(flow, ofAllFunctions, cores, nanoTime.getAsLong());
         byRecentUse.putLast(flow, limiter);
         if (byRecentUse.size() > MAX_FLOWS) {
             byRecentUse.pollFirstEntry();

@@ -22,7 +22,7 @@ final class FlowRateController {
     /** For the wait of a message for a thread. A call has about ten such waits. */
     static final Duration SCHEDULING_TARGET = Duration.ofMillis(12);
 
-    private static final int STEEPNESS = 4;
+    static final int STEEPNESS = 4;
 
     /**
      * On a crowded host, threads wait even if this node admits nothing. So a node always admits a few requests during

@@ -25,7 +25,7 @@ class AdmissionControllerTest {
         List<CompletableFuture<Boolean>> burst = send(THUMBNAILS, THUMBNAIL, 50);
         assertThat(burst).anyMatch(verdict -> !verdict.isDone());
 
-        pass(FlowTokenBucket.LONGEST_WAIT);
+        pass(FlowLimiter.LONGEST_WAIT);
         assertThat(burst).allMatch(verdict -> verdict.getNow(false));
     }
 
@@ -35,6 +35,17 @@ class AdmissionControllerTest {
         pass(Duration.ofMillis(50));
 
         assertThat(surge.stream().filter(verdict -> verdict.getNow(false))).hasSizeBetween(5, 20);
+    }
+
+    @Test
+    void theLagThatASurgeCausesHoldsBackNoFlowThatAsksForLessThanItsShare() {
+        schedulingDelay = Duration.ofMillis(40);
+        for (int tenth = 0; tenth < 50; tenth++) {
+            var _ = send(AdmissionFlow.ofInvocations("photos/viral"), THUMBNAIL, 100);
+            pass(Duration.ofMillis(100));
+
+            assertThat(send(THUMBNAILS, THUMBNAIL, 1).getFirst()).isCompletedWithValue(true);
+        }
     }
 
     @Test
@@ -55,11 +66,11 @@ class AdmissionControllerTest {
 
         CompletableFuture<Boolean> read = send(AdmissionFlow.OBJECT_READS, AdmissionController.LOOK_UP_COST, 10_000)
                 .getLast();
-        pass(FlowTokenBucket.LONGEST_WAIT.minusMillis(10));
+        pass(FlowLimiter.LONGEST_WAIT.minusMillis(10));
         assertThat(read).isNotDone();
         pass(Duration.ofMillis(20));
         assertThat(read).isCompletedWithValue(false);
-        pass(FlowTokenBucket.LONGEST_WAIT);
+        pass(FlowLimiter.LONGEST_WAIT);
         assertThat(ticks).isEmpty();
     }
 

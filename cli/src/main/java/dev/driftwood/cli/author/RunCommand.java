@@ -94,6 +94,7 @@ public final class RunCommand implements Callable<Integer> {
     private static String describe(Effect effect) {
         return switch (effect) {
             case Effect.Open(var key) -> "open " + key;
+            case Effect.OpenRendition open -> "open a rendition of " + open.key();
             case Effect.Stat(var key) -> "stat " + key;
             case Effect.Read read -> "read " + read.key() + ", " + read.length() + " bytes at " + read.offset();
             case Effect.Refetch(var read) -> describe(read);

@@ -12,6 +12,7 @@ import picocli.CommandLine.Command;
             CaptureBenchCommand.class,
             CodecsBenchCommand.class,
             FramesBenchCommand.class,
+            JobsBenchCommand.class,
             MediaBenchCommand.class,
             PeersBenchCommand.class,
             PicturesBenchCommand.class,
@@ -22,6 +23,7 @@ import picocli.CommandLine.Command;
             SoakBenchCommand.class,
             StoreBenchCommand.class,
             AgeBenchCommand.class,
+            ShardsBenchCommand.class,
             ScaleBenchCommand.class,
             ShareBenchCommand.class,
             PlotCommand.class

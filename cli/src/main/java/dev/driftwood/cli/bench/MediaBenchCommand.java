@@ -44,14 +44,14 @@ import picocli.CommandLine.Option;
         })
 public final class MediaBenchCommand implements Runnable {
     /** These deploy functions or start nodes themselves. */
-    private static final Set<Row> OF_THIS_CHECKOUT = Set.of(Row.FIRST, Row.KILL);
+    private static final Set<Row> OF_THIS_CHECKOUT = Set.of(Row.FIRST, Row.KILL, Row.ONCE);
 
     @Option(
             names = "--rows",
             paramLabel = "ROW",
             split = ",",
             description =
-                    "Of ${COMPLETION-CANDIDATES}. Default: all but PLATFORM and SUSTAINED, or with --url those that need no lab.")
+                    "Of ${COMPLETION-CANDIDATES}. Default: all but PLATFORM, SUSTAINED and ONCE, or with --url those that need no lab.")
     List<Row> rows = new ArrayList<>();
 
     @Mixin
@@ -87,13 +87,13 @@ public final class MediaBenchCommand implements Runnable {
     @Override
     public void run() {
         Set<Row> usual = urls.isEmpty()
-                ? EnumSet.complementOf(EnumSet.of(Row.PLATFORM, Row.SUSTAINED))
+                ? EnumSet.complementOf(EnumSet.of(Row.PLATFORM, Row.SUSTAINED, Row.ONCE))
                 : EnumSet.of(Row.GUEST, Row.QUIET, Row.GOODPUT);
         if (checkout != null) {
             usual.removeAll(OF_THIS_CHECKOUT);
             if (!Collections.disjoint(rows, OF_THIS_CHECKOUT)) {
                 throw new CommandException(
-                        "--checkout cannot run the rows first and kill; run that checkout's own command");
+                        "--checkout cannot run the rows first, kill and once; run that checkout's own command");
             }
         }
         if (rate != null && !(rate > 0)) {

@@ -38,8 +38,8 @@ public final class ChaosCommand implements Callable<Integer> {
             split = ",",
             paramLabel = "KIND",
             description =
-                    "Only these, in either case: ${COMPLETION-CANDIDATES}. Default: all but the last two, and for a seed"
-                            + " under 10000, those up to split.")
+                    "Only these, in either case: ${COMPLETION-CANDIDATES}. Default: all but the last three, and for a"
+                            + " seed under 10000, those up to split.")
     Set<FaultKind> faults = new HashSet<>();
 
     @Override

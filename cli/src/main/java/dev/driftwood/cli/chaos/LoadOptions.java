@@ -25,8 +25,9 @@ final class LoadOptions {
     @Option(
             names = "--traffic",
             paramLabel = "KIND",
-            description = "mixed, throngs, hot_key, transfers, viral, routed, triggers, races, accounts or outage."
-                    + " Default: races, but mixed for a seed under 10000, and outage in an outage.")
+            description =
+                    "mixed, throngs, hot_key, transfers, viral, routed, triggers, jobs, races, accounts or outage."
+                            + " Default: races, but mixed for a seed under 10000, and outage in an outage.")
     @Nullable
     Traffic traffic;
 

@@ -86,12 +86,12 @@ public final class Connection {
     }
 
     /** A local cluster lists its compute nodes last, and answering clients is what they are for. */
-    private List<NodeClient> nodes() {
+    public List<NodeClient> nodes() {
         return isLocal() ? ClusterFile.readFrom(dir.path()).clients().reversed() : clientsAt(urls);
     }
 
     /** A node that is ready, or else one that at least answers and can say what is wrong. */
-    NodeClient client() {
+    public NodeClient client() {
         return awaitClient(Deadline.after(Duration.ZERO));
     }
 

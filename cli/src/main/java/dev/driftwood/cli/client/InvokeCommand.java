@@ -6,6 +6,7 @@ import dev.driftwood.client.DriftwoodException;
 import dev.driftwood.client.Invocation;
 import dev.driftwood.client.RefusedException;
 import dev.driftwood.tooling.CommandException;
+import java.net.URI;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -44,6 +45,14 @@ public final class InvokeCommand implements Runnable {
     @Option(names = "--async", description = "Return once it is accepted, and print its id.")
     boolean async;
 
+    /** Keeps other callers' waits short, so use it for bulk work. It is off because such a call is the first to be refused (journal 1941). */
+    @Option(names = "--background", description = "Give way to the calls that somebody is waiting for.")
+    boolean background;
+
+    @Option(names = "--notify", paramLabel = "URL", description = "Have its record posted there once it has ended.")
+    @Nullable
+    URI receiver;
+
     /**
      * Shows where a call ran and waited, so use it on a slow one. It is off because the record buries the result.
      * Nothing was measured, and no journal entry covers it.
@@ -65,7 +74,9 @@ public final class InvokeCommand implements Runnable {
             throw new CommandException(
                     "--key takes up to 256 characters of printable ASCII without spaces, and not . or ..");
         }
-        runThrough(connection.library());
+        DriftwoodClient client =
+                receiver == null ? connection.library() : connection.library().notifying(receiver);
+        runThrough(background ? client.inBackground() : client);
     }
 
     void runThrough(DriftwoodClient client) {

@@ -11,6 +11,7 @@ import java.net.http.HttpRequest.BodyPublishers;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -38,12 +39,26 @@ public final class KeyCommand {
         @Option(names = "--invoke", paramLabel = "FUNCTION", description = "May invoke this function, or '*'.")
         List<String> invoke = new ArrayList<>();
 
+        @Option(
+                names = "--deploy",
+                paramLabel = "PREFIX",
+                description = "May deploy functions whose names begin so, within its own grants.")
+        List<String> deploy = new ArrayList<>();
+
         /**
          * Lets a scraper or a dashboard do without the owner's token, so give it to their keys. It is off because a key
          * has only the rights that it is given. Nothing was measured, and no journal entry covers it.
          */
         @Option(names = "--monitor", description = "May see metrics, the console and the cluster's state.")
         boolean monitor;
+
+        /** For a key that restores. It is off so that a deleted object stays hidden from an application's key. See journal/1822. */
+        @Option(names = "--read-versions", description = "May list and read old versions of what it may read.")
+        boolean readVersions;
+
+        /** For a key that cleans up. It is off so that a stolen key destroys nothing in a bucket with versioning. See journal/1822. */
+        @Option(names = "--delete-versions", description = "May delete versions of what it may write, for good.")
+        boolean deleteVersions;
 
         @Mixin
         Output output;
@@ -54,7 +69,22 @@ public final class KeyCommand {
         @Override
         public void run() {
             String body = Json.compact(Map.of(
-                    "name", name, "read", grants.read, "write", grants.write, "invoke", invoke, "monitor", monitor));
+                    "name",
+                    name,
+                    "read",
+                    grants.read,
+                    "write",
+                    grants.write,
+                    "invoke",
+                    invoke,
+                    "deploy",
+                    deploy,
+                    "monitor",
+                    monitor,
+                    "read_versions",
+                    readVersions,
+                    "delete_versions",
+                    deleteVersions));
             JsonNode key = connection.ask("POST", "/v1/keys", BodyPublishers.ofString(body));
             output.print(key, () -> printExports(key));
         }
@@ -83,7 +113,7 @@ public final class KeyCommand {
         }
 
         private static void printTable(JsonNode reply) {
-            var table = new Table("ACCESS KEY", "NAME", "READ", "WRITE", "INVOKE", "MONITOR");
+            var table = new Table("ACCESS KEY", "NAME", "READ", "WRITE", "INVOKE", "DEPLOY", "MONITOR", "VERSIONS");
             for (JsonNode key : reply.path("keys")) {
                 table.add(
                         key.path("access_key").asText(),
@@ -91,7 +121,12 @@ public final class KeyCommand {
                         words(key.path("read")),
                         words(key.path("write")),
                         words(key.path("invoke")),
-                        key.path("monitor").asBoolean() ? "yes" : "no");
+                        words(key.path("deploy")),
+                        key.path("monitor").asBoolean() ? "yes" : "no",
+                        Stream.of("read", "delete")
+                                .filter(right -> key.path(right + "_versions").asBoolean())
+                                .reduce((first, second) -> first + " " + second)
+                                .orElse("-"));
             }
             table.print();
         }

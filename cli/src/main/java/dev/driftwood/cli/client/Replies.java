@@ -1,5 +1,6 @@
 package dev.driftwood.cli.client;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import dev.driftwood.cli.Table;
 import dev.driftwood.client.Invocation;
 import dev.driftwood.client.InvocationReply;
@@ -9,13 +10,13 @@ import dev.driftwood.tooling.Json;
 import java.util.regex.Pattern;
 
 /** Puts a node's replies into words. */
-final class Replies {
+public final class Replies {
     private static final Pattern S3_MESSAGE = Pattern.compile("<Message>(.*?)</Message>");
 
     private Replies() {}
 
     /** The response if it is a success. Otherwise throws the node's reason, and what to do about it. */
-    static Response require(Response response) {
+    public static Response require(Response response) {
         if (response.ok()) {
             return response;
         }
@@ -40,6 +41,10 @@ final class Replies {
     static void printRecord(Invocation invocation) {
         var reply = new InvocationReply(200, invocation.json());
         System.out.println("Invocation " + reply.id() + ": " + reply.state());
+        JsonNode record = invocation.json();
+        System.out.println("Sent at " + record.path("sent").asText() + " by "
+                + record.path("access_key").asText("the owner")
+                + (record.hasNonNull("arguments") ? ", with " + record.path("arguments") : ""));
         if (!reply.errorMessage().isEmpty()) {
             System.out.println(reply.errorCode() + ": " + reply.errorMessage());
         }

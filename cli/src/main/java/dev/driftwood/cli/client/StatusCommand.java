@@ -5,7 +5,9 @@ import dev.driftwood.cli.Output;
 import dev.driftwood.cli.Table;
 import dev.driftwood.cluster.membership.ClusterStatus;
 import dev.driftwood.tooling.Json;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Collectors;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -24,14 +26,23 @@ public final class StatusCommand implements Runnable {
     @Override
     public void run() {
         JsonNode reply = connection.ask("GET", "/v1/cluster");
+        var releases = new HashMap<String, String>();
+        connection
+                .ask("GET", "/v1/activity")
+                .path("nodes")
+                .forEach(node -> releases.put(
+                        node.path("name").asText(), node.path("release").asText()));
+        reply.path("nodes")
+                .forEach(node -> node.withObject("")
+                        .put("release", releases.get(node.path("name").asText())));
         output.print(reply, () -> {
-            printTable(Json.parse(reply.toString(), ClusterStatus.class));
+            printTable(Json.parse(reply.toString(), ClusterStatus.class), releases);
             connection.ask("GET", "/v1/engines").path("nodes").forEach(StatusCommand::warnOfSlowEngine);
         });
     }
 
-    private static void printTable(ClusterStatus status) {
-        var table = new Table("NODE", "ROLE", "RACK", "ADDRESS", "STATE", "REPLICAS", "LEADERS");
+    private static void printTable(ClusterStatus status, Map<String, String> releases) {
+        var table = new Table("NODE", "ROLE", "RACK", "ADDRESS", "STATE", "REPLICAS", "LEADERS", "RELEASE");
         for (ClusterStatus.Node node : status.nodes()) {
             table.add(
                     node.name(),
@@ -40,7 +51,8 @@ public final class StatusCommand implements Runnable {
                     node.address(),
                     node.state(),
                     node.replicas(),
-                    node.leaders());
+                    node.leaders(),
+                    releases.getOrDefault(node.name(), "-"));
         }
         table.print();
         System.out.println();

@@ -13,7 +13,7 @@ public final class CatalogueOptions {
     private static final int SAMPLED_FOR_EACH_NODE = 100;
     private static final int PHOTOS_FOR_EACH_NODE = 10;
 
-    @Option(names = "--album", paramLabel = "DIR", description = "Make thumbnails of these photos. Default: 'sample'.")
+    @Option(names = "--album", paramLabel = "DIR", description = "Send that album's mix. Default: 'sample'.")
     @Nullable
     Path album;
 

@@ -1,14 +1,18 @@
 package dev.driftwood.cli.load;
 
+import dev.driftwood.lab.media.CorpusSpec;
+import dev.driftwood.lab.media.MixSpec;
 import dev.driftwood.lab.scale.Album;
 import dev.driftwood.lab.scale.Load;
 import dev.driftwood.lab.scale.Part;
 import dev.driftwood.lab.scale.Results;
+import dev.driftwood.tooling.Checkout;
 import dev.driftwood.tooling.ClusterFile;
 import dev.driftwood.tooling.Json;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -20,8 +24,7 @@ import picocli.CommandLine.Parameters;
 @Command(
         name = "load",
         header = "Put a running cluster under load, from one machine or several.",
-        description =
-                "It writes to the bucket 'load', and needs 'sample' or 'thumbnail' deployed. See docs/capacity.md.",
+        description = "It writes to the bucket 'load', and needs the shipped functions. See docs/capacity.md.",
         subcommands = {LoadCommand.Photos.class, LoadCommand.Stock.class, LoadCommand.Run.class, LoadCommand.Merge.class
         },
         footer = {
@@ -32,6 +35,12 @@ import picocli.CommandLine.Parameters;
             "  ./driftwood load merge whole part0 part1"
         })
 public final class LoadCommand {
+    enum MixName {
+        THUMBNAILS,
+        REFERENCE,
+        PHONES
+    }
+
     /** The cluster, and which of the clients this one is. */
     static final class Target {
         @Parameters(
@@ -48,20 +57,39 @@ public final class LoadCommand {
         }
     }
 
-    @Command(name = "album", header = "Make photos, and their native thumbnails to check against. Needs a checkout.")
+    @Command(name = "album", header = "Make media, and the outputs to check against. Needs a checkout.")
     static final class Photos implements Runnable {
         @Parameters(paramLabel = "DIR", description = "Where they go.")
         Path dir;
 
-        @Option(names = "--photos", paramLabel = "N", description = "Default: 40.")
+        @Option(
+                names = "--photos",
+                paramLabel = "N",
+                description = "Objects, of which a fifth are clips and sounds. Default: 40.")
         int photos = 40;
 
         @Option(names = "--seed", paramLabel = "N", description = "Default: a new one.")
         long seed = System.nanoTime();
 
+        @Option(names = "--mix", description = "One of ${COMPLETION-CANDIDATES}. Default: thumbnails.")
+        MixName mix = MixName.THUMBNAILS;
+
+        @Option(
+                names = "--checkout",
+                paramLabel = "DIR",
+                description = "Take the outputs of that built checkout's functions.")
+        Optional<Path> checkout = Optional.empty();
+
         @Override
         public void run() {
-            Album.make(dir, seed, photos);
+            MixSpec traffic = switch (mix) {
+                case THUMBNAILS -> MixSpec.REFERENCE.withWeights(1, 0, 0, 0);
+                case REFERENCE -> MixSpec.REFERENCE;
+                case PHONES -> MixSpec.PHONES;
+            };
+            var objects = new CorpusSpec(
+                    seed, photos, CorpusSpec.REFERENCE_MEDIAN_BYTES, CorpusSpec.REFERENCE_SIGMA, traffic.profile());
+            Album.make(dir, objects, traffic, checkout.map(Path::toAbsolutePath).orElseGet(Checkout::root));
         }
     }
 

@@ -25,7 +25,14 @@ public final class TrafficOptions {
     @Option(names = "--record", paramLabel = "SHARE", description = "Of invocations to keep in a history. Default: 0.")
     double recorded;
 
+    /**
+     * Saves two of a call's three commits. It is off so that a load tests the dearer path: use it to size a cluster for the shipped
+     * clients, which route their ids (journal 2012).
+     */
+    @Option(names = "--routed-keys", description = "Route each invocation's id to its output.")
+    boolean routesIds;
+
     public Traffic traffic() {
-        return new Traffic(steps, zipf, readBack, recorded);
+        return new Traffic(steps, zipf, readBack, recorded, routesIds);
     }
 }

@@ -2,6 +2,7 @@ package dev.driftwood.cli.node;
 
 import dev.driftwood.node.Main;
 import java.nio.file.Path;
+import java.util.Optional;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -12,11 +13,15 @@ import picocli.CommandLine.Option;
         description = "Runs until SIGTERM or Ctrl-C. docs/operations.md lists the settings.",
         footer = {"", "Example:", "  ./driftwood node --config /etc/driftwood/node.properties"})
 public final class NodeCommand implements Callable<Integer> {
-    @Option(names = "--config", paramLabel = "FILE", required = true, description = "The node's settings.")
-    Path config;
+    @Option(
+            names = "--config",
+            paramLabel = "FILE",
+            description =
+                    "The node's settings. Variables such as DRIFTWOOD_PEER_ADDRESS override them, or stand in for the file.")
+    Optional<Path> config = Optional.empty();
 
     @Override
     public Integer call() {
-        return Main.run(config);
+        return Main.run(config, System.getenv());
     }
 }

@@ -14,7 +14,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
-import java.util.function.ToIntFunction;
+import java.util.function.ToDoubleFunction;
 
 /** A map being revised: its groups as now planned, and what that adds up to on each host. */
 final class DraftMap {
@@ -28,10 +28,13 @@ final class DraftMap {
 
     DraftMap(ClusterMap base, Set<NodeId> silent, PlacementExclusions placementExclusions) {
         this.base = base;
+        CapacityWeights weights = CapacityWeights.of(base);
         base.members().stream()
                 .filter(Member::takesReplicas)
                 .forEach(member -> hosts.put(
-                        member.id(), new ReplicaCandidate(member, silent.contains(member.id()), placementExclusions)));
+                        member.id(),
+                        new ReplicaCandidate(
+                                member, weights.weightOf(member), silent.contains(member.id()), placementExclusions)));
         this.racks = hosts.values().stream().map(host -> host.rack).distinct().count();
         base.groups().forEach(this::put);
     }
@@ -67,7 +70,7 @@ final class DraftMap {
 
     /** The answering host with room that best joins {@code companions}: on a rack of its own if possible, and then the emptiest. */
     Optional<ReplicaCandidate> bestCompanion(GroupId group, List<NodeId> companions) {
-        return companion(group, companions, ReplicaCandidate::replicas);
+        return companion(group, companions, ReplicaCandidate::fullness);
     }
 
     /** The same for a group that lacks a copy. An empty host would otherwise fetch all that was lost, while the others sat idle. */
@@ -80,14 +83,14 @@ final class DraftMap {
     }
 
     private Optional<ReplicaCandidate> companion(
-            GroupId group, List<NodeId> companions, ToIntFunction<ReplicaCandidate> cost) {
+            GroupId group, List<NodeId> companions, ToDoubleFunction<ReplicaCandidate> cost) {
         List<ReplicaCandidate> others = hostsAmong(companions);
         return hosts.values().stream()
                 .filter(host -> host.mayReceive() && !others.contains(host))
                 .min(Comparator.<ReplicaCandidate, Boolean>comparing(host -> host.stalled)
                         .thenComparingInt(host -> rackMates(host, others))
-                        .thenComparingInt(cost)
-                        .thenComparingInt(ReplicaCandidate::replicas)
+                        .thenComparingDouble(cost)
+                        .thenComparingDouble(ReplicaCandidate::fullness)
                         .thenComparingInt(host -> host.incoming)
                         .thenComparingLong(host -> host.lot(group)));
     }

@@ -1,5 +1,6 @@
 package dev.driftwood.cluster.balance;
 
+import dev.driftwood.base.FormatVersion;
 import dev.driftwood.net.identity.NodeId;
 import dev.driftwood.replication.map.ClusterMap;
 import dev.driftwood.replication.map.GroupId;
@@ -35,7 +36,7 @@ public final class InitialLayout {
         while (true) {
             changes.forEach(group -> draft.put(new GroupPlacement(
                     group.id(), false, group.wanted(), 0, List.of(), group.wanted(), group.preferredLeader())));
-            var map = new ClusterMap(cluster, 1, founders, shards, draft.groups());
+            var map = new ClusterMap(cluster, 1, FormatVersion.current().number(), founders, shards, draft.groups());
             changes = RebalancePlanner.plan(map, Set.of());
             if (changes.isEmpty()) {
                 return map;

@@ -17,7 +17,7 @@ import java.util.stream.Stream;
  *
  * <p>It starts from where replicas are and moves only what must move. A group changes by one voter at a time, and a node
  * that is merely silent or short of room keeps what it has and is given nothing. Shards cover equal ranges of a good hash, so their count
- * stands for their bytes.
+ * stands for their bytes, and each node gets a count that matches its {@linkplain CapacityWeights capacity}.
  */
 public final class RebalancePlanner {
     /** The copies of each shard. A cluster with fewer storage nodes keeps one on each, until it grows. */
@@ -131,7 +131,7 @@ public final class RebalancePlanner {
         var hosts = new ArrayList<>(
                 draft.hosts().stream().filter(host -> !host.silent).toList());
         do {
-            hosts.sort(Comparator.comparingInt(ReplicaCandidate::replicas));
+            hosts.sort(Comparator.comparingDouble(ReplicaCandidate::fullness));
         } while (moveOneReplica(hosts));
     }
 
@@ -140,8 +140,11 @@ public final class RebalancePlanner {
         for (ReplicaCandidate receiver :
                 emptiestFirst.stream().filter(ReplicaCandidate::receivesWell).toList()) {
             for (ReplicaCandidate donor : emptiestFirst.reversed()) {
-                if (donor.replicas() - receiver.replicas() < 2) {
+                if (donor.fullness() <= receiver.fullness()) {
                     break;
+                }
+                if (!donor.isClearlyFullerThan(receiver)) {
+                    continue;
                 }
                 // Rather than settle for the next best pair, wait for the best: it saves moving a replica twice.
                 if (receiver.moves >= MAX_MOVES_PER_NODE || receiver.restoring > 0) {
@@ -184,7 +187,7 @@ public final class RebalancePlanner {
         return voters.stream()
                 .max(Comparator.<ReplicaCandidate>comparingInt(host -> DraftMap.rackMates(host, voters))
                         .thenComparing(host -> host.silent)
-                        .thenComparingInt(ReplicaCandidate::replicas))
+                        .thenComparingDouble(ReplicaCandidate::fullness))
                 .orElseThrow();
     }
 

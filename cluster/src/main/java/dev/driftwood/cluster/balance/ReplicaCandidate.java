@@ -14,6 +14,7 @@ final class ReplicaCandidate {
     final boolean shortOfRoom;
     final boolean stalled;
     final boolean hasOldFiles;
+    private final double weight;
 
     /** The shards that want it. */
     final Set<GroupId> shards = new LinkedHashSet<>();
@@ -30,10 +31,11 @@ final class ReplicaCandidate {
     /** Moves that it takes part in, as the receiver or as a possible source. */
     int moves;
 
-    ReplicaCandidate(Member member, boolean silent, PlacementExclusions placementExclusions) {
+    ReplicaCandidate(Member member, double weight, boolean silent, PlacementExclusions placementExclusions) {
         this.id = member.id();
         this.rack = member.rack();
         this.silent = silent;
+        this.weight = weight;
         this.hasOldFiles = member.hasOldFiles();
         this.shortOfRoom = placementExclusions.shortOfRoom().contains(id);
         this.stalled = placementExclusions.stalled().contains(id);
@@ -47,8 +49,17 @@ final class ReplicaCandidate {
         return mayReceive() && !stalled;
     }
 
-    int replicas() {
-        return shards.size();
+    /** Its replicas for its size. The half makes the larger of two empty nodes the emptier. */
+    double fullness() {
+        return (shards.size() + 0.5) / weight;
+    }
+
+    /**
+     * Whether giving the other a replica would clearly even the two out. Any fraction above a half makes each such move lower the sum
+     * of all nodes' replicas squared over their weights, so moves come to an end. This one also ignores small differences in size.
+     */
+    boolean isClearlyFullerThan(ReplicaCandidate other) {
+        return (shards.size() - 0.75) / weight > (other.shards.size() + 0.75) / other.weight;
     }
 
     /**

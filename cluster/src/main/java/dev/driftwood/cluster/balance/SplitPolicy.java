@@ -16,13 +16,13 @@ public final class SplitPolicy {
     /** With fewer, one replica more or less is too large a part of a node, and the repair of its loss too narrow. */
     static final int LEAST_REPLICAS_PER_NODE = 10;
 
-    /** A split waits for the {@link RebalancePlanner} to relieve a node that has this many, so a few nodes never hold them all. */
+    /** A split waits for the {@link RebalancePlanner} to relieve a node of the mean size that has this many, so a few nodes never hold them all. */
     static final int CROWDED_REPLICAS = 24;
 
     private SplitPolicy() {}
 
     public static boolean shouldSplit(ClusterMap map, ShardId shard, Predicate<NodeId> isSilent) {
-        long nodes = map.members().stream().filter(Member::takesReplicas).count();
+        long nodes = map.replicaTakers();
         return map.rangeOf(shard)
                         .filter(range -> range.parts() * RebalancePlanner.REPLICAS < nodes * LEAST_REPLICAS_PER_NODE)
                         .isPresent()
@@ -31,7 +31,19 @@ public final class SplitPolicy {
     }
 
     private static boolean hasRoom(ClusterMap map, NodeId node) {
-        return map.member(node).filter(Member::takesReplicas).isPresent()
-                && map.groupsOn(node).size() < CROWDED_REPLICAS;
+        return map.member(node)
+                .filter(Member::takesReplicas)
+                .filter(member -> map.groupsOn(node).size() < CROWDED_REPLICAS * Math.max(1, sizeOverMean(map, member)))
+                .isPresent();
+    }
+
+    private static double sizeOverMean(ClusterMap map, Member member) {
+        CapacityWeights weights = CapacityWeights.of(map);
+        return weights.weightOf(member)
+                / map.members().stream()
+                        .filter(Member::takesReplicas)
+                        .mapToDouble(weights::weightOf)
+                        .average()
+                        .orElseThrow();
     }
 }

@@ -127,7 +127,7 @@ final class ClusterController implements AutoCloseable {
             commit(MapUpdates.whole(map));
         } else if (map.epoch() < leastEpoch) {
             // The disks that a revival has given up may have later maps, which nobody must adopt when they turn up.
-            var later = new ClusterMap(map.cluster(), leastEpoch, map.members(), map.shards(), map.groups());
+            var later = map.at(leastEpoch, map.format());
             commit(MapUpdates.between(map, later));
         } else if (!grounds.equals(contentWith)) {
             Optional<ClusterMap> next = MapRevision.of(map, grounds.attendance(), grounds.banned());

@@ -108,8 +108,7 @@ final class MapGossip implements AutoCloseable {
     /** Whom a node tells of a new map. One that is not a member yet takes the place that its id would have. */
     static List<Member> neighbours(ClusterMap map, NodeId self) {
         List<Member> ring = map.members();
-        int place = (int)
-                ring.stream().filter(member -> member.id().compareTo(self) < 0).count();
+        int place = map.placeAmongMembers(self);
         var neighbours = new ArrayList<Member>();
         for (int distance = 1; distance < ring.size(); distance *= 2) {
             neighbours.add(ring.get((place + distance) % ring.size()));

@@ -2,6 +2,7 @@ package dev.driftwood.cluster.membership;
 
 import com.google.protobuf.Empty;
 import dev.driftwood.base.Deadline;
+import dev.driftwood.base.MonotonicClock;
 import dev.driftwood.cluster.balance.PlacementExclusions;
 import dev.driftwood.cluster.membership.wire.Absentees;
 import dev.driftwood.cluster.membership.wire.Drain;
@@ -29,6 +30,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.LongSupplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -52,6 +54,7 @@ public final class Membership implements AutoCloseable {
      * @param foundingNodes the storage nodes without which no cluster is founded, if the operator said
      * @param shards how many shards a new cluster gets, if the operator said
      * @param lostAfter how long a member may be silent before its replicas are made again elsewhere
+     * @param capacityBytes asked once, when the node starts
      */
     public record Settings(
             Role role,
@@ -59,7 +62,8 @@ public final class Membership implements AutoCloseable {
             List<Address> seeds,
             Optional<Integer> foundingNodes,
             Optional<Integer> shards,
-            Duration lostAfter) {}
+            Duration lostAfter,
+            LongSupplier capacityBytes) {}
 
     private final Transport transport;
     private final MapCache maps;
@@ -71,6 +75,7 @@ public final class Membership implements AutoCloseable {
     private final ClusterController clusterController;
     private final GroupStatusReporter reporter;
     private final ShardSplitter splitter;
+    private final FormatUpgrade upgrade;
 
     /** Registers the map's machine, so it comes before {@code groups} is started. */
     public Membership(
@@ -81,7 +86,8 @@ public final class Membership implements AutoCloseable {
             Groups groups,
             MeterRegistry metrics) {
         var self = new Member(identity.id(), settings.role(), settings.rack(), transport.address())
-                .withOldFiles(hasRetiredBefore(identity));
+                .withOldFiles(hasRetiredBefore(identity))
+                .withCapacity(settings.capacityBytes().getAsLong());
         this.transport = transport;
         this.maps = maps;
         this.mapLog = new MapClient(groups, maps);
@@ -92,12 +98,14 @@ public final class Membership implements AutoCloseable {
         this.clusterController = new ClusterController(mapLog, gossip, settings.lostAfter());
         this.reporter = new GroupStatusReporter(mapLog);
         this.splitter = new ShardSplitter(mapLog, transport::isUnresponsive);
+        this.upgrade = new FormatUpgrade(identity, transport, mapLog, MonotonicClock.SYSTEM);
         groups.register(new MapMachine());
         measure(maps, metrics);
     }
 
     /** Returns at once. The node finds and joins its cluster in the background. */
     public void start() {
+        upgrade.start();
         enrolment.start();
         discovery.serve();
         founder.serve();
@@ -115,6 +123,10 @@ public final class Membership implements AutoCloseable {
      */
     public Optional<List<String>> found(Deadline deadline) throws NotApplied, OutcomeUnknown {
         return founder.request(deadline);
+    }
+
+    public FormatUpgrade upgrade() {
+        return upgrade;
     }
 
     /** Whether this node's map lists it, and the replicas that are counted on here are running. It needs no majority. */
@@ -214,6 +226,7 @@ public final class Membership implements AutoCloseable {
 
     @Override
     public void close() {
+        upgrade.close();
         splitter.close();
         reporter.close();
         clusterController.close();

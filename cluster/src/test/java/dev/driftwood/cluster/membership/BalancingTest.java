@@ -41,6 +41,34 @@ class BalancingTest {
     }
 
     @Test
+    void replicasAreSharedByCapacityAndFollowADiskThatIsAdded() {
+        List<Member> founders = IntStream.range(0, 12)
+                .mapToObj(number -> Members.storage(number, 12).withCapacity(number < 4 ? 2_000 : 1_000))
+                .toList();
+        var cluster = new SimulatedCluster(InitialLayout.of(1, founders, 48), 0);
+        assertThat(founders).allMatch(node -> shardsOn(cluster.map(), node.id()) == node.capacityBytes() / 1_000 * 9);
+
+        Member grown = founders.getLast().withCapacity(3_000);
+        cluster.join(grown);
+        cluster.settle();
+
+        assertThat(shardsOn(cluster.map(), grown.id())).isBetween(22, 24);
+        assertThat(cluster.copies).containsOnly(grown.id());
+    }
+
+    @Test
+    void disksOfNearlyOneSizeMoveNothing() {
+        var cluster = new SimulatedCluster(Members.founded(10, 10), 0);
+        cluster.join(Members.storage(10, 11));
+        cluster.settle();
+
+        IntStream.rangeClosed(0, 10)
+                .forEach(number -> cluster.join(Members.storage(number, 11).withCapacity(1_000 + 3L * number)));
+
+        assertThat(cluster.round()).isFalse();
+    }
+
+    @Test
     void soIsALargeOne() {
         var cluster = new SimulatedCluster(LARGE, 0);
 

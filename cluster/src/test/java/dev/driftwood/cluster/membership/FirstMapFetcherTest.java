@@ -220,8 +220,8 @@ class FirstMapFetcherTest {
     private Node start(Path disk, int host, Integer... seedHosts) throws IOException {
         List<Address> seeds = List.of(seedHosts).stream().map(this::address).toList();
         var self = new Member(new NodeId("s" + host, disk.hashCode()), Role.STORAGE, "r" + host, address(host));
-        var settings =
-                new Membership.Settings(self.role(), self.rack(), seeds, foundingNodes, Optional.empty(), PATIENCE);
+        var settings = new Membership.Settings(
+                self.role(), self.rack(), seeds, foundingNodes, Optional.empty(), PATIENCE, () -> 0);
         var maps = new MapCache(disk);
         var network = new Transport.Settings(
                 self.address(), self.address(), new ClusterSecret("the cluster's own secret"), 1 << 24);

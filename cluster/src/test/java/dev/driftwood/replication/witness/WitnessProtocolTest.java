@@ -76,6 +76,33 @@ class WitnessProtocolTest {
     }
 
     @Test
+    void promisesThatMayWaitShareOneRoundAfterTheirGap() {
+        startAndChooseWitnesses();
+        Duration gap = Duration.ofMillis(50);
+        var _ = protocol.promise(acknowledged(7));
+        node.runFor(gap.dividedBy(5));
+
+        long round = protocol.promise(acknowledged(8), gap);
+        node.runFor(gap.dividedBy(2));
+
+        assertThat(protocol.isConfirmed(round)).isFalse();
+        assertThat(protocol.promise(acknowledged(9), gap)).isEqualTo(round);
+        node.runFor(gap);
+        assertThat(protocol.isConfirmed(round)).isTrue();
+    }
+
+    @Test
+    void aPromiseThatMayNotWaitTakesTheOthersAlong() {
+        startAndChooseWitnesses();
+        long round = protocol.promise(acknowledged(7), Duration.ofHours(1));
+
+        var _ = protocol.promise(acknowledged(8));
+        node.runFor(Duration.ofMillis(10));
+
+        assertThat(protocol.isConfirmed(round)).isTrue();
+    }
+
+    @Test
     void aProcessNeedsNoMoreWitnessesThanARunningOneUnlessItsMachineHasRebooted() {
         List<NodeId> witnesses = startAndChooseWitnesses();
         node.isReachable = witnesses.subList(0, 3)::contains;

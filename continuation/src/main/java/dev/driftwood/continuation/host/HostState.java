@@ -40,6 +40,7 @@ public final class HostState {
     final InputAccessLog looks;
     final GuestEntropy entropy;
     final OutputBuffer joined;
+    final boolean mayReuse;
     private final long memoryLimit;
     private final int outputLimit;
     private final OutputBuffer stdout;
@@ -60,6 +61,7 @@ public final class HostState {
         requireSound(owned.getEffects() >= 0 && owned.getWrittenBytes() >= 0, "the usage");
         reservation.takeOnHeap(owned.getArguments().size());
         this.arguments = owned.getArguments();
+        this.mayReuse = owned.getMayReuse();
         this.resources = resources;
         this.reservation = reservation;
         this.effects = new EffectSuspender(
@@ -95,6 +97,7 @@ public final class HostState {
     /** Replaces all that the values hold of a run's inputs. The run must not have drawn a random byte. */
     public static void setInputs(OwnedValues.Builder owned, RunInputs inputs) {
         owned.setArguments(ByteString.copyFromUtf8(inputs.arguments()))
+                .setMayReuse(inputs.mayReuse())
                 .setSeed(inputs.seed().bytes())
                 .setClockNanos(Instant.EPOCH.until(inputs.time()).toNanos() + owned.getElapsedNanos());
     }
@@ -113,6 +116,7 @@ public final class HostState {
                 .putAllDescriptors(descriptors.toWire())
                 .addAllWindows(readAhead.toWire())
                 .setMayHaveMappedAWrite(views.mayHaveMappedAWrite())
+                .setMayReuse(mayReuse)
                 .setIsTask(effects.isTask())
                 .setJoined(joined.copy())
                 .setEffects(effects.performed())
@@ -150,7 +154,7 @@ public final class HostState {
         looks.forbidAll();
     }
 
-    /** Suspends a start-up that has come to the end of its program without a look. It does nothing to any other run. */
+    /** Suspends a start-up that has come to its end, or would learn of a setting, without a look. It does nothing to any other run. */
     public void endStartUp() {
         looks.suspendIfForbidden(OwnInputQuery.ALL_ARGUMENTS);
     }

@@ -16,6 +16,7 @@ public final class Imports {
 
     static {
         yielding(SDK + "open", "ii:i", SdkCalls::open);
+        yielding(SDK + "open_rendition", "iiiiiii:i", RenditionCalls::open);
         yielding(SDK + "read", "iIii:i", SdkCalls::read);
         yielding(SDK + "map", "iIii:i", SdkCalls::map);
         yielding(SDK + "stat", "iii:i", SdkCalls::stat);

@@ -111,13 +111,17 @@ final class SdkCalls {
 
     static long open(HostState environment, Arguments call) {
         String key = key(environment, call, 0);
-        if (environment.descriptors.isFull()) {
-            throw GuestMemory.misuse("more than " + Descriptors.MAX_OPEN + " objects to keep open at once");
-        }
+        requireDescriptor(environment);
         if (environment.effects.perform(new Effect.Open(key)) instanceof EffectAnswer.Found found) {
             return environment.descriptors.add(new OpenObject(new PinnedVersion(key, found.version(), found.size())));
         }
         return MISSING;
+    }
+
+    static void requireDescriptor(HostState environment) {
+        if (environment.descriptors.isFull()) {
+            throw GuestMemory.misuse("more than " + Descriptors.MAX_OPEN + " objects to keep open at once");
+        }
     }
 
     static long describe(HostState environment, Arguments call) {
@@ -254,7 +258,7 @@ final class SdkCalls {
     }
 
     /** Every call that takes a key goes on to an effect, so files that are waiting to be saved go first. */
-    private static String key(HostState environment, Arguments call, int index) {
+    static String key(HostState environment, Arguments call, int index) {
         MemorySegment spelling = environment.memory.bytes(call.u32(index), call.u32(index + 1));
         if (call.u32(index + 1) > MAX_KEY_BYTES) {
             throw GuestMemory.misuse("a name longer than " + MAX_KEY_BYTES + " bytes");

@@ -36,20 +36,27 @@ public final class LocalRunner {
     private final LoadedFunction function;
     private final LocalObjects objects;
     private final boolean moving;
+    private final boolean mayReuse;
 
-    private LocalRunner(LoadedFunction function, LocalObjects objects, boolean moving) {
+    private LocalRunner(LoadedFunction function, LocalObjects objects, boolean moving, boolean mayReuse) {
         this.function = function;
         this.objects = objects;
         this.moving = moving;
+        this.mayReuse = mayReuse;
     }
 
     public static LocalRunner inPlace(LoadedFunction function, LocalObjects objects) {
-        return new LocalRunner(function, objects, false);
+        return new LocalRunner(function, objects, false, false);
     }
 
     /** At every effect, encodes the continuation and carries on from those bytes in another instance. */
     public static LocalRunner moving(LoadedFunction function, LocalObjects objects) {
-        return new LocalRunner(function, objects, true);
+        return new LocalRunner(function, objects, true, false);
+    }
+
+    /** Also makes the function's optional renditions, as a cluster does whose reuse is on. None is kept. */
+    public LocalRunner withReuse() {
+        return new LocalRunner(function, objects, moving, true);
     }
 
     public Result run(String arguments) {
@@ -58,9 +65,9 @@ public final class LocalRunner {
 
     public Result run(RunInputs inputs, Limits limits) {
         while (true) {
-            var handler = new Handler(limits);
-            Step.Finished end =
-                    onGuestThread(() -> handler.handle(function.start(inputs, limits, RunSupervisor.UNBOUNDED)));
+            var handler = new Handler(limits, 0);
+            Step.Finished end = onGuestThread(
+                    () -> handler.handle(function.start(inputs.reusing(mayReuse), limits, RunSupervisor.UNBOUNDED)));
             if (handler.transaction.commit(end.outcome())) {
                 return new Result(end.outcome(), end.usage(), handler.effects, handler.sizes);
             }
@@ -81,11 +88,13 @@ public final class LocalRunner {
 
     private final class Handler {
         private final Limits limits;
+        private final int depth;
         private final List<Effect> effects = new ArrayList<>();
         private final List<Integer> sizes = new ArrayList<>();
         private final LocalTransaction transaction = new LocalTransaction(objects);
 
-        Handler(Limits limits) {
+        Handler(Limits limits, int depth) {
+            this.depth = depth;
             this.limits = limits;
         }
 
@@ -100,15 +109,36 @@ public final class LocalRunner {
                     }
                     effects.add(yielded.effect());
                 }
-                EffectAnswer answer = yielded.effect() instanceof Effect.Fork fork
-                        ? runInTurn(fork, yielded.rest())
-                        : transaction.answer(yielded.effect());
+                EffectAnswer answer = switch (yielded.effect()) {
+                    case Effect.Fork fork -> runInTurn(fork, yielded.rest());
+                    case Effect.OpenRendition open when open.function().isEmpty() -> render(open);
+                    case Effect other -> transaction.answer(other);
+                };
                 step = yielded.rest().resume(answer);
             }
             if (step instanceof Step.Finished finished) {
                 return finished;
             }
             throw new IllegalStateException("the run was abandoned: " + step);
+        }
+
+        private EffectAnswer render(Effect.OpenRendition open) {
+            if (!(transaction.answer(new Effect.Stat(open.key())) instanceof EffectAnswer.Found source)) {
+                return EffectAnswer.Declined.forLackOf(open.key());
+            }
+            return open.obstacle(depth, transaction.hasWritten(open.key())).orElseGet(() -> {
+                var maker = new Handler(limits, depth + 1);
+                var inputs = new RunInputs(open.arguments().json(), 0, Instant.ofEpochMilli(source.modifiedMillis()));
+                if (maker.handle(function.start(inputs.reusing(mayReuse), limits, RunSupervisor.UNBOUNDED))
+                                .outcome()
+                        instanceof Outcome.Failed failed) {
+                    return new EffectAnswer.Declined(failed.code(), failed.message());
+                }
+                return maker.transaction
+                        .contentOf(open.arguments().output())
+                        .map(bytes -> transaction.addRendition(bytes, source.version()))
+                        .orElse(EffectAnswer.Declined.because("the function wrote no output"));
+            });
         }
 
         private EffectAnswer runInTurn(Effect.Fork fork, Continuation parent) {

@@ -7,10 +7,14 @@ import dev.driftwood.continuation.overlay.Overlay;
 import dev.driftwood.continuation.overlay.ReadSegment;
 import dev.driftwood.continuation.wire.OverlayState;
 import java.lang.foreign.MemorySegment;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Optional;
 
 /** Answers the effects of one run from {@link LocalObjects}, which see none of its writes until it commits. For one thread. */
 public final class LocalTransaction {
     private final LocalObjects objects;
+    private final Map<String, MemorySegment> renditions = new HashMap<>();
     private Overlay overlay = new Overlay(OverlayState.getDefaultInstance(), 0);
 
     public LocalTransaction(LocalObjects objects) {
@@ -25,6 +29,7 @@ public final class LocalTransaction {
             case Effect.List list -> overlay.list(list, objects);
             case Effect.Mutation mutation -> overlay.write(mutation, objects);
             case Effect.Look _ -> new EffectAnswer.Proceed();
+            case Effect.OpenRendition _ -> EffectAnswer.Declined.because("only a cluster has other functions");
             case Effect.Fork _ -> throw new IllegalArgumentException("a fork is not about objects");
         };
     }
@@ -39,7 +44,32 @@ public final class LocalTransaction {
         overlay = new Overlay(overlay.pack(), 0);
     }
 
-    private EffectAnswer read(Effect.Read read) {
+    boolean hasWritten(String key) {
+        return overlay.hasWritten(key);
+    }
+
+    Optional<MemorySegment> contentOf(String key) {
+        if (!(overlay.lookUp(key, objects) instanceof EffectAnswer.Found(long version, long size, var _))) {
+            return Optional.empty();
+        }
+        var content = MemorySegment.ofArray(new byte[(int) size]);
+        if (size > 0) {
+            read(new Effect.Read(key, version, 0, (int) size, size)).copyTo(content);
+        }
+        return Optional.of(content);
+    }
+
+    EffectAnswer addRendition(MemorySegment bytes, long sourceVersion) {
+        String key = "?rendition " + renditions.size();
+        renditions.put(key, bytes);
+        return new EffectAnswer.Rendition(key, sourceVersion, bytes.byteSize());
+    }
+
+    private EffectAnswer.Bytes read(Effect.Read read) {
+        MemorySegment rendition = renditions.get(read.key());
+        if (rendition != null) {
+            return new EffectAnswer.Bytes(rendition.asSlice(read.offset(), read.length()));
+        }
         return overlay.locate(read).stream()
                 .map(part -> new EffectAnswer.Bytes(
                         switch (part) {

@@ -32,6 +32,7 @@ final class AnonymousMapping implements AutoCloseable {
             libc("madvise", FunctionDescriptor.of(JAVA_INT, JAVA_LONG, JAVA_LONG, JAVA_INT));
     private static final MethodHandle MEMCMP =
             libc("memcmp", FunctionDescriptor.of(JAVA_INT, ADDRESS, ADDRESS, JAVA_LONG), Linker.Option.critical(false));
+    private static final MethodHandle MEMSET = libc("memset", FunctionDescriptor.ofVoid(ADDRESS, JAVA_INT, JAVA_LONG));
     static final Cleaner CLEANER = Cleaner.create();
 
     private final MemorySegment bytes;
@@ -51,6 +52,15 @@ final class AnonymousMapping implements AutoCloseable {
             return one.byteSize() == other.byteSize() && (int) MEMCMP.invokeExact(one, other, one.byteSize()) == 0;
         } catch (Throwable e) {
             throw new LinkageError("memcmp", e);
+        }
+    }
+
+    /** The C library overwrites whole cache lines without reading them first, which {@code fill} does not. */
+    static void fillWithZeros(MemorySegment range) {
+        try {
+            MEMSET.invokeExact(range, 0, range.byteSize());
+        } catch (Throwable e) {
+            throw new LinkageError("memset", e);
         }
     }
 

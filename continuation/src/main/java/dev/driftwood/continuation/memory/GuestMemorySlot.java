@@ -113,6 +113,11 @@ public final class GuestMemorySlot implements AutoCloseable {
         return candidatesBelow(size);
     }
 
+    /** Most of the candidates. If earlier runs have made the whole memory resident, that saves asking the kernel. */
+    public List<AddressRange> likelyCandidates() {
+        return !warm.isEmpty() && warm.getLast().end() >= size ? within(warm, 0, size) : candidates();
+    }
+
     /** The parts of the candidates that really differ, leaving out the excluded ranges. Both lists ascend. */
     public List<AddressRange> changedAmong(List<AddressRange> candidates, List<AddressRange> excluded) {
         var changed = new ArrayList<AddressRange>();
@@ -250,7 +255,7 @@ public final class GuestMemorySlot implements AutoCloseable {
     }
 
     private void fillWithZeros(long start, long end) {
-        bytes.asSlice(start, end - start).fill((byte) 0);
+        AnonymousMapping.fillWithZeros(bytes.asSlice(start, end - start));
     }
 
     private static long roundUp(long address) {

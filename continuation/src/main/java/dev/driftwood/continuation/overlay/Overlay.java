@@ -118,6 +118,15 @@ public final class Overlay {
         return answer;
     }
 
+    /** The committed object, as the run last looked it up. */
+    public Optional<EffectAnswer> lastFound(String key) {
+        return sightings.latest(key).map(Overlay::answerTo);
+    }
+
+    public boolean hasWritten(String key) {
+        return drafts.containsKey(key);
+    }
+
     /** Whether {@link #locate} is needed for this read. Otherwise it is of a committed version. */
     public boolean covers(Effect.Read read) {
         return drafts.containsKey(read.key())

@@ -6,6 +6,7 @@ import dev.driftwood.wasm.InvalidModuleException;
 import dev.driftwood.wasm.engine.Engine;
 import dev.driftwood.wasm.engine.jvm.JvmEngine;
 import dev.driftwood.wasm.job.JobMemory;
+import dev.driftwood.wasm.mapped.InPlaceProtobufFields;
 import dev.driftwood.wasm.mapped.MappedBytes;
 import java.io.File;
 import java.io.FileOutputStream;
@@ -17,6 +18,7 @@ import java.util.Comparator;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.IntConsumer;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -34,6 +36,9 @@ public record PreparedCache(Path folder, long maxBytes) {
      */
     public static final String PROPERTY = "driftwood.prepared.cache";
 
+    /** Names the folder in which a release has its shipped functions, prepared and compiled. It is only read. */
+    private static final String RELEASE_PROPERTY = "driftwood.prepared.release";
+
     private static final long USUAL_MAX_BYTES = 1L << 30;
     /** An entry's name is a SHA-256 and the form that the module is in. Other files in the folder are left alone. */
     private static final Pattern ENTRY = Pattern.compile("[0-9a-f]{64}\\..*(?<!\\.partial)");
@@ -49,7 +54,39 @@ public record PreparedCache(Path folder, long maxBytes) {
     }
 
     public static Optional<PreparedCache> ofThisProcess() {
-        return Optional.ofNullable(System.getProperty(PROPERTY)).map(Path::of).map(PreparedCache::new);
+        return Optional.ofNullable(System.getProperty(PROPERTY))
+                .map(Path::of)
+                .map(PreparedCache::new)
+                .or(PreparedCache::ofTheRelease);
+    }
+
+    public static Optional<PreparedCache> ofTheRelease() {
+        return Optional.ofNullable(System.getProperty(RELEASE_PROPERTY))
+                .map(folder -> new PreparedCache(Path.of(folder), 0));
+    }
+
+    /** Names code together with the way in which this release prepares it. */
+    public static String sourceOf(MappedBytes code) {
+        return nameOf(ModulePreparation.sha256(code), ModulePreparation.FORMAT + "." + new JvmEngine().name());
+    }
+
+    /** The prepared and the compiled entry of that source, or nothing unless it has both. */
+    public List<Path> entriesOf(String source, String engine) throws IOException {
+        Path prepared = folder.resolve(source);
+        if (!Files.isRegularFile(prepared)) {
+            return List.of();
+        }
+        ByteString hash = new InPlaceProtobufFields(
+                        MappedBytes.of(prepared),
+                        Set.of(PreparedModule.HASH_FIELD_NUMBER),
+                        Set.of(
+                                PreparedModule.WASM_FIELD_NUMBER,
+                                PreparedModule.COMPILED_FIELD_NUMBER,
+                                PreparedModule.FUNCTION_NAMES_FIELD_NUMBER))
+                .bytes(PreparedModule.HASH_FIELD_NUMBER)
+                .toByteString();
+        Path compiled = folder.resolve(nameOf(hash, engine));
+        return Files.exists(compiled) ? List.of(prepared, compiled) : List.of();
     }
 
     public byte[] prepare(byte[] wasm) throws InvalidModuleException, IOException {
@@ -59,10 +96,7 @@ public record PreparedCache(Path folder, long maxBytes) {
 
     public MappedBytes prepareCode(MappedBytes code, JobMemory memory, IntConsumer progress)
             throws InvalidModuleException, IOException {
-        return remembered(
-                ModulePreparation.sha256(code),
-                ModulePreparation.FORMAT + "." + new JvmEngine().name(),
-                () -> ModulePreparation.inOwnProcesses(code, memory, progress));
+        return remembered(sourceOf(code), () -> ModulePreparation.inOwnProcesses(code, memory, progress));
     }
 
     /** For a process that is not a node. */
@@ -73,17 +107,23 @@ public record PreparedCache(Path folder, long maxBytes) {
 
     public MappedBytes compile(Engine engine, ByteString hash, MappedBytes wasm, IntConsumer progress)
             throws InvalidModuleException, IOException {
-        return remembered(hash, engine.name(), () -> engine.compile(wasm, progress));
+        return remembered(nameOf(hash, engine.name()), () -> engine.compile(wasm, progress));
     }
 
-    private MappedBytes remembered(ByteString hash, String form, Work work) throws InvalidModuleException, IOException {
-        String name = HexFormat.of().formatHex(hash.toByteArray()) + "." + form;
+    private static String nameOf(ByteString hash, String form) {
+        return HexFormat.of().formatHex(hash.toByteArray()) + "." + form;
+    }
+
+    private MappedBytes remembered(String name, Work work) throws InvalidModuleException, IOException {
         Path file = folder.resolve(name);
         if (Files.exists(file)) {
             var _ = file.toFile().setLastModified(System.currentTimeMillis());
             return MappedBytes.of(file);
         }
         MappedBytes result = work.result();
+        if (maxBytes == 0) {
+            return result;
+        }
         Path partial = Files.createTempFile(Files.createDirectories(folder), name, ".partial");
         try (var out = new FileOutputStream(partial.toFile())) {
             result.writeTo(out);

@@ -26,15 +26,22 @@ final class CapturedRun {
     private static final long EXACT_ESTIMATE_BYTES = 8 << 20;
 
     private final FunctionRun run;
-    private final List<AddressRange> candidates;
+    private @Nullable List<AddressRange> scanned;
     private @Nullable PausedRun value;
 
     CapturedRun(FunctionRun run) {
         this.run = run;
-        this.candidates = run.sandbox.slot.candidates();
+    }
+
+    private List<AddressRange> candidates() {
+        if (scanned == null) {
+            scanned = run.sandbox.slot.candidates();
+        }
+        return scanned;
     }
 
     long estimatedBytes() {
+        List<AddressRange> candidates = candidates();
         long pageBytes = AddressRange.totalLength(candidates) - run.environment.mappedBytes();
         long exactBytes = EXACT_ESTIMATE_BYTES + run.sandbox.slot.inheritedBytes();
         long ownedBytes = run.environment.ownedBytes() + run.stack.size();
@@ -49,6 +56,7 @@ final class CapturedRun {
     }
 
     long roughBytes() {
+        List<AddressRange> candidates = scanned != null ? scanned : run.sandbox.slot.likelyCandidates();
         if (value != null
                 || AddressRange.totalLength(candidates) > EXACT_ESTIMATE_BYTES + run.sandbox.slot.inheritedBytes()) {
             return estimatedBytes();
@@ -97,7 +105,7 @@ final class CapturedRun {
                 .map(view -> new AddressRange(
                         view.getAddress(), view.getAddress() + view.getRange().getLength()))
                 .toList();
-        for (AddressRange range : run.sandbox.slot.changedAmong(candidates, referenced)) {
+        for (AddressRange range : run.sandbox.slot.changedAmong(candidates(), referenced)) {
             pages.addChanged(ChangedRange.newBuilder().setAddress(range.start()).setLength(range.length()));
         }
         return pages.addAllViews(views).build();

@@ -112,6 +112,7 @@ final class PausedContinuation implements Continuation {
                 effect instanceof Effect.List list
                         && entries.size() <= list.limit()
                         && entries.stream().allMatch(entry -> entry.key().startsWith(list.prefix()));
+            case EffectAnswer.Rendition _, EffectAnswer.Declined _ -> effect instanceof Effect.OpenRendition;
             case EffectAnswer.Proceed _ -> effect instanceof Effect.Look;
             case EffectAnswer.Task task ->
                 effect instanceof Effect.Fork(int tasks) && task.index() >= 0 && task.index() < tasks;

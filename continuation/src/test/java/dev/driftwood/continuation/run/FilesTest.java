@@ -31,7 +31,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Files and WASI's other calls behave as docs/functions.md says, whether or not the program moves. */
+/** Files and WASI's other calls behave as docs/programs.md says, whether or not the program moves. */
 class FilesTest {
     private static final BothEngines FILES = Guests.c("files");
 

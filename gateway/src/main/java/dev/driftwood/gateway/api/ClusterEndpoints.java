@@ -2,6 +2,7 @@ package dev.driftwood.gateway.api;
 
 import dev.driftwood.base.Deadline;
 import dev.driftwood.cluster.membership.DrainResult;
+import dev.driftwood.cluster.membership.FormatUpgrade;
 import dev.driftwood.cluster.membership.Membership;
 import dev.driftwood.gateway.api.Endpoint.Audience;
 import dev.driftwood.gateway.http.ErrorCode;
@@ -10,6 +11,7 @@ import dev.driftwood.gateway.http.Response;
 import dev.driftwood.gateway.route.Api;
 import dev.driftwood.net.identity.NodeId;
 import dev.driftwood.net.transport.CallFailed;
+import dev.driftwood.replication.GroupFailure;
 import dev.driftwood.replication.Groups;
 import dev.driftwood.replication.NotApplied;
 import dev.driftwood.replication.OutcomeUnknown;
@@ -38,6 +40,7 @@ public record ClusterEndpoints(Membership membership, MapCache maps, Groups grou
                 Endpoint.of("cluster", "GET", "/v1/cluster", _ -> Json.response(200, membership.status()))
                         .openTo(Audience.MONITORS),
                 Endpoint.of("init", "POST", "/v1/cluster/init", _ -> found()),
+                Endpoint.of("finish_upgrade", "POST", "/v1/cluster/upgrade", _ -> finishUpgrade()),
                 Endpoint.of("drain", "POST", "/v1/nodes/{name}/drain", call -> drain(call.variable())),
                 Endpoint.of("cancel_drain", "DELETE", "/v1/nodes/{name}/drain", call -> cancelDrain(call.variable())),
                 Endpoint.of("trust", "POST", "/v1/nodes/{names}/trust", call -> trust(call.variable())),
@@ -59,6 +62,22 @@ public record ClusterEndpoints(Membership membership, MapCache maps, Groups grou
         } catch (OutcomeUnknown e) {
             throw ErrorCode.OUTCOME_UNKNOWN.because(
                     "The cluster may have been founded, and it is safe to ask again: " + e.getMessage());
+        }
+    }
+
+    private Response finishUpgrade() throws RequestFailure {
+        try {
+            FormatUpgrade.Outcome outcome = membership.upgrade().finish(Api.deadline());
+            if (!outcome.heldBackBy().isEmpty()) {
+                throw ErrorCode.TOO_FEW_NODES.because(
+                        "Nothing was changed. These nodes do not answer, or run a release that lacks format V%d: %s."
+                                .formatted(outcome.format(), String.join(", ", outcome.heldBackBy())));
+            }
+            return Json.response(200, Map.of("format", outcome.format()));
+        } catch (GroupFailure e) {
+            throw ErrorCode.OUTCOME_UNKNOWN.because(
+                    "The upgrade is not finished, and some nodes may no longer be able to go back. Ask again: "
+                            + e.getMessage());
         }
     }
 

@@ -15,7 +15,8 @@ import java.util.function.Function;
  * One method on one path.
  *
  * @param operation its name in metrics and in the OpenAPI file
- * @param path may hold one variable in braces, which stands for any text, slashes included
+ * @param path may hold one variable in braces, which stands for any text, slashes included. Two with a slash
+ *     between them count as one, whose text has a slash
  * @param errors words a failure, also one from before the action ran
  */
 public record Endpoint(
@@ -33,6 +34,9 @@ public record Endpoint(
         MONITORS,
         /** Those who may invoke the function that the path's variable names. */
         INVOKERS,
+        /** Those who may deploy it. */
+        DEPLOYERS,
+        INVOKERS_AND_DEPLOYERS,
         /** Those who may read the object that the path's variable names. */
         READERS,
         ANY_KEY,
@@ -80,6 +84,12 @@ public record Endpoint(
             case OWNER -> caller.requireOwner();
             case MONITORS -> caller.requireMonitor();
             case INVOKERS -> caller.requireInvoke(variable);
+            case DEPLOYERS -> caller.requireDeploy(variable);
+            case INVOKERS_AND_DEPLOYERS -> {
+                if (!caller.permissions().mayDeploy(variable)) {
+                    caller.requireInvoke(variable);
+                }
+            }
             case READERS -> caller.requireRead(variable);
             case ANY_KEY, ANYBODY -> {}
         }
@@ -95,10 +105,11 @@ public record Endpoint(
         if (before < 0) {
             return path.equals(requestPath) ? Optional.of("") : Optional.empty();
         }
-        String suffix = path.substring(path.indexOf('}') + 1);
+        String suffix = path.substring(path.lastIndexOf('}') + 1);
         int end = requestPath.length() - suffix.length();
         return end > before && requestPath.regionMatches(0, path, 0, before) && requestPath.endsWith(suffix)
                 ? Optional.of(requestPath.substring(before, end))
+                        .filter(text -> text.contains("/") || !path.contains("}/{"))
                 : Optional.empty();
     }
 }

@@ -16,6 +16,7 @@ import dev.driftwood.invocation.function.FunctionSettings;
 import dev.driftwood.invocation.function.FunctionVersion;
 import dev.driftwood.invocation.function.Functions;
 import dev.driftwood.invocation.function.Grants;
+import dev.driftwood.invocation.function.GrantsExceededException;
 import dev.driftwood.invocation.function.NodeEngine;
 import dev.driftwood.wasm.InvalidModuleException;
 import java.io.IOException;
@@ -26,11 +27,12 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
-/** Deploys, lists and deletes functions. A deployment's limits and grants are query parameters, named as its reply names them. */
+/** Deploys, lists, rolls back and deletes functions. A deployment's limits and grants are query parameters, named as its reply names them. */
 public record FunctionEndpoints(Functions functions) {
     private static final long MOST_ADMITTED_BYTES = 4 << 20;
 
@@ -46,7 +48,7 @@ public record FunctionEndpoints(Functions functions) {
             String sha256,
             String deployed,
             Map<String, Long> limits,
-            Grants grants,
+            Map<String, List<String>> grants,
             EngineChoice engine,
             @Nullable String compileError,
             @Nullable String startUpError) {
@@ -57,7 +59,11 @@ public record FunctionEndpoints(Functions functions) {
                     function.sha256(),
                     function.deployed().toString(),
                     byName(function.limits()),
-                    function.grants(),
+                    new TreeMap<>(Map.of(
+                            "read",
+                            function.grants().read(),
+                            "write",
+                            function.grants().write())),
                     function.engine(),
                     function.compileError().orElse(null),
                     function.startUpError().orElse(null));
@@ -80,10 +86,17 @@ public record FunctionEndpoints(Functions functions) {
                 Endpoint.of("deploy", "PUT", "/v1/functions/{name}", this::deploy)
                         .accepting(AcceptedInputs.NONE
                                 .withParameters(MEMORY, CPU, OUTPUT, WRITTEN, EFFECTS, "read...", "write...")
-                                .withBody()),
-                Endpoint.of("delete_function", "DELETE", "/v1/functions/{name}", call -> delete(call.variable())),
+                                .withBody())
+                        .openTo(Audience.DEPLOYERS),
+                Endpoint.of("list_versions", "GET", "/v1/functions/{name}/versions", call -> versions(call.variable()))
+                        .openTo(Audience.INVOKERS_AND_DEPLOYERS),
+                Endpoint.of("rollback", "POST", "/v1/functions/{name}/rollback", this::rollBack)
+                        .accepting(AcceptedInputs.NONE.withParameters("version"))
+                        .openTo(Audience.DEPLOYERS),
+                Endpoint.of("delete_function", "DELETE", "/v1/functions/{name}", call -> delete(call.variable()))
+                        .openTo(Audience.DEPLOYERS),
                 Endpoint.of("find_function", "GET", "/v1/functions/{name}", call -> find(call.variable()))
-                        .openTo(Audience.INVOKERS),
+                        .openTo(Audience.INVOKERS_AND_DEPLOYERS),
                 Endpoint.of("engines", "GET", "/v1/engines", _ -> engines()).openTo(Audience.MONITORS),
                 Endpoint.of("list_functions", "GET", "/v1/functions", _ -> list())
                         .oneAtATime()
@@ -104,7 +117,13 @@ public record FunctionEndpoints(Functions functions) {
         InputStream body = call.request().bodyOfAtMost(Functions.MAX_UPLOAD_BYTES);
         long length = call.request().length();
         try (var _ = call.admission().admit(length < 0 ? MOST_ADMITTED_BYTES : Math.min(length, MOST_ADMITTED_BYTES))) {
-            return functions.beginDeployment(call.variable(), StrippedModule.read(body), change);
+            return functions.beginDeployment(
+                    call.variable(),
+                    StrippedModule.read(body),
+                    change,
+                    call.caller().grants());
+        } catch (GrantsExceededException e) {
+            throw ErrorCode.ACCESS_DENIED.because(e.getMessage() + " Name the prefixes that it reads and writes.");
         } catch (InvalidModuleException e) {
             throw ErrorCode.INVALID_FUNCTION.because(String.valueOf(e.getMessage()));
         }
@@ -116,6 +135,40 @@ public record FunctionEndpoints(Functions functions) {
             return Description.of(deployment.complete(progress));
         } catch (InvalidModuleException e) {
             throw ErrorCode.INVALID_FUNCTION.because(String.valueOf(e.getMessage()));
+        } catch (Deployment.Overtaken e) {
+            throw ErrorCode.DEPLOYMENT_OVERTAKEN.because(e.getMessage() + ".");
+        }
+    }
+
+    private Response versions(String name) throws RequestFailure {
+        List<FunctionVersion> versions = functions.versions(name);
+        if (versions.isEmpty()) {
+            throw noSuchFunction(name);
+        }
+        return Json.response(
+                200, Map.of("versions", versions.stream().map(Description::of).toList()));
+    }
+
+    private Response rollBack(Endpoint.Call call) throws RequestFailure {
+        Optional<String> version = call.request().target().parameter("version");
+        if (!version.orElse("0").matches("\\d{1,18}")) {
+            throw ErrorCode.INVALID_ARGUMENT.because("'version' is the number of a version that is kept.");
+        }
+        String name = call.variable();
+        if (functions.find(name).isEmpty()) {
+            throw noSuchFunction(name);
+        }
+        try {
+            FunctionVersion serving = functions
+                    .rollBack(
+                            name,
+                            version.stream().mapToLong(Long::parseLong).findAny(),
+                            call.caller().grants())
+                    .orElseThrow(() -> ErrorCode.VERSION_NOT_KEPT.because(
+                            "'" + name + "' keeps no version " + version.orElse("from before the present one") + "."));
+            return Json.response(200, Description.of(serving));
+        } catch (GrantsExceededException e) {
+            throw ErrorCode.ACCESS_DENIED.because(String.valueOf(e.getMessage()));
         } catch (Deployment.Overtaken e) {
             throw ErrorCode.DEPLOYMENT_OVERTAKEN.because(e.getMessage() + ".");
         }

@@ -1,6 +1,7 @@
 package dev.driftwood.gateway.api;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonRawValue;
 import dev.driftwood.gateway.api.Json.Problem;
 import dev.driftwood.invocation.InvocationRecord;
 import dev.driftwood.invocation.InvocationRecord.Hop;
@@ -20,7 +21,10 @@ record InvocationBody(
         @Nullable String log,
         int attempts,
         boolean reused,
-        long cpuMicros) {
+        long cpuMicros,
+        @JsonRawValue @Nullable String arguments,
+        @Nullable String sent,
+        @Nullable String accessKey) {
 
     enum State {
         SUCCEEDED,
@@ -55,10 +59,14 @@ record InvocationBody(
                 record.log(),
                 record.attempts(),
                 record.reused(),
-                record.cpuMicros());
+                record.cpuMicros(),
+                record.call().arguments(),
+                record.call().sent().toString(),
+                record.call().accessKey());
     }
 
     static InvocationBody withoutRecord(@Nullable String id, State state, Problem error) {
-        return new InvocationBody(id, state, null, List.of(), error, List.of(), null, null, null, 0, false, 0);
+        return new InvocationBody(
+                id, state, null, List.of(), error, List.of(), null, null, null, 0, false, 0, null, null, null);
     }
 }

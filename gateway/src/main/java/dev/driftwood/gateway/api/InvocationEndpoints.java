@@ -10,6 +10,7 @@ import dev.driftwood.gateway.http.PercentEncoding;
 import dev.driftwood.gateway.http.Request;
 import dev.driftwood.gateway.http.RequestFailure;
 import dev.driftwood.gateway.http.Response;
+import dev.driftwood.gateway.notice.NoticeHosts;
 import dev.driftwood.gateway.route.AcceptedInputs;
 import dev.driftwood.invocation.InvocationRecord;
 import dev.driftwood.invocation.InvocationReply;
@@ -44,13 +45,16 @@ public final class InvocationEndpoints {
     private static final String RECORDS = "/v1/invocations/";
     private static final Pattern ID = Pattern.compile("[ -~]{1," + InvocationRequest.MAX_ID_LENGTH + "}");
     private static final Pattern PREFERS_ASYNC = Pattern.compile("(?i)(^|,) *respond-async *($|[,;])");
+    private static final Pattern PREFERS_BACKGROUND = Pattern.compile("(?i)(^|,) *background *($|[,;])");
     private static final Pattern PREFERS_WAIT = Pattern.compile("(?i)(?:^|,) *wait *= *(\\d{1,9})");
 
     private final Invocations invocations;
+    private final NoticeHosts receivers;
     private final Consumer<String> onRefused;
 
     /** @param onRefused is told the function's name whenever a send is refused for overload or an unavailable shard */
-    public InvocationEndpoints(Invocations invocations, Consumer<String> onRefused) {
+    public InvocationEndpoints(Invocations invocations, NoticeHosts receivers, Consumer<String> onRefused) {
+        this.receivers = receivers;
         this.onRefused = onRefused;
         this.invocations = invocations;
     }
@@ -98,7 +102,8 @@ public final class InvocationEndpoints {
                 caller.grants(),
                 Optional.empty(),
                 call.request().traceparent(),
-                caller.account());
+                caller.account(),
+                handling(call.request()));
         return switch (tryInvoke(request, wait)) {
             case InvocationReply.Accepted(InvocationRecord record) -> record;
             case InvocationReply.Refused(InvocationReply.Reason reason, String message) ->
@@ -139,6 +144,19 @@ public final class InvocationEndpoints {
             byte[] body = call.request().readAdmittedBody(maxBytes);
             return body.length == 0 ? "{}" : Json.wellFormed(body);
         }
+    }
+
+    private InvocationRequest.Handling handling(Request request) throws RequestFailure {
+        Optional<String> receiver = request.header("Driftwood-Notify");
+        return new InvocationRequest.Handling(
+                PREFERS_BACKGROUND.matcher(request.header("Prefer").orElse("")).find(),
+                receiver.isPresent() ? receivers.check(receiver.get()).toString() : "");
+    }
+
+    /** The JSON with which a look-up by the invocation's own caller is answered. */
+    public static byte[] asItsCallerSeesIt(InvocationRecord record) {
+        String key = record.call().accessKey();
+        return Json.bytes(InvocationBody.of(record.id().substring(key == null ? 0 : key.length() + 1), record));
     }
 
     /** RFC 7240. */

@@ -7,6 +7,7 @@ import com.fasterxml.jackson.core.util.JsonRecyclerPools;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.ObjectReader;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies;
 import com.fasterxml.jackson.databind.cfg.EnumFeature;
 import com.fasterxml.jackson.databind.cfg.JsonNodeFeature;
@@ -62,11 +63,24 @@ public final class Json {
     }
 
     public static <T> T parse(byte[] body, Class<T> type) throws RequestFailure {
+        return type.cast(parse(body, MAPPER.readerFor(type)));
+    }
+
+    /** No field may be missing or null. */
+    public static <T> T parseComplete(byte[] body, Class<T> type) throws RequestFailure {
+        return type.cast(parse(
+                body,
+                MAPPER.readerFor(type)
+                        .with(
+                                DeserializationFeature.FAIL_ON_MISSING_CREATOR_PROPERTIES,
+                                DeserializationFeature.FAIL_ON_NULL_CREATOR_PROPERTIES)));
+    }
+
+    private static Object parse(byte[] body, ObjectReader reader) throws RequestFailure {
         requireWholeCharacters(exactTree(body));
         try {
-            return Optional.ofNullable(MAPPER.readerFor(type)
-                            .with(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
-                            .<T>readValue(wellFormed(body)))
+            return Optional.ofNullable(reader.with(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
+                            .<Object>readValue(wellFormed(body)))
                     .orElseThrow(() -> ErrorCode.INVALID_ARGUMENT.because("The body must be a JSON object."));
         } catch (JsonProcessingException e) {
             throw ErrorCode.INVALID_ARGUMENT.because("The body does not fit: " + e.getOriginalMessage());

@@ -56,13 +56,15 @@ public final class Authenticator {
     public Authenticated authenticate(Request request) throws IOException {
         if (request.target().path().startsWith(RenditionUrl.PREFIX)) {
             // Its parameters are all the function's, and its answer must not depend on any header that a CDN ignores.
-            var url = RenditionUrl.verify(request.target(), owner, clock.instant());
-            return new Authenticated(request.withHead(url.target(), request.headers()), callerFor(url.signer()));
+            return bySignedUrl(request);
         }
         String authorization = request.header("Authorization").orElse("");
         if (isBearer(authorization)) {
             return admit(
-                    request, bearerOf(authorization.substring(BEARER.length()).strip()), Optional.empty());
+                    request,
+                    underEitherSecret(root ->
+                            bearerOf(authorization.substring(BEARER.length()).strip(), root)),
+                    Optional.empty());
         }
         if (isSignature(authorization)) {
             return signedInHeader(request, SignatureV4.fromHeader(request, authorization));
@@ -77,9 +79,18 @@ public final class Authenticator {
         }
         if (request.target().has("AWSAccessKeyId")) {
             refuseUnsignedEtagConditions(request, List.of());
-            return admit(request, PresignedV2.signerOf(request, owner, urlLifetime, clock.instant()), Optional.empty());
+            return admit(
+                    request,
+                    underEitherSecret(root -> PresignedV2.signerOf(request, root, urlLifetime, clock.instant())),
+                    Optional.empty());
         }
         throw credentialsNeeded();
+    }
+
+    /** For a URL that must be signed as {@link RenditionUrl} describes. */
+    public Authenticated bySignedUrl(Request request) throws RequestFailure {
+        var url = underEitherSecret(root -> RenditionUrl.verify(request.target(), root, clock.instant()));
+        return new Authenticated(request.withHead(url.target(), request.headers()), callerFor(url.signer()));
     }
 
     public static boolean offersCredentials(Request request) {
@@ -110,7 +121,7 @@ public final class Authenticator {
 
     /** Who signed the policy of an upload form. Its fields are named in lower case. */
     public Caller signerOfForm(Map<String, String> fields) throws RequestFailure {
-        return callerFor(FormSignature.signerOf(fields, owner));
+        return callerFor(underEitherSecret(root -> FormSignature.signerOf(fields, root)));
     }
 
     /** @param expires what the policy of the form with these fields says */
@@ -120,11 +131,6 @@ public final class Authenticator {
         if (signed.isPresent()) {
             urlLifetime.checkLife(signed.get(), expires);
         }
-    }
-
-    /** The credentials that a caller has proved to hold. */
-    public Credentials credentialsOf(Caller caller) throws RequestFailure {
-        return owner.named(caller.accessKey());
     }
 
     /** Otherwise the holder of a URL for one write could use its signer's right to read, to test guesses at an ETag. */
@@ -137,7 +143,22 @@ public final class Authenticator {
         }
     }
 
-    private Credentials bearerOf(String token) throws RequestFailure {
+    private interface Proof<T> {
+        T check(Credentials root) throws RequestFailure;
+    }
+
+    private <T> T underEitherSecret(Proof<T> proof) throws RequestFailure {
+        try {
+            return proof.check(owner);
+        } catch (RequestFailure failure) {
+            boolean isUnproved =
+                    failure.code() == ErrorCode.SIGNATURE_DOES_NOT_MATCH || failure.code() == ErrorCode.UNAUTHENTICATED;
+            return proof.check(
+                    owner.previousAt(clock.instant()).filter(_ -> isUnproved).orElseThrow(() -> failure));
+        }
+    }
+
+    private static Credentials bearerOf(String token, Credentials owner) throws RequestFailure {
         if (SignatureHashes.matches(token, owner.token())) {
             return owner;
         }
@@ -166,9 +187,12 @@ public final class Authenticator {
     }
 
     private Authenticated signed(Request request, SignatureV4 signature, String payloadHash) throws RequestFailure {
-        Credentials signer = owner.named(signature.accessKey());
+        String accessKey = owner.named(signature.accessKey()).accessKey();
         signature.checkTime(clock.instant(), urlLifetime);
-        return admit(request, signer, Optional.of(signature.verify(request, payloadHash, signer)));
+        return underEitherSecret(root -> {
+            Credentials signer = root.named(accessKey);
+            return admit(request, signer, Optional.of(signature.verify(request, payloadHash, signer)));
+        });
     }
 
     private Authenticated admit(Request request, Credentials proved, Optional<SignatureChain> chain)
@@ -183,6 +207,6 @@ public final class Authenticator {
                 ? Permissions.ALL
                 : keys.apply(proved.accessKey())
                         .orElseThrow(() -> ErrorCode.INVALID_ACCESS_KEY_ID.because("This key has been revoked."));
-        return new Caller(proved.accessKey(), isOwner, permissions);
+        return new Caller(proved.accessKey(), isOwner, permissions, Optional.of(proved));
     }
 }

@@ -5,7 +5,7 @@ import java.util.zip.Checksum;
 
 /** CRC-64/NVME, which version 2 of the AWS CLI sends by default and the JDK lacks. */
 final class Crc64Nvme implements Checksum {
-    private static final long REFLECTED_POLYNOMIAL = 0x9a6c9329ac4bc9b5L;
+    static final long REFLECTED_POLYNOMIAL = 0x9a6c9329ac4bc9b5L;
     private static final long[] TABLE =
             LongStream.range(0, 256).map(Crc64Nvme::shiftOutByte).toArray();
 

@@ -2,11 +2,14 @@ package dev.driftwood.gateway.auth;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.fasterxml.jackson.annotation.JsonIgnore;
 import dev.driftwood.gateway.http.ErrorCode;
 import dev.driftwood.gateway.http.RequestFailure;
 import java.nio.ByteBuffer;
 import java.security.SecureRandom;
+import java.time.Instant;
 import java.util.HexFormat;
+import java.util.Optional;
 import java.util.regex.Pattern;
 
 /**
@@ -15,7 +18,11 @@ import java.util.regex.Pattern;
  * <p>Every other key's secret is derived from the owner's. So none is ever stored, and a forgery is found out before it
  * has cost a look-up.
  */
-public record Credentials(String token, String accessKey, String secretKey) {
+public record Credentials(
+        String token,
+        String accessKey,
+        String secretKey,
+        @JsonIgnore Optional<Previous> previous) {
     private static final Pattern DERIVED_ACCESS_KEY = Pattern.compile("DW[0-9A-F]{18}");
     private static final int ACCESS_KEY_BYTES = 9;
     private static final int SECRET_BYTES = 20;
@@ -24,6 +31,23 @@ public record Credentials(String token, String accessKey, String secretKey) {
         if (token.isBlank() || accessKey.isBlank() || secretKey.isBlank()) {
             throw new IllegalArgumentException("the token, the access key and the secret key must not be empty");
         }
+    }
+
+    /** A second secret key of the owner's, which counts for a while, with all that was derived from it. */
+    public record Previous(String secretKey, Instant until) {
+        @Override
+        public String toString() {
+            return "Previous[until=" + until + "]";
+        }
+    }
+
+    public Credentials(String token, String accessKey, String secretKey) {
+        this(token, accessKey, secretKey, Optional.empty());
+    }
+
+    public Optional<Credentials> previousAt(Instant now) {
+        return previous.filter(other -> now.isBefore(other.until))
+                .map(other -> new Credentials(token, accessKey, other.secretKey));
     }
 
     public static boolean isDerivedAccessKey(String text) {
@@ -58,7 +82,7 @@ public record Credentials(String token, String accessKey, String secretKey) {
         throw ErrorCode.INVALID_ACCESS_KEY_ID.because("This cluster has no such access key.");
     }
 
-    private byte[] mac(String text) {
+    byte[] mac(String text) {
         return SignatureHashes.hmac("HmacSHA256", secretKey.getBytes(UTF_8), text.getBytes(UTF_8));
     }
 

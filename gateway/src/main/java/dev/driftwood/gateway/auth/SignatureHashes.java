@@ -12,14 +12,14 @@ import javax.crypto.Mac;
 import javax.crypto.spec.SecretKeySpec;
 
 /** The hashes that signatures are made of. Every JVM has them. */
-final class SignatureHashes {
+public final class SignatureHashes {
     private SignatureHashes() {}
 
     static String sha256Hex(byte[] bytes) {
         return HexFormat.of().formatHex(HashAlgorithm.SHA_256.begin().digest(bytes));
     }
 
-    static byte[] hmac(String algorithm, byte[] key, byte[] message) {
+    public static byte[] hmac(String algorithm, byte[] key, byte[] message) {
         try {
             Mac mac = Mac.getInstance(algorithm);
             mac.init(new SecretKeySpec(key, algorithm));
@@ -30,7 +30,7 @@ final class SignatureHashes {
     }
 
     /** Compares in a time that depends only on the length of what the client offered. */
-    static boolean matches(String offered, String secret) {
+    public static boolean matches(String offered, String secret) {
         return MessageDigest.isEqual(offered.getBytes(UTF_8), secret.getBytes(UTF_8));
     }
 

@@ -5,6 +5,7 @@ import static java.util.stream.Collectors.joining;
 
 import com.google.protobuf.Empty;
 import com.google.protobuf.MessageLite;
+import dev.driftwood.base.Release;
 import dev.driftwood.gateway.api.ClasspathResources;
 import dev.driftwood.gateway.api.Endpoint;
 import dev.driftwood.gateway.api.Endpoint.Audience;
@@ -21,6 +22,8 @@ import dev.driftwood.net.transport.Rpc;
 import dev.driftwood.net.transport.TrafficClass;
 import dev.driftwood.net.transport.Transport;
 import dev.driftwood.replication.map.MapCache;
+import dev.driftwood.store.upkeep.BucketUsageMeter;
+import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.time.Duration;
 import java.time.InstantSource;
@@ -31,9 +34,11 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Serves the console's page, and asks every node what it is doing, but only while somebody is looking. */
@@ -73,7 +78,7 @@ public final class Console {
     private final BrieflyCachedAnswer<Statistics> statistics =
             new BrieflyCachedAnswer<>(this::clusterStatistics, this::statisticsLife, System::nanoTime);
 
-    record Activity(List<Node> nodes, List<HotObject> hotObjects) {}
+    record Activity(List<Node> nodes, List<HotObject> hotObjects, Map<String, Long> bucketBytes) {}
 
     record Node(
             String name,
@@ -83,6 +88,9 @@ public final class Console {
             long attempts,
             long shippedBytes,
             long pulledBytes,
+            String release,
+            long diskFreeBytes,
+            long diskSizeBytes,
             @Nullable NotReady notReady) {}
 
     record NotReady(String reason, String message) {}
@@ -133,8 +141,10 @@ public final class Console {
     private Activity clusterActivity() {
         var nodes = new ArrayList<Node>();
         var rates = new HashMap<String, Double>();
+        var buckets = new TreeMap<String, Long>();
         var _ = askEveryNode(ACTIVITY, (node, answer) -> {
             nodes.add(describe(node, answer));
+            answer.getBucketBytesMap().forEach((bucket, bytes) -> buckets.merge(bucket, bytes, Long::sum));
             answer.getHotObjectsMap().forEach((key, rate) -> rates.merge(key, rate, Double::sum));
         });
         List<HotObject> hottest = rates.entrySet().stream()
@@ -143,7 +153,7 @@ public final class Console {
                 .map(entry -> new HotObject(entry.getKey(), entry.getValue()))
                 .toList();
         return new Activity(
-                nodes.stream().sorted(Comparator.comparing(Node::name)).toList(), hottest);
+                nodes.stream().sorted(Comparator.comparing(Node::name)).toList(), hottest, buckets);
     }
 
     private Duration statisticsLife() {
@@ -183,7 +193,20 @@ public final class Console {
                 .setPulledBytes((long)
                         meters.get("driftwood.store.pulled.bytes").counter().count())
                 .putAllHotObjects(hotObjects.get())
+                .setRelease(Release.NAME)
+                .setDiskFreeBytes(sumOf("driftwood.disk.free.bytes"))
+                .setDiskSizeBytes(sumOf("driftwood.disk.size.bytes"))
+                .putAllBucketBytes(meters.find(BucketUsageMeter.METRIC).gauges().stream()
+                        .collect(Collectors.toMap(
+                                gauge -> String.valueOf(gauge.getId().getTag("bucket")),
+                                gauge -> (long) gauge.value(),
+                                Math::max)))
                 .build();
+    }
+
+    private long sumOf(String metric) {
+        return (long)
+                meters.find(metric).gauges().stream().mapToDouble(Gauge::value).sum();
     }
 
     private static Node describe(NodeId node, NodeActivity activity) {
@@ -196,6 +219,9 @@ public final class Console {
                 activity.getAttempts(),
                 activity.getShippedBytes(),
                 activity.getPulledBytes(),
+                activity.getRelease(),
+                activity.getDiskFreeBytes(),
+                activity.getDiskSizeBytes(),
                 state == Readiness.READY ? null : new NotReady(state.name().toLowerCase(Locale.ROOT), state.message()));
     }
 

@@ -31,7 +31,14 @@ record StatisticsBody(
 
     record Function(String name, Totals lastFiveMinutes, Totals lastHour, Series minutes) {}
 
-    record Totals(long succeeded, long failed, long refused, long medianWaitMs, long tailWaitMs, long longestWaitMs) {}
+    record Totals(
+            long succeeded,
+            long failed,
+            long refused,
+            long medianWaitMs,
+            long tailWaitMs,
+            long longestWaitMs,
+            long cpuMs) {}
 
     /** Each has one number for each minute, the oldest first. */
     record Series(List<Long> succeeded, List<Long> failed, List<Long> refused, List<Long> meanWaitMs) {}
@@ -87,7 +94,8 @@ record StatisticsBody(
                 calls.getRefused(),
                 CallOutcomeCounts.percentileMillis(calls, 0.5),
                 CallOutcomeCounts.percentileMillis(calls, 0.99),
-                calls.getLongestWaitMillis());
+                calls.getLongestWaitMillis(),
+                Math.ceilDiv(calls.getCpuMicros(), 1000));
     }
 
     private static Invocation describe(EndedInvocation ended, Caller caller) {

@@ -10,7 +10,6 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelOutboundBuffer;
 import io.netty.channel.nio.AbstractNioChannel.NioUnsafe;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
-import io.netty.handler.codec.http.DefaultLastHttpContent;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaderValues;
 import io.netty.handler.codec.http.HttpResponse;
@@ -20,7 +19,7 @@ import io.netty.handler.ssl.SslHandler;
 import java.io.IOException;
 import java.net.SocketTimeoutException;
 import java.nio.ByteBuffer;
-import java.nio.channels.WritableByteChannel;
+import java.nio.channels.GatheringByteChannel;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.RejectedExecutionException;
@@ -31,6 +30,9 @@ import org.jspecify.annotations.Nullable;
 final class BlockingSocketWriter {
     private static final int USUAL_HEAD_BYTES = 512;
 
+    /** A connection may hold this much after its handler has given its memory back. */
+    private static final int MAX_POSTED_BYTES = InboundMessageQueue.NARROW_WINDOW_BYTES + USUAL_HEAD_BYTES;
+
     /** How often a long wait looks at how much the client has taken. */
     private static final Duration PROGRESS_INTERVAL = Duration.ofSeconds(1);
 
@@ -38,7 +40,7 @@ final class BlockingSocketWriter {
     private final ClientMemoryAccount client;
 
     /** Null if bytes must be encrypted on their way. */
-    private final @Nullable WritableByteChannel bareSocket;
+    private final @Nullable GatheringByteChannel bareSocket;
 
     private final Duration stall;
     private ChannelFuture sent;
@@ -51,7 +53,7 @@ final class BlockingSocketWriter {
         this.channel = channel;
         this.bareSocket = channel.pipeline().get(SslHandler.class) == null
                         && channel.unsafe() instanceof NioUnsafe nio
-                        && nio.ch() instanceof WritableByteChannel socket
+                        && nio.ch() instanceof GatheringByteChannel socket
                 ? socket
                 : null;
         this.stall = stall;
@@ -60,7 +62,14 @@ final class BlockingSocketWriter {
 
     /** Returns or throws only once Netty has let go of the messages, so they may borrow the caller's memory. */
     void send(Object... messages) throws IOException {
-        post(messages);
+        drain();
+        for (Object message : messages) {
+            uncreditedBytes += message instanceof ByteBuf bytes ? bytes.readableBytes() : 0;
+        }
+        for (int i = 0; i < messages.length - 1; i++) {
+            var _ = channel.write(messages[i], channel.voidPromise());
+        }
+        sent = channel.writeAndFlush(messages[messages.length - 1]);
         drain();
     }
 
@@ -83,34 +92,30 @@ final class BlockingSocketWriter {
     }
 
     /**
-     * Like {@link #post}, for a small response. This thread gives it to the socket, which nearly always has room, so the
-     * event loop need not be woken.
+     * Sends a response whose body is one piece, which it only borrows. This thread gives it to the socket, which nearly always
+     * has room, so the event loop need not be woken. It does not wait for a small remainder.
      */
-    void postWhole(HttpResponse head, byte[] body) throws IOException {
+    void sendWhole(HttpResponse head, ByteBuffer body) throws IOException {
         ChannelHandlerContext encoding = channel.pipeline().context(WholeResponseEncoder.class);
-        if (bareSocket == null || encoding == null) {
-            post(head, new DefaultLastHttpContent(Unpooled.wrappedBuffer(body)));
-            return;
+        if (encoding == null) {
+            throw new IOException("the client is gone");
         }
         drain();
-        ByteBuf bytes = Unpooled.buffer(USUAL_HEAD_BYTES + body.length);
-        ((WholeResponseEncoder) encoding.handler()).encodeWhole(head, body, bytes);
-        bytes.skipBytes(bareSocket.write(bytes.nioBuffer()));
-        if (bytes.isReadable()) {
-            sent = encoding.writeAndFlush(bytes);
+        ByteBuf encoded = Unpooled.buffer(USUAL_HEAD_BYTES);
+        ((WholeResponseEncoder) encoding.handler()).encodeHead(head, encoded);
+        ByteBuffer[] parts = {encoded.nioBuffer(), body.duplicate()};
+        if (bareSocket != null) {
+            client.noteMoved(bareSocket.write(parts));
         }
-    }
-
-    /** Waits only for the messages before these, which saves the thread a sleep. They must own their memory. */
-    private void post(Object... messages) throws IOException {
-        drain();
-        for (Object message : messages) {
-            uncreditedBytes += message instanceof ByteBuf bytes ? bytes.readableBytes() : 0;
+        int left = parts[0].remaining() + parts[1].remaining();
+        if (left > MAX_POSTED_BYTES) {
+            uncreditedBytes += left;
+            sent = encoding.writeAndFlush(Unpooled.wrappedBuffer(parts));
+            drain();
+        } else if (left > 0) {
+            sent = encoding.writeAndFlush(
+                    Unpooled.buffer(left).writeBytes(parts[0]).writeBytes(parts[1]));
         }
-        for (int i = 0; i < messages.length - 1; i++) {
-            var _ = channel.write(messages[i], channel.voidPromise());
-        }
-        sent = channel.writeAndFlush(messages[messages.length - 1]);
     }
 
     /** Waits until the socket has taken everything. */

@@ -8,8 +8,8 @@ import io.netty.handler.codec.http.HttpResponse;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
-import io.netty.handler.codec.http.LastHttpContent;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.time.Instant;
 import java.util.HexFormat;
 import java.util.List;
@@ -86,6 +86,11 @@ public final class HttpExchange {
         }
     }
 
+    /** A clock that runs only while the client keeps this node waiting. */
+    public long awaitedNanos() {
+        return body.awaitedNanos();
+    }
+
     /** Random. The response carries it, and so does whatever the node logs about the request. */
     public String id() {
         return id;
@@ -146,7 +151,7 @@ public final class HttpExchange {
         }
         long length = response.body().length();
         if (length == 0 || head.method().equals(HttpMethod.HEAD)) {
-            outbox.send(commit(response), LastHttpContent.EMPTY_LAST_CONTENT);
+            outbox.sendWhole(commit(response), ByteBuffer.allocate(0));
             complete = true;
         } else {
             var responseBody = new ResponseBody(outbox, () -> commit(response), length);
@@ -185,7 +190,7 @@ public final class HttpExchange {
                 // HTTP/1.0 has no chunks, so there the body ends with the connection.
                 keepAlive = false;
             }
-        } else if (status != HttpResponseStatus.NOT_MODIFIED.code()) {
+        } else if (status != HttpResponseStatus.NOT_MODIFIED.code() && status != HttpResponseStatus.NO_CONTENT.code()) {
             headers.set("Content-Length", response.body().length());
         }
         if (!keepAlive || !head.protocolVersion().isKeepAliveDefault()) {

@@ -11,8 +11,6 @@ import java.util.function.Supplier;
 
 /** A response body on its way out. Each write blocks until the socket has taken it, and only borrows its bytes. */
 public final class ResponseBody {
-    /** A connection may hold this much after its handler has given its memory back. */
-    private static final int MAX_POSTED_BYTES = InboundMessageQueue.NARROW_WINDOW_BYTES;
 
     /** A body that is in memory is sent in pieces, because Netty copies what it is given. */
     static final int PIECE_BYTES = 64 << 10;
@@ -32,6 +30,9 @@ public final class ResponseBody {
     public void write(ByteBuffer bytes) throws IOException {
         if (length == Response.UNKNOWN_LENGTH) {
             sendChunk(bytes);
+        } else if (sent == 0 && bytes.remaining() == length) {
+            sent = length;
+            outbox.sendWhole(head.get(), bytes);
         } else if (sent > 0 && bytes.remaining() < length - sent) {
             sent += bytes.remaining();
             outbox.sendAsTheyAre(bytes.duplicate());
@@ -41,9 +42,8 @@ public final class ResponseBody {
     }
 
     void writeWhole(ByteString body) throws IOException {
-        if (body.size() <= MAX_POSTED_BYTES) {
-            sent = body.size();
-            outbox.postWhole(head.get(), body.toByteArray());
+        if (body.size() <= PIECE_BYTES) {
+            write(body.asReadOnlyByteBuffer());
             return;
         }
         for (int at = 0; at < body.size(); at += PIECE_BYTES) {

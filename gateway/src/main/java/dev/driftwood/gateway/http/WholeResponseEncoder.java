@@ -6,16 +6,16 @@ import io.netty.handler.codec.http.HttpResponse;
 import io.netty.handler.codec.http.HttpResponseEncoder;
 import java.io.IOException;
 
-/** Netty's encoder, which can also encode a whole response on the caller's thread, without touching its own state. */
+/** Netty's encoder, which can also encode the head of a whole response on the caller's thread, without touching its own state. */
 final class WholeResponseEncoder extends HttpResponseEncoder {
     /** The head must announce the body's length. */
-    void encodeWhole(HttpResponse head, byte[] body, ByteBuf into) throws IOException {
+    void encodeHead(HttpResponse head, ByteBuf into) throws IOException {
         try {
             encodeInitialLine(into, head);
         } catch (Exception e) {
             throw new IOException("cannot encode " + head.status(), e);
         }
         encodeHeaders(head.headers(), into);
-        into.writeByte(HttpConstants.CR).writeByte(HttpConstants.LF).writeBytes(body);
+        into.writeByte(HttpConstants.CR).writeByte(HttpConstants.LF);
     }
 }

@@ -12,9 +12,12 @@ record AccessKey(
         List<String> read,
         List<String> write,
         List<String> invoke,
-        boolean monitor) {
+        boolean monitor,
+        boolean readVersions,
+        boolean deleteVersions,
+        List<String> deploy) {
 
     Permissions permissions() {
-        return new Permissions(new Grants(read, write), invoke, monitor);
+        return new Permissions(new Grants(read, write), invoke, monitor, readVersions, deleteVersions, deploy);
     }
 }

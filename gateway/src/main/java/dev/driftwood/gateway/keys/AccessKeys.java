@@ -6,6 +6,7 @@ import dev.driftwood.gateway.route.Api;
 import dev.driftwood.gateway.wire.StoredKey;
 import dev.driftwood.store.catalog.Catalog;
 import dev.driftwood.store.catalog.CatalogSection;
+import java.time.InstantSource;
 import java.util.List;
 import java.util.Optional;
 
@@ -17,9 +18,13 @@ public final class AccessKeys {
     private static final CatalogSection<StoredKey> KEYS = new CatalogSection<>("keys", StoredKey.parser());
 
     private final Catalog catalog;
+    private final Credentials owner;
+    private final InstantSource clock;
     private final long ownerFingerprint;
 
-    public AccessKeys(Catalog catalog, Credentials owner) {
+    public AccessKeys(Catalog catalog, Credentials owner, InstantSource clock) {
+        this.owner = owner;
+        this.clock = clock;
         this.catalog = catalog;
         this.ownerFingerprint = owner.fingerprint();
     }
@@ -50,7 +55,11 @@ public final class AccessKeys {
     }
 
     private boolean isCurrent(CatalogSection.Entry<StoredKey> entry) {
-        return entry.value().getOwnerFingerprint() == ownerFingerprint;
+        long madeWith = entry.value().getOwnerFingerprint();
+        return madeWith == ownerFingerprint
+                || owner.previousAt(clock.instant())
+                        .filter(other -> other.fingerprint() == madeWith)
+                        .isPresent();
     }
 
     private static AccessKey describe(CatalogSection.Entry<StoredKey> entry) {
@@ -62,6 +71,9 @@ public final class AccessKeys {
                 key.getReadList(),
                 key.getWriteList(),
                 key.getInvokeList(),
-                key.getMonitor());
+                key.getMonitor(),
+                key.getReadVersions(),
+                key.getDeleteVersions(),
+                key.getDeployList());
     }
 }

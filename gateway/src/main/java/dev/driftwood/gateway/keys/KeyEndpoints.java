@@ -32,7 +32,12 @@ public record KeyEndpoints(AccessKeys keys, Credentials owner) {
             @JsonSetter(nulls = Nulls.AS_EMPTY, contentNulls = Nulls.FAIL)
             List<String> invoke,
 
-            boolean monitor) {}
+            @JsonSetter(nulls = Nulls.AS_EMPTY, contentNulls = Nulls.FAIL)
+            List<String> deploy,
+
+            boolean monitor,
+            boolean readVersions,
+            boolean deleteVersions) {}
 
     public List<Endpoint> endpoints() {
         return List.of(
@@ -46,6 +51,7 @@ public record KeyEndpoints(AccessKeys keys, Credentials owner) {
         NewKey wanted = Json.parse(call.request().readBody(MAX_REQUEST_BYTES), NewKey.class);
         Grants grants = Permissions.parseGrants(wanted.read(), wanted.write());
         Permissions.checkFunctionNames(wanted.invoke());
+        Permissions.checkNamePrefixes(wanted.deploy());
         Credentials credentials = owner.deriveNew();
         keys.create(
                 credentials.accessKey(),
@@ -54,7 +60,10 @@ public record KeyEndpoints(AccessKeys keys, Credentials owner) {
                         .addAllRead(grants.read())
                         .addAllWrite(grants.write())
                         .addAllInvoke(wanted.invoke())
+                        .addAllDeploy(wanted.deploy())
                         .setMonitor(wanted.monitor())
+                        .setReadVersions(wanted.readVersions())
+                        .setDeleteVersions(wanted.deleteVersions())
                         .build());
         return Json.response(201, credentials).with("Cache-Control", "no-store");
     }

@@ -11,7 +11,7 @@ import java.util.regex.Pattern;
 
 /** What {@code format=auto} means for a request's {@code Accept} header. */
 final class FormatNegotiation {
-    /** Between equals WebP comes first, since AVIF takes many times as long to encode while the page waits. */
+    /** Between equals WebP comes first, since AVIF takes many times as long to encode while the page waits (journal 1984). */
     private static final List<String> PREFERRED = List.of("webp", "avif", "jpeg", "png");
 
     private static final String UNIVERSAL = "jpeg";

@@ -7,6 +7,7 @@ import dev.driftwood.gateway.api.Endpoint;
 import dev.driftwood.gateway.api.Endpoint.Audience;
 import dev.driftwood.gateway.api.Json;
 import dev.driftwood.gateway.auth.Authenticator;
+import dev.driftwood.gateway.auth.Caller;
 import dev.driftwood.gateway.auth.RenditionUrl;
 import dev.driftwood.gateway.http.ByteRange;
 import dev.driftwood.gateway.http.EntityTags;
@@ -29,6 +30,7 @@ import java.time.InstantSource;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -49,20 +51,25 @@ public record RenditionEndpoints(
     record Signed(String url, @Nullable String expires) {}
 
     public List<Endpoint> endpoints() {
+        return List.of(
+                serving("render", RenditionUrl.PREFIX + "{rendition}", this::serve)
+                        .openTo(Audience.ANY_KEY),
+                Endpoint.of("sign_url", "POST", "/v1/functions/{name}/urls", this::sign)
+                        .accepting(
+                                AcceptedInputs.NONE.withParameters("expires_in").withBody())
+                        .openTo(Audience.INVOKERS));
+    }
+
+    /** An endpoint that answers with a rendition. */
+    static Endpoint serving(String operation, String path, Endpoint.Action action) {
         // A rendition has no Last-Modified, and HTTP then has conditions on dates passed over.
         AcceptedInputs inputs = AcceptedInputs.NONE
                 .withAnyParameter()
                 .withHeaders(
                         "if-match", "if-none-match", "if-modified-since", "if-unmodified-since", "if-range", "range");
-        return List.of(
-                Endpoint.of("render", "GET", RenditionUrl.PREFIX + "{rendition}", this::serve)
-                        .accepting(inputs)
-                        .openTo(Audience.ANY_KEY)
-                        .withErrors(failure -> Json.error(failure).with("Cache-Control", "no-store")),
-                Endpoint.of("sign_url", "POST", "/v1/functions/{name}/urls", this::sign)
-                        .accepting(
-                                AcceptedInputs.NONE.withParameters("expires_in").withBody())
-                        .openTo(Audience.INVOKERS));
+        return Endpoint.of(operation, "GET", path, action)
+                .accepting(inputs)
+                .withErrors(failure -> Json.error(failure).with("Cache-Control", "no-store"));
     }
 
     private Response sign(Endpoint.Call call) throws IOException {
@@ -84,7 +91,7 @@ public record RenditionEndpoints(
                     source.toString(),
                     RenditionOptions.of(arguments).toQuery(),
                     expires,
-                    authenticator.credentialsOf(call.caller()));
+                    call.caller().proved().orElseThrow());
             return Json.response(
                     200, new Signed(url, expires.map(Instant::toString).orElse(null)));
         }
@@ -99,12 +106,26 @@ public record RenditionEndpoints(
         call.caller().requireRead(parts[1]);
         ObjectName source = ObjectName.parse(parts[1]);
         RenditionOptions options = RenditionOptions.of(call.request().target());
+        awaitTurn();
+        return respond(call.request(), call.caller(), parts[0], source, options)
+                .with(
+                        "Cache-Control",
+                        cacheControl(
+                                maxAge, RenditionUrl.expiryOf(call.request().target())));
+    }
+
+    void awaitTurn() throws RequestFailure {
         bodies.awaitTurn(AdmissionFlow.OBJECT_READS, ErrorCode.OVERLOADED);
+    }
+
+    /** The function reads what the caller may. Whether the caller may invoke it has been settled before. */
+    Response respond(Request request, Caller caller, String function, ObjectName source, RenditionOptions options)
+            throws RequestFailure {
+        var call = new Endpoint.Call(request, caller, function + "/" + source, bodies);
         try {
-            Response response = options.negotiatesFormat()
-                    ? inBestFormat(call, parts[0], source, options).with("Vary", "Accept")
-                    : answer(call, parts[0], source, options);
-            return response.with("Cache-Control", cacheControl(call.request()));
+            return options.negotiatesFormat()
+                    ? inBestFormat(call, function, source, options).with("Vary", "Accept")
+                    : answer(call, function, source, options);
         } catch (RenditionException failure) {
             throw explain(failure);
         }
@@ -158,12 +179,33 @@ public record RenditionEndpoints(
                 .isPresent()) {
             return notModified(rendition.etag());
         }
-        Optional<ByteRange> part = ByteRange.askedBy(request, rendition.etag(), rendition.size());
-        ByteRange range = part.orElse(new ByteRange(0, rendition.size(), rendition.size()));
-        Response response =
-                Response.streamed(part.isPresent() ? 206 : 200, range.length(), body -> send(rendition, range, body));
+        if (RenditionLinks.occurIn(rendition)) {
+            return withSignedLinks(request, rendition, RenditionLinks.of(call, function, source));
+        }
+        return ranged(request, rendition, rendition.size(), range -> body -> send(rendition, range, body));
+    }
+
+    private Response withSignedLinks(Request request, Rendition rendition, RenditionLinks links)
+            throws RenditionException, RequestFailure {
+        try (var _ = bodies.admit(RenditionLinks.memoryFor(rendition))) {
+            return ranged(request, rendition, links.signedLength(RenditionLinks.textOf(rendition)), range -> body -> {
+                try (var _ = bodies.admit(RenditionLinks.memoryFor(rendition))) {
+                    links.write(RenditionLinks.textOf(rendition), range, body);
+                } catch (RenditionException failure) {
+                    throw explain(failure);
+                }
+            });
+        }
+    }
+
+    private static Response ranged(
+            Request request, Rendition rendition, long size, Function<ByteRange, Response.BodyWriter> writer)
+            throws RequestFailure {
+        Optional<ByteRange> part = ByteRange.askedBy(request, rendition.etag(), size);
+        ByteRange range = part.orElse(new ByteRange(0, size, size));
+        Response response = Response.streamed(part.isPresent() ? 206 : 200, range.length(), writer.apply(range));
         part.ifPresent(_ -> response.with("Content-Range", range.contentRange()));
-        return response.with("Content-Type", rendition.contentType())
+        return response.with("Content-Type", rendition.contentType().replace(RenditionLinks.TYPE_PARAMETER, ""))
                 .with("ETag", EntityTags.quote(rendition.etag()))
                 .with("Accept-Ranges", "bytes");
     }
@@ -182,11 +224,11 @@ public record RenditionEndpoints(
     }
 
     /** No cache may use it past the URL's expiry. */
-    private String cacheControl(Request request) throws RequestFailure {
-        long secondsLeft = RenditionUrl.expiryOf(request.target())
-                .map(expires -> Duration.between(clock.instant(), expires).toSeconds())
+    String cacheControl(Duration longest, Optional<Instant> expiry) {
+        long secondsLeft = expiry.map(
+                        expires -> Duration.between(clock.instant(), expires).toSeconds())
                 .orElse(Long.MAX_VALUE);
-        return "public, max-age=" + Math.clamp(secondsLeft, 0, maxAge.toSeconds());
+        return "public, max-age=" + Math.clamp(secondsLeft, 0, longest.toSeconds());
     }
 
     private static Response notModified(String etag) {

@@ -9,6 +9,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.databind.node.POJONode;
 import com.fasterxml.jackson.databind.node.TextNode;
 import com.fasterxml.jackson.databind.util.RawValue;
+import dev.driftwood.continuation.RenditionArguments;
 import dev.driftwood.gateway.api.Json;
 import dev.driftwood.gateway.auth.RenditionUrl;
 import dev.driftwood.gateway.http.ErrorCode;
@@ -34,7 +35,6 @@ record RenditionOptions(SortedMap<String, JsonNode> values) {
     private static final String FORMAT = "format";
     private static final Pattern MAY_BE_JSON = Pattern.compile("[-\\d\"\\[{].*|true|false|null", Pattern.DOTALL);
     private static final Pattern NUMBERS = Pattern.compile("[-\\d.]+,[-\\d.,]+");
-    private static final Pattern EXTENSION = Pattern.compile("[a-z0-9]{1,8}");
 
     static RenditionOptions of(RequestTarget target) throws RequestFailure {
         var options = new RenditionOptions(new TreeMap<>());
@@ -68,11 +68,8 @@ record RenditionOptions(SortedMap<String, JsonNode> values) {
         return new RenditionOptions(others);
     }
 
-    /** A name in the source's bucket, which the function can see. No object of that name is read or written. */
     String outputFor(ObjectName source) {
-        String format = format();
-        String name = source.key().startsWith(".rendition") ? "/.output" : "/.rendition";
-        return source.bucket() + name + (EXTENSION.matcher(format).matches() ? "." + format : "");
+        return RenditionArguments.outputFor(source.toString(), format());
     }
 
     String argumentsFor(ObjectName source) {

@@ -11,7 +11,7 @@ import java.time.Duration;
 
 /** A family of operations that words its errors in one way. */
 public interface Api {
-    /** How long a request waits for the cluster. With {@link RequestAdmission}'s waits, an error comes within 10 s. */
+    /** How long a request waits for the cluster. With the least time for its last steps, an error comes within 10 s. */
     Duration PATIENCE = Duration.ofSeconds(7);
 
     /** Decides what a request asks for, and refuses it if its caller may not, without doing any of it. */
@@ -24,8 +24,15 @@ public interface Api {
 
     Response render(RequestFailure failure, HttpExchange exchange);
 
+    /** For the next step of the request that this thread serves: see {@link RequestDeadline}. */
     static Deadline deadline() {
-        return Deadline.after(PATIENCE);
+        return Deadline.after(RequestDeadline.timeLeft());
+    }
+
+    /** For the next part of a large transfer, with which the request's time starts again. */
+    static Deadline transferDeadline() {
+        RequestDeadline.renew();
+        return deadline();
     }
 
     /**

@@ -9,14 +9,12 @@ import dev.driftwood.store.object.WriteResult;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
-import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.UnaryOperator;
 
 /**
  * Copies objects and parts. A client that tires of waiting sends a copy again, and a second one would only slow the first. So a
@@ -80,7 +78,7 @@ final class CopyOperations {
     /** The shard dates a version. If it can no longer say how, the copy's start will do, since that is before any later version. */
     private Copied copy(PutRequest put, ObjectSlice source, Deadline deadline) throws IOException {
         Instant began = Instant.now();
-        WriteResult.Written written = storage.join(put, List.of(source), UnaryOperator.identity(), deadline);
+        WriteResult.Written written = S3StoreAdapter.written(put.name(), storage.copy(put, source, deadline));
         try {
             Optional<Instant> modified = storage.store()
                     .open(put.name(), Deadline.after(LOOK_UP_PATIENCE))

@@ -1,6 +1,7 @@
 package dev.driftwood.gateway.s3;
 
 import dev.driftwood.base.Deadline;
+import dev.driftwood.gateway.auth.Caller;
 import dev.driftwood.gateway.http.EntityTags;
 import dev.driftwood.gateway.http.ErrorCode;
 import dev.driftwood.gateway.http.PercentEncoding;
@@ -10,7 +11,9 @@ import dev.driftwood.gateway.http.Response;
 import dev.driftwood.store.object.ObjectName;
 import dev.driftwood.store.object.ObjectVersion;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /** What copying an object and copying a part have in common. */
 final class CopySource {
@@ -25,12 +28,17 @@ final class CopySource {
     private CopySource() {}
 
     static ObjectName nameIn(Request request) throws RequestFailure {
-        String source =
-                request.header(HEADER).orElseThrow().replaceFirst("\\?versionId=" + VersionIds.CURRENT + "$", "");
-        if (source.contains("?")) {
-            throw ErrorCode.NOT_IMPLEMENTED.because("Only the current version of an object can be copied.");
+        return ObjectName.parse(
+                PercentEncoding.decode(request.header(HEADER).orElseThrow().split("\\?", 2)[0])
+                        .replaceFirst("^/", ""));
+    }
+
+    static OptionalLong versionIn(Request request) throws RequestFailure {
+        String[] source = request.header(HEADER).orElseThrow().split("\\?" + VersionIds.PARAMETER + "=", 2);
+        if (source[0].contains("?")) {
+            throw ErrorCode.NOT_IMPLEMENTED.because("The only parameter of a copy's source is versionId.");
         }
-        return ObjectName.parse(PercentEncoding.decode(source).replaceFirst("^/", ""));
+        return VersionIds.parse(Stream.of(source).skip(1).findAny());
     }
 
     /** Nothing else tells a move's copy from a change of metadata, and the delete that follows it would lose the object. */
@@ -42,8 +50,10 @@ final class CopySource {
     }
 
     /** The bytes that the request's headers select, pinned. */
-    static ObjectSlice open(S3StoreAdapter storage, Request request, Deadline deadline) throws RequestFailure {
-        ObjectVersion object = storage.open(nameIn(request), deadline);
+    static ObjectSlice open(S3StoreAdapter storage, Request request, Caller caller, Deadline deadline)
+            throws RequestFailure {
+        ObjectVersion object =
+                new VersioningOperations(storage).open(nameIn(request), versionIn(request), caller, deadline);
         request.hold(ObjectHeaders.heapBytes(object.metadata()));
         if (!Preconditions.allowRead(request, HEADER + "-", object)) {
             throw Preconditions.failed();

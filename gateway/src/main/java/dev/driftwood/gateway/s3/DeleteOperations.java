@@ -14,10 +14,11 @@ import dev.driftwood.store.object.ObjectName;
 import dev.driftwood.store.object.StoreException;
 import dev.driftwood.store.object.WriteResult;
 import java.io.IOException;
-import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.stream.Gatherers;
 
 /** Deletes objects. A batch is not atomic: each of its keys gets an answer of its own. */
@@ -48,8 +49,16 @@ final class DeleteOperations {
     }
 
     Response one(ObjectName name, Request request, Caller caller) throws RequestFailure {
-        WriteResult.Written written = delete(name, Preconditions.forWrite(request, name, caller), Api.deadline());
+        OptionalLong id = VersionIds.in(request);
+        WriteResult.Written written =
+                delete(name, Preconditions.forWrite(request, name, caller), id, caller, Api.deadline());
         Response response = Response.empty(204);
+        if (written.isDeleteMarker()) {
+            response.with(VersionIds.DELETE_MARKER, "true");
+        }
+        if (written.isDeleteMarker() || id.isPresent()) {
+            response.with(VersionIds.HEADER, VersionIds.format(written.versionId()));
+        }
         return written.version() == 0 ? response : response.with(ObjectHeaders.VERSION, written.version());
     }
 
@@ -61,47 +70,63 @@ final class DeleteOperations {
             boolean quiet = ListOperations.isTrue("Quiet", batch.fields().getOrDefault("Quiet", "false"));
             Deadline deadline = Api.deadline();
             storage.requireBucket(bucket, deadline);
-            List<Optional<RequestFailure>> failures = batch.items().stream()
-                    .gather(Gatherers.mapConcurrent(CONCURRENCY, item -> tryDelete(bucket, item, caller, deadline)))
-                    .toList();
             var result = XmlDocument.of("DeleteResult");
-            for (int i = 0; i < failures.size(); i++) {
-                String key = batch.items().get(i).getOrDefault("Key", "");
-                if (failures.get(i).isPresent()) {
-                    RequestFailure failure = failures.get(i).get();
-                    result.begin("Error")
-                            .add("Key", key)
-                            .add("Code", failure.code().s3Name());
-                    result.addMessage(failure.explanation()).end();
-                } else if (!quiet) {
-                    result.begin("Deleted").add("Key", key);
-                    Optional.ofNullable(batch.items().get(i).get("VersionId"))
-                            .ifPresent(id -> result.add("VersionId", id));
-                    result.end();
-                }
-            }
+            batch.items().stream()
+                    .gather(Gatherers.mapConcurrent(
+                            CONCURRENCY, item -> tryDelete(bucket, item, quiet, caller, deadline)))
+                    .forEachOrdered(answer -> answer.accept(result));
             return result.toResponse();
         }
     }
 
-    private Optional<RequestFailure> tryDelete(
-            String bucket, Map<String, String> item, Caller caller, Deadline deadline) {
+    /** Returns what adds the key's answer to the reply. */
+    private Consumer<XmlDocument> tryDelete(
+            String bucket, Map<String, String> item, boolean quiet, Caller caller, Deadline deadline) {
         String etag = item.get("ETag");
         Condition condition = etag == null ? Condition.ALWAYS : Preconditions.matching(etag);
         try {
             ObjectName name = ObjectName.of(bucket, item.getOrDefault("Key", ""));
             caller.requireWrite(name.toString());
-            VersionIds.requireCurrent(Optional.ofNullable(item.get("VersionId")));
-            delete(name, Preconditions.permitted(condition, name, caller), deadline);
-            return Optional.empty();
+            OptionalLong id = VersionIds.parse(Optional.ofNullable(item.get("VersionId")));
+            WriteResult.Written written =
+                    delete(name, Preconditions.permitted(condition, name, caller), id, caller, deadline);
+            return quiet ? _ -> {} : result -> addDeleted(result, item, written);
         } catch (RequestFailure failure) {
-            return Optional.of(failure);
+            return error(item, failure);
         } catch (StoreException | InvalidNameException e) {
-            return Optional.of(StoreFailures.explain(e));
+            return error(item, StoreFailures.explain(e));
         }
     }
 
-    private WriteResult.Written delete(ObjectName name, Condition condition, Deadline deadline) throws RequestFailure {
-        return S3StoreAdapter.written(name, storage.store().write(new Mutation.Delete(name, condition), deadline));
+    private static void addDeleted(XmlDocument result, Map<String, String> item, WriteResult.Written written) {
+        begin(result, "Deleted", item);
+        if (written.isDeleteMarker()) {
+            result.add("DeleteMarker", true).add("DeleteMarkerVersionId", VersionIds.format(written.versionId()));
+        }
+        result.end();
+    }
+
+    private static Consumer<XmlDocument> error(Map<String, String> item, RequestFailure failure) {
+        return result -> {
+            begin(result, "Error", item);
+            result.add("Code", failure.code().s3Name())
+                    .addMessage(failure.explanation())
+                    .end();
+        };
+    }
+
+    private static void begin(XmlDocument result, String element, Map<String, String> item) {
+        result.begin(element).add("Key", item.getOrDefault("Key", ""));
+        Optional.ofNullable(item.get("VersionId")).ifPresent(id -> result.add("VersionId", id));
+    }
+
+    private WriteResult.Written delete(
+            ObjectName name, Condition condition, OptionalLong asked, Caller caller, Deadline deadline)
+            throws RequestFailure {
+        OptionalLong id = new VersioningOperations(storage).inBucket(name, asked, deadline);
+        if (id.isPresent()) {
+            caller.requireDeleteVersions();
+        }
+        return S3StoreAdapter.written(name, storage.store().write(new Mutation.Delete(name, condition, id), deadline));
     }
 }

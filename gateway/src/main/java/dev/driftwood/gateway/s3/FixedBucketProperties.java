@@ -35,9 +35,7 @@ final class FixedBucketProperties {
             "ownershipControls",
             () -> XmlDocument.of("OwnershipControls").begin("Rule").add("ObjectOwnership", "BucketOwnerEnforced"),
             "requestPayment",
-            () -> XmlDocument.of("RequestPaymentConfiguration").add("Payer", "BucketOwner"),
-            "versioning",
-            () -> XmlDocument.of("VersioningConfiguration"));
+            () -> XmlDocument.of("RequestPaymentConfiguration").add("Payer", "BucketOwner"));
 
     private FixedBucketProperties() {}
 

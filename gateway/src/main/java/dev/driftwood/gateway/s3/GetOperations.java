@@ -1,6 +1,7 @@
 package dev.driftwood.gateway.s3;
 
 import dev.driftwood.base.Deadline;
+import dev.driftwood.gateway.auth.Caller;
 import dev.driftwood.gateway.http.ByteRange;
 import dev.driftwood.gateway.http.ErrorCode;
 import dev.driftwood.gateway.http.Request;
@@ -47,10 +48,10 @@ final class GetOperations {
         this.storage = storage;
     }
 
-    Response serve(ObjectName name, Request request) throws RequestFailure {
+    Response serve(ObjectName name, Request request, Caller caller) throws RequestFailure {
         // One deadline until the head is out, so that an error still comes in time.
         Deadline toBegin = Api.deadline();
-        ObjectVersion object = storage.open(name, toBegin);
+        ObjectVersion object = new VersioningOperations(storage).open(name, VersionIds.in(request), caller, toBegin);
         if (!Preconditions.allowRead(request, "", object)) {
             return ObjectHeaders.describe(Response.empty(304), object, request.target());
         }
@@ -67,12 +68,24 @@ final class GetOperations {
         if (request.target().has(PART_NUMBER) && !ObjectParts.sizesIn(object).isEmpty()) {
             response.with("x-amz-mp-parts-count", ObjectParts.sizesIn(object).size());
         }
-        if (slice.length() == object.size() && request.headers().contains(ObjectChecksum.MODE, "ENABLED", true)) {
-            ObjectChecksum.of(object.metadata())
+        if (request.headers().contains(ObjectChecksum.MODE, "ENABLED", true)) {
+            addChecksum(response, slice, request.target().parameter(PART_NUMBER));
+        }
+        return ObjectHeaders.describe(response, object, request.target());
+    }
+
+    private static void addChecksum(Response response, ObjectSlice slice, Optional<String> partNumber)
+            throws RequestFailure {
+        List<ObjectChecksum> ofParts = partNumber.isPresent() ? ObjectParts.checksumsIn(slice.object()) : List.of();
+        if (!ofParts.isEmpty()) {
+            ObjectChecksum checksum = ofParts.get(MultipartUploads.partNumber(partNumber.orElseThrow()) - 1);
+            response.with(checksum.kind().header(), checksum.value())
+                    .with(MultipartChecksums.TYPE, MultipartChecksums.COMPOSITE);
+        } else if (slice.length() == slice.object().size()) {
+            ObjectChecksum.of(slice.object().metadata())
                     .ifPresent(checksum -> response.with(checksum.kind().header(), checksum.value())
                             .with(MultipartChecksums.TYPE, checksum.type()));
         }
-        return ObjectHeaders.describe(response, object, request.target());
     }
 
     private static Optional<ByteRange> rangeAskedBy(Request request, ObjectVersion object) throws RequestFailure {

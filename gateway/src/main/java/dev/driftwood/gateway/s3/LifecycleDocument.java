@@ -8,6 +8,7 @@ import dev.driftwood.store.wire.LifecycleRules;
 import java.time.DateTimeException;
 import java.time.Instant;
 import java.time.OffsetDateTime;
+import java.time.temporal.ChronoUnit;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -21,18 +22,24 @@ final class LifecycleDocument {
     private static final String LARGER = "ObjectSizeGreaterThan";
     private static final String SMALLER = "ObjectSizeLessThan";
     private static final String ABORT = "AbortIncompleteMultipartUpload";
+    private static final String NONCURRENT = "NoncurrentVersionExpiration";
+    private static final String NEWER = "NewerNoncurrentVersions";
+    private static final String LONE_MARKERS = "ExpiredObjectDeleteMarker";
+    private static final int MAX_NEWER_VERSIONS = 100;
     private static final int MAX_ID_LENGTH = 255;
     private static final Map<String, Set<String>> SCHEMA = Map.of(
             ROOT,
             Set.of("Rule"),
             "Rule",
-            Set.of("ID", "Status", "Prefix", "Filter", "Expiration", ABORT),
+            Set.of("ID", "Status", "Prefix", "Filter", "Expiration", NONCURRENT, ABORT),
             "Filter",
             Set.of("Prefix", LARGER, SMALLER, "And"),
             "And",
             Set.of("Prefix", LARGER, SMALLER),
             "Expiration",
-            Set.of("Days", "Date"),
+            Set.of("Days", "Date", LONE_MARKERS),
+            NONCURRENT,
+            Set.of("NoncurrentDays", NEWER),
             ABORT,
             Set.of("DaysAfterInitiation"));
 
@@ -68,6 +75,7 @@ final class LifecycleDocument {
             throw XmlRequest.malformed(
                     "a Rule has either a Prefix or a Filter, and a Filter joins its conditions with And");
         }
+        rule.setHasBarePrefix(filter.isEmpty());
         XmlElement outer = filter.orElse(element);
         XmlElement conditions = outer.find("And").orElse(outer);
         rule.setPrefix(conditions.find("Prefix").map(XmlElement::text).orElse(""));
@@ -83,13 +91,22 @@ final class LifecycleDocument {
         Optional<XmlElement> expiration = element.find("Expiration");
         if (expiration.isPresent()) {
             if (expiration.get().children().size() != 1) {
-                throw XmlRequest.malformed("Expiration has either Days or a Date");
+                throw XmlRequest.malformed("Expiration has one of Days, Date and " + LONE_MARKERS);
             }
             XmlElement when = expiration.get().children().getFirst();
             if (when.name().equals("Days")) {
                 rule.setExpireAfterDays(days(when));
+            } else if (when.name().equals(LONE_MARKERS)) {
+                rule.setExpireLoneDeleteMarkers(ListOperations.isTrue(LONE_MARKERS, when.text()));
             } else {
                 rule.setExpireAtMillis(millisOf(when));
+            }
+        }
+        Optional<XmlElement> noncurrent = element.find(NONCURRENT);
+        if (noncurrent.isPresent()) {
+            rule.setExpireNoncurrentAfterDays(days(noncurrent.get().require("NoncurrentDays")));
+            if (noncurrent.get().find(NEWER).isPresent()) {
+                rule.setNewerNoncurrentVersions((int) number(noncurrent.get().require(NEWER), 0, MAX_NEWER_VERSIONS));
             }
         }
         Optional<XmlElement> abort = element.find(ABORT);
@@ -98,8 +115,8 @@ final class LifecycleDocument {
                 throw ErrorCode.INVALID_REQUEST.because(ABORT + " cannot have a filter by size.");
             }
             rule.setAbortAfterDays(days(abort.get().require("DaysAfterInitiation")));
-        } else if (expiration.isEmpty()) {
-            throw ErrorCode.INVALID_REQUEST.because("A rule needs Expiration or " + ABORT + ".");
+        } else if (expiration.isEmpty() && noncurrent.isEmpty()) {
+            throw ErrorCode.INVALID_REQUEST.because("A rule needs Expiration, " + NONCURRENT + " or " + ABORT + ".");
         }
     }
 
@@ -117,12 +134,17 @@ final class LifecycleDocument {
         return number;
     }
 
+    /** SDKs send a mistyped date such as 20300131 as so many seconds after 1970, which would expire everything. Few of those are midnights. */
     private static long millisOf(XmlElement date) throws RequestFailure {
         try {
-            return OffsetDateTime.parse(date.text().strip()).toInstant().toEpochMilli();
+            Instant when = OffsetDateTime.parse(date.text().strip()).toInstant();
+            if (when.equals(when.truncatedTo(ChronoUnit.DAYS))) {
+                return when.toEpochMilli();
+            }
         } catch (DateTimeException | ArithmeticException _) {
-            throw ErrorCode.INVALID_ARGUMENT.because("Write a Date as in 2030-01-31T00:00:00Z.");
+            // As below.
         }
+        throw ErrorCode.INVALID_ARGUMENT.because("A Date is a midnight in UTC, as in 2030-01-31T00:00:00Z.");
     }
 
     static Response describe(LifecycleRules rules) {
@@ -139,6 +161,17 @@ final class LifecycleDocument {
                 document.begin("Expiration")
                         .add("Date", Instant.ofEpochMilli(rule.getExpireAtMillis()))
                         .end();
+            } else if (rule.hasExpireLoneDeleteMarkers()) {
+                document.begin("Expiration")
+                        .add(LONE_MARKERS, rule.getExpireLoneDeleteMarkers())
+                        .end();
+            }
+            if (rule.hasExpireNoncurrentAfterDays()) {
+                document.begin(NONCURRENT).add("NoncurrentDays", rule.getExpireNoncurrentAfterDays());
+                if (rule.hasNewerNoncurrentVersions()) {
+                    document.add(NEWER, rule.getNewerNoncurrentVersions());
+                }
+                document.end();
             }
             if (rule.hasAbortAfterDays()) {
                 document.begin(ABORT)
@@ -161,7 +194,9 @@ final class LifecycleDocument {
         if (conditions.isEmpty() || !rule.getPrefix().isEmpty()) {
             conditions.putFirst("Prefix", rule.getPrefix());
         }
-        List<String> around = conditions.size() > 1 ? List.of("Filter", "And") : List.of("Filter");
+        List<String> around = rule.getHasBarePrefix()
+                ? List.of()
+                : conditions.size() > 1 ? List.of("Filter", "And") : List.of("Filter");
         around.forEach(document::begin);
         conditions.forEach(document::add);
         around.forEach(_ -> document.end());

@@ -1,22 +1,22 @@
 package dev.driftwood.gateway.s3;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import dev.driftwood.base.Deadline;
+import dev.driftwood.gateway.auth.Caller;
 import dev.driftwood.gateway.http.ErrorCode;
 import dev.driftwood.gateway.http.PercentEncoding;
 import dev.driftwood.gateway.http.RequestFailure;
 import dev.driftwood.gateway.http.RequestTarget;
 import dev.driftwood.gateway.http.Response;
 import dev.driftwood.gateway.route.Api;
+import dev.driftwood.store.BucketVersioning;
 import dev.driftwood.store.object.Listing;
 import dev.driftwood.store.object.ObjectVersion;
-import java.util.Base64;
+import dev.driftwood.store.wire.Versioning;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.UnaryOperator;
 
-/** Both versions of S3's object listing. A page's token is just its last key, so any node can serve the next page. */
+/** Both versions of S3's object listing. Any node can serve any page. */
 final class ListOperations {
     private final S3StoreAdapter storage;
 
@@ -26,7 +26,7 @@ final class ListOperations {
 
     Response version1(String bucket, RequestTarget query) throws RequestFailure {
         String marker = query.parameter("marker").orElse("");
-        Page page = fetch("ListBucketResult", bucket, query, marker);
+        Page page = fetch("ListBucketResult", bucket, query, ContinuationToken.at(marker));
         page.document.repeat("Marker", page.encoding.apply(marker));
         page.listing.next().ifPresent(next -> page.document.add("NextMarker", page.encoding.apply(next)));
         return page.finish("Contents", XmlDocument::addOwner);
@@ -39,33 +39,34 @@ final class ListOperations {
         boolean withOwner = isTrue("fetch-owner", query.parameter("fetch-owner").orElse("false"));
         Optional<String> startAfter = query.parameter("start-after");
         Optional<String> token = query.parameter("continuation-token").filter(text -> !text.isEmpty());
-        Page page = fetch(
-                "ListBucketResult", bucket, query, token.isPresent() ? lastKeyIn(token.get()) : startAfter.orElse(""));
+        ContinuationToken from =
+                token.isPresent() ? ContinuationToken.parse(token.get()) : ContinuationToken.at(startAfter.orElse(""));
+        Page page = fetch("ListBucketResult", bucket, query, from);
         page.document.add(
                 "KeyCount",
                 page.listing.objects().size() + page.listing.commonPrefixes().size());
         startAfter.ifPresent(key -> page.document.repeat("StartAfter", page.encoding.apply(key)));
         token.ifPresent(text -> page.document.add("ContinuationToken", text));
-        page.listing.next().ifPresent(next -> page.document.add("NextContinuationToken", tokenFor(next)));
+        page.listing
+                .next()
+                .ifPresent(next -> page.document.add(
+                        "NextContinuationToken", from.advancedTo(next).encode()));
         return page.finish("Contents", withOwner ? XmlDocument::addOwner : UnaryOperator.identity());
     }
 
-    Response objectVersions(String bucket, RequestTarget query) throws RequestFailure {
-        Optional<String> version = query.parameter("version-id-marker").filter(id -> !id.isEmpty());
-        VersionIds.requireCurrent(version);
-        String marker = query.parameter("key-marker").orElse("");
-        Page page = fetch("ListVersionsResult", bucket, query, marker);
-        page.document.repeat("KeyMarker", page.encoding.apply(marker)).add("VersionIdMarker", version.orElse(""));
-        page.listing
-                .next()
-                .ifPresent(next -> page.document
-                        .add("NextKeyMarker", page.encoding.apply(next))
-                        .add("NextVersionIdMarker", VersionIds.CURRENT));
-        return page.finish(
-                "Version",
-                entry -> entry.add("VersionId", VersionIds.CURRENT)
-                        .add("IsLatest", true)
-                        .addOwner());
+    Response objectVersions(String bucket, RequestTarget query, Caller caller) throws RequestFailure {
+        Deadline deadline = Api.deadline();
+        storage.requireBucket(bucket, deadline);
+        BucketVersioning versioning = storage.store().versioning();
+        Listing.Request keys = requestIn(
+                bucket,
+                query,
+                query.parameter("key-marker").orElse(""),
+                versioning.get(bucket, deadline) != Versioning.UNVERSIONED);
+        if (keys.withHistory()) {
+            caller.requireReadVersions(bucket + "/" + keys.prefix());
+        }
+        return new VersionListing(versioning, keys, query).page(deadline);
     }
 
     /** A page size or position from the query, cut to {@code most}. */
@@ -96,40 +97,42 @@ final class ListOperations {
         return encodingType.isPresent() ? PercentEncoding::encodePath : text -> text;
     }
 
-    private Page fetch(String root, String bucket, RequestTarget query, String after) throws RequestFailure {
-        String prefix = query.parameter("prefix").orElse("");
-        String delimiter = query.parameter("delimiter").orElse("");
-        int limit = count(query, "max-keys", Listing.MAX_ENTRIES, Listing.MAX_ENTRIES);
+    private Page fetch(String root, String bucket, RequestTarget query, ContinuationToken from) throws RequestFailure {
+        Listing.Request request =
+                requestIn(bucket, query, from.lastKey(), false).inWalk(from.walk());
         UnaryOperator<String> encoding = encodingOfKeys(query);
-
         Deadline deadline = Api.deadline();
         storage.requireBucket(bucket, deadline);
-        Listing listing = limit == 0
+        Listing listing = request.limit() == 0
                 ? new Listing(List.of(), List.of(), Optional.empty())
-                : storage.store().list(new Listing.Request(bucket, prefix, delimiter, after, limit), deadline);
+                : storage.store().list(request, deadline);
+        return new Page(listing, begin(root, request, query, listing.next().isPresent()), encoding);
+    }
 
+    private static Listing.Request requestIn(String bucket, RequestTarget query, String after, boolean withHistory)
+            throws RequestFailure {
+        return new Listing.Request(
+                bucket,
+                query.parameter("prefix").orElse(""),
+                query.parameter("delimiter").orElse(""),
+                after,
+                count(query, "max-keys", Listing.MAX_ENTRIES, Listing.MAX_ENTRIES),
+                withHistory);
+    }
+
+    static XmlDocument begin(String root, Listing.Request request, RequestTarget query, boolean isTruncated)
+            throws RequestFailure {
+        UnaryOperator<String> encoding = encodingOfKeys(query);
         var document = XmlDocument.of(root)
-                .add("Name", bucket)
-                .repeat("Prefix", encoding.apply(prefix))
-                .add("MaxKeys", limit)
-                .add("IsTruncated", listing.next().isPresent());
-        if (!delimiter.isEmpty()) {
-            document.repeat("Delimiter", encoding.apply(delimiter));
+                .add("Name", request.bucket())
+                .repeat("Prefix", encoding.apply(request.prefix()))
+                .add("MaxKeys", request.limit())
+                .add("IsTruncated", isTruncated);
+        if (!request.delimiter().isEmpty()) {
+            document.repeat("Delimiter", encoding.apply(request.delimiter()));
         }
         query.parameter("encoding-type").ifPresent(type -> document.add("EncodingType", type));
-        return new Page(listing, document, encoding);
-    }
-
-    private static String tokenFor(String lastKey) {
-        return Base64.getUrlEncoder().withoutPadding().encodeToString(lastKey.getBytes(UTF_8));
-    }
-
-    private static String lastKeyIn(String token) throws RequestFailure {
-        try {
-            return new String(Base64.getUrlDecoder().decode(token), UTF_8);
-        } catch (IllegalArgumentException e) {
-            throw ErrorCode.INVALID_ARGUMENT.because("The continuation token is not one that a listing gave out.");
-        }
+        return document;
     }
 
     private record Page(Listing listing, XmlDocument document, UnaryOperator<String> encoding) {

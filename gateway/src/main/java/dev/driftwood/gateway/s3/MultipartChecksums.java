@@ -1,24 +1,23 @@
 package dev.driftwood.gateway.s3;
 
 import dev.driftwood.gateway.auth.BodyDigest;
+import dev.driftwood.gateway.auth.CrcConcatenation;
 import dev.driftwood.gateway.http.ErrorCode;
 import dev.driftwood.gateway.http.Request;
 import dev.driftwood.gateway.http.RequestFailure;
-import java.io.IOException;
-import java.nio.ByteBuffer;
-import java.nio.channels.ReadableByteChannel;
 import java.security.MessageDigest;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Base64;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Collectors;
 
 /**
  * The checksums that a client gives when it completes a multipart upload: one for each part, and one for the whole
- * object. Completing reads every part anyway, so they are checked against those bytes, before the write commits.
+ * object. They are checked against those that the parts were uploaded with. Bytes are read only if those cannot tell.
  */
 final class MultipartChecksums {
     static final String ALGORITHM = "x-amz-checksum-algorithm";
@@ -30,55 +29,16 @@ final class MultipartChecksums {
     /** A checksum of the parts' checksums, which may be followed by a hyphen and their number. */
     static final String COMPOSITE = "COMPOSITE";
 
-    /** For each algorithm that is used, the ranges that are still to be checked, in order. */
-    private final List<ArrayDeque<Expected>> queues = new ArrayList<>();
+    private final List<ObjectSlice> parts;
+    private final Digester digester;
 
-    private Optional<ObjectChecksum> ofTheObject = Optional.empty();
-    private long position;
-
-    /** The bytes from {@code start} up to {@code end} must have this digest. */
-    @SuppressWarnings("ArrayRecordComponent")
-    private record Expected(long start, long end, MessageDigest digest, byte[] value, String what) {}
-
-    /** @param elements what the request says about each of the parts */
-    MultipartChecksums(Request request, List<Map<String, String>> elements, List<ObjectSlice> parts)
-            throws RequestFailure {
-        for (BodyDigest kind : BodyDigest.CHECKSUMS) {
-            var ofParts = new ArrayDeque<Expected>();
-            long start = 0;
-            for (int i = 0; i < parts.size(); i++) {
-                long end = start + parts.get(i).length();
-                String value = elements.get(i).get(kind.element());
-                if (value != null) {
-                    String what = "Part " + elements.get(i).get("PartNumber");
-                    ofParts.add(new Expected(start, end, kind.start(), kind.decode(value.strip()), what));
-                }
-                start = end;
-            }
-            queues.add(ofParts);
-            Optional<String> whole = request.header(kind.header());
-            if (whole.isPresent() && !isComposite(request, kind, whole.get(), ofParts, parts.size())) {
-                var ofObject = new Expected(0, start, kind.start(), kind.decode(whole.get()), "The object");
-                queues.add(new ArrayDeque<>(List.of(ofObject)));
-                ofTheObject = Optional.of(new ObjectChecksum(kind, whole.get()));
-            } else if (ofParts.size() == parts.size()
-                    && kind != BodyDigest.CRC_64_NVME
-                    && !request.headers().contains(TYPE, FULL_OBJECT, false)) {
-                String composite = Base64.getEncoder().encodeToString(compositeOf(kind, ofParts));
-                ofTheObject = Optional.of(new ObjectChecksum(kind, composite + "-" + parts.size()));
-            }
-        }
+    interface Digester {
+        byte[] digest(BodyDigest kind, List<ObjectSlice> slices) throws RequestFailure;
     }
 
-    /** What the object keeps, if its bytes pass. */
-    Map<String, String> attribute() {
-        return ofTheObject.map(ObjectChecksum::asAttribute).orElse(Map.of());
-    }
-
-    private static byte[] compositeOf(BodyDigest kind, ArrayDeque<Expected> ofParts) {
-        MessageDigest composite = kind.start();
-        ofParts.forEach(part -> composite.update(part.value()));
-        return composite.digest();
+    MultipartChecksums(List<ObjectSlice> parts, Digester digester) {
+        this.parts = parts;
+        this.digester = digester;
     }
 
     /** Refuses an upload that announces checksums of a kind that could not be checked. */
@@ -92,50 +52,80 @@ final class MultipartChecksums {
         }
     }
 
-    /** The same bytes, which reach their end only if every checksum was right. */
-    ReadableByteChannel verifying(ReadableByteChannel source) {
-        return new ReadableByteChannel() {
-            @Override
-            public int read(ByteBuffer into) throws IOException {
-                int from = into.position();
-                int count = source.read(into);
-                advance(into.slice(from, Math.max(count, 0)));
-                return count;
+    /**
+     * Returns the attributes that the object keeps.
+     *
+     * @param elements what the request says about each of the parts
+     */
+    Map<String, String> verify(Request request, List<Map<String, String>> elements) throws RequestFailure {
+        Map<String, String> kept = Map.of();
+        for (BodyDigest kind : BodyDigest.CHECKSUMS) {
+            List<byte[]> ofParts = verifyParts(kind, elements);
+            Optional<String> whole = request.header(kind.header());
+            boolean isFull = kind == BodyDigest.CRC_64_NVME || request.headers().contains(TYPE, FULL_OBJECT, false);
+            if (whole.isPresent() && !isComposite(request, kind, whole.get(), ofParts, parts.size())) {
+                if (!MessageDigest.isEqual(kind.decode(whole.get()), ofTheObject(kind))) {
+                    throw mismatch("The object");
+                }
+                kept = new ObjectChecksum(kind, whole.get()).asAttribute();
+            } else if (ofParts.size() == parts.size() && !isFull) {
+                kept = compositeAttributes(kind, ofParts);
             }
-
-            @Override
-            public boolean isOpen() {
-                return source.isOpen();
-            }
-
-            @Override
-            public void close() throws IOException {
-                source.close();
-            }
-        };
+        }
+        return kept;
     }
 
-    private void advance(ByteBuffer bytes) throws RequestFailure {
-        long end = position + bytes.remaining();
-        for (ArrayDeque<Expected> queue : queues) {
-            while (!queue.isEmpty() && queue.getFirst().start() <= end) {
-                Expected next = queue.getFirst();
-                long from = Math.max(next.start(), position);
-                next.digest().update(bytes.slice((int) (from - position), (int) (Math.min(next.end(), end) - from)));
-                if (next.end() > end) {
-                    break;
-                }
-                if (!MessageDigest.isEqual(queue.removeFirst().digest().digest(), next.value())) {
-                    throw mismatch(next.what());
+    private List<byte[]> verifyParts(BodyDigest kind, List<Map<String, String>> elements) throws RequestFailure {
+        List<byte[]> given = new ArrayList<>();
+        for (int i = 0; i < parts.size(); i++) {
+            String value = elements.get(i).get(kind.element());
+            if (value != null) {
+                given.add(kind.decode(value.strip()));
+                if (!MessageDigest.isEqual(given.getLast(), ofPart(kind, parts.get(i)))) {
+                    throw mismatch("Part " + elements.get(i).get("PartNumber"));
                 }
             }
         }
-        position = end;
+        return given;
+    }
+
+    private byte[] ofPart(BodyDigest kind, ObjectSlice part) throws RequestFailure {
+        Optional<ObjectChecksum> known =
+                ObjectChecksum.ofPart(part.object()).filter(checksum -> checksum.kind() == kind);
+        return known.isPresent() ? kind.decode(known.get().value()) : digester.digest(kind, List.of(part));
+    }
+
+    private byte[] ofTheObject(BodyDigest kind) throws RequestFailure {
+        Optional<CrcConcatenation> crc = CrcConcatenation.of(kind);
+        if (crc.isEmpty()) {
+            return digester.digest(kind, parts);
+        }
+        for (ObjectSlice part : parts) {
+            crc.get().append(ofPart(kind, part), part.length());
+        }
+        return crc.get().value();
+    }
+
+    private static Map<String, String> compositeAttributes(BodyDigest kind, List<byte[]> ofParts) {
+        Base64.Encoder base64 = Base64.getEncoder();
+        var attributes = new HashMap<>(
+                new ObjectChecksum(kind, base64.encodeToString(compositeOf(kind, ofParts)) + "-" + ofParts.size())
+                        .asAttribute());
+        attributes.put(
+                ObjectParts.CHECKSUMS,
+                kind.algorithm() + " "
+                        + ofParts.stream().map(base64::encodeToString).collect(Collectors.joining(",")));
+        return attributes;
+    }
+
+    private static byte[] compositeOf(BodyDigest kind, List<byte[]> ofParts) {
+        MessageDigest composite = kind.start();
+        ofParts.forEach(composite::update);
+        return composite.digest();
     }
 
     /** Whether the value is the right composite checksum. Throws if it was meant as one and is wrong. */
-    private static boolean isComposite(
-            Request request, BodyDigest kind, String value, ArrayDeque<Expected> ofParts, int parts)
+    private static boolean isComposite(Request request, BodyDigest kind, String value, List<byte[]> ofParts, int parts)
             throws RequestFailure {
         String type = request.header(TYPE).orElse(value.contains("-") ? COMPOSITE : "either");
         if (type.equals(FULL_OBJECT)) {

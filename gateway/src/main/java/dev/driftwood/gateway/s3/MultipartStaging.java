@@ -9,6 +9,7 @@ import dev.driftwood.gateway.auth.Caller;
 import dev.driftwood.gateway.http.ErrorCode;
 import dev.driftwood.gateway.http.RequestFailure;
 import dev.driftwood.gateway.route.Api;
+import dev.driftwood.replication.GroupCalls;
 import dev.driftwood.store.ObjectStore;
 import dev.driftwood.store.object.Bucket;
 import dev.driftwood.store.object.Condition;
@@ -40,8 +41,9 @@ import org.slf4j.LoggerFactory;
  * write, any node can take the next one, and no gateway remembers anything.
  *
  * <pre>
- * uploads/1/ID          empty; its metadata is the target's, with the notes ":target", ":bucket" and ":creator"
- * uploads/1/ID/00001    a part
+ * uploads/1/ID             empty; its metadata is the target's, with the notes ":target", ":bucket" and ":creator"
+ * uploads/1/ID/00001@HASH  a part, which has the target's hash, so that the target can take over its file
+ * uploads/1/ID/00001       a part of format V37, which counts only if there is none of that other kind
  * </pre>
  *
  * An id is four numbers in hex: the time of its creation, which only orders listings, and a {@link MultipartId}. The shard of
@@ -138,15 +140,25 @@ final class MultipartStaging {
     }
 
     static ObjectName partName(MultipartUpload upload, int number) {
-        return ObjectName.system(String.format(Locale.ROOT, "%s%s/%05d", PREFIX, upload.id(), number));
+        return ObjectName.systemAt(keyOfPart(upload, number), upload.target().hash());
+    }
+
+    private static String keyOfPart(MultipartUpload upload, int number) {
+        return String.format(Locale.ROOT, "%s%s/%05d", PREFIX, upload.id(), number);
+    }
+
+    /** Its name is another than {@link #partName} if it is of format V37. */
+    Optional<ObjectVersion> openPart(MultipartUpload upload, int number, Deadline deadline) {
+        return store.open(partName(upload, number), deadline)
+                .or(() -> store.open(ObjectName.system(keyOfPart(upload, number)), deadline));
     }
 
     static int partNumber(ObjectVersion part) {
         String key = part.name().key();
-        return Integer.parseInt(key.substring(key.lastIndexOf('/') + 1));
+        return Integer.parseInt(key.substring(key.lastIndexOf('/') + 1).split("@", 2)[0]);
     }
 
-    /** In the order of their numbers. */
+    /** In the order of their numbers. Of two with one number, the later counts. */
     Stream<ObjectVersion> parts(MultipartUpload upload, int afterNumber) {
         return scan(
                 PREFIX + upload.id() + "/", "", partName(upload, afterNumber).key());
@@ -184,7 +196,9 @@ final class MultipartStaging {
         // An upload's objects are adjacent, so one answer is enough to remember.
         var latest = new HashMap<String, Boolean>();
         try {
-            deleteAll(scan(PREFIX, "", "").filter(object -> {
+            Stream<ObjectVersion> staged =
+                    store.listAll(ObjectName.SYSTEM_BUCKET, PREFIX, "", "", GroupCalls.TIME_TO_OUTLAST_A_RESTART);
+            deleteAll(staged.filter(object -> {
                 String id = object.name().key().substring(PREFIX.length(), PREFIX.length() + MultipartId.DIGITS);
                 latest.keySet().retainAll(Set.of(id));
                 return latest.computeIfAbsent(id, this::hasEnded);
@@ -206,7 +220,7 @@ final class MultipartStaging {
     }
 
     private Stream<ObjectVersion> scan(String prefix, String delimiter, String after) {
-        return store.listAll(ObjectName.SYSTEM_BUCKET, prefix, delimiter, after, Api.PATIENCE);
+        return store.listAll(ObjectName.SYSTEM_BUCKET, prefix, delimiter, after, Api::deadline);
     }
 
     private static boolean isId(String text) {

@@ -13,6 +13,7 @@ import dev.driftwood.gateway.route.Api;
 import dev.driftwood.store.object.Bucket;
 import dev.driftwood.store.object.Condition;
 import dev.driftwood.store.object.Metadata;
+import dev.driftwood.store.object.MultipartCompletion;
 import dev.driftwood.store.object.MultipartId;
 import dev.driftwood.store.object.ObjectName;
 import dev.driftwood.store.object.ObjectVersion;
@@ -25,25 +26,20 @@ import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
- * Multipart uploads. Completing one streams its parts into a single ordinary write, so the object appears whole or not
- * at all, and afterwards is like any other. That write is also what ends the upload, so it cannot end twice.
+ * Multipart uploads. Completing one is a single write that makes its parts' files the object's, so that appears whole or not
+ * at all, and no byte is copied. That write is also what ends the upload, so it cannot end twice.
  */
 final class MultipartUploads {
     static final String OBJECT_SIZE = "x-amz-mp-object-size";
 
     private static final long MIN_PART_BYTES = 5L << 20;
-
-    /** More parts than this have over 8 MiB, and may be thousands. Their time starts again with each step, as a large put's does. */
-    private static final int MAX_PARTS_IN_ONE_DEADLINE = 2;
 
     /** A part as it was named, and its version, beside the text of its elements. */
     private static final int PART_MEMORY_BYTES = 600;
@@ -86,15 +82,16 @@ final class MultipartUploads {
 
     Response putPart(ObjectName name, Request request, Caller caller) throws IOException {
         Deadline deadline = Api.deadline();
-        WriteResult.Written part =
-                storage.upload(partName(name, request, caller), request, Metadata.NONE, Condition.ALWAYS, deadline);
+        var put = new PutRequest(
+                partName(name, request, caller), Metadata.NONE, Condition.ALWAYS, () -> ObjectChecksum.noteOf(request));
+        WriteResult.Written part = storage.upload(put, request, deadline);
         return ObjectHeaders.confirmChecksums(Response.empty(200).with("ETag", EntityTags.quote(part.etag())), request);
     }
 
     Response copyPart(ObjectName name, Request request, Caller caller) throws IOException {
         Deadline deadline = Api.deadline();
         ObjectName part = partName(name, request, caller);
-        ObjectSlice source = CopySource.open(storage, request, deadline);
+        ObjectSlice source = CopySource.open(storage, request, caller, deadline);
         var put = new PutRequest(part, SelfCopyInParts.notesOn(source, name), Condition.ALWAYS);
         return CopySource.result("CopyPartResult", copies.copy(request, put, source, deadline));
     }
@@ -103,8 +100,7 @@ final class MultipartUploads {
         Condition condition = Preconditions.forWrite(request, name, caller);
         MultipartChecksums.requireSupported(request);
         List<NamedPart> named = namedParts(request);
-        // A client that tires of waiting sends it again. A second copy would only slow the first, whose end it then
-        // finds.
+        // A client that tires of waiting sends it again. That would only slow the first, whose end it then finds.
         var done = new CompletableFuture<Boolean>();
         CompletableFuture<Boolean> earlier;
         while ((earlier = completing.putIfAbsent(uploadId(request), done)) != null) {
@@ -130,32 +126,39 @@ final class MultipartUploads {
             ObjectName name, Request request, Caller caller, Condition condition, List<NamedPart> named)
             throws IOException {
         String etag = etagOf(named);
-        Deadline shared = Api.deadline();
-        Supplier<Deadline> deadline = named.size() > MAX_PARTS_IN_ONE_DEADLINE ? Api::deadline : () -> shared;
+
         MultipartUpload upload;
         List<ObjectSlice> parts;
         try {
-            upload = staging.require(name, uploadId(request), caller, deadline.get());
+            upload = staging.require(name, uploadId(request), caller, Api.deadline());
             request.hold(ObjectHeaders.heapBytes(upload.metadata()));
-            parts = pin(upload, named, deadline);
+            parts = pin(upload, named);
         } catch (RequestFailure missing) {
             // Another send of this completion may have ended the upload, and removed its parts.
-            WriteResult end = staging.endSeenBy(caller, name, uploadId(request), deadline.get())
+            WriteResult end = staging.endSeenBy(caller, name, uploadId(request), Api.deadline())
                     .orElseThrow(() -> missing);
             return completed(request, name, etag, S3StoreAdapter.written(name, end));
         }
         requireAnnouncedSize(request, parts);
         Condition guarded = SelfCopyInParts.guard(
-                request, upload, parts, condition, () -> storage.store().open(name, deadline.get()));
+                request, upload, parts, condition, () -> storage.store().open(name, Api.deadline()));
         request.hold(DeleteOperations.bytesWhileDeleting(parts.size()));
-        var checksums = new MultipartChecksums(
-                request, named.stream().map(NamedPart::elements).toList(), parts);
-        var completion = new PutRequest.Completion(MultipartId.parse(upload.id()), upload.bucketId(), etag);
-        Metadata metadata =
-                upload.metadata().with(ObjectParts.attributeOf(parts)).with(checksums.attribute());
-        var put = new PutRequest(name, metadata, guarded, Optional.of(completion));
-        WriteResult.Written written = storage.join(put, parts, checksums::verifying, deadline.get());
-        staging.remove(upload, () -> parts.stream().map(ObjectSlice::object));
+        Map<String, String> checksums = new MultipartChecksums(
+                        parts, (kind, slices) -> storage.digest(kind, slices, Api.deadline()))
+                .verify(request, named.stream().map(NamedPart::elements).toList());
+        var put = new PutRequest(
+                name, upload.metadata().with(ObjectParts.attributeOf(parts)).with(checksums), guarded);
+        List<ObjectVersion> linked = new ArrayList<>();
+        for (ObjectSlice part : parts) {
+            linked.add(besideTheTarget(upload, part));
+        }
+        WriteResult.Written written = storage.complete(
+                new MultipartCompletion(put, MultipartId.parse(upload.id()), upload.bucketId(), etag, linked),
+                Api.deadline());
+        staging.remove(
+                upload,
+                () -> Stream.concat(linked.stream(), parts.stream().map(ObjectSlice::object))
+                        .distinct());
         return completed(request, name, etag, written);
     }
 
@@ -195,13 +198,11 @@ final class MultipartUploads {
         }
     }
 
-    /** Pinned versions cannot change under the copy, whatever the client uploads meanwhile. */
-    private List<ObjectSlice> pin(MultipartUpload upload, List<NamedPart> named, Supplier<Deadline> deadline)
-            throws RequestFailure {
+    /** Pinned versions cannot change under the completion, whatever the client uploads meanwhile. */
+    private List<ObjectSlice> pin(MultipartUpload upload, List<NamedPart> named) throws RequestFailure {
         var slices = new ArrayList<ObjectSlice>();
         for (NamedPart part : named) {
-            ObjectVersion stored = storage.store()
-                    .open(MultipartStaging.partName(upload, part.number()), deadline.get())
+            ObjectVersion stored = staging.openPart(upload, part.number(), Api.deadline())
                     .filter(version -> version.etag().equals(part.etag()))
                     .orElseThrow(() -> invalidPart(part.number()));
             if (stored.size() < MIN_PART_BYTES && !part.equals(named.getLast())) {
@@ -210,6 +211,20 @@ final class MultipartUploads {
             slices.add(ObjectSlice.whole(stored));
         }
         return slices;
+    }
+
+    /** A part of format V37 may be in any shard, and has to be copied. That must not replace one that is uploaded meanwhile. */
+    private ObjectVersion besideTheTarget(MultipartUpload upload, ObjectSlice part) throws IOException {
+        ObjectVersion stored = part.object();
+        ObjectName name = MultipartStaging.partName(upload, MultipartStaging.partNumber(stored));
+        if (name.equals(stored.name())) {
+            return stored;
+        }
+        var _ = storage.copy(new PutRequest(name, stored.metadata(), Condition.ABSENT), part, Api.transferDeadline());
+        return storage.store()
+                .open(name, Api.deadline())
+                .filter(copy -> copy.etag().equals(stored.etag()))
+                .orElseThrow(() -> invalidPart(MultipartStaging.partNumber(stored)));
     }
 
     private static void requireAnnouncedSize(Request request, List<ObjectSlice> parts) throws RequestFailure {

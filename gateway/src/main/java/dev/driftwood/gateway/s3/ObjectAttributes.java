@@ -52,13 +52,16 @@ final class ObjectAttributes {
                     .add("NextPartNumberMarker", last)
                     .add("MaxParts", limit)
                     .add("IsTruncated", last < sizes.size());
+            List<ObjectChecksum> checksums = ObjectParts.checksumsIn(object);
             for (int number = marker + 1; number <= last; number++) {
-                document.begin("Part")
-                        .add("PartNumber", number)
-                        .add("Size", sizes.get(number - 1))
-                        .end();
+                document.begin("Part").add("PartNumber", number).add("Size", sizes.get(number - 1));
+                if (!checksums.isEmpty()) {
+                    checksums.get(number - 1).addTo(document);
+                }
+                document.end();
             }
         }
-        return document.toResponse().with("Last-Modified", HttpDates.format(object.modified()));
+        return VersionIds.name(document.toResponse(), object.place().id())
+                .with("Last-Modified", HttpDates.format(object.modified()));
     }
 }

@@ -4,8 +4,10 @@ import dev.driftwood.gateway.auth.BodyDigest;
 import dev.driftwood.gateway.http.Request;
 import dev.driftwood.gateway.http.RequestFailure;
 import dev.driftwood.store.object.Metadata;
+import dev.driftwood.store.object.ObjectVersion;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Collectors;
 
 /**
  * The checksum that an object's bytes were found to match when it was uploaded.
@@ -14,6 +16,9 @@ import java.util.Optional;
  */
 record ObjectChecksum(BodyDigest kind, String value) {
     static final String ATTRIBUTE = Metadata.CONTENT_ATTRIBUTE_PREFIX + "checksum";
+    /** For a part of an unfinished upload, since a listing shows notes and no attributes. */
+    private static final String NOTE = Metadata.NOTE_PREFIX + "checksum";
+
     static final String MODE = "x-amz-checksum-mode";
 
     /** Call it once the body has been read, since the checksum may follow that. */
@@ -28,8 +33,20 @@ record ObjectChecksum(BodyDigest kind, String value) {
                 .orElse(Map.of());
     }
 
+    static Map<String, String> noteOf(Request partUpload) {
+        return attributeOf(partUpload).values().stream().collect(Collectors.toMap(_ -> NOTE, text -> text));
+    }
+
     static Optional<ObjectChecksum> of(Metadata metadata) throws RequestFailure {
-        String[] words = metadata.user().getOrDefault(ATTRIBUTE, "").split(" ", 2);
+        return parse(metadata, ATTRIBUTE);
+    }
+
+    static Optional<ObjectChecksum> ofPart(ObjectVersion part) throws RequestFailure {
+        return parse(part.metadata(), NOTE);
+    }
+
+    static Optional<ObjectChecksum> parse(Metadata metadata, String entry) throws RequestFailure {
+        String[] words = metadata.user().getOrDefault(entry, "").split(" ", 2);
         return words.length < 2
                 ? Optional.empty()
                 : Optional.of(new ObjectChecksum(BodyDigest.forAlgorithm(words[0]), words[1]));
@@ -37,6 +54,10 @@ record ObjectChecksum(BodyDigest kind, String value) {
 
     Map<String, String> asAttribute() {
         return Map.of(ATTRIBUTE, kind.algorithm() + " " + value);
+    }
+
+    void addTo(XmlDocument document) {
+        document.add(kind.element(), value);
     }
 
     boolean isComposite() {

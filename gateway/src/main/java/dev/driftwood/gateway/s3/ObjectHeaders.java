@@ -115,7 +115,8 @@ final class ObjectHeaders {
             response.with(
                     "x-amz-tagging-count", Tags.of(object.metadata()).pairs().size());
         }
-        response.with("Content-Type", object.metadata().contentType())
+        VersionIds.name(response, object.place().id())
+                .with("Content-Type", object.metadata().contentType())
                 .with("ETag", EntityTags.quote(object.etag()))
                 .with("Last-Modified", HttpDates.format(object.modified()))
                 .with("Accept-Ranges", "bytes")
@@ -133,7 +134,9 @@ final class ObjectHeaders {
     }
 
     static Response describe(Response response, WriteResult.Written written) {
-        return response.with("ETag", EntityTags.quote(written.etag())).with(VERSION, written.version());
+        return VersionIds.name(response, written.versionId())
+                .with("ETag", EntityTags.quote(written.etag()))
+                .with(VERSION, written.version());
     }
 
     /** Repeats the checksums that an upload was found to match. Clients list those of parts when they complete it. */

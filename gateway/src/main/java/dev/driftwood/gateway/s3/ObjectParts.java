@@ -16,6 +16,9 @@ final class ObjectParts {
     /** Their sizes, with commas between them. */
     static final String ATTRIBUTE = Metadata.CONTENT_ATTRIBUTE_PREFIX + "parts";
 
+    /** The algorithm, a space, and their checksums with commas between them. */
+    static final String CHECKSUMS = Metadata.CONTENT_ATTRIBUTE_PREFIX + "part-checksums";
+
     private ObjectParts() {}
 
     static Map<String, String> attributeOf(List<ObjectSlice> parts) {
@@ -29,6 +32,13 @@ final class ObjectParts {
         return Stream.ofNullable(object.metadata().user().get(ATTRIBUTE))
                 .flatMap(sizes -> Stream.of(sizes.split(",")))
                 .map(Long::valueOf)
+                .toList();
+    }
+
+    /** Empty unless the object's checksum is made of them. */
+    static List<ObjectChecksum> checksumsIn(ObjectVersion object) throws RequestFailure {
+        return ObjectChecksum.parse(object.metadata(), CHECKSUMS).stream()
+                .flatMap(all -> Stream.of(all.value().split(",")).map(value -> new ObjectChecksum(all.kind(), value)))
                 .toList();
     }
 

@@ -48,8 +48,10 @@ final class PutOperations {
             throw ErrorCode.INVALID_REQUEST.because("A copy takes new metadata only with " + DIRECTIVE + ": REPLACE.");
         }
         Deadline deadline = Api.deadline();
-        if (!CopySource.nameIn(request).equals(name)) {
-            return copy(name, request, condition, CopySource.open(storage, request, deadline), deadline);
+        // Copying an old version onto its key is how it is restored.
+        ObjectSlice named = CopySource.open(storage, request, caller, deadline);
+        if (!named.object().name().equals(name) || !named.object().place().isLatest()) {
+            return copy(name, request, condition, named, deadline);
         }
         // Tools move by a copy and a delete. As in S3, only this keeps an object that is moved to where it is.
         if (!request.header(DIRECTIVE).orElse("").equals("REPLACE")) {
@@ -59,7 +61,7 @@ final class PutOperations {
         CopySource.refuseAMoveOntoItself(request);
         // That is how tools change metadata. It may replace only the version that it copies, or it would undo a write.
         for (int tries = 0; tries < MAX_SELF_COPIES && (tries == 0 || !deadline.hasPassed()); tries++) {
-            ObjectSlice source = CopySource.open(storage, request, deadline);
+            ObjectSlice source = tries == 0 ? named : CopySource.open(storage, request, caller, deadline);
             Preconditions.require(condition, source.object());
             try {
                 return copy(
@@ -89,7 +91,9 @@ final class PutOperations {
                         condition),
                 source,
                 deadline);
-        return ObjectHeaders.describe(CopySource.result("CopyObjectResult", copied), copied.written());
+        Response response = ObjectHeaders.describe(CopySource.result("CopyObjectResult", copied), copied.written());
+        long sourceId = source.object().place().id();
+        return sourceId == 0 ? response : response.with(CopySource.HEADER + "-version-id", sourceId);
     }
 
     /** A copy is one part with the same bytes, and its tags have a directive of their own. */
@@ -106,6 +110,8 @@ final class PutOperations {
                 Tags.ATTRIBUTE,
                 (replacesTags ? sent : Tags.of(source)).encode(),
                 ObjectParts.ATTRIBUTE,
+                "",
+                ObjectParts.CHECKSUMS,
                 "",
                 ObjectChecksum.ATTRIBUTE,
                 isOfParts ? "" : source.user().getOrDefault(ObjectChecksum.ATTRIBUTE, ""));

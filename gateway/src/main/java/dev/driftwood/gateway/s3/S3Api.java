@@ -14,6 +14,7 @@ import dev.driftwood.gateway.route.RequestAdmission;
 import dev.driftwood.replication.map.KeyHash;
 import dev.driftwood.store.ObjectStore;
 import dev.driftwood.store.object.InvalidNameException;
+import dev.driftwood.store.object.ObjectVersion;
 import java.io.IOException;
 import java.time.InstantSource;
 import java.util.function.Predicate;
@@ -33,6 +34,7 @@ public final class S3Api implements Api {
     private final FormUploads forms;
     private final TagOperations tags;
     private final LifecycleOperations lifecycles;
+    private final VersioningOperations versions;
     private final S3StoreAdapter storage;
 
     /** @param mayAnswer false while a key's shard is known to be down */
@@ -55,6 +57,7 @@ public final class S3Api implements Api {
         this.cors = new CorsRules(storage);
         this.policies = new BucketPolicies(storage);
         this.lifecycles = new LifecycleOperations(storage);
+        this.versions = new VersioningOperations(storage);
         this.tags = new TagOperations(storage);
         this.forms = new FormUploads(storage, authenticator);
     }
@@ -124,6 +127,7 @@ public final class S3Api implements Api {
         switch (operation) {
             case LIST_BUCKETS, POST_OBJECT -> {}
             case DELETE_BUCKET,
+                    PUT_BUCKET_VERSIONING,
                     PUT_BUCKET_LIFECYCLE,
                     DELETE_BUCKET_LIFECYCLE,
                     PUT_BUCKET_TAGGING,
@@ -177,8 +181,9 @@ public final class S3Api implements Api {
             case CREATE_BUCKET -> buckets.create(bucket, request, caller);
             case HEAD_BUCKET -> buckets.head(bucket);
             case DELETE_BUCKET -> buckets.delete(bucket);
+            case GET_BUCKET_VERSIONING -> versions.get(bucket);
+            case PUT_BUCKET_VERSIONING -> versions.put(bucket, request);
             case GET_BUCKET_LOCATION,
-                    GET_BUCKET_VERSIONING,
                     GET_BUCKET_ACCELERATE,
                     GET_BUCKET_ACL,
                     GET_BUCKET_ENCRYPTION,
@@ -205,15 +210,15 @@ public final class S3Api implements Api {
             case POST_OBJECT -> forms.upload(bucket, request);
             case LIST_OBJECTS -> listings.version1(bucket, request.target());
             case LIST_OBJECTS_V2 -> listings.version2(bucket, request.target());
-            case LIST_OBJECT_VERSIONS -> listings.objectVersions(bucket, request.target());
+            case LIST_OBJECT_VERSIONS -> listings.objectVersions(bucket, request.target(), caller);
             case DELETE_OBJECTS -> deletes.many(bucket, request, caller);
-            case GET_OBJECT, HEAD_OBJECT -> downloads.serve(resource.object(), request);
-            case GET_OBJECT_TAGGING -> tags.get(resource.object());
-            case PUT_OBJECT_TAGGING -> tags.put(resource.object(), request);
-            case DELETE_OBJECT_TAGGING -> tags.delete(resource.object());
-            case GET_OBJECT_ATTRIBUTES -> ObjectAttributes.describe(storage.open(resource.object()), request);
+            case GET_OBJECT, HEAD_OBJECT -> downloads.serve(resource.object(), request, caller);
+            case GET_OBJECT_TAGGING -> TagOperations.get(open(resource, request, caller));
+            case PUT_OBJECT_TAGGING -> tags.put(resource.object(), request, caller);
+            case DELETE_OBJECT_TAGGING -> tags.delete(resource.object(), request, caller);
+            case GET_OBJECT_ATTRIBUTES -> ObjectAttributes.describe(open(resource, request, caller), request);
             case GET_OBJECT_ACL -> {
-                storage.open(resource.object());
+                var _ = open(resource, request, caller);
                 yield FixedBucketProperties.acl().toResponse();
             }
             case PUT_OBJECT -> writes.put(resource.object(), request, caller);
@@ -227,6 +232,10 @@ public final class S3Api implements Api {
             case LIST_PARTS -> uploadListings.parts(resource.object(), request.target(), caller);
             case LIST_MULTIPART_UPLOADS -> uploadListings.uploads(bucket, request.target(), caller);
         };
+    }
+
+    private ObjectVersion open(S3Resource resource, Request request, Caller caller) throws RequestFailure {
+        return versions.open(resource.object(), VersionIds.in(request), caller, Api.deadline());
     }
 
     @Override

@@ -22,6 +22,7 @@ enum S3Operation {
     DELETE_BUCKET("DELETE", Scope.BUCKET, Inputs.NONE),
     GET_BUCKET_LOCATION("GET", Scope.BUCKET, Inputs.NONE, "location"),
     GET_BUCKET_VERSIONING("GET", Scope.BUCKET, Inputs.NONE, "versioning"),
+    PUT_BUCKET_VERSIONING("PUT", Scope.BUCKET, Inputs.NONE.withBody(), "versioning"),
     GET_BUCKET_ACCELERATE("GET", Scope.BUCKET, Inputs.NONE, "accelerate"),
     GET_BUCKET_ACL("GET", Scope.BUCKET, Inputs.NONE, "acl"),
     GET_BUCKET_ENCRYPTION("GET", Scope.BUCKET, Inputs.NONE, "encryption"),
@@ -197,7 +198,6 @@ enum S3Operation {
             }
         }
         inputs.check(request, ErrorCode.NOT_IMPLEMENTED);
-        VersionIds.requireCurrent(request.target().parameter(VersionIds.PARAMETER));
     }
 
     private static Scope scopeOf(Request request, S3Resource resource) {

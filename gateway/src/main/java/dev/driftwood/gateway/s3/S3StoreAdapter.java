@@ -1,6 +1,7 @@
 package dev.driftwood.gateway.s3;
 
 import dev.driftwood.base.Deadline;
+import dev.driftwood.gateway.auth.BodyDigest;
 import dev.driftwood.gateway.http.ErrorCode;
 import dev.driftwood.gateway.http.HttpExchange;
 import dev.driftwood.gateway.http.Request;
@@ -12,18 +13,20 @@ import dev.driftwood.store.ObjectStore;
 import dev.driftwood.store.object.Bucket;
 import dev.driftwood.store.object.Condition;
 import dev.driftwood.store.object.Metadata;
+import dev.driftwood.store.object.MultipartCompletion;
 import dev.driftwood.store.object.ObjectName;
 import dev.driftwood.store.object.ObjectVersion;
 import dev.driftwood.store.object.PutRequest;
 import dev.driftwood.store.object.WriteResult;
+import dev.driftwood.store.wire.Versioning;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.channels.Channels;
-import java.nio.channels.ReadableByteChannel;
+import java.security.MessageDigest;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
-import java.util.function.UnaryOperator;
 
 /**
  * The store as S3 operations use it: memory is admitted first, and whatever is not success becomes S3's error. Requests that
@@ -35,6 +38,8 @@ import java.util.function.UnaryOperator;
 record S3StoreAdapter(
         ObjectStore store, RequestAdmission admission, RequestAdmission acrossShards, Predicate<KeyHash> mayAnswer) {
     static final long MAX_OBJECT_BYTES = 5L << 30;
+
+    private static final int DIGESTED_AT_ONCE_BYTES = 256 << 10;
 
     /** A body of this size takes less memory than its connection does. */
     private static final int SMALL_BODY_BYTES = 8 << 10;
@@ -50,22 +55,37 @@ record S3StoreAdapter(
         return store.bucket(bucket, deadline).orElseThrow(() -> noSuchBucket(bucket));
     }
 
-    ObjectVersion open(ObjectName name) throws RequestFailure {
-        return open(name, Api.deadline());
-    }
-
     ObjectVersion open(ObjectName name, Deadline deadline) throws RequestFailure {
         Optional<ObjectVersion> found = store.open(name, deadline);
         if (found.isEmpty()) {
-            throw store.bucketExists(name.bucket(), deadline) ? noSuchKey(name) : noSuchBucket(name.bucket());
+            throw store.bucketExists(name.bucket(), deadline) ? absent(name, deadline) : noSuchBucket(name.bucket());
         }
         return found.get();
+    }
+
+    private RequestFailure absent(ObjectName name, Deadline deadline) {
+        if (store.versioning().lastKnown(name.bucket()) == Versioning.UNVERSIONED) {
+            return noSuchKey(name);
+        }
+        return store.versioning().before(name, Long.MAX_VALUE, 1, deadline).stream()
+                .filter(newest -> newest.place().isDeleteMarker())
+                .map(marker -> VersioningOperations.describeMarker(noSuchKey(name), marker))
+                .findAny()
+                .orElseGet(() -> noSuchKey(name));
     }
 
     /** Streams a request's body into a new version. */
     WriteResult.Written upload(
             ObjectName name, Request request, Metadata metadata, Condition condition, Deadline deadline)
             throws IOException {
+        return upload(
+                new PutRequest(name, metadata, condition, () -> ObjectChecksum.attributeOf(request)),
+                request,
+                deadline);
+    }
+
+    WriteResult.Written upload(PutRequest put, Request request, Deadline deadline) throws IOException {
+        ObjectName name = put.name();
         // Such a request has no body, though its sender may well have meant one.
         if (request.length() == 0
                 && !request.headers().contains("Content-Length")
@@ -80,34 +100,38 @@ record S3StoreAdapter(
         }
         try (var _ = admission.admit(Math.min(buffered, HttpExchange.BODY_BUFFER_BYTES))) {
             var body = Channels.newChannel(request.body());
-            return written(
-                    name,
-                    store.put(
-                            new PutRequest(
-                                    name,
-                                    metadata,
-                                    condition,
-                                    Optional.empty(),
-                                    () -> ObjectChecksum.attributeOf(request)),
-                            body,
-                            request.clientsClock(),
-                            Api.PATIENCE,
-                            leftToWrite(deadline)));
+            return written(name, store.put(put, body, request.clientsClock(), Api.PATIENCE, leftToWrite(deadline)));
         }
     }
 
-    /** Streams stored bytes into a new version, through a check that may throw to prevent the write. */
-    WriteResult.Written join(
-            PutRequest put, List<ObjectSlice> slices, UnaryOperator<ReadableByteChannel> check, Deadline deadline)
-            throws IOException {
-        requireAtMostOneObject(slices.stream().mapToLong(ObjectSlice::length).sum());
+    /** Streams stored bytes into a new version. */
+    WriteResult copy(PutRequest put, ObjectSlice source, Deadline deadline) throws IOException {
+        requireAtMostOneObject(source.length());
         awaitShardOf(put.name(), deadline);
         try (var _ = admission.admit(SliceChannel.BUFFER_BYTES);
-                var body = new SliceChannel(store, slices, Deadline.after(leftToWrite(deadline)))) {
-            return written(
-                    put.name(),
-                    store.put(put, check.apply(body), System::nanoTime, Api.PATIENCE, leftToWrite(deadline)));
+                var body = new SliceChannel(store, List.of(source), Deadline.after(leftToWrite(deadline)))) {
+            return store.put(put, body, System::nanoTime, Api.PATIENCE, leftToWrite(deadline));
         }
+    }
+
+    WriteResult.Written complete(MultipartCompletion completion, Deadline deadline) throws RequestFailure {
+        requireAtMostOneObject(
+                completion.parts().stream().mapToLong(ObjectVersion::size).sum());
+        return written(
+                completion.put().name(), store.completeMultipart(completion, Deadline.after(leftToWrite(deadline))));
+    }
+
+    /** Reads stored bytes to find their digest. */
+    byte[] digest(BodyDigest kind, List<ObjectSlice> slices, Deadline deadline) throws RequestFailure {
+        MessageDigest digest = kind.start();
+        try (var _ = admission.admit(SliceChannel.BUFFER_BYTES);
+                var bytes = new SliceChannel(store, slices, deadline)) {
+            ByteBuffer buffer = ByteBuffer.allocate(DIGESTED_AT_ONCE_BYTES);
+            while (bytes.read(buffer.clear()) > 0) {
+                digest.update(buffer.flip());
+            }
+        }
+        return digest.digest();
     }
 
     /** A look-up waits as long as the write would, but without its buffers, which a node has for only some dozens. */

@@ -24,7 +24,7 @@ final class SelfCopyInParts {
 
     /** What a copied part remembers of its source until the upload is completed. */
     static Metadata notesOn(ObjectSlice source, ObjectName target) {
-        return source.object().name().equals(target)
+        return source.object().name().equals(target) && source.object().place().isLatest()
                 ? new Metadata(
                         Metadata.NONE.contentType(),
                         Map.of(

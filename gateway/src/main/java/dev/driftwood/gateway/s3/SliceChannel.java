@@ -61,7 +61,7 @@ final class SliceChannel implements ReadableByteChannel {
         int count = reader.read(
                 slice.offset() + doneInSlice,
                 into.slice(into.position(), wanted),
-                done < SHORT_BYTES ? toBegin : Api.deadline(),
+                done < SHORT_BYTES ? toBegin : Api.transferDeadline(),
                 done > 0 ? Deadline.after(patienceMidway()) : toBegin);
         done += count;
         if (count != wanted) {

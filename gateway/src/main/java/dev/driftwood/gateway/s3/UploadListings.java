@@ -15,6 +15,7 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.SortedSet;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.UnaryOperator;
 
@@ -56,7 +57,11 @@ final class UploadListings {
         List<ObjectVersion> found;
         try (var _ = storage.acrossShards().admit(PARTS_BYTES)) {
             upload = staging.require(name, query.parameter("uploadId").orElseThrow(), caller);
-            found = staging.parts(upload, marker).limit(limit + 1L).toList();
+            var byNumber = new TreeMap<Integer, ObjectVersion>();
+            staging.parts(upload, marker)
+                    .takeWhile(_ -> byNumber.size() <= limit)
+                    .forEachOrdered(part -> byNumber.put(MultipartStaging.partNumber(part), part));
+            found = List.copyOf(byNumber.values());
         }
         List<ObjectVersion> page = found.stream().limit(limit).toList();
 
@@ -69,8 +74,9 @@ final class UploadListings {
         for (ObjectVersion part : page) {
             document.begin("Part")
                     .add("PartNumber", MultipartStaging.partNumber(part))
-                    .describe(part)
-                    .end();
+                    .describe(part);
+            ObjectChecksum.ofPart(part).ifPresent(checksum -> checksum.addTo(document));
+            document.end();
         }
         return document.toResponse();
     }

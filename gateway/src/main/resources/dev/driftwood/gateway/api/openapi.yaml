@@ -77,7 +77,38 @@ paths:
         default: {$ref: "#/components/responses/Error"}
     get:
       operationId: find_function
-      summary: A function's newest version
+      summary: The version of a function that serves
+      responses:
+        "200": {$ref: "#/components/responses/Function"}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/functions/{name}/versions:
+    parameters:
+      - {$ref: "#/components/parameters/FunctionName"}
+    get:
+      operationId: list_versions
+      summary: The version that serves, and then up to nine others, by how lately they served
+      responses:
+        "200":
+          description: The versions
+          content:
+            application/json:
+              schema:
+                type: object
+                additionalProperties: false
+                required: [versions]
+                properties:
+                  versions: {type: array, items: {$ref: "#/components/schemas/Function"}}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/functions/{name}/rollback:
+    parameters:
+      - {$ref: "#/components/parameters/FunctionName"}
+    post:
+      operationId: rollback
+      summary: Return once the version that the present one replaced serves again, with its limits and grants
+      parameters:
+        - {name: version, in: query, description: Any kept version in its place, schema: {type: integer}}
       responses:
         "200": {$ref: "#/components/responses/Function"}
         default: {$ref: "#/components/responses/Error"}
@@ -122,9 +153,10 @@ paths:
             The invocation's id. The same key with the same request joins the same invocation. A key that ends in `@` and
             the first 16 lower-case hex digits of the SHA-256 of its output's `BUCKET/KEY` makes the call cheaper.
           schema: {type: string, pattern: "^[ -~]{1,256}$"}
+        - {name: Driftwood-Notify, in: header, description: A URL to which its record is posted once it has ended, schema: {type: string}}
         - name: Prefer
           in: header
-          description: "`respond-async` returns on acceptance; `wait=N` returns after at most N more seconds."
+          description: "`respond-async` returns on acceptance; `wait=N` returns after at most N more seconds; `background` gives way to other calls."
           schema: {type: string}
       requestBody:
         description: The function's arguments, at most 64 KiB. No body means `{}`.
@@ -184,6 +216,94 @@ paths:
                   expires: {type: [string, "null"], format: date-time}
         default: {$ref: "#/components/responses/Error"}
 
+  /v1/presets:
+    get:
+      operationId: list_presets
+      summary: All the presets
+      responses:
+        "200":
+          description: The presets, by name
+          content:
+            application/json:
+              schema:
+                type: object
+                additionalProperties: false
+                required: [presets]
+                properties:
+                  presets: {type: array, items: {$ref: "#/components/schemas/Preset"}}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/presets/{name}:
+    parameters:
+      - {name: name, in: path, required: true, schema: {type: string}}
+    put:
+      operationId: put_preset
+      summary: Make or replace a preset, and return once no node serves an earlier one
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {$ref: "#/components/schemas/Preset"}
+      responses:
+        "200":
+          description: The preset
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Preset"}
+        default: {$ref: "#/components/responses/Error"}
+    get:
+      operationId: find_preset
+      summary: A preset
+      responses:
+        "200":
+          description: The preset
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Preset"}
+        default: {$ref: "#/components/responses/Error"}
+    delete:
+      operationId: delete_preset
+      summary: Delete a preset, and return once no node serves it
+      responses:
+        "200":
+          description: Its name
+          content:
+            application/json:
+              schema:
+                type: object
+                additionalProperties: false
+                required: [deleted]
+                properties:
+                  deleted: {type: string}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/presets/{name}/{source}:
+    parameters:
+      - {name: name, in: path, required: true, schema: {type: string}}
+      - {name: source, in: path, required: true, description: BUCKET/KEY, schema: {type: string}}
+    get:
+      operationId: render_preset
+      summary: The preset's rendition of that source. Unless it is public, it needs credentials, or a signature as `render` does
+      security: []
+      responses:
+        "200": {description: "The rendition, with its ETag", content: {"*/*": {}}}
+        "206": {description: The range that was asked for, content: {"*/*": {}}}
+        "304": {description: Not modified}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/imgproxy/{path}:
+    parameters:
+      - {name: path, in: path, required: true, description: SIGNATURE/OPTIONS/SOURCE, schema: {type: string}}
+    get:
+      operationId: imgproxy
+      summary: The rendition of `thumbnail` that a URL for imgproxy asks for
+      security: []
+      responses:
+        "200": {description: "The rendition, with its ETag", content: {"*/*": {}}}
+        "206": {description: The range that was asked for, content: {"*/*": {}}}
+        "304": {description: Not modified}
+        default: {$ref: "#/components/responses/Error"}
+
   /v1/render/{rendition}:
     parameters:
       - {name: rendition, in: path, required: true, description: FUNCTION/BUCKET/KEY, schema: {type: string}}
@@ -233,19 +353,12 @@ paths:
       - {name: name, in: path, required: true, schema: {type: string}}
     put:
       operationId: put_trigger
-      summary: Make or replace a trigger, and return once it covers every write that begins on any node. A prefix can only be widened
+      summary: Make or replace a trigger, and return once it covers every write that begins on any node. What it covers can only be widened
       requestBody:
         required: true
         content:
           application/json:
-            schema:
-              type: object
-              additionalProperties: false
-              required: [prefix, function]
-              properties:
-                prefix: {type: string, description: "BUCKET/START"}
-                function: {type: string}
-                arguments: {type: object, description: "In its strings, {object}, {key} and {version} are filled in"}
+            schema: {$ref: "#/components/schemas/TriggerRequest"}
       responses:
         "200":
           description: The trigger
@@ -267,16 +380,7 @@ paths:
       operationId: delete_trigger
       summary: Delete a trigger with its backlog and its failures. Invocations that were accepted still end
       responses:
-        "200":
-          description: Deleted
-          content:
-            application/json:
-              schema:
-                type: object
-                additionalProperties: false
-                required: [deleted]
-                properties:
-                  deleted: {type: string}
+        "200": {$ref: "#/components/responses/Deleted"}
         default: {$ref: "#/components/responses/Error"}
 
   /v1/triggers/{name}/failures:
@@ -289,18 +393,7 @@ paths:
         - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 1000, default: 100}}
         - {name: from, in: query, description: The `next` of the page before, schema: {type: string}}
       responses:
-        "200":
-          description: The failures in the shards that answered
-          content:
-            application/json:
-              schema:
-                type: object
-                additionalProperties: false
-                required: [failures, next, unreachable_shards]
-                properties:
-                  failures: {type: array, items: {$ref: "#/components/schemas/TriggerFailure"}}
-                  next: {type: [string, "null"], description: Null after the last page}
-                  unreachable_shards: {type: integer}
+        "200": {$ref: "#/components/responses/TriggerFailures"}
         default: {$ref: "#/components/responses/Error"}
     delete:
       operationId: discard_trigger_failures
@@ -308,17 +401,7 @@ paths:
       parameters:
         - {name: object, in: query, description: "BUCKET/KEY, to mean only its failures", schema: {type: string}}
       responses:
-        "200":
-          description: How many were discarded. If a shard was unreachable, ask again later
-          content:
-            application/json:
-              schema:
-                type: object
-                additionalProperties: false
-                required: [discarded, unreachable_shards]
-                properties:
-                  discarded: {type: integer}
-                  unreachable_shards: {type: integer}
+        "200": {$ref: "#/components/responses/DiscardedFailures"}
         default: {$ref: "#/components/responses/Error"}
 
   /v1/triggers/{name}/failures/retry:
@@ -330,17 +413,288 @@ paths:
       parameters:
         - {name: object, in: query, description: "BUCKET/KEY, to mean only its failures", schema: {type: string}}
       responses:
+        "200": {$ref: "#/components/responses/RetriedFailures"}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/jobs:
+    get:
+      operationId: list_jobs
+      summary: The jobs that the caller may see, with their counts
+      responses:
         "200":
-          description: How many were retried. If a shard was unreachable, ask again later
+          description: The jobs, by name
           content:
             application/json:
               schema:
                 type: object
                 additionalProperties: false
-                required: [retried, unreachable_shards]
+                required: [jobs]
                 properties:
-                  retried: {type: integer}
-                  unreachable_shards: {type: integer}
+                  jobs: {type: array, items: {$ref: "#/components/schemas/Job"}}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/jobs/{name}:
+    parameters:
+      - {name: name, in: path, required: true, schema: {type: string}}
+    put:
+      operationId: put_job
+      summary: Start a job, which invokes the function once for each object that is under the prefix now. A repeat changes nothing
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {$ref: "#/components/schemas/TriggerRequest"}
+      responses:
+        "200": {$ref: "#/components/responses/Job"}
+        default: {$ref: "#/components/responses/Error"}
+    get:
+      operationId: find_job
+      summary: A job and how far it is
+      responses:
+        "200": {$ref: "#/components/responses/Job"}
+        default: {$ref: "#/components/responses/Error"}
+    patch:
+      operationId: change_job
+      summary: Change a job for the objects that are left
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {type: object, description: "Any of `function`, `arguments`, `rate` and `notify`"}
+      responses:
+        "200": {$ref: "#/components/responses/Job"}
+        default: {$ref: "#/components/responses/Error"}
+    delete:
+      operationId: delete_job
+      summary: Cancel a job, and forget it and its failures. Invocations that were accepted still end
+      responses:
+        "200": {$ref: "#/components/responses/Deleted"}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/jobs/{name}/pause:
+    parameters:
+      - {name: name, in: path, required: true, schema: {type: string}}
+    post:
+      operationId: pause_job
+      summary: Return once no node begins another of its invocations
+      responses:
+        "200": {$ref: "#/components/responses/Job"}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/jobs/{name}/resume:
+    parameters:
+      - {name: name, in: path, required: true, schema: {type: string}}
+    post:
+      operationId: resume_job
+      summary: Let a paused job go on
+      responses:
+        "200": {$ref: "#/components/responses/Job"}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/jobs/{name}/failures:
+    parameters:
+      - {name: name, in: path, required: true, schema: {type: string}}
+    get:
+      operationId: list_job_failures
+      summary: The versions whose invocation failed, the most recently written first
+      parameters:
+        - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 1000, default: 100}}
+        - {name: from, in: query, description: The `next` of the page before, schema: {type: string}}
+      responses:
+        "200": {$ref: "#/components/responses/TriggerFailures"}
+        default: {$ref: "#/components/responses/Error"}
+    delete:
+      operationId: discard_job_failures
+      summary: Forget the failures
+      parameters:
+        - {name: object, in: query, description: "BUCKET/KEY, to mean only its failures", schema: {type: string}}
+      responses:
+        "200": {$ref: "#/components/responses/DiscardedFailures"}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/jobs/{name}/failures/retry:
+    parameters:
+      - {name: name, in: path, required: true, schema: {type: string}}
+    post:
+      operationId: retry_job_failures
+      summary: Send the failed versions again, each as a new invocation
+      parameters:
+        - {name: object, in: query, description: "BUCKET/KEY, to mean only its failures", schema: {type: string}}
+      responses:
+        "200": {$ref: "#/components/responses/RetriedFailures"}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/invocations:
+    parameters:
+      - {$ref: "#/components/parameters/Since"}
+      - {$ref: "#/components/parameters/Limit"}
+      - {$ref: "#/components/parameters/From"}
+    get:
+      operationId: list_invocations
+      summary: The caller's failed invocations, or for the owner everybody's, the newest first
+      parameters:
+        - {name: state, in: query, required: true, schema: {const: failed}}
+        - {name: function, in: query, schema: {type: string}}
+      responses:
+        "200":
+          description: A page of those in the shards that answered
+          content:
+            application/json:
+              schema:
+                $ref: "#/components/schemas/Page"
+                required: [invocations]
+                properties:
+                  invocations: {type: array, items: {$ref: "#/components/schemas/Invocation"}}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/notices:
+    parameters:
+      - {$ref: "#/components/parameters/Since"}
+      - {$ref: "#/components/parameters/Limit"}
+      - {$ref: "#/components/parameters/From"}
+    get:
+      operationId: list_notices
+      summary: The notices whose last post failed, the newest first
+      responses:
+        "200":
+          description: A page of those in the shards that answered
+          content:
+            application/json:
+              schema:
+                $ref: "#/components/schemas/Page"
+                required: [notices]
+                properties:
+                  notices: {type: array, items: {$ref: "#/components/schemas/Notice"}}
+        default: {$ref: "#/components/responses/Error"}
+    delete:
+      operationId: discard_notices
+      summary: Forget a page of them
+      responses:
+        "200": {$ref: "#/components/responses/ChangedNotices"}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/notices/retry:
+    parameters:
+      - {$ref: "#/components/parameters/Since"}
+      - {$ref: "#/components/parameters/Limit"}
+      - {$ref: "#/components/parameters/From"}
+    post:
+      operationId: retry_notices
+      summary: Post a page of them now, and for another day
+      responses:
+        "200": {$ref: "#/components/responses/ChangedNotices"}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/notices/secret:
+    get:
+      operationId: notice_secret
+      summary: The secret with which the caller's notices are signed
+      responses:
+        "200":
+          description: As the libraries of Standard Webhooks take it
+          content:
+            application/json:
+              schema: {type: object, additionalProperties: false, required: [secret], properties: {secret: {type: string}}}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/backup/versions/{bucket}:
+    get:
+      operationId: describe_versions
+      summary: A page of versions with all of their metadata, for `backup`, `restore` and `undelete`
+      parameters:
+        - {name: bucket, in: path, required: true, schema: {type: string}}
+        - {name: prefix, in: query, schema: {type: string}}
+        - {name: after, in: query, schema: {type: string}}
+        - {name: before, in: query, schema: {type: string}}
+        - {name: one_key, in: query, schema: {type: string}}
+      responses:
+        "200":
+          description: Its form belongs to the command of the same release
+          content: {application/json: {schema: {type: object}}}
+        default: {$ref: "#/components/responses/Error"}
+    post:
+      operationId: restore_version
+      summary: Write a version with its date and ETag, and fire no trigger
+      parameters:
+        - {name: bucket, in: path, required: true, schema: {type: string}}
+      requestBody:
+        required: true
+        description: One line of JSON, and then the bytes
+        content: {application/octet-stream: {}}
+      responses:
+        "200":
+          description: Its form belongs to the command of the same release
+          content: {application/json: {schema: {type: object}}}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/backup/content/{object}:
+    get:
+      operationId: back_up_content
+      summary: A version's bytes, read as background work
+      parameters:
+        - {name: object, in: path, required: true, schema: {type: string}}
+        - {name: number, in: query, schema: {type: string}}
+        - {name: size, in: query, schema: {type: string}}
+      responses:
+        "200":
+          description: Its form belongs to the command of the same release
+          content: {application/octet-stream: {}}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/backup/catalog:
+    get:
+      operationId: back_up_catalog
+      summary: Buckets, functions, keys, presets and triggers
+      responses:
+        "200":
+          description: Its form belongs to the command of the same release
+          content: {application/json: {schema: {type: object}}}
+        default: {$ref: "#/components/responses/Error"}
+    post:
+      operationId: restore_entry
+      summary: Restore one of those
+      parameters:
+        - {name: begin, in: query, schema: {type: string}}
+      requestBody:
+        required: true
+        description: One line of JSON, and then a function's module
+        content: {application/octet-stream: {}}
+      responses:
+        "200":
+          description: Its form belongs to the command of the same release
+          content: {application/json: {schema: {type: object}}}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/backup/end:
+    post:
+      operationId: end_restore
+      summary: Have the cluster refuse every further restore
+      responses:
+        "200":
+          description: It does
+          content: {application/json: {schema: {type: object}}}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/backup/modules/{hash}:
+    get:
+      operationId: back_up_module
+      summary: A module as it was deployed, without its debug sections
+      parameters:
+        - {name: hash, in: path, required: true, schema: {type: string}}
+      responses:
+        "200":
+          description: Its form belongs to the command of the same release
+          content: {application/wasm: {}}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/cluster/upgrade:
+    post:
+      operationId: finish_upgrade
+      summary: Raise the cluster's format to that of its release. After this, no node can go back
+      responses:
+        "200":
+          description: Every node has that format
+          content: {application/json: {schema: {type: object, required: [format], properties: {format: {type: integer}}}}}
         default: {$ref: "#/components/responses/Error"}
 
   /v1/keys:
@@ -420,6 +774,68 @@ paths:
               schema:
                 $ref: "#/components/schemas/Invocation"
                 properties: {state: {enum: [succeeded, failed, pending]}}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/buckets/{bucket}/index:
+    parameters:
+      - {name: bucket, in: path, required: true, schema: {type: string}}
+    put:
+      operationId: choose_index
+      summary: Choose which names of the bucket are indexed. Indexes are built and removed in the background
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              required: [mode]
+              properties:
+                mode: {enum: [auto, full, "off"]}
+      responses:
+        "200": {$ref: "#/components/responses/Indexes"}
+        default: {$ref: "#/components/responses/Error"}
+    get:
+      operationId: find_index
+      summary: The bucket's indexes
+      responses:
+        "200": {$ref: "#/components/responses/Indexes"}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/buckets/{bucket}/scan:
+    get:
+      operationId: scan_bucket
+      summary: The bucket's objects in no order, from one shard at a time
+      parameters:
+        - {name: bucket, in: path, required: true, schema: {type: string}}
+        - {name: prefix, in: query, description: Of the keys. Give the same for every page, schema: {type: string}}
+        - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 1000, default: 1000}}
+        - {name: parts, in: query, description: Divides the scan into so many, schema: {type: integer, minimum: 1, maximum: 1000000}}
+        - {name: part, in: query, description: "The one to begin, counted from 0", schema: {type: integer, minimum: 0}}
+        - {name: from, in: query, description: The `next` of the page before, schema: {type: string}}
+      responses:
+        "200":
+          description: A page, which may be empty though more follow
+          content:
+            application/json:
+              schema:
+                type: object
+                additionalProperties: false
+                required: [objects, next]
+                properties:
+                  objects:
+                    type: array
+                    items:
+                      type: object
+                      additionalProperties: false
+                      required: [key, version, size, etag, modified]
+                      properties:
+                        key: {type: string}
+                        version: {type: integer}
+                        size: {type: integer}
+                        etag: {type: string}
+                        modified: {type: string}
+                  next: {type: [string, "null"], description: Null after the last page}
         default: {$ref: "#/components/responses/Error"}
 
   /v1/objects/{name}/replicas:
@@ -670,6 +1086,9 @@ components:
     awsSignature: {type: apiKey, in: header, name: Authorization, description: AWS Signature Version 4}
 
   parameters:
+    Since: {name: since, in: query, description: Only invocations that were sent from then on, schema: {type: string, format: date-time}}
+    Limit: {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 1000, default: 100}}
+    From: {name: from, in: query, description: The `next` of the page before, schema: {type: string}}
     FunctionName:
       name: name
       in: path
@@ -677,6 +1096,25 @@ components:
       schema: {type: string, pattern: "^[A-Za-z0-9][A-Za-z0-9._-]{0,127}$"}
 
   responses:
+    Indexes:
+      description: The bucket's mode and its indexes
+      content:
+        application/json:
+          schema:
+            type: object
+            additionalProperties: false
+            required: [mode, indexes]
+            properties:
+              mode: {enum: [auto, full, "off"]}
+              indexes:
+                type: array
+                items:
+                  type: object
+                  additionalProperties: false
+                  required: [folder_shape, state]
+                  properties:
+                    folder_shape: {type: [string, "null"], description: "An extension or a depth, or null for the index of all keys"}
+                    state: {enum: [building, ready, retiring]}
     Revival:
       description: The plan, and the groups that this call revived
       content:
@@ -700,6 +1138,63 @@ components:
                     loses: {type: string}
               banned: {type: array, items: {type: string}}
               without_copy: {type: array, items: {type: string}}
+    TriggerFailures:
+      description: The failures in the shards that answered
+      content:
+        application/json:
+          schema:
+            type: object
+            additionalProperties: false
+            required: [failures, next, unreachable_shards]
+            properties:
+              failures: {type: array, items: {$ref: "#/components/schemas/TriggerFailure"}}
+              next: {type: [string, "null"], description: Null after the last page}
+              unreachable_shards: {type: integer}
+    DiscardedFailures:
+      description: How many were discarded. If a shard was unreachable, ask again later
+      content:
+        application/json:
+          schema:
+            type: object
+            additionalProperties: false
+            required: [discarded, unreachable_shards]
+            properties:
+              discarded: {type: integer}
+              unreachable_shards: {type: integer}
+    RetriedFailures:
+      description: How many were retried. If a shard was unreachable, ask again later
+      content:
+        application/json:
+          schema:
+            type: object
+            additionalProperties: false
+            required: [retried, unreachable_shards]
+            properties:
+              retried: {type: integer}
+              unreachable_shards: {type: integer}
+    Deleted:
+      description: Deleted
+      content:
+        application/json:
+          schema:
+            type: object
+            additionalProperties: false
+            required: [deleted]
+            properties:
+              deleted: {type: string}
+    Job:
+      description: The job. The reply to a change asks no shard, so its counts are 0 and its state is never `done`
+      content:
+        application/json:
+          schema: {$ref: "#/components/schemas/Job"}
+    ChangedNotices:
+      description: It has dealt with one page. If any change is unconfirmed or a shard was unreachable, ask again later
+      content:
+        application/json:
+          schema:
+            $ref: "#/components/schemas/Page"
+            required: [changed, unconfirmed]
+            properties: {changed: {type: integer}, unconfirmed: {type: integer}}
     Error:
       description: Not done, unless the status is 500 or 504, when it may have been
       content:
@@ -734,6 +1229,19 @@ components:
               message: {type: string}
 
   schemas:
+    Preset:
+      type: object
+      additionalProperties: false
+      required: [prefix, function]
+      properties:
+        name: {type: string, readOnly: true}
+        prefix: {type: string, description: "BUCKET/START, of its sources"}
+        function: {type: string}
+        arguments: {type: object, description: Without source and output}
+        read: {type: array, items: {type: string}, description: Further prefixes that the function may read}
+        max_age_seconds: {type: integer, minimum: 0}
+        public: {type: boolean, default: false}
+
     Problem:
       type: object
       additionalProperties: false
@@ -786,13 +1294,72 @@ components:
         read: {$ref: "#/components/schemas/Prefixes"}
         write: {$ref: "#/components/schemas/Prefixes"}
         invoke: {type: array, items: {type: string}, description: "The names of functions, or `*`"}
+        deploy: {type: array, items: {type: string}, description: "How the names of the functions that it may deploy begin, or `*`"}
         monitor: {type: boolean, description: Whether it may see metrics and the state of the cluster}
+        read_versions: {type: boolean, description: Whether it may list and read old versions of what it may read}
+        delete_versions: {type: boolean, description: Whether it may delete versions of what it may write for good}
 
+    Page:
+      type: object
+      required: [next, unreachable_shards]
+      properties:
+        next: {type: [string, "null"], description: "Null after the last page. A page may be short, or empty, and not be the last"}
+        unreachable_shards: {type: integer}
+    Notice:
+      type: object
+      additionalProperties: false
+      required: [invocation, sent, url, attempts, error, next_attempt]
+      properties:
+        invocation: {type: string}
+        sent: {type: string, format: date-time, description: When its invocation was}
+        url: {type: string}
+        attempts: {type: integer}
+        error: {type: string}
+        next_attempt: {type: [string, "null"], description: Null once it has been given up}
+    TriggerRequest:
+      type: object
+      additionalProperties: false
+      required: [prefix, function]
+      properties:
+        prefix: {type: string, description: "BUCKET/START"}
+        suffixes: {type: array, items: {type: string}, description: "Only keys that end so, in upper or lower case"}
+        "on": {type: array, items: {enum: [write, delete]}, default: [write]}
+        existing: {type: boolean, description: Only for a trigger. It also runs once for each object that is there already}
+        function: {type: string}
+        arguments: {type: object, description: "In its strings, {object}, {key}, {version} and {event} are filled in"}
+        rate: {type: [number, "null"], minimum: 0.01, description: The most invocations to begin in a second}
+        notify: {type: [string, "null"], description: A URL to which the record of each invocation is posted}
+    Job:
+      type: object
+      additionalProperties: false
+      required: [name, prefix, suffixes, function, arguments, rate, notify, access_key, modified, stalled, state, succeeded, failed, running, total, unreachable_shards]
+      properties:
+        notify: {type: [string, "null"]}
+        name: {type: string}
+        prefix: {type: string}
+        suffixes: {type: array, items: {type: string}}
+        function: {type: string}
+        arguments: {type: object}
+        rate: {type: [number, "null"]}
+        access_key: {type: [string, "null"]}
+        modified: {type: string, format: date-time}
+        stalled: {enum: [no_such_function, key_revoked, null]}
+        state: {enum: [running, paused, done]}
+        succeeded: {type: integer}
+        failed: {type: integer}
+        running: {type: integer}
+        total: {type: [integer, "null"], description: Null until every shard has counted its objects}
+        unreachable_shards: {type: integer, description: How many shards these counts leave out}
     Trigger:
       type: object
       additionalProperties: false
-      required: [name, prefix, function, arguments, access_key, modified, stalled, backlog]
+      required: [name, prefix, function, arguments, access_key, modified, stalled, backlog, suffixes, "on", existing, rate, notify]
       properties:
+        notify: {type: [string, "null"]}
+        suffixes: {type: array, items: {type: string}}
+        "on": {type: array, items: {enum: [write, delete]}}
+        existing: {type: boolean}
+        rate: {type: [number, "null"]}
         name: {type: string}
         prefix: {type: string}
         function: {type: string}
@@ -815,8 +1382,9 @@ components:
     TriggerFailure:
       type: object
       additionalProperties: false
-      required: [object, version, written, error, invocation, writes, unlisted_writes]
+      required: [object, version, event, written, error, invocation, writes, unlisted_writes]
       properties:
+        event: {enum: [write, delete]}
         object: {type: string}
         version: {type: integer}
         written: {type: string, format: date-time}
@@ -827,8 +1395,11 @@ components:
     Invocation:
       type: object
       additionalProperties: false
-      required: [id, state, result, writes, error, trace, function, function_version, log, attempts, reused, cpu_micros]
+      required: [id, state, result, writes, error, trace, function, function_version, log, attempts, reused, cpu_micros, arguments, sent, access_key]
       properties:
+        arguments: {description: "Null once it has succeeded, unless it has a notice"}
+        sent: {type: [string, "null"], format: date-time}
+        access_key: {type: [string, "null"], description: "Its caller's, or null for the cluster's owner"}
         id: {type: [string, "null"], description: Null only for a send that was refused before its key was read}
         state: {enum: [succeeded, failed, pending, refused, unknown]}
         result: {type: [string, "null"], description: What the function printed}
@@ -890,6 +1461,10 @@ components:
               attempts: {type: integer, description: Running or parked here now}
               shipped_bytes: {type: integer, description: Of continuations that left this node}
               pulled_bytes: {type: integer, description: "Of objects that it fetched, for functions, clients or repair"}
+              release: {type: string}
+              disk_free_bytes: {type: integer, description: Of all its disks}
+              disk_size_bytes: {type: integer}
+        bucket_bytes: {type: object, additionalProperties: {type: integer}, description: "Of all versions, as last counted, without their replicas"}
         hot_objects:
           description: What functions are reading several times a second through some node
           type: array
@@ -929,8 +1504,9 @@ components:
     CallTotals:
       type: object
       additionalProperties: false
-      required: [succeeded, failed, refused, median_wait_ms, tail_wait_ms, longest_wait_ms]
+      required: [succeeded, failed, refused, median_wait_ms, tail_wait_ms, longest_wait_ms, cpu_ms]
       properties:
+        cpu_ms: {type: integer}
         succeeded: {type: integer}
         failed: {type: integer}
         refused: {type: integer, description: Sends that met overload or an unavailable shard}

@@ -23,7 +23,7 @@ function functionRow(statistics, period, lastMinute) {
   const totals = statistics[period], ended = totals.succeeded + totals.failed;
   const wait = ms => ended ? duration(ms) : "";
   return [
-    html("b", {}, statistics.name), count(ended), badIfAny(totals.failed), badIfAny(totals.refused),
+    html("b", {}, statistics.name), count(ended), badIfAny(totals.failed), badIfAny(totals.refused), wait(totals.cpu_ms),
     minuteChart([["succeeded", succeeded], ["failed", failed], ["refused", refused]], lastMinute,
       minute => `${succeeded[minute]} succeeded, ${failed[minute]} failed, ${refused[minute]} refused`),
     wait(totals.median_wait_ms), wait(totals.tail_wait_ms), wait(totals.longest_wait_ms),
@@ -45,7 +45,7 @@ function drawStatistics({functions, recent, failed, last_minute: lastMinute, sil
   const sends = ({last_hour: hour}) => hour.succeeded + hour.failed + hour.refused;
   const busiestFirst = functions.toSorted((a, b) => sends(b) - sends(a));
   $("#functions").replaceChildren(
-    table(["Function", "Calls", "Failed", "Refused", "Calls by the minute", "Median wait", "99%", "Longest", "Mean wait by the minute"],
+    table(["Function", "Calls", "Failed", "Refused", "CPU time", "Calls by the minute", "Median wait", "99%", "Longest", "Mean wait by the minute"],
       busiestFirst.map(statistics => functionRow(statistics, period, lastMinute)), "Nothing was invoked in the last hour"),
     silent.length ? html("p", {class: "bad"}, `Calls that were sent through ${someNames(silent)} are missing here.`) : "");
   const headings = ["Ended", "Function", "Wait", "Outcome"];
@@ -68,4 +68,14 @@ function drawTriggers({triggers}) {
   $("#triggers").replaceChildren(
     table(["Trigger", "Prefix", "Function", "Waiting", "Running", "Oldest", "Failed", ""], oldestFirst.map(triggerRow), "There is none"),
     unreachable ? html("p", {class: "bad"}, `${unreachable} shards did not answer, and their events are missing here.`) : "");
+}
+
+function jobRow({name, prefix, function: invoked, state, stalled, succeeded, failed, total}) {
+  return [
+    html("b", {}, name), html("bdi", {}, prefix), invoked, count(succeeded), badIfAny(failed), total === null ? "" : count(total),
+    stalled && state !== "done" ? html("span", {class: "bad"}, `Stalled: ${STALLS[stalled] ?? stalled}`) : state];
+}
+
+function drawJobs({jobs}) {
+  $("#jobs").replaceChildren(table(["Job", "Prefix", "Function", "Succeeded", "Failed", "Total", "State"], jobs.map(jobRow), "There is none"));
 }

@@ -51,8 +51,9 @@ const refreshNodes = keepFresh("#nodes-panel", () => 2000, async () => {
 const refreshFunctions = keepFresh("#functions-panel", () => 5000, async () => drawStatistics(await get("/v1/statistics")));
 
 // This asks every shard, which wakes the idle ones, so a large cluster is asked less often.
-const refreshTriggers = keepFresh("#triggers-panel", () => Math.max(10_000, 20 * shards),
-  async () => drawTriggers(await get("/v1/triggers")));
+const surveyInterval = () => Math.max(10_000, 20 * shards);
+const refreshTriggers = keepFresh("#triggers-panel", surveyInterval, async () => drawTriggers(await get("/v1/triggers")));
+const refreshJobs = keepFresh("#jobs-panel", surveyInterval, async () => drawJobs(await get("/v1/jobs")));
 
 // The address ends in the invocation's id, so that a journey can be sent to a colleague.
 async function showJourney() {
@@ -70,7 +71,7 @@ $("#login form").onsubmit = event => {
   event.preventDefault();
   useToken(event.target.token.value.trim());
   event.target.reset();
-  Promise.all([refreshNodes(), refreshFunctions(), refreshTriggers()]).then(showJourney);
+  Promise.all([refreshNodes(), refreshFunctions(), refreshTriggers(), refreshJobs()]).then(showJourney);
 };
 $("#lookup form").onsubmit = event => {
   event.preventDefault();

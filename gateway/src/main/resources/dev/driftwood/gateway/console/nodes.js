@@ -1,6 +1,7 @@
 // Beyond this many, each node is a small square, and its figures are in its tooltip.
 const MAX_NODE_CARDS = 48;
 const MAX_PROBLEMS = 8;
+const MAX_BUCKETS = 10;
 
 const earlierReadings = new Map();
 
@@ -29,10 +30,13 @@ function drawNode({node, now, problem}, isCompact) {
   const state = now?.not_ready?.reason.replaceAll("_", " ") ?? (!now && node.state === "up" ? "silent" : node.state);
   const load = !now ? "no answer" : `${isNaN(busy) ? "…" : Math.round(100 * busy)}% CPU, ${now.attempts} attempts`;
   const holds = node.role === "storage" ? `${node.replicas} replicas, leads ${node.leaders}` : "compute";
+  const machine = now ? `${now.release}, ${size(now.disk_free_bytes)} of ${size(now.disk_size_bytes)} free` : "";
   const health = problem ? "failing" : node.state === "up" ? "healthy" : "";
   return isCompact
-    ? html("span", {class: `square ${health}`, title: `${node.name}: ${state}, ${load}, ${holds}`, style: `--busy: ${Math.min(busy || 0, 1)}`})
-    : html("div", {class: `node ${health}`}, row(html("b", {}, node.name), state), bar(busy), html("div", {}, load), faint(holds));
+    ? html("span", {class: `square ${health}`, title: `${node.name}: ${state}, ${load}, ${holds}. ${machine}`,
+      style: `--busy: ${Math.min(busy || 0, 1)}`})
+    : html("div", {class: `node ${health}`}, row(html("b", {}, node.name), state), bar(busy), html("div", {}, load), faint(holds),
+      faint(machine));
 }
 
 function drawProblems(nodes) {
@@ -57,7 +61,9 @@ function drawCluster(cluster, activity) {
   drawProblems(nodes);
 }
 
-function drawTraffic({nodes, hot_objects: hot}) {
+function drawTraffic({nodes, hot_objects: hot, bucket_bytes: bucketBytes}) {
+  const buckets = Object.entries(bucketBytes).sort(([, a], [, b]) => b - a).slice(0, MAX_BUCKETS);
+  $("#buckets").replaceChildren(...buckets.flatMap(([name, bytes]) => [row(name, size(bytes)), bar(bytes / buckets[0][1])]));
   const total = field => nodes.reduce((sum, node) => sum + node[field], 0);
   const shipped = total("shipped_bytes"), pulled = total("pulled_bytes"), most = Math.max(shipped, pulled);
   $("#moved").replaceChildren(

@@ -10,6 +10,7 @@ import dev.driftwood.gateway.http.RequestFailure;
 import dev.driftwood.invocation.InvocationRecord;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
@@ -49,7 +50,8 @@ class InvocationEndpointsTest {
                 List.of(),
                 1,
                 false,
-                0);
+                0,
+                new InvocationRecord.Call(null, Instant.EPOCH, null));
         exchange.request().hold(100 * MIB);
         try {
             exchange.send(InvocationEndpoints.accepted(ID, record));

@@ -23,6 +23,7 @@ class TriggerRequestTest {
 
     private static String saved(String arguments) throws RequestFailure {
         String body = "{\"prefix\": \"box\", \"function\": \"f\", \"arguments\": " + arguments + "}";
-        return TriggerRequest.parse(body.getBytes(UTF_8)).arguments();
+        return TriggerRequest.parse(body.getBytes(UTF_8), TriggerRequest.OF_A_TRIGGER)
+                .arguments();
     }
 }

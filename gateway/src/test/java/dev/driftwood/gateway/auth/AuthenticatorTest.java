@@ -45,8 +45,13 @@ import software.amazon.awssdk.http.auth.spi.signer.SignedRequest;
 import software.amazon.awssdk.identity.spi.AwsCredentialsIdentity;
 
 class AuthenticatorTest {
-    private static final Credentials CREDENTIALS = new Credentials("the-token", "AKID", "the/secret+key");
     private static final Instant NOW = Instant.parse("2027-01-04T23:59:00Z");
+    private static final Instant END_OF_OLD_SECRET = NOW.plusSeconds(30);
+    private static final Credentials CREDENTIALS = new Credentials(
+            "the-token",
+            "AKID",
+            "the/secret+key",
+            Optional.of(new Credentials.Previous("the old one", END_OF_OLD_SECRET)));
     private static final String PATH = "/photos/caf%C3%A9%20%2B~//../a.jpg?z=1&a=%2F%20b&a-b&flag";
 
     /** Three of the SDK's chunks. */
@@ -222,6 +227,33 @@ class AuthenticatorTest {
     }
 
     /** Framing has a few bytes that mean nothing, such as the last line's ending. */
+    @Test
+    void thePreviousSecretKeyAndItsKeysWorkUntilItsEnd() throws IOException {
+        var old = new Credentials("t", "AKID", "the old one");
+        Sent byOwner = Sent.signed(old, _ -> {});
+        Sent byKey = Sent.signed(old.deriveNew(), _ -> {});
+
+        assertThat(byOwner.receive(NOW)).isEqualTo(BODY);
+        // Only a key that has been proved is looked up, and here none is found.
+        assertRefused(byKey, ErrorCode.INVALID_ACCESS_KEY_ID);
+        assertRefusedAt(END_OF_OLD_SECRET, byOwner, ErrorCode.SIGNATURE_DOES_NOT_MATCH);
+        assertRefusedAt(END_OF_OLD_SECRET, byKey, ErrorCode.SIGNATURE_DOES_NOT_MATCH);
+    }
+
+    @Test
+    void aUrlUnderThePreviousSecretKeyGivesNoUseOfThePresentOne() throws IOException {
+        var old = new Credentials("t", "AKID", "the old one");
+        String url = RenditionUrl.sign("stream", "clips/a.mp4", "", Optional.empty(), old);
+
+        assertThat(Sent.signed(old, _ -> {})
+                        .withUri(url)
+                        .authenticate(NOW)
+                        .caller()
+                        .proved())
+                .map(Credentials::secretKey)
+                .contains(old.secretKey());
+    }
+
     private static void assertRefusedOrUnharmed(Sent sent) throws IOException {
         try {
             assertThat(Arrays.equals(sent.receive(NOW), BODY)).isTrue();
@@ -290,6 +322,10 @@ class AuthenticatorTest {
         }
 
         byte[] receive(Instant now) throws IOException {
+            return authenticate(now).request().body().readAllBytes();
+        }
+
+        Authenticator.Authenticated authenticate(Instant now) throws IOException {
             var request = new Request(
                     method,
                     RequestTarget.parse(uri),
@@ -299,10 +335,7 @@ class AuthenticatorTest {
                     System::nanoTime);
             return new Authenticator(
                             CREDENTIALS, _ -> Optional.empty(), new UrlLifetime(Duration.ofHours(2)), () -> now)
-                    .authenticate(request)
-                    .request()
-                    .body()
-                    .readAllBytes();
+                    .authenticate(request);
         }
     }
 }

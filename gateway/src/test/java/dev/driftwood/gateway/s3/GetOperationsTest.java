@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatIOException;
 import dev.driftwood.base.Budget;
 import dev.driftwood.base.Deadline;
 import dev.driftwood.base.load.AdmissionController;
+import dev.driftwood.gateway.auth.Caller;
 import dev.driftwood.gateway.http.HttpLimits;
 import dev.driftwood.gateway.http.HttpServer;
 import dev.driftwood.gateway.route.RequestAdmission;
@@ -92,7 +93,7 @@ class GetOperationsTest {
                 new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
                 Optional.empty(),
                 HttpLimits.within(MIB),
-                exchange -> exchange.send(downloads.serve(NAME, exchange.request())))) {
+                exchange -> exchange.send(downloads.serve(NAME, exchange.request(), Caller.NOBODY)))) {
             var link = (HttpURLConnection)
                     URI.create("http://localhost:" + server.address().getPort() + "/" + NAME)
                             .toURL()

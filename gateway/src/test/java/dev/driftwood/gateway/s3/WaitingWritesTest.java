@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThatCode;
 
 import dev.driftwood.base.Budget;
 import dev.driftwood.base.Deadline;
+import dev.driftwood.base.MonotonicClock;
 import dev.driftwood.base.load.AdmissionController;
 import dev.driftwood.gateway.auth.Caller;
 import dev.driftwood.gateway.auth.Permissions;
@@ -19,13 +20,14 @@ import dev.driftwood.gateway.http.Request;
 import dev.driftwood.gateway.http.RequestTarget;
 import dev.driftwood.gateway.http.Response;
 import dev.driftwood.gateway.route.RequestAdmission;
+import dev.driftwood.gateway.route.RequestDeadline;
 import dev.driftwood.invocation.function.Grants;
 import dev.driftwood.store.ObjectStore;
 import dev.driftwood.store.object.Bucket;
 import dev.driftwood.store.object.Metadata;
+import dev.driftwood.store.object.MultipartCompletion;
 import dev.driftwood.store.object.ObjectName;
 import dev.driftwood.store.object.ObjectVersion;
-import dev.driftwood.store.object.PutRequest;
 import dev.driftwood.store.object.StoreException;
 import dev.driftwood.store.object.WriteResult;
 import dev.driftwood.testing.ExpectedToFail;
@@ -48,6 +50,7 @@ import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Executors;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -90,7 +93,13 @@ class WaitingWritesTest {
     @BeforeEach
     void start() throws IOException {
         server = new HttpServer(
-                new InetSocketAddress("127.0.0.1", 0), Optional.empty(), HttpLimits.within(64 * MIB), this::handle);
+                new InetSocketAddress("127.0.0.1", 0),
+                Optional.empty(),
+                HttpLimits.within(64 * MIB),
+                exchange -> new RequestDeadline(MonotonicClock.SYSTEM, exchange::awaitedNanos).govern(() -> {
+                    handle(exchange);
+                    return exchange;
+                }));
     }
 
     @AfterEach
@@ -127,13 +136,10 @@ class WaitingWritesTest {
     }
 
     @Test
-    @ExpectedToFail(
-            issue = "Some requests can get their error after more than 10 s",
-            with = "the time that is left to list")
     void soHasAListingOfParts() throws IOException {
         lookUpTime = Duration.ofMillis(500);
 
-        askAcrossShards("parts", storage);
+        var _ = new RequestDeadline(MonotonicClock.SYSTEM, () -> 0).govern(() -> askAcrossShards("parts", storage));
 
         assertThat(leftToList).as("the time that is left to list").isLessThan(Duration.ofSeconds(7));
     }
@@ -435,20 +441,21 @@ class WaitingWritesTest {
             }
             case "bucket" -> Optional.of(new Bucket("box", 1, Instant.EPOCH));
             case "endOfMultipart" -> Optional.empty();
-            case "put" -> {
+            case "put", "completeMultipart" -> {
                 heldDuringWrite = server.heldBytes();
-                leftToWrite = (Duration) arguments[arguments.length - 1];
+                Object time = arguments[arguments.length - 1];
+                leftToWrite = time instanceof Deadline deadline ? deadline.remaining() : (Duration) time;
                 puts.incrementAndGet();
                 Deadline.after(Duration.ofMinutes(1)).await(() -> !arePutsSlow);
                 if (doPutsFail) {
                     throw new StoreException.Unavailable("no majority", null);
                 }
                 yield new WriteResult.Written(
-                        1, 0, ((PutRequest) arguments[0]).etag().orElse(ETAG));
+                        1, 0, arguments[0] instanceof MultipartCompletion completion ? completion.etag() : ETAG);
             }
             case "abortMultipart" -> new WriteResult.Barred();
             case "listAll" -> {
-                leftToList = (Duration) arguments[arguments.length - 1];
+                leftToList = ((Deadline) ((Supplier<?>) arguments[arguments.length - 1]).get()).remaining();
                 yield Stream.of(objectNamed(ObjectName.system("uploads/1/id/00001")));
             }
             case "write" -> {

@@ -23,12 +23,12 @@ import dev.driftwood.invocation.wire.Request;
 import dev.driftwood.invocation.wire.TaskEnding;
 import dev.driftwood.invocation.wire.TaskOrder;
 import dev.driftwood.invocation.wire.Verdict;
-import java.time.Duration;
 import java.time.Instant;
 import java.util.Collection;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -61,6 +61,7 @@ public final class Attempt implements CommittingAttempt {
     private Optional<String> fallbackReason = Optional.empty();
     private volatile @Nullable TaskOrder task;
     private BooleanSupplier isCancelled = () -> false;
+    private Consumer<String> longWaits = _ -> {};
     private @Nullable GuestMemoryLease lodger;
     private long paidOverlayBytes;
 
@@ -124,7 +125,7 @@ public final class Attempt implements CommittingAttempt {
             luggage.setNumber(number().toWire());
         }
         task().ifPresent(luggage::setTask);
-        if (request.hasCapture()) {
+        if (!capture.equals(CaptureProgress.getDefaultInstance())) {
             luggage.setCapture(capture);
         }
         return leading == null ? luggage.build() : luggage.setLeading(leading).build();
@@ -178,19 +179,28 @@ public final class Attempt implements CommittingAttempt {
         return isRetry;
     }
 
-    /** Whether rivals may be queueing behind it. Any thread may ask. */
+    @Override
     public boolean holdsTurn() {
         return turns.isHolding();
     }
 
-    /** How much longer it will queue with its rivals for a key, if it is doing so. Any thread may ask. */
-    public Optional<Duration> expectedWaitForKey() {
-        return turns.expectedWait();
+    @Override
+    public boolean isNearlyDue() {
+        return journey.isNearlyDue();
     }
 
-    /** Whether it has asked for a key's turn, and has heard nothing yet. Any thread may ask. */
-    public boolean awaitsWordOfATurn() {
-        return turns.isUnanswered();
+    /** Whether it is queueing with its rivals for a key. Any thread may ask. */
+    public boolean waitsForKey() {
+        return turns.isAsking();
+    }
+
+    /** The listener is given the key, every few seconds while the attempt queues for one. */
+    void reportLongWaitsTo(Consumer<String> listener) {
+        longWaits = listener;
+    }
+
+    void noteLongWaitFor(String key) {
+        longWaits.accept(key);
     }
 
     void stopAtSilence() {
@@ -219,7 +229,7 @@ public final class Attempt implements CommittingAttempt {
     void join(int index, TaskEnding ended) {
         overlay.join(ended.getFoundList());
         overlay.joinListed(ended.getListedList());
-        capture = RenditionDependencies.merge(capture, ended.getCapture());
+        dependOn(ended.getCapture());
         hasListed |= ended.getHasListed();
         journey.join(index, ended.getTraceList(), ended.getCpuNanos());
     }
@@ -250,6 +260,7 @@ public final class Attempt implements CommittingAttempt {
     /** Takes what a prefix has found for its own. Call it in place of running the function, before any write. */
     public void follow(Prefix prefix) {
         overlay.join(prefix.getFoundList());
+        dependOn(prefix.getOpened());
         journey.skipTo(prefix.getCpuNanos());
         reused = true;
         if (leading != null) {
@@ -285,7 +296,7 @@ public final class Attempt implements CommittingAttempt {
             case Step.Abandoned _ -> false;
         };
         if (endsPrefix) {
-            listener.prefixEnded(this, leading.addAllFound(overlay.sightings()), step);
+            listener.prefixEnded(this, leading.addAllFound(overlay.sightings()).setOpened(capture), step);
             leading = null;
         }
     }
@@ -360,13 +371,17 @@ public final class Attempt implements CommittingAttempt {
         return end;
     }
 
-    /** How far it has got with its rendition, if its request has a capture. */
+    /** How far it has got with its rendition, if its request has a capture, and what the renditions that it has opened depend on. */
     CaptureProgress capture() {
         return capture;
     }
 
     void captured(CaptureProgress progress) {
         capture = progress;
+    }
+
+    void dependOn(CaptureProgress more) {
+        capture = RenditionDependencies.merge(capture, more);
     }
 
     Overlay overlay() {

@@ -29,13 +29,14 @@ public record AttemptCommitter(CommitCoordinator coordinator, StoreEffects store
         return decision;
     }
 
-    /** For a run that was cut short at a key. */
-    CommitOutcome conflictOf(Attempt attempt, RerunException lost) throws HomeUnreachable {
-        ObjectName key = ObjectName.parse(lost.key());
-        if (lost.hasQueuedLong() && attempt.isAccepted()) {
-            coordinator.noteContested(attempt, key);
+    void noteLongWait(Attempt attempt, String key) {
+        try {
+            if (attempt.isAccepted()) {
+                coordinator.noteContested(attempt, ObjectName.parse(key));
+            }
+        } catch (HomeUnreachable _) {
+            // Home needs it only for the message of a failure, and is told again if the wait goes on.
         }
-        return new CommitOutcome.Conflict(key);
     }
 
     /** An attempt that has moved has to ask home for its arguments. Any other can run again, and still be refused. */

@@ -10,7 +10,6 @@ import dev.driftwood.store.commit.ChangeSet;
 import dev.driftwood.store.commit.KeyTurn;
 import dev.driftwood.store.commit.TurnAnswer;
 import dev.driftwood.store.object.ObjectName;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -42,13 +41,12 @@ final class AttemptKeyTurns {
     private static final int MAX_PLACES_LOST = 3;
 
     /** So many requests for one turn take about five seconds. Home is then told, in case the invocation's time runs out. */
-    private static final int MAX_REQUESTS = 20;
+    private static final int REQUESTS_IN_A_LONG_WAIT = 20;
 
     private final Attempt attempt;
     private final PackedTurns.Builder state;
     private volatile boolean isHolding;
     private volatile boolean isAsking;
-    private volatile Optional<Duration> expectedWait = Optional.empty();
 
     AttemptKeyTurns(Attempt attempt, PackedTurns packed) {
         this.attempt = attempt;
@@ -75,14 +73,9 @@ final class AttemptKeyTurns {
         return !isHolding && state.getContestedCount() == 0;
     }
 
-    /** Whether it has asked for a turn, and has heard nothing yet. Any thread may ask. */
-    boolean isUnanswered() {
-        return isAsking && expectedWait.isEmpty();
-    }
-
-    /** Present while it is queueing. Any thread may ask. */
-    Optional<Duration> expectedWait() {
-        return expectedWait;
+    /** Whether it has asked for turns, and has yet to get them all with its keys unchanged. Any thread may ask. */
+    boolean isAsking() {
+        return isAsking;
     }
 
     StoredKey lookUp(String key, Effect effect, StoreEffects store) {
@@ -93,6 +86,11 @@ final class AttemptKeyTurns {
         }
         if (isTold) {
             wanted.add(key);
+        }
+        if (!wanted.isEmpty()) {
+            store.guardFor(attempt)
+                    .checkMayHold(Stream.concat(state.getHeldList().stream(), wanted.stream())
+                            .toList());
         }
         StoredKey inTurn = takeAll(wanted, store).get(key);
         return inTurn != null ? inTurn : store.lookUp(key);
@@ -111,6 +109,13 @@ final class AttemptKeyTurns {
      */
     void takeForCommit(List<KeyCommit> commits, StoreEffects store) {
         renewAll(store);
+        // Outputs that are only replaced seldom have rivals, and a lone blind append holds nothing.
+        if (commits.stream()
+                        .anyMatch(commit -> commits.size() > 1 ? !isBlindReplacement(commit) : isCheckedWrite(commit))
+                && commits.stream().anyMatch(commit -> commit.content().isPresent())) {
+            store.guardFor(attempt)
+                    .checkMayHold(commits.stream().map(KeyCommit::key).toList());
+        }
         Stream<String> leastReplaced = commits.stream()
                 .filter(commit -> commits.size() > 1 && !state.getIsInLine() && isBlindReplacement(commit))
                 .map(KeyCommit::key)
@@ -146,16 +151,16 @@ final class AttemptKeyTurns {
                 case TurnAnswer.Granted(var now) -> {
                     hold(key);
                     if (attempt.overlay().hasFoundOtherThan(key, now)) {
-                        throw rerun(key, all, false);
+                        throw rerun(key, all);
                     }
                     found.put(key, now);
                 }
-                case TurnAnswer.Queued(var wait, var isNext) -> {
-                    // With other turns to take again, this queue is only a part of its wait.
-                    expectedWait = Optional.of(wait).filter(_ -> !isHolding);
-                    if (++requests > MAX_REQUESTS || attempt.isCancelled() || state.getIsInLine()) {
-                        throw rerun(key, all, requests > MAX_REQUESTS);
+                case TurnAnswer.Queued(var isNext) -> {
+                    store.guardFor(attempt).checkMayQueue(key);
+                    if (attempt.isCancelled() || state.getIsInLine()) {
+                        throw rerun(key, all);
                     }
+                    noteQueued(key, ++requests);
                     toAsk.addFirst(key);
                     if (isNext && !state.getHeldList().contains(key)) {
                         // Asking for them again renews their leases.
@@ -167,7 +172,6 @@ final class AttemptKeyTurns {
                 }
             }
         }
-        expectedWait = Optional.empty();
         isAsking = false;
         return found;
     }
@@ -193,9 +197,9 @@ final class AttemptKeyTurns {
         }
     }
 
-    private RerunException rerun(String lost, List<String> wanted, boolean hasQueuedLong) {
+    private RerunException rerun(String lost, List<String> wanted) {
         contest(Stream.concat(Stream.of(lost), wanted.stream()).toList());
-        return new RerunException(lost, hasQueuedLong);
+        return new RerunException(lost);
     }
 
     private static boolean isBlindReplacement(KeyCommit commit) {
@@ -223,20 +227,29 @@ final class AttemptKeyTurns {
         if (beside.size() > MAX_KEYS_BESIDE_A_PLACE) {
             return Optional.empty();
         }
+        SlowShardGuard guard = store.guardFor(attempt);
+        guard.checkMayHold(
+                Stream.concat(Stream.of(append.key()), others.stream().map(KeyCommit::key))
+                        .toList());
         isAsking = true;
-        for (int requests = 0; requests < MAX_REQUESTS && !attempt.isCancelled(); requests++) {
-            switch (store.joinAppends(append.key(), turn, append.bytes().size(), beside)) {
-                case TurnAnswer.Granted(var place) -> {
-                    return Optional.of(holdPlace(append.key(), turn.holder(), place));
-                }
-                case TurnAnswer.Queued(var wait, var _) -> expectedWait = Optional.of(wait);
+        for (int requests = 1; !attempt.isCancelled(); requests++) {
+            if (store.joinAppends(append.key(), turn, append.bytes().size(), beside)
+                    instanceof TurnAnswer.Granted(var place)) {
+                return Optional.of(holdPlace(append.key(), turn.holder(), place));
             }
+            guard.checkMayQueue(append.key());
+            noteQueued(append.key(), requests);
         }
-        throw new RerunException(append.key(), true);
+        throw new RerunException(append.key());
+    }
+
+    private void noteQueued(String key, int requests) {
+        if (requests % REQUESTS_IN_A_LONG_WAIT == 0) {
+            attempt.noteLongWaitFor(key);
+        }
     }
 
     private StoredKey holdPlace(String key, long holder, AppendPlace place) {
-        expectedWait = Optional.empty();
         isAsking = false;
         hold(key);
         state.setHolder(holder).setIsInLine(true);
@@ -261,7 +274,7 @@ final class AttemptKeyTurns {
     /** For a run that cannot go on with numbers that may never be true. */
     private void requireNoPrediction() {
         if (state.hasPredictedSize()) {
-            throw new RerunException(state.getHeld(0), false);
+            throw new RerunException(state.getHeld(0));
         }
     }
 

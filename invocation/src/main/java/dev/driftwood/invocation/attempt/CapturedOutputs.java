@@ -8,6 +8,7 @@ import dev.driftwood.continuation.Outcome;
 import dev.driftwood.continuation.RandomSeed;
 import dev.driftwood.continuation.RunInputs;
 import dev.driftwood.invocation.wire.CaptureDelivery;
+import dev.driftwood.invocation.wire.CaptureFailure;
 import dev.driftwood.invocation.wire.CaptureProgress;
 import dev.driftwood.invocation.wire.OutputCapture;
 import dev.driftwood.invocation.wire.Request;
@@ -65,10 +66,16 @@ public record CapturedOutputs(Recipient recipient, ClusterSecret secret) {
         };
     }
 
-    /** Does nothing unless the attempt has just computed a rendition. */
+    /** Does nothing unless the attempt has just computed a rendition, or failed to. */
     void complete(Attempt attempt, Outcome outcome) throws PermanentFailureException {
         if (attempt.request().hasCapture() && outcome instanceof Outcome.Succeeded) {
             deliver(attempt, CaptureDelivery.newBuilder().setCompleted(attempt.capture()));
+        } else if (attempt.request().hasCapture() && attempt.task().isEmpty()) {
+            var failure = CaptureFailure.newBuilder()
+                    .setFault(attempt.ending(outcome).getFault())
+                    .setProgress(attempt.capture());
+            var _ = recipient.deliver(
+                    attempt.request(), CaptureDelivery.newBuilder().setFailed(failure));
         }
     }
 

@@ -15,6 +15,7 @@ import dev.driftwood.invocation.placement.Placement;
 import dev.driftwood.invocation.placement.PlacementDecision;
 import dev.driftwood.invocation.wire.Entry;
 import dev.driftwood.invocation.wire.Request;
+import dev.driftwood.store.object.ObjectName;
 import dev.driftwood.store.object.StoreException;
 import java.util.Optional;
 import java.util.function.Supplier;
@@ -35,7 +36,8 @@ public record EffectHandler(
         AttemptCommitter committer,
         Forks forks,
         SharedRunListener followers,
-        CapturedOutputs outputs) {
+        CapturedOutputs outputs,
+        RenditionSource renditions) {
     private static final Logger log = LoggerFactory.getLogger(EffectHandler.class);
 
     /** Returns how the function ended, or nothing if it has gone on to another node. */
@@ -64,7 +66,10 @@ public record EffectHandler(
         Grants grants = Grants.of(attempt.request().getCode());
         EffectAnswerer objects = new AuthorizedEffects(grants, new OverlaidEffects(attempt, grants, store));
         EffectAnswerer effects = new AppendLineEffects(attempt, new ForkingEffects(attempt, forks, objects));
-        return attempt.request().hasCapture() ? new RenditionEffects(attempt, outputs, effects) : effects;
+        return new RenditionOpeningEffects(
+                attempt,
+                renditions,
+                attempt.request().hasCapture() ? new RenditionEffects(attempt, outputs, effects) : effects);
     }
 
     private boolean ships(Attempt attempt, Effect effect, Continuation rest) {
@@ -88,6 +93,7 @@ public record EffectHandler(
             forks.runTask(attempt, () -> handle(attempt, first));
             return Optional.empty();
         }
+        attempt.reportLongWaitsTo(key -> committer.noteLongWait(attempt, key));
         try {
             CommitOutcome decision = runOnce(attempt, first);
             while (decision instanceof CommitOutcome.Conflict) {
@@ -115,7 +121,7 @@ public record EffectHandler(
                     ? new CommitOutcome.Stopped("it has moved")
                     : committer.commit(attempt, end.get().outcome());
         } catch (RerunException early) {
-            return committer.conflictOf(attempt, early);
+            return new CommitOutcome.Conflict(ObjectName.parse(early.key()));
         } catch (PermanentFailureException failure) {
             return committer.coordinator().fail(attempt, failure.fault());
         } catch (ShardUnavailable unavailable) {
@@ -134,7 +140,12 @@ public record EffectHandler(
         RunInputs inputs = request.hasCapture()
                 ? outputs.repeatableInputs(request)
                 : attempt.inputs(attempt.workLed().isPresent());
-        return turn(attempt, () -> function.start(inputs, Functions.limitsOf(request.getCode()), supervisor));
+        return turn(
+                attempt,
+                () -> function.start(
+                        inputs.reusing(renditions.mayReuse(request)),
+                        Functions.limitsOf(request.getCode()),
+                        supervisor));
     }
 
     /** Runs guest code until its next step. */

@@ -5,12 +5,9 @@ import dev.driftwood.continuation.EffectAnswer;
 import dev.driftwood.continuation.EffectAnswer.Listing.Entry;
 import dev.driftwood.continuation.overlay.KeyOrder;
 import dev.driftwood.invocation.function.Grants;
-import dev.driftwood.store.object.Bucket;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
-import java.util.function.Function;
-import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /**
@@ -18,7 +15,7 @@ import java.util.stream.Stream;
  * objects that it may read, and the buckets and folders that lead to any of its grants. A program can therefore walk from
  * the root down to its files, and learns nothing of their neighbours.
  */
-record FolderListing(Grants grants, Supplier<List<Bucket>> buckets, Function<Effect.List, EffectAnswer> listKeys) {
+record FolderListing(Grants grants, KeyListing store) {
 
     EffectAnswer answer(Effect.List list) {
         String prefix = list.prefix();
@@ -31,7 +28,7 @@ record FolderListing(Grants grants, Supplier<List<Bucket>> buckets, Function<Eff
                 if (list.takesAnyEntry() && !entries.isEmpty()) {
                     break;
                 }
-                if (listKeys.apply(new Effect.List(readable, list.after(), list.limit(), true))
+                if (store.answer(new Effect.List(readable, list.after(), list.limit(), true))
                         instanceof EffectAnswer.Listing keys) {
                     keys.entries().forEach(entry -> entries.put(entry.key(), entry));
                 }
@@ -45,11 +42,9 @@ record FolderListing(Grants grants, Supplier<List<Bucket>> buckets, Function<Eff
     /** Those that exist whether or not they hold an object. */
     private Stream<String> foldersWithin(String prefix) {
         if (prefix.isEmpty() || isBucket(prefix)) {
-            List<String> visible = buckets.get().stream()
-                    .map(Bucket::name)
+            List<String> visible = store.bucketsAt(prefix).stream()
                     .filter(grants::reaches)
                     .map(bucket -> bucket + "/")
-                    .filter(bucket -> bucket.startsWith(prefix))
                     .toList();
             return prefix.isEmpty() || visible.isEmpty()
                     ? visible.stream()

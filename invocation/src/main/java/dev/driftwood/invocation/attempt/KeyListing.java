@@ -6,6 +6,7 @@ import dev.driftwood.continuation.EffectAnswer;
 import dev.driftwood.replication.liveness.ShardCircuitBreaker;
 import dev.driftwood.replication.map.KeyHash;
 import dev.driftwood.store.ObjectCalls;
+import dev.driftwood.store.object.Bucket;
 import dev.driftwood.store.object.InvalidNameException;
 import dev.driftwood.store.object.Listing;
 import dev.driftwood.store.object.ObjectName;
@@ -14,7 +15,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;
 
-/** Lists a prefix for a function, page by page. Keys are spread by their hashes, so a listing needs every shard. */
+/** Lists a prefix for a function, page by page. Keys are spread by their hashes, so without an index a listing needs every shard. */
 record KeyListing(ObjectCalls store, ShardCircuitBreaker breaker, Supplier<Deadline> patience) {
     EffectAnswer answer(Effect.List list) {
         int slash = list.prefix().indexOf('/');
@@ -26,12 +27,13 @@ record KeyListing(ObjectCalls store, ShardCircuitBreaker breaker, Supplier<Deadl
         }
         String root = bucket + "/";
         String prefix = slash < 0 ? "" : list.prefix().substring(slash + 1);
-        Optional<KeyHash> unavailable = breaker.anyOpen();
+        Optional<KeyHash> unavailable =
+                breaker.anyOpen().filter(_ -> !store.listings().isIndexed(bucket, prefix, patience.get()));
         if (unavailable.isPresent()) {
             // One key proves that a folder exists, but only all the shards together can show what is not there.
             var one = new Listing.Request(bucket, prefix, "", "", 1);
             List<EffectAnswer.Listing.Entry> found = list.takesAnyEntry()
-                    ? entriesOf(store.listSome(one, key -> !breaker.isOpen(key), patience.get()))
+                    ? entriesOf(store.listings().listSome(one, key -> !breaker.isOpen(key), patience.get()))
                     : List.of();
             if (found.isEmpty()) {
                 throw new ShardUnavailable("a part of the listing of " + list.prefix(), unavailable.get());
@@ -49,7 +51,23 @@ record KeyListing(ObjectCalls store, ShardCircuitBreaker breaker, Supplier<Deadl
             entries.addAll(entriesOf(page));
             after = page.next();
         }
+        if (list.takesAnyEntry() && entries.isEmpty() && prefix.endsWith("/")) {
+            store.listings().noteMissingFolder(bucket, prefix);
+        }
         return new EffectAnswer.Listing(entries);
+    }
+
+    /** All buckets for the empty prefix. For {@code BUCKET/}, that one if it exists, which usually costs no message. */
+    List<String> bucketsAt(String prefix) {
+        if (prefix.isEmpty()) {
+            return store.buckets(patience.get()).stream().map(Bucket::name).toList();
+        }
+        try {
+            String bucket = ObjectName.checkBucket(prefix.substring(0, prefix.length() - 1));
+            return store.bucketExists(bucket, patience.get()) ? List.of(bucket) : List.of();
+        } catch (InvalidNameException _) {
+            return List.of();
+        }
     }
 
     private static List<EffectAnswer.Listing.Entry> entriesOf(Listing page) {

@@ -35,7 +35,8 @@ record OverlaidEffects(Attempt attempt, Grants grants, StoreEffects store) imple
             }
             case Effect.Mutation mutation -> write(mutation);
 
-            case Effect.Fork _, Effect.Look _ -> throw new IllegalArgumentException(effect + " is not about objects");
+            case Effect.Fork _, Effect.Look _, Effect.OpenRendition _ ->
+                throw new IllegalArgumentException(effect + " is not about objects");
         };
         attempt.payForOverlay();
         attempt.turns().renewAll(store);

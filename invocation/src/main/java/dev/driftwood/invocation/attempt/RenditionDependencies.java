@@ -7,17 +7,23 @@ import dev.driftwood.continuation.overlay.Overlay;
 import dev.driftwood.invocation.function.Grants;
 import dev.driftwood.invocation.home.RequestDigests;
 import dev.driftwood.invocation.wire.CaptureProgress;
+import dev.driftwood.invocation.wire.Code;
 import dev.driftwood.invocation.wire.Dependency;
+import dev.driftwood.invocation.wire.Prefix;
 import dev.driftwood.invocation.wire.RecordedAnswer;
 import dev.driftwood.store.object.StoreException;
 import java.util.List;
+import java.util.Optional;
+import java.util.function.Function;
 import java.util.stream.Gatherers;
 
 /**
  * What a rendition's function has asked the store beyond its source, as a contact sheet asks for its photos. Functions are
  * deterministic, so the rendition is current for exactly as long as the same questions get the same answers.
+ *
+ * @param functions gives the code that a name stands for now
  */
-public record RenditionDependencies(StoreEffects store) {
+public record RenditionDependencies(StoreEffects store, Function<String, Optional<Code>> functions) {
     /** They travel with the continuation, and every request for the rendition repeats them all. */
     public static final int MAX_COUNT = 256;
 
@@ -29,10 +35,18 @@ public record RenditionDependencies(StoreEffects store) {
                 || dependencies.stream()
                         .gather(Gatherers.mapConcurrent(
                                 CHECKED_AT_ONCE,
-                                each -> digestOf(ask(each, grants)).equals(each.getAnswerDigest())))
+                                each -> presentDigestOf(each, grants).equals(each.getAnswerDigest())))
                         .toList()
                         .stream()
                         .allMatch(Boolean::booleanValue);
+    }
+
+    /** Whether the attempt would get the answers that the prefix got, from the store and from the renditions that it opened. */
+    public boolean wouldAnswerAlike(Prefix prefix, Attempt attempt) {
+        return store.wouldAnswerAlike(prefix)
+                && areCurrent(
+                        prefix.getOpened().getDependenciesList(),
+                        Grants.of(attempt.request().getCode()));
     }
 
     static void note(Attempt attempt, Effect question, EffectAnswer answer) {
@@ -47,9 +61,19 @@ public record RenditionDependencies(StoreEffects store) {
         } else {
             dependency.setKey(question.key());
         }
-        attempt.captured(merge(
-                attempt.capture(),
-                CaptureProgress.newBuilder().addDependencies(dependency).build()));
+        attempt.dependOn(
+                CaptureProgress.newBuilder().addDependencies(dependency).build());
+    }
+
+    /** @param code absent if there is no such function, or the caller may not invoke it */
+    static Dependency onFunction(String name, Optional<Code> code) {
+        ByteString deployed = code.map(
+                        found -> found.toBuilder().clearVersion().build().toByteString())
+                .orElse(ByteString.EMPTY);
+        return Dependency.newBuilder()
+                .setFunction(name)
+                .setAnswerDigest(RequestDigests.of(ByteString.EMPTY, "", deployed))
+                .build();
     }
 
     /** Adds the dependencies of {@code more}, such as a task's, and leaves the output as it is. */
@@ -67,6 +91,14 @@ public record RenditionDependencies(StoreEffects store) {
             }
         }
         return merged.setHasTooManyDependencies(areTooMany).build();
+    }
+
+    private ByteString presentDigestOf(Dependency dependency, Grants grants) {
+        String name = dependency.getFunction();
+        return dependency.hasFunction()
+                ? onFunction(name, functions.apply(name).filter(_ -> grants.mayInvoke(name)))
+                        .getAnswerDigest()
+                : digestOf(ask(dependency, grants));
     }
 
     private EffectAnswer ask(Dependency dependency, Grants grants) {

@@ -3,16 +3,10 @@ package dev.driftwood.invocation.attempt;
 /** The run cannot have this key as it needs it, so the function has to run again, and queue for it first. */
 final class RerunException extends RuntimeException {
     private final String key;
-    private final boolean hasQueuedLong;
 
-    RerunException(String key, boolean hasQueuedLong) {
+    RerunException(String key) {
         super(null, null, false, false);
         this.key = key;
-        this.hasQueuedLong = hasQueuedLong;
-    }
-
-    boolean hasQueuedLong() {
-        return hasQueuedLong;
     }
 
     String key() {

@@ -11,7 +11,9 @@ import dev.driftwood.continuation.overlay.ReadSegment;
 import dev.driftwood.continuation.wire.StoredKey;
 import dev.driftwood.invocation.function.Grants;
 import dev.driftwood.invocation.home.HomeClient;
+import dev.driftwood.invocation.home.InvocationIds;
 import dev.driftwood.invocation.placement.AttemptTrace;
+import dev.driftwood.invocation.placement.RenditionKey;
 import dev.driftwood.invocation.wire.Blocked;
 import dev.driftwood.invocation.wire.Prefix;
 import dev.driftwood.replication.liveness.ShardCircuitBreaker;
@@ -79,6 +81,11 @@ public final class StoreEffects {
     /** Reads that wait for stalled disks all fall due at once, and a core must then finish its part in a few seconds. */
     public boolean hasRoomToWait(int cores) {
         return stalledReads.get() < MAX_STALLED_READS_PER_CORE * cores;
+    }
+
+    SlowShardGuard guardFor(Attempt attempt) {
+        return new SlowShardGuard(
+                breaker, InvocationIds.homeOf(attempt.request().getId()));
     }
 
     ReadBuffer bufferFor(Attempt attempt) {
@@ -165,7 +172,7 @@ public final class StoreEffects {
         try {
             return call.get();
         } catch (StoreException.Unavailable | StoreException.OutcomeUnknown e) {
-            Optional<Blocked> behindARow = HomeClient.blockedBehindARow(e);
+            Optional<Blocked> behindARow = HomeClient.blockedAtAnotherShard(e);
             if (behindARow.isPresent()) {
                 throw new ShardUnavailable(behindARow.get());
             }
@@ -176,12 +183,19 @@ public final class StoreEffects {
     }
 
     EffectAnswer.Bytes read(Effect.Read read, Attempt attempt, ReadBuffer scratch) throws SupersededException {
+        ObjectName name = ObjectName.parse(read.key());
+        if (attempt.journey().leg().readBytes() == 0) {
+            store.expectReader(
+                    name,
+                    read.version(),
+                    read.offset(),
+                    attempt.journey().forecast().within(read).readBytes());
+        }
         if (isAtHand(read)) {
             return readInPlace(read);
         }
         queueAtTheDisk(read, attempt);
         long since = attempt.journey().beganAtNanos();
-        ObjectName name = ObjectName.parse(read.key());
         return !store.isAHolderStalled(name)
                         && store.load(
                                 name,
@@ -254,6 +268,7 @@ public final class StoreEffects {
                         && step instanceof Step.Yielded(Effect.Read read, Continuation rest)
                         && attempt.journey().leg().goesOnWith(read)
                         && !attempt.overlay().covers(read)
+                        && !RenditionKey.isOne(read.key())
                         && isAtHand(read);
                 reads++) {
             attempt.journey().resumed(read, rest, false);
@@ -281,6 +296,10 @@ public final class StoreEffects {
         if (!(effect instanceof Effect.Read read)) {
             return false;
         }
+        Optional<RenditionKey> rendition = RenditionKey.parse(read.key());
+        if (rendition.isPresent()) {
+            return !journey.isAt(rendition.get().owner());
+        }
         ObjectName name = ObjectName.parse(read.key());
         if (store.hasHere(name, read.version(), read.offset())) {
             // A small object is here because opening it pulled it.
@@ -294,16 +313,14 @@ public final class StoreEffects {
 
     /** The function has gone to another node for this effect. */
     void missed(Effect effect) {
-        if (effect instanceof Effect.Read read) {
+        if (effect instanceof Effect.Read read && !RenditionKey.isOne(read.key())) {
             store.noteMissed(ObjectName.parse(read.key()), read.version(), read.offset(), read.length());
         }
     }
 
     EffectAnswer list(Effect.List list, Grants grants) {
         var keys = new KeyListing(store, breaker, () -> patience(0));
-        return list.asFolder()
-                ? new FolderListing(grants, () -> store.buckets(patience(0)), keys::answer).answer(list)
-                : keys.answer(list);
+        return list.asFolder() ? new FolderListing(grants, keys).answer(list) : keys.answer(list);
     }
 
     /** Returns a ticket for the bytes, which are synced at the key's holders but are no part of any version. */
@@ -320,7 +337,7 @@ public final class StoreEffects {
         return new EffectAnswer.Bytes(MemorySegment.ofBuffer(buffer.flip()));
     }
 
-    private static Deadline patience(long bytes) {
+    static Deadline patience(long bytes) {
         return Deadline.after(PATIENCE.plusSeconds(bytes / SLOWEST_BYTES_A_SECOND));
     }
 }

@@ -10,7 +10,6 @@ import dev.driftwood.invocation.home.InvocationDeadline;
 import dev.driftwood.invocation.wire.Blocked;
 import dev.driftwood.invocation.wire.Command;
 import dev.driftwood.invocation.wire.Ending;
-import dev.driftwood.invocation.wire.Entry;
 import dev.driftwood.invocation.wire.Fault;
 import dev.driftwood.invocation.wire.Request;
 import dev.driftwood.replication.liveness.ShardCircuitBreaker;
@@ -90,7 +89,7 @@ public final class CommitCoordinator {
             ifUnanswered.forEach(Runnable::run);
             return stop(
                     attempt,
-                    HomeClient.blockedBehindARow(silence)
+                    HomeClient.blockedAtAnotherShard(silence)
                             .or(() -> unavailableShardOf(changes))
                             .orElseThrow(() -> silence));
         }
@@ -112,7 +111,7 @@ public final class CommitCoordinator {
 
     /** The request with its arguments, which an attempt leaves behind when it moves. It is empty if the attempt should stop. */
     public Optional<Request> requestOf(CommittingAttempt attempt) throws HomeUnreachable {
-        return steps.unfinishedEntryOf(attempt).map(Entry::getRequest);
+        return steps.wholeRequestOf(attempt);
     }
 
     private CommitOutcome prepareAndCommit(CommittingAttempt attempt, Ending ending, ChangeSet changes)

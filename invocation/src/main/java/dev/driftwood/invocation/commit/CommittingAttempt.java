@@ -12,4 +12,14 @@ public interface CommittingAttempt {
     InvocationNumber number();
 
     void acceptedAs(InvocationNumber number);
+
+    /** Whether rivals may be queueing behind it. Any thread may ask. */
+    default boolean holdsTurn() {
+        return false;
+    }
+
+    /** Whether a commit that waited for company might make it late. */
+    default boolean isNearlyDue() {
+        return false;
+    }
 }

@@ -8,15 +8,20 @@ import dev.driftwood.invocation.wire.Blocked;
 import dev.driftwood.invocation.wire.Command;
 import dev.driftwood.invocation.wire.Entry;
 import dev.driftwood.invocation.wire.FirstStep;
+import dev.driftwood.invocation.wire.Request;
 import dev.driftwood.invocation.wire.Verdict;
+import dev.driftwood.store.shard.ObjectMachine;
 import java.util.Optional;
 
 /** Commits an attempt's steps at its home. If it started early, the first goes by its gateway, with the acceptance. */
 record HomeSteps(HomeClient homes, WaitingGateways gateways) {
-    /** Every resend of an id runs early, and its claim is copied at the gateway and at the home, though only one is accepted. */
-    private static final int MAX_CLAIMED_BYTES = 136 << 10;
+    /** Room for an output that is kept in the log. Every resend of an id makes a claim, though only one is accepted. */
+    private static final int MAX_CLAIMED_BYTES = ObjectMachine.MAX_INLINE_BYTES + (8 << 10);
 
-    Verdict end(CommittingAttempt attempt, Command.End end) throws HomeUnreachable {
+    Verdict end(CommittingAttempt attempt, Command.End ending) throws HomeUnreachable {
+        Command.End end = ending.toBuilder()
+                .setIsUrgent(attempt.holdsTurn() || attempt.isNearlyDue())
+                .build();
         return take(
                 attempt,
                 FirstStep.newBuilder().setEnd(end),
@@ -38,11 +43,21 @@ record HomeSteps(HomeClient homes, WaitingGateways gateways) {
         }
     }
 
-    Optional<Entry> unfinishedEntryOf(CommittingAttempt attempt) throws HomeUnreachable {
-        var _ = claim(attempt, FirstStep.getDefaultInstance());
-        return attempt.isAccepted()
-                ? homes.findUnfinished(attempt.request().getId(), attempt.number())
-                : Optional.empty();
+    /** Losing a key does not get a send accepted, since it may have a long queue ahead of it. */
+    Optional<Request> wholeRequestOf(CommittingAttempt attempt) throws HomeUnreachable {
+        Request request = attempt.request();
+        if (!attempt.isAccepted()) {
+            Optional<Acceptance> answer = gateways.claim(
+                    request, FirstStep.newBuilder().setRunsAgain(true).build());
+            if (answer.filter(Acceptance::hasNumber).isEmpty()) {
+                return answer.filter(Acceptance::getIsDeferred)
+                        .map(deferred -> request.toBuilder()
+                                .setArguments(deferred.getArguments())
+                                .build());
+            }
+            attempt.acceptedAs(InvocationNumber.of(answer.orElseThrow().getNumber()));
+        }
+        return homes.findUnfinished(request.getId(), attempt.number()).map(Entry::getRequest);
     }
 
     /** For a verdict after which the attempt has nothing left to do. */

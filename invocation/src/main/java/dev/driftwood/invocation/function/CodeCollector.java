@@ -33,7 +33,7 @@ import org.slf4j.LoggerFactory;
  *
  * <ol>
  *   <li>A module's record gets a new revision whenever a name starts or stops pointing at it. So if no name points at it
- *       now, none has since that revision.
+ *       now, none has since that revision. One that a function keeps for a rollback is not unused.
  *   <li>The collector publishes the catalog when it first sees such a revision, and then waits for {@link #GRACE}. By then
  *       every lease on the old name has run out, and so has the time that a send has to be proposed in.
  *   <li>Only then does it ask every home which modules its unfinished invocations run. If one home cannot be asked,

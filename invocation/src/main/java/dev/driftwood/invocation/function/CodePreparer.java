@@ -1,12 +1,11 @@
 package dev.driftwood.invocation.function;
 
-import dev.driftwood.continuation.prepare.ModulePreparation;
+import dev.driftwood.continuation.prepare.PreparedCache;
 import dev.driftwood.continuation.run.FunctionRuntime;
 import dev.driftwood.invocation.function.DeploymentStage.Stage;
 import dev.driftwood.invocation.function.ModuleRegistry.AwaitedPart;
 import dev.driftwood.store.object.StoreException;
 import dev.driftwood.wasm.InvalidModuleException;
-import dev.driftwood.wasm.engine.jvm.JvmEngine;
 import dev.driftwood.wasm.job.JobMemory;
 import dev.driftwood.wasm.mapped.MappedBytes;
 import java.io.UncheckedIOException;
@@ -41,7 +40,7 @@ final class CodePreparer implements AutoCloseable {
     /** Code that the cluster has is not prepared again, whether for a resent deployment or for one with other data. */
     AwaitedPart await(MappedBytes code, long version, Consumer<DeploymentStage> progress)
             throws InvalidModuleException {
-        String source = ModuleRegistry.sha256(code) + "." + ModulePreparation.FORMAT + "." + new JvmEngine().name();
+        String source = PreparedCache.sourceOf(code);
         Optional<AwaitedPart> known = registry.awaitSavedCode(source, version);
         if (known.isPresent()) {
             return known.get();

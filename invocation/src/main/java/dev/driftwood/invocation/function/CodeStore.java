@@ -3,6 +3,7 @@ package dev.driftwood.invocation.function;
 import dev.driftwood.base.Deadline;
 import dev.driftwood.invocation.wire.StoredCode;
 import dev.driftwood.net.identity.NodeId;
+import dev.driftwood.replication.GroupCalls;
 import dev.driftwood.replication.liveness.PeerSuspicion;
 import dev.driftwood.replication.map.ClusterMap;
 import dev.driftwood.replication.map.MapCache;
@@ -108,7 +109,7 @@ final class CodeStore implements CodeCollector.CodeObjects {
     /** It needs every shard. */
     @Override
     public List<StoredObject> list() {
-        return store.listAll(ObjectName.SYSTEM_BUCKET, PREFIX, "", "", PATIENCE)
+        return store.listAll(ObjectName.SYSTEM_BUCKET, PREFIX, "", "", GroupCalls.TIME_TO_OUTLAST_A_RESTART)
                 .map(ObjectVersion::name)
                 .map(name -> new StoredObject(name, Long.parseLong(name.key().split("/", 3)[1])))
                 .toList();

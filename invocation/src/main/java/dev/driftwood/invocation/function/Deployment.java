@@ -17,7 +17,9 @@ import dev.driftwood.store.object.StoreException;
 import dev.driftwood.wasm.InvalidModuleException;
 import dev.driftwood.wasm.engine.StalledDiskException;
 import dev.driftwood.wasm.job.JobMemory;
+import dev.driftwood.wasm.mapped.MappedBytes;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
@@ -40,8 +42,8 @@ public final class Deployment {
 
     /** A deployment or a deletion of the same name finished first, and began later or changed what this one was to keep. */
     public static final class Overtaken extends Exception {
-        private Overtaken(String name) {
-            super("'" + name + "' was deployed again or deleted while this deployment was under way");
+        Overtaken(String name) {
+            super("'" + name + "' was deployed again, rolled back or deleted while this was under way");
         }
     }
 
@@ -62,6 +64,7 @@ public final class Deployment {
     private final FunctionRecord draft;
 
     private final UnaryOperator<FunctionSettings> change;
+    private final MappedBytes original;
     private final ModuleParts parts;
     private final Deadline deadline;
 
@@ -69,11 +72,13 @@ public final class Deployment {
             Services services,
             FunctionRecord draft,
             UnaryOperator<FunctionSettings> change,
+            MappedBytes original,
             ModuleParts parts,
             Deadline deadline) {
         this.change = change;
         this.services = services;
         this.draft = draft;
+        this.original = original;
         this.parts = parts;
         this.deadline = deadline;
     }
@@ -94,7 +99,7 @@ public final class Deployment {
             startUp.problem()
                     .ifPresent(
                             why -> record.setStartUpError(why.substring(0, Math.min(why.length(), MAX_ERROR_CHARS))));
-            image = services.registry().saveImage(startUp.image(), code);
+            image = services.registry().saveImage(startUp.image(), original, code);
         } catch (StoreException e) {
             services.registry().abandon(code);
             throw e;
@@ -147,7 +152,12 @@ public final class Deployment {
         Optional<FunctionRecord> current = transaction.get(FUNCTIONS, name()).map(Entry::value);
         boolean takesOver = mayReplace(current, record, change);
         if (takesOver) {
-            FunctionCatalog.point(transaction, name(), record);
+            List<FunctionRecord> before = transaction
+                    .get(FUNCTIONS, name())
+                    .map(FunctionHistory::versionsIn)
+                    .orElse(List.of());
+            FunctionCatalog.point(
+                    transaction, name(), FunctionHistory.afterDeploying(record, before, transaction.now()));
         }
         // This fails the transaction if the image has been collected, so a name never points at nothing.
         image.stopAwaiting(transaction);
@@ -165,7 +175,7 @@ public final class Deployment {
      * A client that sends its deployment again after a time-out must not be told that it conflicts with itself. That holds
      * even if only one of the two could capture the start-up, so their images are not compared.
      */
-    private static boolean areEquivalent(FunctionRecord other, FunctionRecord own) {
+    static boolean areEquivalent(FunctionRecord other, FunctionRecord own) {
         return other.getSha256().equals(own.getSha256())
                 && other.getCode().toBuilder()
                         .setVersion(own.getVersion())

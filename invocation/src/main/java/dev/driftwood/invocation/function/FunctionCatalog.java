@@ -90,11 +90,12 @@ final class FunctionCatalog {
         return catalog.get(MODULES, imageHash).map(image -> image.value().getCodeHash());
     }
 
-    /** The hashes of the images that these functions name, and of the code that these images name. */
+    /** The hashes of the images that these functions' versions name, and of the code that these images name. */
     static Set<String> hashesNamedBy(List<Entry<FunctionRecord>> functions, List<Entry<ModuleRecord>> modules) {
         return Stream.concat(
                         functions.stream()
-                                .map(function -> function.value().getCode().getHash()),
+                                .flatMap(function -> FunctionHistory.versionsIn(function).stream())
+                                .map(version -> version.getCode().getHash()),
                         modules.stream().map(module -> module.value().getCodeHash()))
                 .collect(Collectors.toSet());
     }

@@ -128,7 +128,7 @@ public final class FunctionService implements AutoCloseable {
 
     private void followCatalog() {
         try {
-            CatalogSnapshot latest = catalog.latest(Deadline.after(INTERVAL));
+            CatalogSnapshot latest = catalog.recent(Deadline.after(INTERVAL));
             Set<String> hashes = latest.list(MODULES).stream().map(Entry::name).collect(Collectors.toSet());
             if (!hashes.containsAll(knownModules)) {
                 keepProfilesOf.accept(hashes);

@@ -21,6 +21,7 @@ import java.time.Instant;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.UnaryOperator;
 import java.util.regex.Pattern;
@@ -51,15 +52,18 @@ public final class Functions {
      * Numbers a new version. The name keeps its meaning for now.
      *
      * @param change makes its settings from those that the name has
+     * @param allowed the most that it may be granted
      */
-    public Deployment beginDeployment(String name, StrippedModule module, UnaryOperator<FunctionSettings> change)
-            throws InvalidModuleException {
+    public Deployment beginDeployment(
+            String name, StrippedModule module, UnaryOperator<FunctionSettings> change, Grants allowed)
+            throws InvalidModuleException, GrantsExceededException {
         if (!NAME.matcher(name).matches()) {
             throw new InvalidModuleException("a function's name is 1 to 128 letters, digits, dots, dashes and"
                     + " underscores, and starts with a letter or a digit");
         }
         FunctionSettings settings = change.apply(FunctionSettings.of(
                 live(catalog.latest(Deadline.after(CHANGE_PATIENCE)).get(FUNCTIONS, name))));
+        GrantsExceededException.check(settings.grants(), allowed);
         Limits limits = settings.limits();
         if (limits.outputBytes() > MAX_RESULT_BYTES) {
             throw new InvalidModuleException(
@@ -78,7 +82,60 @@ public final class Functions {
                                 .build()))
                 .setSha256(HexFormat.of().formatHex(module.sha256().toByteArray()))
                 .build();
-        return new Deployment(services, record, change, parts, deadline);
+        return new Deployment(services, record, change, module.wasm(), parts, deadline);
+    }
+
+    public FunctionBackups backups() {
+        return new FunctionBackups(this, services);
+    }
+
+    /**
+     * Returns once every node would start the kept version, with the limits and grants that it had. It returns nothing if there is no
+     * such version. Deployments that are under way will not take over.
+     *
+     * @param version if it is empty, the one that served when the present one was deployed
+     */
+    public Optional<FunctionVersion> rollBack(String name, OptionalLong version, Grants allowed)
+            throws GrantsExceededException, Deployment.Overtaken {
+        long number = services.registry().nextVersion();
+        List<FunctionRecord> seen = versionsIn(catalog.lastKnown(), name);
+        // It is chosen outside the transaction, which may run twice and must not go back twice.
+        Optional<FunctionRecord> target = seen.stream()
+                .findFirst()
+                .flatMap(serving -> FunctionHistory.find(seen, version.orElse(serving.getReplacedVersion())));
+        if (target.isEmpty()) {
+            return Optional.empty();
+        }
+        GrantsExceededException.check(Grants.of(target.get().getCode()), allowed);
+        FunctionRecord next = FunctionHistory.afterRollingBack(target.get(), seen, number);
+        boolean hasTakenOver = catalog.change(Deadline.after(CHANGE_PATIENCE), transaction -> {
+            long current = transaction
+                    .get(FUNCTIONS, name)
+                    .map(entry -> entry.value().getVersion())
+                    .orElse(0L);
+            boolean isUnchanged = current == seen.getFirst().getVersion() && current < number;
+            if (isUnchanged) {
+                FunctionCatalog.point(transaction, name, next);
+            }
+            return isUnchanged || current == number;
+        });
+        if (!hasTakenOver) {
+            throw new Deployment.Overtaken(name);
+        }
+        catalog.awaitOldLeases();
+        return Optional.of(describe(next, catalog.lastKnown()));
+    }
+
+    /** The one that serves, and then the others that are kept, by how lately they served. */
+    public List<FunctionVersion> versions(String name) {
+        CatalogSnapshot latest = catalog.latest(Deadline.after(PATIENCE));
+        return versionsIn(latest, name).stream()
+                .map(record -> describe(record, latest))
+                .toList();
+    }
+
+    private static List<FunctionRecord> versionsIn(CatalogSnapshot catalog, String name) {
+        return catalog.get(FUNCTIONS, name).map(FunctionHistory::versionsIn).orElse(List.of());
     }
 
     /** The engine of each node that answers in time. */
@@ -113,7 +170,7 @@ public final class Functions {
         return live(latest.get(FUNCTIONS, name)).map(record -> describe(record, latest));
     }
 
-    /** The newest version of each function, by name. */
+    /** The serving version of each function, by name. */
     public List<FunctionVersion> list() {
         CatalogSnapshot latest = catalog.latest(Deadline.after(PATIENCE));
         return latest.list(FUNCTIONS).stream()
@@ -157,7 +214,11 @@ public final class Functions {
                 record.getSha256(),
                 limitsOf(code),
                 Grants.of(code),
-                catalog.get(FUNCTIONS, code.getFunction()).map(Entry::modified).orElse(Instant.EPOCH),
+                record.getDeployedMillis() != 0
+                        ? Instant.ofEpochMilli(record.getDeployedMillis())
+                        : catalog.get(FUNCTIONS, code.getFunction())
+                                .map(Entry::modified)
+                                .orElse(Instant.EPOCH),
                 module.getNativeBuildsCount() > 0 ? EngineChoice.NATIVE : EngineChoice.JVM,
                 module.getCompileErrorsMap().values().stream().findFirst(),
                 Optional.of(record.getStartUpError()).filter(error -> !error.isEmpty()));

@@ -12,14 +12,20 @@ import java.util.stream.Stream;
  *
  * @param read may be read, looked up and listed
  * @param write may be written, appended to and deleted
+ * @param functions those whose renditions may be opened, or {@code *}
  */
-public record Grants(List<String> read, List<String> write) {
+public record Grants(List<String> read, List<String> write, List<String> functions) {
     private static final String ANY = "*";
 
     /** They travel with every continuation. */
     private static final int MAX_TOTAL_LENGTH = 2048;
 
     public static final Grants ALL = new Grants(List.of(ANY), List.of(ANY));
+
+    /** With every function. */
+    public Grants(List<String> read, List<String> write) {
+        this(read, write, List.of(ANY));
+    }
 
     /** @throws IllegalArgumentException with a message for whoever wrote them */
     public static Grants parse(List<String> read, List<String> write) {
@@ -35,17 +41,21 @@ public record Grants(List<String> read, List<String> write) {
     }
 
     public static Grants of(Code code) {
+        Prefixes granted = code.getGrants();
         return code.hasGrants()
-                ? new Grants(code.getGrants().getReadList(), code.getGrants().getWriteList())
+                ? new Grants(
+                        granted.getReadList(),
+                        granted.getWriteList(),
+                        granted.getLimitsFunctions() ? granted.getFunctionsList() : ALL.functions)
                 : ALL;
     }
 
     public Code applyTo(Code code) {
-        return equals(ALL)
-                ? code
-                : code.toBuilder()
-                        .setGrants(Prefixes.newBuilder().addAllRead(read).addAllWrite(write))
-                        .build();
+        Prefixes.Builder granted = Prefixes.newBuilder().addAllRead(read).addAllWrite(write);
+        if (!functions.contains(ANY)) {
+            granted.setLimitsFunctions(true).addAllFunctions(functions);
+        }
+        return equals(ALL) ? code : code.toBuilder().setGrants(granted).build();
     }
 
     /** Given a prefix, whether all that starts with it may be read. */
@@ -57,6 +67,14 @@ public record Grants(List<String> read, List<String> write) {
         return covers(write, name);
     }
 
+    public boolean mayInvoke(String function) {
+        return functions.contains(ANY) || functions.contains(function);
+    }
+
+    public Grants withoutWriting() {
+        return new Grants(read, List.of(), functions);
+    }
+
     /** Whether anything in the bucket may be read or written. */
     public boolean reaches(String bucket) {
         return Stream.concat(read.stream(), write.stream())
@@ -65,7 +83,10 @@ public record Grants(List<String> read, List<String> write) {
 
     /** What both allow. */
     public Grants within(Grants other) {
-        return other.equals(ALL) ? this : new Grants(common(read, other.read), common(write, other.write));
+        List<String> ofBoth = functions.contains(ANY)
+                ? other.functions
+                : functions.stream().filter(other::mayInvoke).toList();
+        return other.equals(ALL) ? this : new Grants(common(read, other.read), common(write, other.write), ofBoth);
     }
 
     private static List<String> common(List<String> these, List<String> those) {

@@ -6,6 +6,7 @@ import com.google.protobuf.ByteString;
 import dev.driftwood.base.Deadline;
 import dev.driftwood.continuation.prepare.ModulePreparation;
 import dev.driftwood.invocation.wire.ModuleRecord;
+import dev.driftwood.invocation.wire.ModuleRecordOrBuilder;
 import dev.driftwood.invocation.wire.StoredCode;
 import dev.driftwood.store.catalog.Catalog;
 import dev.driftwood.store.catalog.CatalogSection.Entry;
@@ -15,7 +16,9 @@ import dev.driftwood.wasm.mapped.MappedBytes;
 import java.time.Duration;
 import java.util.HexFormat;
 import java.util.Optional;
+import java.util.function.BiFunction;
 import java.util.function.Function;
+import java.util.function.Predicate;
 
 /**
  * Saves the two parts of a module for a deployment, unless the cluster has them already. A part's record comes before its
@@ -65,14 +68,19 @@ final class ModuleRegistry {
     }
 
     /** From here on it is the image's record that keeps the code, and no longer the deployment. */
-    AwaitedPart saveImage(MappedBytes bytes, AwaitedPart code) {
+    AwaitedPart saveImage(MappedBytes bytes, MappedBytes original, AwaitedPart code) {
         String hash = sha256(MappedBytes.of(
                 ByteString.copyFromUtf8(code.hash() + sha256(bytes)).toByteArray()));
         AwaitedPart awaited = change(transaction -> {
             code.stopAwaiting(transaction);
             return await(transaction, hash, recordOf(transaction, hash).setCodeHash(code.hash()), code.version());
         });
-        return save(awaited, bytes);
+        return save(
+                save(awaited, bytes), original, ModuleRecordOrBuilder::hasOriginal, ModuleRecord.Builder::setOriginal);
+    }
+
+    MappedBytes read(StoredCode stored) {
+        return codeStore.read(stored);
     }
 
     /** Lets the part of a failed deployment be collected soon, and not only after hours. It never blocks. */
@@ -85,15 +93,23 @@ final class ModuleRegistry {
     }
 
     private AwaitedPart save(AwaitedPart part, MappedBytes bytes) {
+        return save(part, bytes, ModuleRecordOrBuilder::hasPortable, ModuleRecord.Builder::setPortable);
+    }
+
+    private AwaitedPart save(
+            AwaitedPart part,
+            MappedBytes bytes,
+            Predicate<ModuleRecordOrBuilder> isSaved,
+            BiFunction<ModuleRecord.Builder, StoredCode, ModuleRecord.Builder> note) {
         long id = part.record().getId();
         try {
-            if (!part.record().hasPortable()) {
+            if (!isSaved.test(part.record())) {
                 StoredCode stored = codeStore.save(id, bytes);
                 change(transaction -> FunctionCatalog.edit(
                         transaction,
                         part.hash(),
                         id,
-                        record -> record.hasPortable() ? record : record.setPortable(stored)));
+                        record -> isSaved.test(record) ? record : note.apply(record, stored)));
             }
             return part;
         } catch (StoreException e) {

@@ -6,6 +6,7 @@ import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.driftwood.base.Deadline;
 import dev.driftwood.continuation.memory.WrittenPages;
+import dev.driftwood.continuation.prepare.PreparedCache;
 import dev.driftwood.continuation.run.FunctionRuntime;
 import dev.driftwood.invocation.wire.CompileRequest;
 import dev.driftwood.invocation.wire.CompilerStatus;
@@ -20,6 +21,8 @@ import dev.driftwood.wasm.InvalidModuleException;
 import dev.driftwood.wasm.engine.aot.NativeEngine;
 import dev.driftwood.wasm.job.JobMemory;
 import dev.driftwood.wasm.mapped.MappedBytes;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -123,20 +126,36 @@ final class NativeCompiler implements AutoCloseable {
 
     private CompilerStatus answer(CompileRequest request) throws CallFailed.Refused {
         String hash = request.getHash();
+        String why = hindrance.isEmpty() || isInTheRelease(hash) ? "" : hindrance;
         switch (request.getAction()) {
-            case START -> enqueue(hash);
+            case START -> enqueue(hash, why);
             case AWAIT ->
                 Deadline.after(LONGEST_WAIT).await(() -> statusOf(hash).getPlace() == 0);
             case ASK, UNRECOGNIZED -> {}
         }
-        return statusOf(hash);
+        return statusOf(hash).toBuilder().setHindrance(why).build();
+    }
+
+    /** Such a module needs no tools. */
+    private boolean isInTheRelease(String hash) {
+        Optional<PreparedCache> release = PreparedCache.ofTheRelease();
+        Optional<String> source = catalog.lastKnown()
+                .get(MODULES, hash)
+                .map(module -> module.value().getSource());
+        try {
+            return release.isPresent()
+                    && source.isPresent()
+                    && engineName.isPresent()
+                    && !release.get().entriesOf(source.get(), engineName.get()).isEmpty();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 
     private synchronized CompilerStatus statusOf(String hash) {
         Queue queue = large.hashes.contains(hash) ? large : ordinary;
         return CompilerStatus.newBuilder()
                 .setEngine(engineName.orElse(""))
-                .setHindrance(hindrance)
                 .setQueueLength(queueLength())
                 .setPercent(queue.percent)
                 .setPlace(queue.hashes.indexOf(hash) + 1)
@@ -144,9 +163,9 @@ final class NativeCompiler implements AutoCloseable {
                 .build();
     }
 
-    private synchronized void enqueue(String hash) throws CallFailed.Refused {
-        if (!hindrance.isEmpty()) {
-            throw new CallFailed.Refused("it cannot compile, because " + hindrance);
+    private synchronized void enqueue(String hash, String why) throws CallFailed.Refused {
+        if (!why.isEmpty()) {
+            throw new CallFailed.Refused("it cannot compile, because " + why);
         }
         if (ordinary.hashes.contains(hash) || large.hashes.contains(hash)) {
             return;

@@ -1,5 +1,6 @@
 package dev.driftwood.invocation.home;
 
+import dev.driftwood.invocation.notice.NoticeMachine;
 import dev.driftwood.invocation.wire.AppliedWrite;
 import dev.driftwood.invocation.wire.Command;
 import dev.driftwood.invocation.wire.CommitRound;
@@ -203,7 +204,9 @@ final class CommitLedger {
 
     private Verdict conclude(Entry entry, Ending ending, List<AppliedWrite> writes) {
         Entry ended = entries.end(entry, ending, writes);
-        new TriggerDeliveries(table).end(entry, ended);
+        if (new TriggerDeliveries(table).end(entry, ended)) {
+            NoticeMachine.queue(table, ended);
+        }
         return Verdict.newBuilder().setGranted(true).setEntry(ended).build();
     }
 

@@ -23,7 +23,7 @@ import dev.driftwood.replication.map.ClusterMap;
 import dev.driftwood.replication.map.GroupRecipient;
 import dev.driftwood.replication.map.KeyHash;
 import dev.driftwood.replication.map.ShardId;
-import dev.driftwood.store.commit.DeciderSilent;
+import dev.driftwood.store.commit.OtherShardSilent;
 import dev.driftwood.store.commit.Round;
 import dev.driftwood.store.commit.RoundHomes;
 import dev.driftwood.store.object.ObjectName;
@@ -42,8 +42,7 @@ import java.util.function.Function;
 /** Every home's {@link InvocationLedger}, from any node. */
 public final class HomeClient {
 
-    /** Long enough for a node to restart, since among thousands of homes there is always one that lacks a majority. */
-    private static final Duration CENSUS_PATIENCE = Duration.ofMinutes(1);
+    private static final Duration CENSUS_PATIENCE = GroupCalls.TIME_TO_OUTLAST_A_RESTART;
 
     private static final int MAX_PROPOSALS = 5;
 
@@ -265,12 +264,12 @@ public final class HomeClient {
                 .build();
     }
 
-    /** What a call has to wait for, if it failed at the row of another commit. */
-    public static Optional<Blocked> blockedBehindARow(StoreException failure) {
-        return DeciderSilent.shardBehind(failure)
-                .map(shard -> Blocked.newBuilder()
-                        .setName("another commit to one of its objects")
-                        .setKeyHash(shard.value())
+    /** What a call has to wait for, if it failed at the row of another commit or at an index. */
+    public static Optional<Blocked> blockedAtAnotherShard(StoreException failure) {
+        return OtherShardSilent.behind(failure)
+                .map(silent -> Blocked.newBuilder()
+                        .setName(silent.holding())
+                        .setKeyHash(silent.shard().value())
                         .build());
     }
 

@@ -1,8 +1,10 @@
 package dev.driftwood.invocation.home;
 
 import com.google.protobuf.ByteString;
+import dev.driftwood.invocation.failure.FailureIndex;
 import dev.driftwood.invocation.wire.Command;
 import dev.driftwood.invocation.wire.Entry;
+import dev.driftwood.invocation.wire.FirstStep;
 import dev.driftwood.invocation.wire.ModulesInUse;
 import dev.driftwood.invocation.wire.Verdict;
 import dev.driftwood.replication.ApplyContext;
@@ -19,13 +21,14 @@ import java.util.Optional;
  *
  * <pre>
  *   id                                        its entry
+ *   0xfc | FailureQuery                       a page of the failed invocations
  *   0xfd | series:8 | sequence:8 | round:4    the name of that round's state
  *   0xfe | bytes:4 | id                       its entry, or only its size if that is more
  *   0xff                                      the modules in use
  * </pre>
  */
 public class HomeMachine implements ReplicatedMachine {
-    static final MachineId ID = new MachineId(3);
+    public static final MachineId ID = new MachineId(3);
     static final ByteString MODULES_IN_USE = ByteString.fromHex("ff");
 
     private static final byte ROUND = (byte) 0xfd;
@@ -52,6 +55,15 @@ public class HomeMachine implements ReplicatedMachine {
     @Override
     public boolean mayUseDiskReserve(ByteString command) {
         return !LedgerTable.parse(Command.parser(), command).hasAccept();
+    }
+
+    /** Any other acceptance, and a plan, is followed by more steps, which would all be late. */
+    @Override
+    public boolean mayWaitForCompany(ByteString encoded) {
+        Command command = LedgerTable.parse(Command.parser(), encoded);
+        FirstStep first = command.getAccept().getFirst();
+        Command.End end = command.hasAccept() ? first.getEnd() : command.getEnd();
+        return first.getIsUnderWay() || (end.hasEnding() && !end.getIsUrgent());
     }
 
     @Override
@@ -90,6 +102,8 @@ public class HomeMachine implements ReplicatedMachine {
                     .setLastFence(new LedgerTable(state).counters().getLastFence())
                     .build()
                     .toByteString();
+        } else if (query.startsWith(FailureIndex.QUERY)) {
+            return FailureIndex.search(state, query, context.range()).toByteString();
         } else if (!query.isEmpty() && query.byteAt(0) == ROUND) {
             ByteBuffer round = query.substring(1).asReadOnlyByteBuffer();
             long series = round.getLong();

@@ -3,11 +3,15 @@ package dev.driftwood.invocation.home;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Parser;
+import dev.driftwood.invocation.failure.FailureIndex;
 import dev.driftwood.invocation.wire.AppliedWrite;
 import dev.driftwood.invocation.wire.Command;
 import dev.driftwood.invocation.wire.Counters;
 import dev.driftwood.invocation.wire.Ending;
 import dev.driftwood.invocation.wire.Entry;
+import dev.driftwood.invocation.wire.IndexedFailure;
+import dev.driftwood.invocation.wire.Request;
+import dev.driftwood.net.transport.SharedBytes;
 import dev.driftwood.replication.ApplyContext;
 import dev.driftwood.replication.RecoveryEpoch;
 import dev.driftwood.replication.Table;
@@ -31,6 +35,7 @@ import java.util.stream.StreamSupport;
  *   'u' | sequence:8             Entry, unfinished
  *   'e' | sequence:8             Entry, ended
  *   'a' | account                bytes:8, of its ended entries, while it has any
+ *   'f' | ...                    the {@link FailureIndex}
  *   's' | sequence:8             Entry, unfinished, that format V37 suspended
  *   'h' | sequence:8 | step:4    V37Intent, until the invocation ends
  * </pre>
@@ -143,10 +148,25 @@ public class LedgerTable {
 
         /** Replaces an unfinished entry with its ended form. */
         public Entry end(Entry unfinished, Ending ending, List<AppliedWrite> writes) {
+            Request request = unfinished.getRequest();
+            boolean isIndexed = ending.hasFault() && !table.isCommandFromV37();
+            if (isIndexed) {
+                FailureIndex.put(
+                        table,
+                        IndexedFailure.newBuilder()
+                                .setPosition(FailureIndex.positionOf(request))
+                                .setInvocation(request.getId())
+                                .setAccount(request.getAccount())
+                                .setFunction(request.getCode().getFunction())
+                                .build());
+            }
             Entry ended = Entry.newBuilder()
                     .setSeries(unfinished.getSeries())
                     .setSequence(unfinished.getSequence())
-                    .setRequest(unfinished.getRequest().toBuilder().clearArguments())
+                    .setRequest(
+                            isIndexed || !request.getNotify().isEmpty()
+                                    ? request
+                                    : request.toBuilder().clearArguments().build())
                     .setRequestDigest(unfinished.getRequestDigest())
                     .setAttempts(unfinished.getAttempts())
                     .setEnding(ending)
@@ -268,6 +288,10 @@ public class LedgerTable {
                     table.delete(key(ENDED, entry.get().getSequence()));
                     table.delete(nameKey(entry.get().getRequest().getId()));
                     count(entry.get(), -1);
+                    if (entry.get().getEnding().hasFault() && !table.isCommandFromV37()) {
+                        FailureIndex.remove(
+                                table, FailureIndex.positionOf(entry.get().getRequest()));
+                    }
                 } else {
                     // It was unfinished at a split, and went with the other half. Only its intents may have stayed.
                     table.scanPrefix(key(V37_INTENT, sequence)).forEach(intent -> table.delete(intent.key()));
@@ -304,7 +328,7 @@ public class LedgerTable {
     /** For bytes that a node of this cluster wrote, and that a checksum has vouched for. */
     public static <T> T parse(Parser<T> parser, ByteString bytes) {
         try {
-            return parser.parseFrom(bytes);
+            return SharedBytes.parse(parser, bytes);
         } catch (InvalidProtocolBufferException e) {
             throw new IllegalStateException("an invocation's record is malformed", e);
         }

@@ -32,7 +32,8 @@ import java.util.function.Supplier;
  *
  * <p>If the attempt meets an unavailable shard before any of that, the gateway's one chance to propose is spent on a
  * look-up instead. The send joins the id's invocation if there is one, and is otherwise refused. The same happens if the
- * attempt is held back for seconds, behind others that cost far more than admission had expected. Until then it defers acceptance.
+ * attempt is held back for seconds, behind others that cost far more than admission had expected, or in a key's queue.
+ * Until then it defers acceptance. One that is likely to meet such a queue defers it too, but is accepted if it is still running then.
  */
 public final class PendingSubmission {
     /** A send must be proposed to its home within this time of resolving its function, or its code might be collected. */
@@ -44,7 +45,11 @@ public final class PendingSubmission {
     /** A deferral is renewed several times in this, unless the attempt has started or is lost. */
     private static final Duration DEFERRAL = Duration.ofSeconds(1);
 
-    private static final Duration LATEST_DEFERRAL = LATEST_PROPOSAL.minus(DEFERRAL.multipliedBy(2));
+    /** A send that is still held back at this age is refused. */
+    public static final Duration LATEST_DEFERRAL = LATEST_PROPOSAL.minus(DEFERRAL.multipliedBy(2));
+
+    /** Only a send that started early is so old when it is accepted. */
+    private static final Duration UNDER_WAY_AFTER = Duration.ofMillis(400);
 
     private final HomeClient homes;
 
@@ -59,6 +64,7 @@ public final class PendingSubmission {
 
     private volatile Optional<Blocked> obstacle = Optional.empty();
     private volatile Duration deferredUntilAge = Duration.ZERO;
+    private volatile boolean mayAwaitCommit = true;
     private volatile Duration commitLatency = Duration.ZERO;
 
     /** @param age how long ago the client's request arrived, on a clock that runs on while this node is paused */
@@ -73,12 +79,19 @@ public final class PendingSubmission {
         return request;
     }
 
+    public Duration age() {
+        return age.get();
+    }
+
     /** Has it accepted for an attempt that started early, unless that has been tried already. */
     public Acceptance claim(FirstStep first) {
-        if (first.hasHeldBack() && deferOrRefuse()) {
-            return Acceptance.newBuilder().setIsDeferred(true).build();
+        if (defers(first)) {
+            return Acceptance.newBuilder()
+                    .setIsDeferred(true)
+                    .setArguments(first.hasRunsAgain() ? request.getArguments() : "")
+                    .build();
         }
-        boolean carriedStep = propose(first);
+        boolean carriedStep = propose(first.hasAwaitsCommit() ? FirstStep.getDefaultInstance() : first);
         try {
             Verdict answer = verdict();
             if (answer.getGranted()) {
@@ -91,6 +104,33 @@ public final class PendingSubmission {
             // The client is told. If the send was accepted after all, its home will start it again.
         }
         return Acceptance.getDefaultInstance();
+    }
+
+    /** From now on only an attempt that is held back defers its acceptance. */
+    public void acceptWithoutAwaitingCommit() {
+        mayAwaitCommit = false;
+    }
+
+    private boolean defers(FirstStep first) {
+        return switch (first.getKindCase()) {
+            case HELD_BACK, RUNS_AGAIN -> deferOrRefuse();
+            case AWAITS_COMMIT -> mayAwaitCommit && defer();
+            default -> false;
+        };
+    }
+
+    /** Returns true if its acceptance may wait. */
+    private boolean defer() {
+        Duration now = age.get();
+        if (now.compareTo(LATEST_DEFERRAL) < 0) {
+            deferredUntilAge = now.plus(DEFERRAL);
+        }
+        return !isProposed.get() && now.compareTo(deferredUntilAge) < 0;
+    }
+
+    /** Whether its attempt has been heard to be alive, and to have rivals that a hedge would only join. */
+    public boolean wasDeferred() {
+        return deferredUntilAge.isPositive();
     }
 
     /** For a send whose attempt is held back. Returns true if its acceptance may wait, and otherwise withdraws it. */
@@ -203,8 +243,12 @@ public final class PendingSubmission {
      * Home denies a stale stamp, and always will, because it may have run the id and forgotten it, or the code may have been
      * collected. A send that is too young for either is proposed again, with the stamp of that denial.
      */
-    private Verdict accept(FirstStep first) throws HomeUnreachable {
+    private Verdict accept(FirstStep step) throws HomeUnreachable {
         Duration ageBefore = age.get();
+        FirstStep first = step.toBuilder()
+                .setIsUnderWay(step.getKindCase() == FirstStep.KindCase.KIND_NOT_SET
+                        && ageBefore.compareTo(UNDER_WAY_AFTER) > 0)
+                .build();
         Verdict answer = homes.accept(request, first, stamp);
         commitLatency = age.get().minus(ageBefore);
         while (answer.getIsStale()) {

@@ -64,25 +64,27 @@ public final class TriggerDeliveries {
         }
     }
 
-    public void end(Entry unfinished, Entry ended) {
+    /** Returns whether the outcome is the last word, which it is unless its event will be sent again. */
+    public boolean end(Entry unfinished, Entry ended) {
         if (!unfinished.getRequest().hasOrigin()) {
-            return;
+            return true;
         }
         Outbox outbox = Outbox.beside(homes);
         long subscription = unfinished.getRequest().getOrigin().getSubscription();
         long serial = unfinished.getRequest().getOrigin().getSerial();
         if (!ended.getEnding().hasFault()) {
             outbox.complete(subscription, serial);
-            return;
+            return true;
         }
         // Waiting for a shard that is down says nothing about the function, so it uses up no retry.
         int retries =
                 outbox.begun(subscription, serial).map(Event::getRetries).orElse(0) + (unfinished.hasBlocked() ? 0 : 1);
         if (!ended.getEnding().getFault().getOfFunction() && ended.getWritesCount() == 0 && retries <= MAX_RETRIES) {
             outbox.retry(subscription, serial, retries);
-        } else {
-            fail(ended);
+            return false;
         }
+        fail(ended);
+        return true;
     }
 
     /** Lists its event, if it has one, among those that only a person sends again. */

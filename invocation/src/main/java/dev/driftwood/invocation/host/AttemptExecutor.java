@@ -1,6 +1,5 @@
 package dev.driftwood.invocation.host;
 
-import dev.driftwood.base.load.AdmissionFlow;
 import dev.driftwood.continuation.InvalidContinuationException;
 import dev.driftwood.continuation.LoadedFunction;
 import dev.driftwood.continuation.Step;
@@ -66,16 +65,19 @@ public final class AttemptExecutor implements InvocationRecovery.Runner {
         this.announce = announce;
     }
 
-    public Optional<AdmissionFlow> admit(Request request) {
-        return admission.admit(request, sharing.covers(request)).join();
+    /** Returns the send as it was admitted. It may wait for its flow's turn. */
+    public Optional<Request> admit(Request send) {
+        boolean isShared = sharing.covers(send);
+        Request request = admission.classify(send, isShared);
+        return admission.admit(request, isShared).join().map(_ -> request);
     }
 
     public boolean admitBackground(String code) {
         return admission.admitBackground(code);
     }
 
-    public void observeCommit(AdmissionFlow flow, Duration latency) {
-        admission.observeCommit(flow, latency);
+    public void observeCommit(Request request, Duration latency) {
+        admission.observeCommit(InvocationAdmission.flowOf(request), latency);
     }
 
     public void learnFrom(Entry ended) {
@@ -86,12 +88,16 @@ public final class AttemptExecutor implements InvocationRecovery.Runner {
         admission.forget(request);
     }
 
-    public boolean isInBurst(AdmissionFlow flow) {
-        return admission.isInBurst(flow);
+    public boolean isInBurst(Request request) {
+        return admission.isInBurst(InvocationAdmission.flowOf(request));
     }
 
     public boolean isCrowdedBy(String code) {
         return attemptHeartbeats.isCrowdedBy(code);
+    }
+
+    public boolean hasRivals(String code) {
+        return attemptHeartbeats.hasRivals(code);
     }
 
     public boolean admitQuestion() {
@@ -119,8 +125,10 @@ public final class AttemptExecutor implements InvocationRecovery.Runner {
     }
 
     /** Starts the first attempt of a send that is not accepted yet. */
-    public void startEarly(Request request) {
-        run(Attempt.beginEarly(request, here), true);
+    public void startEarly(Request request, Duration age) {
+        Attempt attempt = Attempt.beginEarly(request, here);
+        attempt.journey().wasAdmittedAfter(age);
+        run(attempt, true);
     }
 
     /** Starts a rival to that attempt. It shares no work, or it would only wait for the attempt that it is to overtake. */

@@ -23,7 +23,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
-import java.util.function.Predicate;
 import java.util.stream.Collectors;
 
 /**
@@ -60,7 +59,7 @@ public final class AttemptHeartbeats {
     void add(LocalAttempt localAttempt) {
         visits.add(localAttempt);
         Attempt attempt = localAttempt.attempt();
-        if (attempt.isAccepted() || !contested.isContested(attempt.journey().code())) {
+        if (attempt.isAccepted() || !contested.holdsBack(attempt)) {
             noteIfDue(localAttempt);
         }
     }
@@ -78,17 +77,21 @@ public final class AttemptHeartbeats {
         return contested.isContested(code) || workers.crowding().codes().contains(code);
     }
 
+    boolean hasRivals(String code) {
+        return contested.hasRivals(code);
+    }
+
     public int attemptsHere() {
         return visits.size();
     }
 
     /** Call this a few times a second, from one thread. It never waits. */
     public void send(long nowNanos) {
-        Predicate<LocalAttempt> isLateAtAKey = contested.review(visits, nowNanos);
+        contested.review(visits, nowNanos);
         WorkerPool.Crowding crowding = workers.crowding();
         for (LocalAttempt localAttempt : visits) {
             Attempt attempt = localAttempt.attempt();
-            if (!(crowding.holdsBack(attempt) || isLateAtAKey.test(localAttempt))
+            if (!(crowding.holdsBack(attempt) || contested.holdsBack(attempt))
                     || attempt.isAccepted()
                     || attempt.task().isPresent()) {
                 noteIfDue(localAttempt);
@@ -137,7 +140,11 @@ public final class AttemptHeartbeats {
         } else if (attempt.isAccepted()) {
             due.add(attempt.number());
         } else {
-            Thread.startVirtualThread(() -> claim(localAttempt, FirstStep.newBuilder()));
+            FirstStep.Builder first = FirstStep.newBuilder();
+            if (contested.awaitsCommit(attempt)) {
+                first.setAwaitsCommit(true);
+            }
+            Thread.startVirtualThread(() -> claim(localAttempt, first));
         }
     }
 

@@ -1,84 +1,81 @@
 package dev.driftwood.invocation.host;
 
-import dev.driftwood.invocation.home.InvocationDeadline;
+import dev.driftwood.invocation.attempt.Attempt;
+import dev.driftwood.invocation.home.PendingSubmission;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.Predicate;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 
 /**
- * Holds back the calls on this node that would queue at a key for too long, so that they are refused and not accepted. Where one
- * of a function's calls does, its others are expected to join it, and are held back before they have come so far. So are those of
- * a sudden burst, for a time that refuses none, since on a cold node they would all be accepted before the first had reached a key.
+ * Keeps the calls on this node from being accepted while they queue for a key, so that a queue never holds more accepted calls than
+ * have had their turn in it. No forecast of the wait is needed, and none could be trusted on cores that are full.
+ *
+ * <p>A slow call would be accepted before it had reached its key, or its second key. So once one of a function's calls is late at a
+ * key, the others try to be accepted only with their commits. They are all held back while many are late, and for the first moments
+ * of a sudden burst, which refuses none.
  */
 final class ContestedFunctions {
-    /** The pace may halve, and the wait still ends well before the deadline. */
-    private static final Duration LONGEST_WAIT = InvocationDeadline.GIVE_UP_AFTER.dividedBy(3);
-
-    /** Until then a call's place says little, since older ones are still arriving ahead of it. */
-    private static final Duration TIME_TO_REACH_A_QUEUE = Duration.ofSeconds(1);
-
     private static final int MOST_LATE_CALLS = 4;
     private static final int MOST_UNPROVEN_CALLS = 8;
     private static final Duration PROBATION = Duration.ofSeconds(2);
 
-    /** A function that has been this busy so lately is not put on probation again. */
-    private static final Duration BURST_MEMORY = Duration.ofSeconds(10);
+    /** A queue has to show before the probation ends. */
+    private static final Duration LATE = PROBATION.multipliedBy(3).dividedBy(4);
 
-    /** Both are by the hash of the module. */
+    /** How long a burst or a late call is remembered. A burst that goes on is not put on probation again. */
+    private static final Duration MEMORY = Duration.ofSeconds(10);
+
+    /** All are by the hash of the module. */
     private final Map<String, Long> contestedUntil = new ConcurrentHashMap<>();
 
+    private final Map<String, Long> lastLateAt = new ConcurrentHashMap<>();
     private final Map<String, Long> lastBurstAt = new HashMap<>();
 
-    /** Returns which attempts are held back. Call it a few times a second, from one thread. */
-    Predicate<LocalAttempt> review(Set<LocalAttempt> here, long nowNanos) {
-        Set<LocalAttempt> late = here.stream()
-                .filter(local -> local.attempt()
-                                .expectedWaitForKey()
-                                .map(ageOf(local, nowNanos)::plus)
-                                .orElse(Duration.ZERO)
-                                .compareTo(LONGEST_WAIT)
-                        > 0)
-                .collect(Collectors.toSet());
-        List<String> queued = codesWithMoreThan(MOST_LATE_CALLS, late.stream());
-
-        // Calls that commit at their first try, or meet their first conflict, are accepted by that. So the flow is shed
-        // too.
-        late.stream()
-                .filter(local ->
-                        queued.contains(codeOf(local)) && ageOf(local, nowNanos).compareTo(PROBATION) > 0)
-                .forEach(local -> local.attempt().journey().reportQueue(LONGEST_WAIT));
-
+    /** Call it a few times a second, from one thread. */
+    void review(Set<LocalAttempt> here, long nowNanos) {
         contestedUntil.values().removeIf(until -> nowNanos - until > 0);
-        lastBurstAt.values().removeIf(at -> nowNanos - at > BURST_MEMORY.toNanos());
-        Stream<LocalAttempt> unproven = here.stream()
-                .filter(local ->
-                        !local.attempt().isAccepted() && local.attempt().task().isEmpty())
-                .filter(local -> ageOf(local, nowNanos).compareTo(AttemptHeartbeats.INTERVAL.dividedBy(2)) > 0);
-        for (String code : codesWithMoreThan(MOST_UNPROVEN_CALLS, unproven)) {
-            if (lastBurstAt.put(code, nowNanos) == null) {
-                contestedUntil.putIfAbsent(code, nowNanos + PROBATION.toNanos());
-            }
-        }
-        // Refusals empty a queue, and the flood that filled it may be only a moment behind.
-        late.forEach(local -> contestedUntil.put(codeOf(local), nowNanos + LONGEST_WAIT.toNanos()));
-        // A leader that lags may take longer than the probation to say how long its queue is.
-        Stream<LocalAttempt> unanswered =
-                here.stream().filter(local -> local.attempt().awaitsWordOfATurn() && !isYoung(local, nowNanos));
-        codesWithMoreThan(MOST_LATE_CALLS, unanswered)
-                .forEach(code -> contestedUntil.put(code, nowNanos + LONGEST_WAIT.toNanos()));
-        return local -> local.attempt().expectedWaitForKey().isPresent()
-                ? late.contains(local) || isYoung(local, nowNanos)
-                : local.attempt().awaitsWordOfATurn() || isContested(codeOf(local));
+        lastBurstAt.values().removeIf(at -> nowNanos - at > MEMORY.toNanos());
+        lastLateAt.values().removeIf(at -> nowNanos - at > MEMORY.toNanos());
+        here.stream()
+                .map(LocalAttempt::attempt)
+                .filter(call ->
+                        call.task().isEmpty() && isOlder(call, AttemptHeartbeats.INTERVAL.dividedBy(2), nowNanos))
+                .collect(Collectors.groupingBy(call -> call.journey().code()))
+                .forEach((code, slowCalls) -> review(code, slowCalls, nowNanos));
     }
 
-    private static boolean isYoung(LocalAttempt local, long nowNanos) {
-        return ageOf(local, nowNanos).compareTo(TIME_TO_REACH_A_QUEUE) < 0;
+    private void review(String code, List<Attempt> slowCalls, long nowNanos) {
+        if (slowCalls.stream().filter(call -> !call.isAccepted()).count() > MOST_UNPROVEN_CALLS
+                && lastBurstAt.put(code, nowNanos) == null) {
+            contestedUntil.putIfAbsent(code, nowNanos + PROBATION.toNanos());
+        }
+        List<Attempt> late = slowCalls.stream()
+                .filter(call -> call.waitsForKey() && isOlder(call, LATE, nowNanos))
+                .toList();
+        if (!late.isEmpty()) {
+            lastLateAt.put(code, nowNanos);
+        }
+        if (late.size() > MOST_LATE_CALLS) {
+            // Refusals empty a queue, and the flood that filled it may be only a moment behind.
+            contestedUntil.put(code, nowNanos + PendingSubmission.LATEST_DEFERRAL.toNanos());
+            late.forEach(call -> call.journey()
+                    .reportQueue(Duration.ofNanos(nowNanos - call.journey().beganAtNanos())));
+        }
+    }
+
+    /** Whether its acceptance should wait. Any thread may ask. */
+    boolean holdsBack(Attempt attempt) {
+        return attempt.waitsForKey()
+                || (!attempt.holdsTurn() && isContested(attempt.journey().code()));
+    }
+
+    /** Whether it may yet have to queue or to run again, so that it had better be accepted with its commit. Any thread may ask. */
+    boolean awaitsCommit(Attempt attempt) {
+        return attempt.holdsTurn() || hasRivals(attempt.journey().code());
     }
 
     /** Any thread may ask. */
@@ -86,21 +83,12 @@ final class ContestedFunctions {
         return contestedUntil.containsKey(code);
     }
 
-    private static List<String> codesWithMoreThan(int calls, Stream<LocalAttempt> among) {
-        return among
-                .collect(Collectors.groupingBy(ContestedFunctions::codeOf, Collectors.counting()))
-                .entrySet()
-                .stream()
-                .filter(code -> code.getValue() > calls)
-                .map(Map.Entry::getKey)
-                .toList();
+    /** Whether one of its calls has lately been late at a key. Any thread may ask. */
+    boolean hasRivals(String code) {
+        return lastLateAt.containsKey(code);
     }
 
-    private static Duration ageOf(LocalAttempt local, long nowNanos) {
-        return Duration.ofNanos(nowNanos - local.attempt().journey().beganAtNanos());
-    }
-
-    private static String codeOf(LocalAttempt local) {
-        return local.attempt().journey().code();
+    private static boolean isOlder(Attempt call, Duration age, long nowNanos) {
+        return nowNanos - call.journey().beganAtNanos() > age.toNanos();
     }
 }

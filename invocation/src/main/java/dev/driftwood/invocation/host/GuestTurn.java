@@ -1,7 +1,9 @@
 package dev.driftwood.invocation.host;
 
+import dev.driftwood.base.load.AdmissionFlow;
 import dev.driftwood.continuation.Step;
 import dev.driftwood.invocation.attempt.Attempt;
+import dev.driftwood.invocation.placement.AttemptTrace;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
 import java.time.Duration;
@@ -15,12 +17,19 @@ final class GuestTurn {
     private static final Duration FORECAST_SLACK = Duration.ofMillis(2);
 
     static final Comparator<GuestTurn> BY_DUE = (a, b) -> Long.signum(a.dueAt - b.dueAt);
+    static final Comparator<GuestTurn> BY_SLACK = (a, b) -> Long.signum(a.startBy - b.startBy);
+
+    /** A busy node's functions get about two thirds of its cores. */
+    private static final double TIME_OVER_CPU = 1.5;
+
     private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
 
     final TurnLane lane;
     final Attempt attempt;
     final String code;
+    final AdmissionFlow flow;
     final long dueAt;
+    private final long startBy;
     final long expectedNanos;
     final Supplier<Step> guest;
     final CompletableFuture<Step> next = new CompletableFuture<>();
@@ -39,7 +48,11 @@ final class GuestTurn {
         this.lane = lane;
         this.attempt = attempt;
         code = attempt.journey().code();
+        flow = InvocationAdmission.flowOf(attempt.request());
         this.dueAt = dueAt;
+        // The bound keeps a long turn behind work that is due at once.
+        startBy =
+                dueAt - Math.min((long) (TIME_OVER_CPU * (double) expectedNanos), AttemptTrace.DUE_AFTER.toNanos() / 2);
         this.expectedNanos = expectedNanos;
         this.guest = guest;
     }

@@ -28,6 +28,9 @@ public final class InvocationAdmission {
     /** With this much computing ahead of it, a node takes nothing more from anyone. */
     private static final Duration FULL_QUEUE = Duration.ofSeconds(5);
 
+    /** One core has the time for so many, even if each uses all the CPU time that a function may. */
+    private static final int CALLS_THAT_ALWAYS_FIT = 2;
+
     private static final int MAX_FUNCTIONS = 10_000;
 
     /** How long a new turn would wait for one of this node's own cores. */
@@ -40,10 +43,22 @@ public final class InvocationAdmission {
         static final UsualCost UNKNOWN = new UsualCost(0, 0);
         private static final int INVOCATIONS_REMEMBERED = 8;
 
+        /** One call in hundreds may be a thousand times heavier, and must not get the others refused. */
+        private static final int MOST_OVER_USUAL = 16;
+
+        /** A larger commit waits for a turn of its own, when its cost is known exactly. */
+        private static final int MOST_PRICED_WRITES = 4;
+
+        static UsualCost of(Entry ended) {
+            return new UsualCost(Math.min(ended.getWritesCount(), MOST_PRICED_WRITES), (double)
+                    ended.getEnding().getCpuMicros());
+        }
+
         UsualCost after(UsualCost last) {
+            double heededMicros = Math.min(last.cpuMicros, MOST_OVER_USUAL * (double) total().toNanos() / 1000);
             return new UsualCost(
                     writes + (last.writes - writes) / INVOCATIONS_REMEMBERED,
-                    cpuMicros + (last.cpuMicros - cpuMicros) / INVOCATIONS_REMEMBERED);
+                    cpuMicros + (heededMicros - cpuMicros) / INVOCATIONS_REMEMBERED);
         }
 
         Duration ofFunction() {
@@ -61,7 +76,7 @@ public final class InvocationAdmission {
     }
 
     private final AdmissionController controller;
-    private final BacklogLimiter backlogs;
+
     private final CoreQueues cores;
     private final BooleanSupplier hasMemory;
     private final HotObjects hotObjects;
@@ -74,21 +89,31 @@ public final class InvocationAdmission {
 
     public InvocationAdmission(
             AdmissionController controller,
-            BacklogLimiter backlogs,
             CoreQueues cores,
             BooleanSupplier hasMemory,
             HotObjects hotObjects,
             MeterRegistry metrics) {
         this.controller = controller;
-        this.backlogs = backlogs;
+
         this.cores = cores;
         this.hasMemory = hasMemory;
         this.hotObjects = hotObjects;
         refusals = Counter.builder("driftwood.refusals")
                 .description(
-                        "Invocations that were shed, by what was short: this node's workers or memory, or their flow's share or backlog")
+                        "Invocations that were shed, by what was short: this node's workers or memory, or their flow's share ")
                 .withRegistry(metrics);
-        List.of("workers", "memory", "share", "backlog").forEach(cause -> refusals.withTag("short_of", cause));
+        List.of("workers", "memory", "share").forEach(cause -> refusals.withTag("short_of", cause));
+    }
+
+    /** Marks a send with its flow, which then goes wherever its attempts do. Call it once for each send. */
+    public Request classify(Request send, boolean isShared) {
+        Optional<String> hotObject = hotObjects.hotObjectOf(send.getArguments());
+        if (hotObject.isEmpty() && !isShared) {
+            return send;
+        }
+        String name =
+                (isShared ? "shared " : "") + hotObject.orElse(send.getCode().getHash());
+        return send.toBuilder().setFlow(name.hashCode()).build();
     }
 
     /**
@@ -103,10 +128,8 @@ public final class InvocationAdmission {
         }
         String code = request.getCode().getHash();
         UsualCost usual = usualCostOf(code);
-        AdmissionFlow flow = isShared ? AdmissionFlow.ofInvocations("shared " + code) : flowOf(request);
-        if (!backlogs.tryAdd(flow, SendId.of(request), usual.ofFunction())) {
-            return CompletableFuture.completedFuture(refuse("backlog"));
-        }
+        AdmissionFlow flow = flowOf(request);
+
         boolean isShort = new LegForecast(0, usual.ofFunction().toNanos()).isShort();
         // A surge of cheap calls never waits for a long turn, but it slows those that run. So it yields when they
         // queue.
@@ -114,24 +137,18 @@ public final class InvocationAdmission {
         Duration wait = cores.waitFor(true);
         controller.observeStart(flow, isCheapSurge ? wait.plus(cores.waitFor(false)) : wait);
         return controller
-                .admit(flow, isShared ? usual.ofPlatform() : usual.total())
-                .thenApply(isAdmitted -> {
-                    if (isAdmitted) {
-                        return Optional.of(flow);
-                    }
-                    forget(request);
-                    return refuse("share");
-                });
+                .admit(flow, isShared ? usual.ofPlatform() : usual.total(), SendId.of(request))
+                .thenApply(isAdmitted -> isAdmitted ? Optional.of(flow) : refuse("share"));
     }
 
     /** Whether so many of the flow's calls are unfinished that one more should show its cost before it is accepted. */
     public boolean isInBurst(AdmissionFlow flow) {
-        return backlogs.isInBurst(flow);
+        return controller.backlogOf(flow) > CALLS_THAT_ALWAYS_FIT;
     }
 
     /** For a send that was admitted, and has left nothing running. */
     public void forget(Request request) {
-        backlogs.remove(SendId.of(request), false);
+        controller.release(flowOf(request), SendId.of(request), false);
     }
 
     /** Another attempt at an accepted invocation. Its flow outweighs any of new work, but cannot shut those out. */
@@ -176,10 +193,9 @@ public final class InvocationAdmission {
     }
 
     public void learnFrom(Entry ended) {
-        backlogs.remove(SendId.of(ended.getRequest()), true);
-        var last =
-                new UsualCost(ended.getWritesCount(), (double) ended.getEnding().getCpuMicros());
-        usualCosts.asMap().merge(ended.getRequest().getCode().getHash(), last, UsualCost::after);
+        controller.release(flowOf(ended.getRequest()), SendId.of(ended.getRequest()), true);
+
+        usualCosts.asMap().merge(ended.getRequest().getCode().getHash(), UsualCost.of(ended), UsualCost::after);
     }
 
     /** What recent invocations of the module with this hash computed, or zero if this node has seen none end. */
@@ -191,10 +207,12 @@ public final class InvocationAdmission {
         return controller.schedulingDelay();
     }
 
-    private AdmissionFlow flowOf(Request request) {
-        String code = request.getCode().getHash();
+    static AdmissionFlow flowOf(Request request) {
+        if (request.getIsBackground()) {
+            return AdmissionFlow.BACKGROUND;
+        }
         return AdmissionFlow.ofInvocations(
-                hotObjects.hotObjectOf(request.getArguments()).orElse(code));
+                request.getFlow() == 0 ? request.getCode().getHash() : Integer.toHexString(request.getFlow()));
     }
 
     private UsualCost usualCostOf(String code) {

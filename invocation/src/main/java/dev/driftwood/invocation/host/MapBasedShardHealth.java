@@ -6,8 +6,10 @@ import dev.driftwood.replication.liveness.PeerSuspicion;
 import dev.driftwood.replication.liveness.ShardCircuitBreaker;
 import dev.driftwood.replication.map.KeyHash;
 import dev.driftwood.replication.map.MapCache;
+import dev.driftwood.replication.map.Shard;
 import dev.driftwood.replication.map.ShardId;
 import java.time.Duration;
+import java.util.AbstractList;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 
@@ -22,9 +24,18 @@ public record MapBasedShardHealth(
 
     @Override
     public List<KeyHash> oneKeyOfEach() {
-        return maps.current().shards().stream()
-                .map(shard -> new KeyHash(shard.firstHash()))
-                .toList();
+        List<Shard> shards = maps.current().shards();
+        return new AbstractList<>() {
+            @Override
+            public KeyHash get(int index) {
+                return new KeyHash(shards.get(index).firstHash());
+            }
+
+            @Override
+            public int size() {
+                return shards.size();
+            }
+        };
     }
 
     @Override
@@ -58,6 +69,11 @@ public record MapBasedShardHealth(
     @Override
     public boolean needsSlowDisk(ShardId shard) {
         return liveness.needsSlowDisk(maps.current().holders(shard));
+    }
+
+    @Override
+    public boolean waitsForSlowDisk(ShardId shard) {
+        return liveness.waitsForSlowDisk(maps.current().holders(shard));
     }
 
     @Override

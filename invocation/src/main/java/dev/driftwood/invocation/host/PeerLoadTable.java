@@ -2,12 +2,14 @@ package dev.driftwood.invocation.host;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import com.github.benmanes.caffeine.cache.LoadingCache;
 import dev.driftwood.base.Deadline;
 import dev.driftwood.base.load.DiskLoad;
 import dev.driftwood.continuation.Effect;
 import dev.driftwood.invocation.placement.ClusterLoadView;
 import dev.driftwood.invocation.placement.HotObjectServers;
 import dev.driftwood.invocation.placement.LegForecast;
+import dev.driftwood.invocation.placement.MemberRing;
 import dev.driftwood.invocation.wire.Inquiry;
 import dev.driftwood.invocation.wire.Quote;
 import dev.driftwood.net.identity.NodeId;
@@ -25,18 +27,14 @@ import dev.driftwood.store.ObjectCalls;
 import dev.driftwood.store.object.ObjectName;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The market as a real node sees it: it quotes for itself, asks others, and remembers what they last said. */
@@ -56,10 +54,7 @@ public final class PeerLoadTable implements ClusterLoadView {
     /** What a node that did not answer is taken to have quoted. */
     private static final Duration SILENCE = Duration.ofSeconds(2);
 
-    private static final int NEAR_BYSTANDERS = 4;
-    private static final int FAR_BYSTANDERS = 4;
     private static final int QUOTES_AVERAGED = 16;
-    private static final int MAX_RANKINGS = 1024;
 
     /** A disk that reads a typical object within this time is left out of quotes. */
     private static final Duration QUICK_DISK = Duration.ofMillis(20);
@@ -84,11 +79,12 @@ public final class PeerLoadTable implements ClusterLoadView {
             .expireAfterWrite(MEMORY)
             .executor(Runnable::run)
             .build();
-    private final Cache<String, List<NodeId>> rankings = Caffeine.newBuilder()
-            .maximumSize(MAX_RANKINGS)
-            .expireAfterWrite(MEMORY)
+    private final LoadingCache<ClusterMap, MemberRing> rings = Caffeine.newBuilder()
+            .weakKeys()
             .executor(Runnable::run)
-            .build();
+            .build(map -> new MemberRing(map.members().stream()
+                    .filter(member -> !member.draining())
+                    .collect(Collectors.toMap(Member::id, Member::rack))));
     private final AtomicLong usualWaitNanos = new AtomicLong();
 
     public PeerLoadTable(
@@ -105,23 +101,22 @@ public final class PeerLoadTable implements ClusterLoadView {
         this.cores = cores;
         this.slowStart = slowStart;
         transport.serve(INQUIRE, (inquiry, _) -> quote(inquiry));
-        transport.mentionBacklog(() -> cores.backlog().map(slowStart.surcharge()::plus));
+        transport.mentionBacklog(cores::backlog, slowStart::surcharge);
     }
 
     @Override
     public Offer here(Effect.Read read) {
-        return new Offer(new Holding(read.key()).describe(transport.self()), quote(inquiry(read)));
+        return new Offer(candidatesFor(read.key()).describe(transport.self()), quote(inquiry(read)));
     }
 
     @Override
     public boolean holdsHere(String key) {
-        return new Holding(key).holders.contains(transport.self());
+        return candidatesFor(key).describe(transport.self()).isHolder();
     }
 
     @Override
     public List<Candidate> holders(String key) {
-        var holding = new Holding(key);
-        return holding.draw(holding.holders.stream(), holding.holders.size());
+        return candidatesFor(key).holders();
     }
 
     @Override
@@ -129,30 +124,16 @@ public final class PeerLoadTable implements ClusterLoadView {
         return store.heat().opensPerSecondHere(KeyHash.of(key));
     }
 
-    /** A deputy has work enough of its own, and a copy for it. So it goes by the holders alone, as they do. */
     @Override
     public List<Candidate> servers(String key, LegForecast leg) {
-        var holding = new Holding(key);
         double opens = store.heat().opensPerSecond(KeyHash.of(key));
-        int wanted = HotObjectServers.countFor(opens, leg, cores.count()) - holding.holders.size();
-        List<NodeId> deputies = wanted > 0 ? holding.deputies(wanted) : List.of();
-        Stream<NodeId> servers = deputies.contains(transport.self())
-                ? holding.holders.stream()
-                : Stream.concat(holding.holders.stream(), deputies.stream());
-        return holding.draw(servers, holding.holders.size()).stream()
-                .map(member -> new Candidate(member.node(), true, member.isNearHolder()))
-                .toList();
+        return candidatesFor(key)
+                .servers(rings.get(maps.current()), HotObjectServers.countFor(opens, leg, cores.count()));
     }
 
     @Override
     public List<Candidate> bystanders(String key) {
-        var holding = new Holding(key);
-        var byNearness =
-                holding.others().collect(Collectors.partitioningBy(member -> holding.racks.contains(member.rack())));
-        List<Candidate> drawn = new ArrayList<>();
-        byNearness.forEach((isNear, members) -> drawn.addAll(
-                holding.draw(members.stream().map(Member::id), isNear ? NEAR_BYSTANDERS : FAR_BYSTANDERS)));
-        return drawn;
+        return candidatesFor(key).bystanders(rings.get(maps.current()));
     }
 
     @Override
@@ -306,48 +287,7 @@ public final class PeerLoadTable implements ClusterLoadView {
                 .build();
     }
 
-    /** Who holds one key, by one map. */
-    private final class Holding {
-        final ClusterMap map = maps.current();
-        final String key;
-        final List<NodeId> holders;
-        final Set<String> racks;
-
-        Holding(String key) {
-            this.key = key;
-            holders = map.holders(map.shardFor(key));
-            racks = holders.stream()
-                    .filter(holder -> !liveness.isSuspect(holder))
-                    .flatMap(holder -> map.member(holder).stream())
-                    .map(Member::rack)
-                    .collect(Collectors.toSet());
-        }
-
-        Stream<Member> others() {
-            return map.members().stream().filter(member -> !member.draining() && !holders.contains(member.id()));
-        }
-
-        List<NodeId> deputies(int wanted) {
-            List<NodeId> ranked =
-                    rankings.get(key, _ -> HotObjectServers.ranked(KeyHash.of(key), others().map(Member::id)));
-            return ranked.subList(0, Math.min(wanted, ranked.size()));
-        }
-
-        Candidate describe(NodeId node) {
-            boolean isNear =
-                    map.member(node).map(Member::rack).filter(racks::contains).isPresent();
-            return new Candidate(node, holders.contains(node), isNear);
-        }
-
-        List<Candidate> draw(Stream<NodeId> nodes, int atMost) {
-            List<NodeId> shuffled = nodes.collect(Collectors.toCollection(ArrayList::new));
-            Collections.shuffle(shuffled, ThreadLocalRandom.current());
-            return shuffled.stream()
-                    .filter(node -> !node.equals(transport.self())
-                            && liveness.healthOf(node).mayTakeWork())
-                    .limit(atMost)
-                    .map(this::describe)
-                    .toList();
-        }
+    private PlacementCandidates candidatesFor(String key) {
+        return new PlacementCandidates(transport.self(), liveness, maps.current(), KeyHash.of(key));
     }
 }

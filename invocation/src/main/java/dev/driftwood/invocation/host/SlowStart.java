@@ -1,37 +1,33 @@
 package dev.driftwood.invocation.host;
 
 import java.time.Duration;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.LongSupplier;
 
 /**
  * Lets a node that has just started take load gradually. Until the JVM has compiled its code, a node is many times slower
  * than any of its forecasts says, so it would accept seconds of work before a queue showed. Thread-safe.
  *
- * <p>Its own clients meet a limit on open calls, which is nil until the node has warmed up, then one for each core, and keeps doubling. Its peers see a
- * surcharge on its queue, which shrinks to nothing.
+ * <p>Its peers see a surcharge on its queue, which shrinks to nothing. Its own clients meet the slow start of admission.
  */
 public final class SlowStart {
     private static final Duration LENGTH = Duration.ofSeconds(20);
     private static final Duration TIME_TO_WARM = Duration.ofMinutes(1);
-    private static final int DOUBLINGS = 8;
 
     /** More than the queue at a busy peer, so that work comes here only when the others are overloaded. */
     private static final Duration FIRST_SURCHARGE = Duration.ofMillis(300);
 
-    private final int cores;
     private final LongSupplier nanoTime;
-    private final AtomicInteger openCalls = new AtomicInteger();
+
     private volatile long beginsAt;
 
-    /** A node that never becomes ready may still be of use as a gateway, so its limit begins to rise after a while. */
-    public SlowStart(int cores, LongSupplier nanoTime) {
-        this.cores = cores;
+    /** A node that never becomes ready may still be of use as a gateway, so it begins by itself after a while. */
+    public SlowStart(LongSupplier nanoTime) {
+
         this.nanoTime = nanoTime;
         beginsAt = nanoTime.getAsLong() + LENGTH.toNanos();
     }
 
-    /** Begins to raise the limit, unless that has begun already. */
+    /** It does nothing if it has begun already. */
     public void begin() {
         if (progress() == 0) {
             beginsAt = nanoTime.getAsLong();
@@ -42,7 +38,7 @@ public final class SlowStart {
         beginsAt = nanoTime.getAsLong() - TIME_TO_WARM.toNanos();
     }
 
-    /** Whether this node is still too slow for its own forecasts. That lasts longer than the limit does. */
+    /** Whether this node is still too slow for its own forecasts. That lasts longer than the surcharge does. */
     public boolean isCold() {
         return nanoTime.getAsLong() - beginsAt < TIME_TO_WARM.toNanos();
     }
@@ -52,19 +48,9 @@ public final class SlowStart {
         return Duration.ofNanos((long) ((1 - progress()) * (double) FIRST_SURCHARGE.toNanos()));
     }
 
-    /** If this returns true, call {@link #close} when the call has been answered. */
-    public boolean tryOpen() {
-        double progress = progress();
-        double limit = progress == 0 ? 0 : cores * Math.pow(2, DOUBLINGS * progress);
-        if (openCalls.incrementAndGet() <= limit || progress == 1) {
-            return true;
-        }
-        close();
-        return false;
-    }
-
-    public void close() {
-        openCalls.decrementAndGet();
+    /** Until then the node takes no calls of its own clients. */
+    public boolean hasBegun() {
+        return progress() > 0;
     }
 
     private double progress() {

@@ -7,8 +7,10 @@ import dev.driftwood.invocation.attempt.Attempt;
 import dev.driftwood.invocation.attempt.GuestExecutor;
 import dev.driftwood.invocation.memory.BlockingListener;
 import dev.driftwood.invocation.memory.GuestMemoryLease;
+import dev.driftwood.invocation.placement.AttemptTrace;
 import dev.driftwood.invocation.placement.ExecutionLeg;
 import dev.driftwood.invocation.placement.LegForecast;
+import dev.driftwood.invocation.wire.Request;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -25,8 +27,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Gives functions turns on this node's cores. A turn lasts until the next effect, so a parked function holds no thread.
  *
- * <p>Turns that are expected to be short have a lane of their own. In each lane, one turn runs for each core, earliest
- * due first. Guest code cannot be interrupted, so a turn that outlasts its {@link #SLICE} lets a more urgent one start
+ * <p>Turns that are expected to be short have a lane of their own. In each lane, one turn runs for each core, least
+ * slack first. Guest code cannot be interrupted, so a turn that outlasts its {@link #SLICE} lets a far more urgent one start
  * beside it, and the kernel shares the core between them. It keeps the others out for its {@link #TENURE}: sharing
  * makes everything that runs late, and gains nothing for what was due later anyway.
  * A turn that stalls, waiting for memory, gives up its place at once, and that time is no sign of busy cores.
@@ -34,16 +36,28 @@ import org.jspecify.annotations.Nullable;
  */
 public final class WorkerPool implements GuestExecutor, BlockingListener {
     static final Duration SLICE = Duration.ofMillis(50);
-    private static final Duration TENURE = Duration.ofMillis(250);
+    private static final Duration TENURE = Duration.ofMillis(500);
 
     /**
      * Most functions are due the same time after they began, so the oldest goes first, and one that visits many nodes
      * does not join the back of each queue. Only one that computes for long is due later, and lets others by.
      * One whose work others wait to share is due at once, and so is a retry of one that has written.
      */
-    private static final Duration DUE_AFTER = Duration.ofSeconds(1);
-
     private static final int DUE_AFTER_CPU_TIMES = 2;
+
+    /**
+     * A turn is due later by this many times its own flow's queue beyond a harmless one, as on a virtual clock. So however much
+     * of a surge has got in, other flows pass it for as long as they need no more than three quarters of the cores.
+     */
+    private static final int DUE_AFTER_OWN_QUEUES = 4;
+
+    private static final Duration HARMLESS_QUEUE_OF_A_SURGE = Duration.ofMillis(100);
+
+    /** Near capacity the commonest function has most of the queue, and must not do all of the waiting as well. */
+    private static final Duration HARMLESS_QUEUE_OF_A_FUNCTION = Duration.ofMillis(400);
+
+    /** So a node with ten calls a second nearly always has callers, and one with a stray call mostly has none. */
+    private static final Duration CALLERS_LINGER = Duration.ofMillis(250);
 
     /** Each keeps a thread. Any more keep their places too. */
     private static final int MOST_STALLED = 32;
@@ -58,6 +72,7 @@ public final class WorkerPool implements GuestExecutor, BlockingListener {
     private final List<GuestTurn> stalled = new ArrayList<>();
     private final HeldBackTurns heldBack;
     private boolean isTimerSet;
+    private volatile Deadline callersGoneAt = Deadline.after(Duration.ZERO);
 
     /** When a long turn could start, as things stood at the last change. Null if it could at once. */
     private volatile @Nullable Deadline freeAt;
@@ -74,12 +89,17 @@ public final class WorkerPool implements GuestExecutor, BlockingListener {
     public Step run(Attempt attempt, Supplier<Step> guest) {
         LegForecast rest = attempt.journey().forecast();
         long cpuNanos = attempt.journey().cpuNanos() + rest.cpuNanos();
+        TurnLane lane = rest.isShort() ? shortLane : longLane;
         long allowedNanos = attempt.journey().isAwaited() || attempt.holdsTurn()
                 ? 0
-                : Math.max(DUE_AFTER.toNanos(), DUE_AFTER_CPU_TIMES * cpuNanos);
-        TurnLane lane = rest.isShort() ? shortLane : longLane;
-        var turn =
-                new GuestTurn(lane, attempt, attempt.journey().beganAtNanos() + allowedNanos, rest.cpuNanos(), guest);
+                : Math.max(AttemptTrace.DUE_AFTER.toNanos(), DUE_AFTER_CPU_TIMES * cpuNanos)
+                        + nanosToYield(lane, attempt);
+
+        if (!attempt.request().getIsBackground()) {
+            callersGoneAt = Deadline.after(CALLERS_LINGER);
+        }
+        long dueAt = attempt.journey().sentAtNanos() + allowedNanos;
+        var turn = new GuestTurn(lane, attempt, dueAt, rest.cpuNanos(), guest);
         turn.holdsNoMemory =
                 attempt.lodger().map(GuestMemoryLease::holdsNothing).orElse(false)
                         && attempt.journey().cpuNanos() == 0;
@@ -96,6 +116,18 @@ public final class WorkerPool implements GuestExecutor, BlockingListener {
         } catch (CompletionException e) {
             throw e.getCause() instanceof RuntimeException thrown ? thrown : e;
         }
+    }
+
+    private synchronized long nanosToYield(TurnLane lane, Attempt attempt) {
+        Request request = attempt.request();
+        Duration harmless = request.getFlow() == 0 && !request.getIsBackground()
+                ? HARMLESS_QUEUE_OF_A_FUNCTION
+                : HARMLESS_QUEUE_OF_A_SURGE;
+        return lane.nanosToYield(
+                InvocationAdmission.flowOf(attempt.request()),
+                own -> DUE_AFTER_OWN_QUEUES
+                        * Math.max(0, timeFor(own).minus(harmless).toNanos()),
+                System.nanoTime());
     }
 
     @Override
@@ -173,6 +205,11 @@ public final class WorkerPool implements GuestExecutor, BlockingListener {
     /** How much of a core each running turn would get if guests had the cores to themselves. */
     private double fairShare() {
         return Math.min(1, (double) cores / Math.max(1, shortLane.running.size() + longLane.running.size()));
+    }
+
+    /** Whether a call that is not background work has lately had a turn here. */
+    public boolean hasCallers() {
+        return !callersGoneAt.hasPassed();
     }
 
     public int count() {

@@ -12,13 +12,18 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 
 /** Where an attempt has been, and which {@link ExecutionLeg} it is on. Its times leave out time on the wire. */
 public final class AttemptTrace {
+    /** How soon after a send its client expects the reply. */
+    public static final Duration DUE_AFTER = Duration.ofSeconds(1);
+
+    /** A commit on busy nodes can take this long. */
+    private static final Duration TIME_TO_COMMIT = Duration.ofMillis(300);
+
     /** An attempt whose bytes arrive within this time of its beginning can still compute and commit within a second. */
     public static final Duration READ_WITHIN = Duration.ofMillis(600);
 
@@ -43,6 +48,7 @@ public final class AttemptTrace {
     private final List<TracedHop> trace;
     private final Map<String, Integer> legsBegun;
     private final long beganAtNanos;
+    private long admissionMicros;
     private long readBytesBefore;
     private final Set<NodeId> refusers = new HashSet<>();
     private volatile long reportedAtMicros;
@@ -63,6 +69,7 @@ public final class AttemptTrace {
         trace = new ArrayList<>(luggage.getTraceList());
         legsBegun = new HashMap<>(luggage.getLegsBegunMap());
         beganAtNanos = System.nanoTime() - luggage.getElapsedMicros() * 1000;
+        admissionMicros = luggage.getAdmissionMicros();
         readBytesBefore = luggage.getReadBytesBefore();
         reportedAtMicros = luggage.getReportedAtMicros();
         cpuNanos = luggage.getCpuNanos();
@@ -91,6 +98,7 @@ public final class AttemptTrace {
                 .setLeg(ExecutionLeg.TASK.pack())
                 .putAllLegsBegun(legsBegun)
                 .setElapsedMicros(now)
+                .setAdmissionMicros(admissionMicros)
                 .setReportedAtMicros(now)
                 .build();
         return new AttemptTrace(here, code, start, 0);
@@ -124,6 +132,7 @@ public final class AttemptTrace {
                 .setReadBytesBefore(readBytesBefore)
                 .setCpuNanos(cpuNanos)
                 .setElapsedMicros(elapsedMicros())
+                .setAdmissionMicros(admissionMicros)
                 .setReportedAtMicros(reportedAtMicros);
     }
 
@@ -201,6 +210,10 @@ public final class AttemptTrace {
         return isAwaited;
     }
 
+    public boolean isAt(NodeId node) {
+        return here.node().equals(node.name());
+    }
+
     boolean mayMove() {
         return !hasMovedOnThisLeg && !stays;
     }
@@ -217,9 +230,10 @@ public final class AttemptTrace {
             here.count().accept(placement);
         }
         if (isNews && trace.size() < MAX_HOPS) {
+            String key = leg.objectName();
             trace.add(TracedHop.newBuilder()
-                    .setEffect(leg.kind().name().toLowerCase(Locale.ROOT))
-                    .setKey(leg.key().substring(0, Math.min(leg.key().length(), MAX_KEY_CHARS)))
+                    .setEffect(leg.effectName())
+                    .setKey(key.substring(0, Math.min(key.length(), MAX_KEY_CHARS)))
                     .setNode(here.node())
                     .setPlacement(placement)
                     .setContinuationBytes(shipped ? arrivedBytes : rest.roughBytes())
@@ -258,6 +272,22 @@ public final class AttemptTrace {
     /** On this node's monotonic clock. */
     public long beganAtNanos() {
         return beganAtNanos;
+    }
+
+    /** Call it before the attempt runs. */
+    public void wasAdmittedAfter(Duration wait) {
+        admissionMicros = wait.toNanos() / 1000;
+    }
+
+    /** When its send reached its gateway, on this node's monotonic clock. For any attempt but the first, when it began. */
+    public long sentAtNanos() {
+        return beganAtNanos - 1000 * admissionMicros;
+    }
+
+    /** Whether a quick commit would be on time, and a leisurely one might not. */
+    public boolean isNearlyDue() {
+        Duration left = DUE_AFTER.minusNanos(1000 * (admissionMicros + elapsedMicros()));
+        return left.isPositive() && left.compareTo(TIME_TO_COMMIT) < 0;
     }
 
     /** How much longer the attempt can wait for bytes and still be on time. It may be negative. */

@@ -30,6 +30,9 @@ public record CostBasedPlacement(ClusterLoadView market) implements Placement {
      */
     private static final long SHORT_LEGS_PATIENCE_NANOS = Duration.ofMillis(100).toNanos();
 
+    /** Capturing, sending and restoring a continuation, and bringing its result back, at both nodes together. */
+    private static final double MOVE_CPU_NANOS = Duration.ofMillis(3).toNanos();
+
     /** Continuations go ahead of bulk, so any more would starve the very copy that will let them stay. */
     private static final double LINK_SHARE_WHILE_COPYING = 0.1;
 
@@ -84,16 +87,14 @@ public record CostBasedPlacement(ClusterLoadView market) implements Placement {
                 : new PlacementDecision.At(best.from().node());
     }
 
-    /** In a saturated cluster every short leg waits, and almost none would move even if it weighed nothing. */
+    /** In a saturated cluster every leg waits, and few that have their bytes would move even if they weighed nothing. */
     private boolean isDearHere(
             Effect.Read read, AttemptTrace attemptTrace, PlacementCostModel placementCostModel, Offer here) {
-        if (!placementCostModel.leg().isShort() || !here.quote().getHasBytes()) {
+        if (!here.quote().getHasBytes()) {
             return placementCostModel.run(here) > 0;
         }
-        return placementCostModel.run(here) > SHORT_LEGS_PATIENCE_NANOS
-                && !new Search(read, attemptTrace, placementCostModel, 0, here)
-                        .cheapest()
-                        .equals(here);
+        return placementCostModel.run(here) > (placementCostModel.leg().isShort() ? SHORT_LEGS_PATIENCE_NANOS : 0)
+                && new Search(read, attemptTrace, placementCostModel, 0, here).hasRival();
     }
 
     /** The offers that one decision gathers. */
@@ -119,15 +120,36 @@ public record CostBasedPlacement(ClusterLoadView market) implements Placement {
             offers.add(here);
         }
 
+        /** Whether any other node could win, by what they last said. */
+        boolean hasRival() {
+            offers.addAll(market.recall(servers()));
+            return !best().equals(here)
+                    || (mayAskBystanders() && !hopefulBystanders().isEmpty());
+        }
+
         Offer cheapest() {
-            List<Candidate> servers = read.objectBytes() <= market.cacheBytes()
-                    ? market.servers(read.key(), placementCostModel.leg())
-                    : market.holders(read.key());
-            offers.addAll(placementCostModel.offersOf(allowed(servers), read, market));
-            if (!placementCostModel.leg().isShort() && placementCostModel.queueing(best()) > 0) {
+            List<Candidate> servers = here.quote().getHasBytes()
+                    ? market.recall(servers()).stream()
+                            .filter(last -> cost(last) < cost(here))
+                            .map(Offer::from)
+                            .toList()
+                    : servers();
+            offers.addAll(placementCostModel.offersOf(servers, read, market));
+            if (mayAskBystanders()) {
                 offers.addAll(market.ask(hopefulBystanders(), read, offer -> placementCostModel.run(offer) == 0));
             }
             return best();
+        }
+
+        private List<Candidate> servers() {
+            return allowed(
+                    read.objectBytes() <= market.cacheBytes()
+                            ? market.servers(read.key(), placementCostModel.leg())
+                            : market.holders(read.key()));
+        }
+
+        private boolean mayAskBystanders() {
+            return !placementCostModel.leg().isShort() && placementCostModel.queueing(best()) > 0;
         }
 
         /** One that would lose by pulling may yet have a copy, which is worth finding out once the queues are long. */
@@ -137,7 +159,8 @@ public record CostBasedPlacement(ClusterLoadView market) implements Placement {
                     .filter(last -> Math.min(
                                     cost(last),
                                     placementCostModel.waitForCore(last)
-                                            + (double) placementCostModel.leg().cpuNanos())
+                                            + (double) placementCostModel.leg().cpuNanos()
+                                            + costOfLeavingItsBytes())
                             < toBeat)
                     .sorted(Comparator.comparingDouble(this::cost))
                     .limit(BYSTANDERS_ASKED)
@@ -154,10 +177,8 @@ public record CostBasedPlacement(ClusterLoadView market) implements Placement {
                     ? 0
                     : placementCostModel.ship(
                             heapBytes, market.nanosPerByteTo(offer.from().node()));
-            if (getThere > 0
-                    && placementCostModel.leg().isShort()
-                    && here.quote().getHasBytes()) {
-                getThere += SHORT_LEGS_PATIENCE_NANOS + placementCostModel.waitForCore(here) / 2;
+            if (getThere > 0) {
+                getThere += costOfLeavingItsBytes();
             }
             double risk = attemptTrace.isAwaited() && !offer.quote().getHasBytes() ? AWAITED_PULL_NANOS : 0;
             double disk = offer.quote().getHasBytes()
@@ -167,6 +188,19 @@ public record CostBasedPlacement(ClusterLoadView market) implements Placement {
                     + risk
                     + disk
                     + placementCostModel.run(offer, leastAtAHolder(placementCostModel::waitForCore));
+        }
+
+        /** In a queue of n, more work delays all who come before it next empties, by (n + 1) squared times as much in all. */
+        private double costOfLeavingItsBytes() {
+            if (!here.quote().getHasBytes()) {
+                return 0;
+            }
+            double wait = placementCostModel.waitForCore(here);
+            if (placementCostModel.leg().isShort()) {
+                return SHORT_LEGS_PATIENCE_NANOS + wait / 2;
+            }
+            double queued = wait / (double) placementCostModel.leg().cpuNanos();
+            return Math.min(wait / 2, MOVE_CPU_NANOS * (queued + 1) * (queued + 1));
         }
 
         private double leastAtAHolder(ToDoubleFunction<Offer> wait) {

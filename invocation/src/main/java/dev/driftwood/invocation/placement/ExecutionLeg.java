@@ -2,6 +2,7 @@ package dev.driftwood.invocation.placement;
 
 import dev.driftwood.continuation.Effect;
 import dev.driftwood.invocation.wire.PackedLeg;
+import java.util.Locale;
 
 /**
  * What a function does from one effect until the next, where all its reads of one object in a row count as one. It is
@@ -21,11 +22,16 @@ public record ExecutionLeg(
 
     static final ExecutionLeg START = new ExecutionLeg(Kind.START, 0, "", 0, 0, 0, 0);
 
+    private static final int MAX_EXTENSION_CHARS = 4;
+
     public enum Kind {
         START,
         OPEN,
         STAT,
         READ,
+        OPEN_RENDITION,
+        /** It is forecast apart from the reads of objects, which cost the same function far more. */
+        READ_RENDITION,
         LIST,
         WRITE,
         DELETE,
@@ -40,7 +46,8 @@ public record ExecutionLeg(
             return switch (effect) {
                 case Effect.Open _ -> OPEN;
                 case Effect.Stat _ -> STAT;
-                case Effect.Read _, Effect.Refetch _ -> READ;
+                case Effect.OpenRendition _ -> OPEN_RENDITION;
+                case Effect.Read _, Effect.Refetch _ -> RenditionKey.isOne(effect.key()) ? READ_RENDITION : READ;
                 case Effect.Fork _ -> FORK;
                 case Effect.Look _ -> SHARED;
                 case Effect.List _ -> LIST;
@@ -66,9 +73,33 @@ public record ExecutionLeg(
                 kind, ordinal, key, firstReadBytes, restOfObjectBytes, readBytes, cpuBeforeNanos + cpuNanos);
     }
 
+    String effectName() {
+        return (kind == Kind.READ_RENDITION ? Kind.READ : kind).name().toLowerCase(Locale.ROOT);
+    }
+
+    /** Empty unless it reads an object whose name has one. A number at the end of a name tells nothing of its format. */
+    String extensionRead() {
+        int start = key.lastIndexOf('.') + 1;
+        int length = key.length() - start;
+        return kind == Kind.READ
+                        && start > 0
+                        && length > 0
+                        && length <= MAX_EXTENSION_CHARS
+                        && Character.isLetter(key.charAt(start))
+                ? key.substring(start)
+                : "";
+    }
+
+    /** For a rendition, that of its source. */
+    String objectName() {
+        return kind == Kind.READ_RENDITION
+                ? RenditionKey.parse(key).orElseThrow().source()
+                : key;
+    }
+
     public boolean goesOnWith(Effect effect) {
         return effect instanceof Effect.Refetch
-                || (kind == Kind.READ
+                || (kind == Kind.of(effect)
                         && effect instanceof Effect.Read read
                         && read.key().equals(key));
     }

@@ -28,9 +28,16 @@ public final class FunctionProfiles {
     private static final long GUESSED_NANOS_WITHOUT_READING =
             Duration.ofMillis(1).toNanos();
 
-    private record Situation(String code, ExecutionLeg.Kind kind, int ordinal) {
-        Situation(String code, ExecutionLeg leg) {
-            this(code, leg.kind(), Math.min(leg.ordinal(), DISTINCT_ORDINALS - 1));
+    /** @param extension of the object that is read, since a HEIC costs eight times a larger JPEG. Empty for any object */
+    private record Situation(String code, ExecutionLeg.Kind kind, int ordinal, String extension) {
+        /** The narrowest first. */
+        static List<Situation> allOf(String code, ExecutionLeg leg) {
+            int ordinal = Math.min(leg.ordinal(), DISTINCT_ORDINALS - 1);
+            var any = new Situation(code, leg.kind(), ordinal, "");
+            String extension = leg.extensionRead();
+            return extension.isEmpty()
+                    ? List.of(any)
+                    : List.of(new Situation(code, leg.kind(), ordinal, extension), any);
         }
     }
 
@@ -51,8 +58,14 @@ public final class FunctionProfiles {
     }
 
     public Optional<LegForecast> known(String code, ExecutionLeg leg) {
-        return Optional.ofNullable(habits.getIfPresent(new Situation(code, leg)))
-                .map(habit -> new LegForecast(habit.bytes().of(leg), habit.cpu().of(leg)));
+        for (Situation situation : Situation.allOf(code, leg)) {
+            Habit habit = habits.getIfPresent(situation);
+            if (habit != null) {
+                return Optional.of(
+                        new LegForecast(habit.bytes().of(leg), habit.cpu().of(leg)));
+            }
+        }
+        return Optional.empty();
     }
 
     /** Forgets every module but those with these hashes. */
@@ -71,9 +84,11 @@ public final class FunctionProfiles {
     }
 
     public void learn(String code, ExecutionLeg leg, LegForecast whole) {
-        Habit habit = habits.get(new Situation(code, leg), _ -> new Habit(new Estimate(), new Estimate()));
-        habit.bytes().learn(leg, whole.readBytes());
-        habit.cpu().learn(leg, whole.cpuNanos());
+        for (Situation situation : Situation.allOf(code, leg)) {
+            Habit habit = habits.get(situation, _ -> new Habit(new Estimate(), new Estimate()));
+            habit.bytes().learn(leg, whole.readBytes());
+            habit.cpu().learn(leg, whole.cpuNanos());
+        }
     }
 
     /**

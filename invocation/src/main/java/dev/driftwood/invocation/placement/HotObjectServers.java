@@ -1,16 +1,11 @@
 package dev.driftwood.invocation.placement;
 
-import dev.driftwood.net.identity.NodeId;
-import dev.driftwood.replication.map.KeyHash;
 import java.time.Duration;
-import java.util.Comparator;
-import java.util.List;
-import java.util.stream.Stream;
 
 /**
  * The nodes that share the work on one object: its holders and, while it is too hot for them, deputies.
  *
- * <p>Every gateway ranks the other nodes alike, and hears the same heat from the holders. So without a word between them,
+ * <p>Every gateway ranks the other nodes alike, on the {@link MemberRing}, and hears the same heat from the holders. So without a word between them,
  * all send their work to the same few deputies, and each of those reads the object often enough to keep a copy. Nodes
  * drawn at random would each pull it once, and never be asked again.
  */
@@ -31,11 +26,5 @@ public final class HotObjectServers {
         double cores = opensPerSecond * (double) (leg.cpuNanos() + OVERHEAD_NANOS) / 1e9;
         double mostThatPay = opensPerSecond / LEAST_RUNS_PER_SECOND;
         return (int) Math.min(Math.ceil(cores / (MOST_SHARE * coresOfANode)), mostThatPay);
-    }
-
-    /** In the order in which they become deputies. A node that comes or goes changes no other's turn. */
-    public static List<NodeId> ranked(KeyHash key, Stream<NodeId> others) {
-        return others.sorted(Comparator.comparingLong(node -> node.lotFor(key.value())))
-                .toList();
     }
 }

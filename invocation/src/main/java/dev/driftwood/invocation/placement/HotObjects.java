@@ -3,11 +3,9 @@ package dev.driftwood.invocation.placement;
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
-import dev.driftwood.replication.map.KeyHash;
 import dev.driftwood.store.heat.ObjectHeat;
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 
@@ -18,18 +16,22 @@ public record HotObjects(ObjectHeat heat) {
     /** Each name costs a hash, before the call has been admitted. */
     private static final int MAX_NAMES = 64;
 
-    public boolean isHot(String key) {
-        return heat.isHot(KeyHash.of(key));
-    }
-
     /**
      * The hottest object that an invocation which has not run yet is likely to open. Only opening makes an object hot, and
      * the invocation is taken to open it too if any string in its arguments is that object's name, or its path as a file.
+     * Ask once for each send, since the question counts as demand for its objects.
      */
     public Optional<String> hotObjectOf(String arguments) {
-        return namesIn(arguments).stream()
-                .filter(this::isHot)
-                .max(Comparator.comparingDouble(key -> heat.opensPerSecond(KeyHash.of(key))));
+        Optional<String> hottest = Optional.empty();
+        double greatest = ObjectHeat.HOT_OPENS_PER_SECOND;
+        for (String name : namesIn(arguments)) {
+            double demand = heat.noteNamed(name);
+            if (demand >= greatest) {
+                greatest = demand;
+                hottest = Optional.of(name);
+            }
+        }
+        return hottest;
     }
 
     private static List<String> namesIn(String arguments) {

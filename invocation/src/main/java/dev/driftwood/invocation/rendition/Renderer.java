@@ -11,7 +11,9 @@ import dev.driftwood.invocation.attempt.RenditionDependencies;
 import dev.driftwood.invocation.function.Grants;
 import dev.driftwood.invocation.home.InvocationIds;
 import dev.driftwood.invocation.rendition.RenditionException.Reason;
+import dev.driftwood.invocation.wire.CaptureFailure;
 import dev.driftwood.invocation.wire.CaptureProgress;
+import dev.driftwood.invocation.wire.Fault;
 import dev.driftwood.invocation.wire.OutputCapture;
 import dev.driftwood.invocation.wire.RenditionHeader;
 import dev.driftwood.invocation.wire.RenditionOrder;
@@ -71,7 +73,10 @@ public final class Renderer {
             // The output arrives before the invocation ends, so its end matters only if there was no output.
             Thread.startVirtualThread(() -> {
                 try {
-                    inbox.output().completeExceptionally(explain(invoke(request)));
+                    RenditionException why = explain(invoke(request));
+                    inbox.output()
+                            .completeExceptionally(
+                                    inbox.failure().map(why::causedBy).orElse(why));
                 } catch (RuntimeException | Error bug) {
                     inbox.output().completeExceptionally(bug);
                 }
@@ -119,12 +124,10 @@ public final class Renderer {
             throws RenditionException {
         CaptureProgress progress = output.progress();
         if (progress.getHasTooManyDependencies()) {
-            throw new RenditionException(
-                    Reason.FUNCTION_FAILED,
-                    "A rendition may depend on at most " + RenditionDependencies.MAX_COUNT + " objects.");
+            throw reject(
+                    progress, "A rendition may depend on at most " + RenditionDependencies.MAX_COUNT + " objects.");
         }
-        ByteString bytes = output.bytes()
-                .orElseThrow(() -> new RenditionException(Reason.FUNCTION_FAILED, "The function wrote no output."));
+        ByteString bytes = output.bytes().orElseThrow(() -> reject(progress, "The function wrote no output."));
         assert bytes.size() == progress.getSize() : "a draft holds exactly what its attempt wrote";
         OutputCapture capture = order.getCapture();
         RenditionHeader.Builder header = RenditionHeader.newBuilder()
@@ -139,6 +142,18 @@ public final class Renderer {
                 .addAllChecksums(RenditionFile.checksumsOf(bytes))
                 .addAllDependencies(progress.getDependenciesList());
         return RenditionPiece.newBuilder().setHeader(header).setBytes(bytes).build();
+    }
+
+    private static RenditionException reject(CaptureProgress progress, String why) {
+        Fault.Builder fault = Fault.newBuilder()
+                .setCode(Outcome.Failed.REJECTED)
+                .setMessage(why)
+                .setOfFunction(true);
+        return new RenditionException(Reason.FUNCTION_FAILED, why)
+                .causedBy(CaptureFailure.newBuilder()
+                        .setFault(fault)
+                        .setProgress(progress)
+                        .build());
     }
 
     /** A plain program cannot name a content type, so the extension of the output decides, or else its first bytes. */

@@ -1,105 +1,119 @@
 package dev.driftwood.invocation.rendition;
 
+import dev.driftwood.base.FileTree;
+import dev.driftwood.invocation.wire.IndexedRendition;
 import dev.driftwood.invocation.wire.RenditionHeader;
 import dev.driftwood.invocation.wire.RenditionPiece;
 import dev.driftwood.replication.state.DiskReserve;
 import dev.driftwood.replication.state.FreeSpace;
 import java.io.FileNotFoundException;
 import java.io.IOException;
-import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
-import java.util.HashMap;
-import java.util.LinkedHashMap;
-import java.util.Map;
+import java.time.InstantSource;
+import java.util.List;
 import java.util.Optional;
-import java.util.SequencedMap;
 import java.util.UUID;
-import java.util.function.LongSupplier;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The renditions that this node owns, as files named by their ids. Those that were used least recently make way for new ones.
- * Thread-safe.
+ * The renditions that this node owns. Those that were used least recently make way for new ones. Thread-safe.
  *
- * <p>The files are the truth, and the index only decides which of them to delete. So a file may vanish or be damaged at any
- * time, and that costs nothing but computing it again.
+ * <pre>
+ * files/AB/ABCD...   a {@link RenditionFile}, named by its id
+ * drafts/            files that are being written
+ * index/             the {@link RenditionIndex}
+ * </pre>
+ *
+ * <p><b>Why no file is forgotten.</b> A file gets its name only after its entry is in the index, and is deleted before its entry
+ * is. Only a power cut or damage can take entries, and whenever the index has been opened, the files that it lacks are deleted.
+ * An entry without a sound file costs nothing but computing it again.
  */
-final class RenditionCache {
+final class RenditionCache implements AutoCloseable {
     private static final Logger log = LoggerFactory.getLogger(RenditionCache.class);
 
-    /** Of one entry of the index, without its source's name. */
-    private static final int ENTRY_BYTES = 256;
-
     private static final int DISK_BLOCK_BYTES = 4096;
+    private static final int DISK_OVER_DEFAULT_QUOTA = 10;
+    private static final int ENTRIES_IN_A_PAGE = 256;
+
+    /** A use is written to the index only if the last one there is older than this part of the time that files are kept. */
+    private static final int KEEP_OVER_PRECISION_OF_USES = 1 << 20;
 
     private final Renditions.Settings settings;
     private final long indexBytes;
+    private final long quotaBytes;
     private final long diskReserveBytes;
+    private final Path files;
     private final Path drafts;
-    private final LongSupplier nanoTime;
-    private final SequencedMap<RenditionId, Entry> leastRecentFirst = new LinkedHashMap<>();
-    private long usedDiskBytes;
-    private long usedIndexBytes;
+    private final Path indexFolder;
+    private final InstantSource clock;
+
+    /** It is opened when it is first needed, so a node that owns no rendition has no database for them. */
+    private volatile @Nullable RenditionIndex index;
+
+    private volatile boolean mayHaveStrayFiles = true;
+    private boolean isClosed;
 
     interface SourceCheck {
         boolean isGone(String source, long version);
     }
 
-    private record Entry(String source, long sourceVersion, long diskBytes, long usedAtNanos) {
-        long indexBytes() {
-            return ENTRY_BYTES + 2L * source.length();
-        }
+    private interface IndexCall<T> {
+        T on(RenditionIndex index) throws IOException;
     }
 
-    RenditionCache(Renditions.Settings settings, long indexBytes, LongSupplier nanoTime) throws IOException {
+    RenditionCache(Renditions.Settings settings, long indexBytes, InstantSource clock) throws IOException {
         this.settings = settings;
         this.indexBytes = indexBytes;
-        this.nanoTime = nanoTime;
+        this.clock = clock;
+        files = Files.createDirectories(settings.folder().resolve("files"));
+        indexFolder = settings.folder().resolve("index");
         drafts = Files.createDirectories(settings.folder().resolve("drafts"));
+        filesIn(drafts).forEach(RenditionCache::delete);
+        quotaBytes = settings.quotaBytes().orElse(files.toFile().getTotalSpace() / DISK_OVER_DEFAULT_QUOTA);
         diskReserveBytes = DiskReserve.sizeOn(drafts, settings.diskReserveBytes());
-        try (DirectoryStream<Path> unfinished = Files.newDirectoryStream(drafts)) {
-            unfinished.forEach(RenditionCache::delete);
-        }
-    }
-
-    /** Adds the files of an earlier run to the index. They can be served before that. */
-    void loadIndex() throws IOException {
-        try (DirectoryStream<Path> files = Files.newDirectoryStream(settings.folder(), Files::isRegularFile)) {
-            files.forEach(file -> read(new RenditionId(String.valueOf(file.getFileName())), Long.MAX_VALUE));
-        }
     }
 
     /** The chunk that holds the offset, checked. */
     Optional<RenditionPiece> read(RenditionId id, long offset) {
         try {
-            RenditionPiece piece = RenditionFile.read(pathOf(id), offset);
-            noteUse(id, piece.getHeader());
-            return Optional.of(piece);
+            RenditionPiece piece = RenditionFile.read(pathOf(id.hex()), offset);
+            // After a power cut, a file may have the sound blocks of another.
+            if (!piece.getHeader().getEtag().startsWith(id.hex())) {
+                throw new IOException("its file holds another rendition");
+            }
+            return noteUse(id.hex()) ? Optional.of(piece) : Optional.empty();
         } catch (FileNotFoundException _) {
             return Optional.empty();
         } catch (IOException e) {
             log.warn("The rendition {} is dropped: {}", id.hex(), e.toString());
-            remove(id);
+            delete(pathOf(id.hex()));
             return Optional.empty();
         }
     }
 
-    /** Returns whether it was kept. The cache never takes the room that the store keeps in reserve, nor as much again. */
+    /** Returns whether it was kept. */
     boolean keep(RenditionId id, RenditionPiece whole) {
-        long bytes = diskBytesOf(whole.getHeader());
-        if (bytes > settings.quotaBytes() || !makeRoomOnDisk(bytes)) {
-            return false;
-        }
+        RenditionHeader header = whole.getHeader();
+        IndexedRendition entry = IndexedRendition.newBuilder()
+                .setId(id.hex())
+                .setSource(header.getSource())
+                .setSourceVersion(header.getSourceVersion())
+                .setDiskBytes(Math.ceilDiv(RenditionFile.sizeOf(header), DISK_BLOCK_BYTES) * DISK_BLOCK_BYTES)
+                .setUsedMillis(clock.millis())
+                .build();
         Path draft = drafts.resolve(UUID.randomUUID().toString());
         try {
-            RenditionFile.write(draft, whole);
-            synchronized (this) {
-                Files.move(draft, pathOf(id), StandardCopyOption.ATOMIC_MOVE);
-                noteUse(id, whole.getHeader());
+            if (entry.getDiskBytes() > quotaBytes || !makeRoom(entry.getDiskBytes())) {
+                return false;
             }
+            RenditionFile.write(draft, whole);
+            publish(draft, entry);
             return true;
         } catch (IOException e) {
             log.warn("The rendition {} could not be kept: {}", id.hex(), e.toString());
@@ -108,74 +122,159 @@ final class RenditionCache {
         }
     }
 
-    synchronized void remove(RenditionId id) {
-        unindex(id);
-        delete(pathOf(id));
+    /** Evicts until so many more bytes fit. The cache never takes the room that the store keeps in reserve, nor as much again. */
+    boolean makeRoom(long bytes) throws IOException {
+        evictWhile(_ -> !hasRoomFor(bytes));
+        return hasRoomFor(bytes);
     }
 
-    /** Removes the renditions that have not been used for too long, and those whose source is gone. */
-    void sweep(SourceCheck sources) {
-        long now = nanoTime.getAsLong();
-        for (Map.Entry<RenditionId, Entry> each : snapshot().entrySet()) {
-            Entry entry = each.getValue();
-            if (now - entry.usedAtNanos() > settings.keepUnused().toNanos()
-                    || sources.isGone(entry.source(), entry.sourceVersion())) {
-                remove(each.getKey());
+    /** Removes the renditions that have not been used for too long, and those whose source is gone. For one thread. */
+    void sweep(SourceCheck sources) throws IOException {
+        if (mayHaveStrayFiles) {
+            deleteStrayFiles();
+        }
+        long oldestKeptMillis = clock.millis() - settings.keepUnused().toMillis();
+        evictWhile(entry -> entry.getUsedMillis() < oldestKeptMillis);
+        if (usedBytes() > 0) {
+            removeWhereGone(sources);
+        }
+    }
+
+    long usedBytes() {
+        return Optional.ofNullable(index).map(RenditionIndex::diskBytes).orElse(0L);
+    }
+
+    synchronized long memoryBytes() {
+        return Optional.ofNullable(index).map(RenditionIndex::memoryBytes).orElse(0L);
+    }
+
+    @Override
+    public synchronized void close() {
+        isClosed = true;
+        closeIndex();
+    }
+
+    private boolean hasRoomFor(long bytes) {
+        return usedBytes() + bytes <= quotaBytes && FreeSpace.under(files).roomAfter(bytes) >= 2 * diskReserveBytes;
+    }
+
+    private synchronized void publish(Path draft, IndexedRendition entry) throws IOException {
+        remove(entry.getId());
+        evictWhile(_ -> usedBytes() + entry.getDiskBytes() > quotaBytes);
+        Path file = withIndex(index -> {
+            index.add(entry);
+            return pathOf(entry.getId());
+        });
+        Files.createDirectories(file.getParent());
+        Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);
+    }
+
+    /** Returns whether the index has it. */
+    private boolean noteUse(String id) throws IOException {
+        long precisionMillis = settings.keepUnused().toMillis() / KEEP_OVER_PRECISION_OF_USES;
+        return withIndex(index -> {
+            Optional<IndexedRendition> entry = index.find(id);
+            if (entry.isPresent() && Math.abs(clock.millis() - entry.get().getUsedMillis()) > precisionMillis) {
+                index.noteUse(entry.get(), clock.millis());
+            }
+            return entry.isPresent();
+        });
+    }
+
+    /** The condition is shown the entry that would go next. */
+    private void evictWhile(Predicate<IndexedRendition> condition) throws IOException {
+        while (Files.exists(indexFolder)) {
+            Optional<IndexedRendition> next =
+                    withIndex(RenditionIndex::leastRecentlyUsed).filter(condition);
+            if (next.isEmpty()) {
+                return;
+            }
+            remove(next.get().getId());
+        }
+    }
+
+    /** It asks once for each version of a source, and in the order of their names, which is that of the store's own rows. */
+    private void removeWhereGone(SourceCheck sources) throws IOException {
+        IndexedRendition last = IndexedRendition.getDefaultInstance();
+        boolean isGone = false;
+        for (var page = pageAfter(last); !page.isEmpty(); page = pageAfter(last)) {
+            for (IndexedRendition entry : page) {
+                if (!entry.getSource().equals(last.getSource())
+                        || entry.getSourceVersion() != last.getSourceVersion()) {
+                    isGone = sources.isGone(entry.getSource(), entry.getSourceVersion());
+                }
+                if (isGone) {
+                    remove(entry.getId());
+                }
+                last = entry;
             }
         }
-        var _ = makeRoomOnDisk(0);
     }
 
-    synchronized long usedBytes() {
-        return usedDiskBytes;
+    private List<IndexedRendition> pageAfter(IndexedRendition last) throws IOException {
+        return withIndex(index -> index.bySource(last, ENTRIES_IN_A_PAGE));
     }
 
-    private boolean makeRoomOnDisk(long bytes) {
-        while (FreeSpace.under(settings.folder()).roomAfter(bytes) < 2 * diskReserveBytes) {
-            if (!evictOne()) {
-                return false;
+    private void remove(String id) throws IOException {
+        var _ = withIndex(index -> {
+            delete(pathOf(id));
+            Optional<IndexedRendition> entry = index.find(id);
+            if (entry.isPresent()) {
+                index.remove(entry.get());
+            }
+            return entry;
+        });
+    }
+
+    private void deleteStrayFiles() throws IOException {
+        mayHaveStrayFiles = false;
+        // Format V37 kept its files here, under ids that nobody asks for now.
+        filesIn(settings.folder()).stream().filter(Files::isRegularFile).forEach(RenditionCache::delete);
+        for (Path folder : filesIn(files)) {
+            for (Path file : filesIn(folder)) {
+                deleteIfStray(file);
             }
         }
-        return true;
     }
 
-    private synchronized void noteUse(RenditionId id, RenditionHeader header) {
-        unindex(id);
-        var entry = new Entry(header.getSource(), header.getSourceVersion(), diskBytesOf(header), nanoTime.getAsLong());
-        leastRecentFirst.putLast(id, entry);
-        usedDiskBytes += entry.diskBytes();
-        usedIndexBytes += entry.indexBytes();
-        while (usedDiskBytes > settings.quotaBytes() || usedIndexBytes > indexBytes) {
-            var _ = evictOne();
+    private synchronized void deleteIfStray(Path file) throws IOException {
+        if (withIndex(index -> index.find(String.valueOf(file.getFileName()))).isEmpty()) {
+            delete(file);
         }
     }
 
-    private synchronized boolean evictOne() {
-        if (leastRecentFirst.isEmpty()) {
-            return false;
+    /** An index that fails, as when it is damaged, gives way to an empty one. */
+    private synchronized <T> T withIndex(IndexCall<T> call) throws IOException {
+        if (isClosed) {
+            throw new IOException("the node is stopping");
         }
-        remove(leastRecentFirst.sequencedKeySet().getFirst());
-        return true;
-    }
-
-    private synchronized void unindex(RenditionId id) {
-        Entry entry = leastRecentFirst.remove(id);
-        if (entry != null) {
-            usedDiskBytes -= entry.diskBytes();
-            usedIndexBytes -= entry.indexBytes();
+        try {
+            if (index == null) {
+                index = new RenditionIndex(indexFolder, indexBytes);
+            }
+            return call.on(index);
+        } catch (IOException e) {
+            log.warn("The index of renditions has failed, so they will all be computed again: {}", e.toString());
+            closeIndex();
+            mayHaveStrayFiles = true;
+            FileTree.delete(indexFolder);
+            throw e;
         }
     }
 
-    private synchronized Map<RenditionId, Entry> snapshot() {
-        return new HashMap<>(leastRecentFirst);
+    private synchronized void closeIndex() {
+        Optional.ofNullable(index).ifPresent(RenditionIndex::close);
+        index = null;
     }
 
-    private Path pathOf(RenditionId id) {
-        return settings.folder().resolve(id.hex());
+    private Path pathOf(String id) {
+        return files.resolve(id.substring(0, 2)).resolve(id);
     }
 
-    private static long diskBytesOf(RenditionHeader header) {
-        return Math.ceilDiv(RenditionFile.sizeOf(header), DISK_BLOCK_BYTES) * DISK_BLOCK_BYTES;
+    private static List<Path> filesIn(Path folder) throws IOException {
+        try (Stream<Path> listed = Files.list(folder)) {
+            return listed.toList();
+        }
     }
 
     private static void delete(Path file) {

@@ -8,16 +8,20 @@ import java.util.HexFormat;
 import java.util.List;
 
 /**
- * A digest of the function's version, its arguments and the source's version. Whatever changes one of them makes a new id,
- * so nothing ever has to be invalidated.
+ * A digest of the function's module and limits, its arguments and the source's version. Whatever changes one of them makes a
+ * new id, so nothing ever has to be invalidated.
+ *
+ * <p>A function cannot see its name or its version's number, so they are left out. Its grants show only in the answers to its
+ * look-ups, which are dependencies and are asked again on every request.
  */
 record RenditionId(String hex) {
     static RenditionId of(RenditionOrder order) {
-        String function = order.getCode().getVersion() + " " + order.getCode().getHash() + "\n";
-        return new RenditionId(hexOf(RequestDigests.of(
+        ByteString function = RequestDigests.of(
                 ByteString.EMPTY,
-                function + order.getArguments(),
-                order.getCapture().toByteString())));
+                order.getCode().getHash(),
+                order.getCode().getLimits().toByteString());
+        return new RenditionId(hexOf(RequestDigests.of(
+                function, order.getArguments(), order.getCapture().toByteString())));
     }
 
     /** For a function that reads only its source, this is the id itself, which any node can work out without the bytes. */

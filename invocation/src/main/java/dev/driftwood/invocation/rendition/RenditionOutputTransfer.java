@@ -7,6 +7,7 @@ import dev.driftwood.base.Deadline;
 import dev.driftwood.continuation.RunSupervisor;
 import dev.driftwood.invocation.attempt.CapturedOutputs;
 import dev.driftwood.invocation.wire.CaptureDelivery;
+import dev.driftwood.invocation.wire.CaptureFailure;
 import dev.driftwood.invocation.wire.CaptureProgress;
 import dev.driftwood.invocation.wire.Request;
 import dev.driftwood.net.identity.NodeId;
@@ -72,6 +73,7 @@ public final class RenditionOutputTransfer implements CapturedOutputs.Recipient 
         private final CompletableFuture<Output> output = new CompletableFuture<>();
         private final Map<Long, ByteString> drafts = new HashMap<>();
         private final List<Budget.Lease> leases = new ArrayList<>();
+        private volatile Optional<CaptureFailure> failure = Optional.empty();
         private boolean isClosed;
 
         private Inbox(String invocation) {
@@ -83,9 +85,18 @@ public final class RenditionOutputTransfer implements CapturedOutputs.Recipient 
             return output;
         }
 
+        /** That of the last attempt whose function failed. */
+        Optional<CaptureFailure> failure() {
+            return failure;
+        }
+
         private synchronized boolean take(CaptureDelivery delivery) {
             if (isClosed) {
                 return false;
+            }
+            if (delivery.hasFailed()) {
+                failure = Optional.of(delivery.getFailed());
+                return true;
             }
             if (delivery.hasCompleted()) {
                 CaptureProgress progress = delivery.getCompleted();

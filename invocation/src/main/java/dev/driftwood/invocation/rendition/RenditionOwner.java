@@ -23,6 +23,7 @@ final class RenditionOwner {
     private static final int MAX_UNKEPT_BYTES = 4 << 20;
 
     private final RenditionCache cache;
+    private final DiskCalls disk;
     private final Renderer renderer;
     private final RenditionDependencies dependencies;
     private final SingleFlight<Work, RenditionPiece> computations = new SingleFlight<>(MAX_COMPUTATIONS);
@@ -30,16 +31,23 @@ final class RenditionOwner {
     /** Callers with other grants do not share a computation, since one might fail where the other would not. */
     private record Work(RenditionId id, Grants grants) {}
 
-    RenditionOwner(RenditionCache cache, Renderer renderer, RenditionDependencies dependencies) {
+    RenditionOwner(RenditionCache cache, DiskCalls disk, Renderer renderer, RenditionDependencies dependencies) {
         this.cache = cache;
+        this.disk = disk;
         this.renderer = renderer;
         this.dependencies = dependencies;
     }
 
     RenditionReply answer(RenditionOrder order) {
         RenditionReply.Builder reply = RenditionReply.newBuilder();
+        var work = new Work(RenditionId.of(order), Grants.of(order.getCode()));
+        Optional<Optional<RenditionPiece>> kept = disk.call(() -> cache.read(work.id(), order.getOffset()));
+        if (kept.isEmpty()) {
+            return reply.setIsStalled(true).build();
+        }
         try {
-            reply.setPiece(find(order));
+            Optional<RenditionPiece> current = kept.get().filter(piece -> serves(piece.getHeader(), order));
+            reply.setPiece(current.isPresent() ? current.get() : computeOnce(order, work));
         } catch (RenditionException failure) {
             reply.setFault(failure.toWire());
         } catch (StoreException _) {
@@ -49,18 +57,20 @@ final class RenditionOwner {
         return reply.build();
     }
 
-    private RenditionPiece find(RenditionOrder order) throws RenditionException {
-        var work = new Work(RenditionId.of(order), Grants.of(order.getCode()));
-        Optional<RenditionPiece> kept = cache.read(work.id(), order.getOffset());
-        if (kept.isPresent() && serves(kept.get().getHeader(), order)) {
-            return kept.get();
-        }
+    private RenditionPiece computeOnce(RenditionOrder order, Work work) throws RenditionException {
         RenditionPiece piece =
                 computations.run(work, () -> compute(order, work.id()), made -> serves(made.getHeader(), order));
+        if (order.getOffset() == RenditionPieces.HEADER_ONLY) {
+            return piece.getIsUnkept() ? piece : piece.toBuilder().clearBytes().build();
+        }
         return order.getOffset() == 0 || order.getOffset() < piece.getBytes().size()
                 ? piece
-                : cache.read(work.id(), order.getOffset())
+                : read(work.id(), order.getOffset())
                         .orElseThrow(() -> RenditionException.unavailable("The rendition was evicted at once."));
+    }
+
+    private Optional<RenditionPiece> read(RenditionId id, long offset) {
+        return disk.call(() -> cache.read(id, offset)).flatMap(piece -> piece);
     }
 
     private boolean serves(RenditionHeader header, RenditionOrder order) {
@@ -71,7 +81,7 @@ final class RenditionOwner {
     /** Returns the first piece. */
     private RenditionPiece compute(RenditionOrder order, RenditionId id) throws RenditionException {
         // Another computation may have ended since the caller looked.
-        Optional<RenditionPiece> kept = cache.read(id, 0)
+        Optional<RenditionPiece> kept = read(id, 0)
                 .filter(piece ->
                         dependencies.areCurrent(piece.getHeader().getDependenciesList(), Grants.of(order.getCode())));
         if (kept.isPresent()) {
@@ -85,8 +95,9 @@ final class RenditionOwner {
     /** Returns the first piece, or nothing if the rendition can be neither kept nor sent whole. */
     private Optional<RenditionPiece> keep(RenditionId id, RenditionPiece whole) {
         ByteString bytes = whole.getBytes();
-        if (!cache.keep(id, whole)) {
-            return Optional.of(whole).filter(_ -> bytes.size() <= MAX_UNKEPT_BYTES);
+        if (!disk.call(() -> cache.keep(id, whole)).orElse(false)) {
+            return Optional.of(whole.toBuilder().setIsUnkept(true).build())
+                    .filter(_ -> bytes.size() <= MAX_UNKEPT_BYTES);
         }
         // A copy, so that the first chunk does not keep all the others in memory.
         byte[] first = bytes.substring(0, Math.min(bytes.size(), RenditionFile.CHUNK_BYTES))

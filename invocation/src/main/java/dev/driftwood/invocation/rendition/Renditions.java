@@ -1,8 +1,7 @@
 package dev.driftwood.invocation.rendition;
 
-import com.github.benmanes.caffeine.cache.Cache;
-import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.driftwood.base.Deadline;
+import dev.driftwood.base.MonotonicClock;
 import dev.driftwood.base.PeriodicTask;
 import dev.driftwood.invocation.InvocationService;
 import dev.driftwood.invocation.attempt.RenditionDependencies;
@@ -13,13 +12,6 @@ import dev.driftwood.invocation.wire.Code;
 import dev.driftwood.invocation.wire.OutputCapture;
 import dev.driftwood.invocation.wire.RenditionOrder;
 import dev.driftwood.invocation.wire.RenditionPiece;
-import dev.driftwood.invocation.wire.RenditionReply;
-import dev.driftwood.net.identity.NodeId;
-import dev.driftwood.net.transport.CallFailed;
-import dev.driftwood.net.transport.Rpc;
-import dev.driftwood.net.transport.TrafficClass;
-import dev.driftwood.replication.map.ClusterMap;
-import dev.driftwood.replication.map.KeyHash;
 import dev.driftwood.store.object.ObjectName;
 import dev.driftwood.store.object.ObjectVersion;
 import io.micrometer.core.instrument.Gauge;
@@ -27,53 +19,44 @@ import io.micrometer.core.instrument.MeterRegistry;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.InstantSource;
 import java.util.Collections;
-import java.util.Comparator;
 import java.util.List;
-import java.util.function.Predicate;
+import java.util.Optional;
 
 /**
  * Serves renditions from any node. Thread-safe.
- *
- * <p>Each rendition has an <b>owner</b>, which is one of its source's holders, chosen by rendezvous hashing. The owner
- * computes it and keeps the only file. If the owner does not answer, the next holder takes its place and computes it again.
- * The source needs two of its three holders, so a rendition is available whenever its source is.
  *
  * <p><b>Why no stale rendition is served.</b> Every request looks up the source's current version, linearizably, and that
  * version is part of the {@link RenditionId}. The function is given exactly that version. No cache is asked for anything
  * but an id, and a rendition that depends on further objects is checked by its {@link RenditionOwner} on every request.
  */
 public final class Renditions implements AutoCloseable {
-    /** A page waits for the first piece. The rest of a large rendition is bulk, like an object's bytes. */
-    private static final Rpc<RenditionOrder, RenditionReply> FIRST_PIECE =
-            Rpc.of("rendition.first", TrafficClass.CONTINUATION, RenditionOrder.parser(), RenditionReply.parser());
+    /** A sweep of a million files takes some seconds, and a file must go within a minute of its source. */
+    private static final Duration SWEEP_INTERVAL = Duration.ofSeconds(45);
 
-    private static final Rpc<RenditionOrder, RenditionReply> LATER_PIECE =
-            Rpc.of("rendition.later", TrafficClass.BULK, RenditionOrder.parser(), RenditionReply.parser());
+    /** Uploads must not get from twice the store's reserve to the reserve itself before renditions have made way. */
+    private static final Duration ROOM_INTERVAL = Duration.ofSeconds(1);
 
-    private static final Duration SWEEP_INTERVAL = Duration.ofMinutes(1);
-    private static final int MAX_FETCHES = 512;
-    private static final int COPY_OVERHEAD_BYTES = 512;
+    private static final Duration DISK_PATIENCE = Duration.ofSeconds(2);
 
     private final InvocationService.Cluster cluster;
     private final Functions functions;
     private final RenditionCache cache;
+    private final DiskCalls disk = new DiskCalls(DISK_PATIENCE);
     private final PeriodicTask sweeper;
-    private final SingleFlight<RenditionOrder, RenditionPiece> fetches = new SingleFlight<>(MAX_FETCHES);
-
-    /** So that a viral rendition is not served by its owner alone. They expire, so that the owner still sees it used. */
-    private final Cache<PieceKey, RenditionPiece> copies;
-
-    private boolean isIndexLoaded;
+    private final PeriodicTask evicter;
+    private final RenditionPieces pieces;
+    private final boolean mayReuse;
 
     /**
-     * @param quotaBytes disk space for this node's renditions
+     * @param quotaBytes disk space for this node's renditions, if it is not to be a tenth of the disk
      * @param keepUnused how long a rendition that nobody asks for is kept
      * @param diskReserveBytes the store's, which renditions stay well clear of
      * @param memoryBytes for the index of the files, and for copies of the renditions that this node serves most
      */
     public record Settings(
-            Path folder, long quotaBytes, Duration keepUnused, long diskReserveBytes, long memoryBytes) {}
+            Path folder, Optional<Long> quotaBytes, Duration keepUnused, long diskReserveBytes, long memoryBytes) {}
 
     /** A rendition of a source and a function that have been looked up. */
     public record Resolved(RenditionOrder order) {
@@ -83,10 +66,9 @@ public final class Renditions implements AutoCloseable {
         }
     }
 
-    private record PieceKey(String etag, long offset) {}
-
     public Renditions(
             Settings settings,
+            boolean mayReuse,
             InvocationService.Cluster cluster,
             Functions functions,
             Renderer renderer,
@@ -95,24 +77,24 @@ public final class Renditions implements AutoCloseable {
             throws IOException {
         this.cluster = cluster;
         this.functions = functions;
-        cache = new RenditionCache(settings, settings.memoryBytes() / 2, System::nanoTime);
+        cache = new RenditionCache(settings, settings.memoryBytes() / 2, InstantSource.system());
         Duration interval =
                 Collections.min(List.of(SWEEP_INTERVAL, settings.keepUnused().dividedBy(2)));
-        copies = Caffeine.newBuilder()
-                .maximumWeight(settings.memoryBytes() / 2)
-                .weigher((PieceKey _, RenditionPiece piece) -> COPY_OVERHEAD_BYTES + piece.getSerializedSize())
-                .expireAfterWrite(interval)
-                .executor(Runnable::run)
-                .build();
-        var owner = new RenditionOwner(cache, renderer, dependencies);
-        cluster.transport().serve(FIRST_PIECE, (order, _) -> owner.answer(order));
-        cluster.transport().serve(LATER_PIECE, (order, _) -> owner.answer(order));
+        this.mayReuse = mayReuse;
+        pieces = new RenditionPieces(
+                cluster,
+                new RenditionOwner(cache, disk, renderer, dependencies),
+                settings.memoryBytes() / 2,
+                interval,
+                MonotonicClock.SYSTEM);
         Gauge.builder("driftwood.renditions.cached", cache::usedBytes)
                 .description("The disk space of the renditions that this node owns")
                 .baseUnit("bytes")
                 .register(metrics);
-        sweeper = new PeriodicTask("rendition-sweep", interval, this::sweep);
+        sweeper = new PeriodicTask("rendition-sweep", interval, disk.patiently(this::sweep));
         sweeper.start();
+        evicter = new PeriodicTask("rendition-eviction", ROOM_INTERVAL, disk.patiently(() -> cache.makeRoom(0)));
+        evicter.start();
     }
 
     /**
@@ -133,7 +115,7 @@ public final class Renditions implements AutoCloseable {
                 .resolve(function)
                 .orElseThrow(() ->
                         new RenditionException(Reason.NO_SUCH_FUNCTION, "No function is named " + function + "."));
-        var grants = new Grants(Grants.of(code).within(callersGrants).read(), List.of());
+        var grants = Grants.of(code).within(callersGrants).withoutWriting();
         if (!grants.mayRead(source.toString())) {
             throw new RenditionException(Reason.DENIED, "The function " + function + " may not read " + source + ".");
         }
@@ -150,6 +132,7 @@ public final class Renditions implements AutoCloseable {
                         .setSourceVersion(current.version())
                         .setSourceSize(current.size())
                         .setSourceModifiedMillis(current.modified().toEpochMilli())
+                        .setMayReuse(mayReuse)
                         .setSourceEtag(current.etag()))
                 .build());
     }
@@ -165,71 +148,24 @@ public final class Renditions implements AutoCloseable {
                 .setTraceparent(traceparent)
                 .setAccount(account)
                 .build();
-        RenditionPiece first = piece(order, resolved.usualEtag());
+        RenditionPiece first = pieces.get(order, resolved.usualEtag());
         String etag = first.getHeader().getEtag();
         return new Rendition(
                 first,
-                offset ->
-                        piece(order.toBuilder().setOffset(offset).setEtag(etag).build(), etag));
+                offset -> pieces.get(
+                        order.toBuilder().setOffset(offset).setEtag(etag).build(), etag));
     }
 
-    private RenditionPiece piece(RenditionOrder order, String etag) throws RenditionException {
-        var key = new PieceKey(etag, order.getOffset());
-        RenditionPiece copy = copies.getIfPresent(key);
-        if (copy != null) {
-            return copy;
-        }
-        // A piece that has the ETag which was asked for can never be out of date.
-        Predicate<RenditionPiece> isAsAsked =
-                piece -> piece.getHeader().getEtag().equals(etag);
-        RenditionPiece fetched =
-                fetches.run(order.toBuilder().clearTraceparent().clearAccount().build(), () -> fetch(order), isAsAsked);
-        if (isAsAsked.test(fetched)) {
-            copies.put(key, fetched);
-        }
-        return fetched;
-    }
-
-    private RenditionPiece fetch(RenditionOrder order) throws RenditionException {
-        Deadline deadline = Deadline.after(Renderer.LONGEST);
-        for (NodeId owner : candidatesFor(order)) {
-            try {
-                RenditionReply reply = cluster.transport()
-                        .call(owner, order.getOffset() == 0 ? FIRST_PIECE : LATER_PIECE, order, deadline);
-                if (reply.hasFault()) {
-                    throw RenditionException.of(reply.getFault());
-                }
-                return reply.getPiece();
-            } catch (CallFailed _) {
-                // The next holder takes the owner's place.
-            }
-        }
-        throw RenditionException.unavailable("No holder of the source answered.");
-    }
-
-    private List<NodeId> candidatesFor(RenditionOrder order) {
-        long lot = KeyHash.of(RenditionId.of(order).hex()).value();
-        return cluster.liveness()
-                .suspectsLast(holdersOf(order.getCapture().getSource()).stream()
-                        .sorted(Comparator.comparingLong(node -> node.lotFor(lot)))
-                        .toList());
-    }
-
-    private List<NodeId> holdersOf(String source) {
-        ClusterMap map = cluster.maps().current();
-        return List.copyOf(map.holders(map.shardFor(source)));
+    RenditionPieces pieces() {
+        return pieces;
     }
 
     /** It asks only this node's own replicas, so it wakes no shard. */
     private void sweep() throws IOException {
-        if (!isIndexLoaded) {
-            cache.loadIndex();
-            isIndexLoaded = true;
-        }
-        copies.cleanUp();
+        pieces.dropExpiredCopies();
         if (cluster.maps().current().isFounded()) {
             cache.sweep((source, version) ->
-                    !holdersOf(source).contains(cluster.transport().self())
+                    !pieces.holdersOf(source).contains(cluster.transport().self())
                             || cluster.store().looksReplacedHere(ObjectName.parse(source), version));
         }
     }
@@ -237,5 +173,8 @@ public final class Renditions implements AutoCloseable {
     @Override
     public void close() {
         sweeper.close();
+        evicter.close();
+        disk.close();
+        cache.close();
     }
 }

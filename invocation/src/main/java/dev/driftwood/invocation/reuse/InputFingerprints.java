@@ -27,7 +27,8 @@ final class InputFingerprints {
     InputFingerprints(Request request) {
         this.request = request;
         // A prefix ends before the first write, so the grants to write cannot have shaped it.
-        Code reading = new Grants(Grants.of(request.getCode()).read(), Grants.ALL.write())
+        Code reading = Grants.of(request.getCode())
+                .withoutWriting()
                 .applyTo(request.getCode().toBuilder().clearGrants().build());
         code = reading.toByteString();
     }

@@ -16,8 +16,8 @@ import dev.driftwood.continuation.RunSupervisor;
 import dev.driftwood.continuation.Step;
 import dev.driftwood.continuation.wire.Sighting;
 import dev.driftwood.invocation.attempt.Attempt;
+import dev.driftwood.invocation.attempt.RenditionDependencies;
 import dev.driftwood.invocation.attempt.SharedRunListener;
-import dev.driftwood.invocation.attempt.StoreEffects;
 import dev.driftwood.invocation.reuse.PrefixTable.Entry;
 import dev.driftwood.invocation.reuse.PrefixTable.Known;
 import dev.driftwood.invocation.reuse.PrefixTable.Running;
@@ -59,8 +59,8 @@ public final class PrefixSharing implements SharedRunListener {
     private static final int MAX_STATE_BYTES = 768 << 10;
     private static final int MAX_LOOK_UPS = 32;
 
-    /** Taking a prefix costs a restore, and waiting for it. */
-    private static final Duration LEAST_CPU_WORTH_SHARING = Duration.ofMillis(5);
+    /** Bringing a prefix back costs about this much once, and each restore a tenth of it. */
+    private static final Duration LEAST_CPU_WORTH_SHARING = Duration.ofMillis(1);
 
     /**
      * @param turn runs guest code for the attempt on a worker, until its next effect
@@ -75,13 +75,18 @@ public final class PrefixSharing implements SharedRunListener {
     private final boolean isOn;
     private final PrefixTable table;
     private final Transport transport;
-    private final StoreEffects store;
+    private final RenditionDependencies dependencies;
     private final Counter reused;
 
     /** By the code and the outline of the arguments. This is only advice: a wrong list costs sharing, and nothing else. */
     private final Cache<ByteString, List<String>> earlyLooks;
 
-    public PrefixSharing(boolean isOn, long maxBytes, Transport transport, StoreEffects store, MeterRegistry metrics) {
+    public PrefixSharing(
+            boolean isOn,
+            long maxBytes,
+            Transport transport,
+            RenditionDependencies dependencies,
+            MeterRegistry metrics) {
         this.isOn = isOn;
         this.table = new PrefixTable(maxBytes / 2);
         this.earlyLooks = Caffeine.newBuilder()
@@ -90,7 +95,7 @@ public final class PrefixSharing implements SharedRunListener {
                 .executor(Runnable::run)
                 .build();
         this.transport = transport;
-        this.store = store;
+        this.dependencies = dependencies;
         reused = Counter.builder("driftwood.reused")
                 .description("Invocations that took over another's computing in place of doing it")
                 .register(metrics);
@@ -133,7 +138,7 @@ public final class PrefixSharing implements SharedRunListener {
             boolean isTrusted = mayLead && !leads && best != null && best.leader() > lastLeader;
             Optional<Prefix> base = Optional.ofNullable(best)
                     .map(Known::prefix)
-                    .filter(prefix -> isTrusted || store.wouldAnswerAlike(prefix));
+                    .filter(prefix -> isTrusted || dependencies.wouldAnswerAlike(prefix, attempt));
             if (best != null && base.isEmpty() && mayLead && !leads) {
                 table.removeStale(best);
                 continue;
@@ -158,7 +163,7 @@ public final class PrefixSharing implements SharedRunListener {
         if (work.isEmpty()
                 || !(table.follow(work.get(), patience) instanceof Known known)
                 || !fits(known, new InputFingerprints(attempt.request()))
-                || !store.wouldAnswerAlike(known.prefix())) {
+                || !dependencies.wouldAnswerAlike(known.prefix(), attempt)) {
             return Optional.empty();
         }
         attempt.stopLeading();
@@ -175,7 +180,7 @@ public final class PrefixSharing implements SharedRunListener {
         // A run that listed, saw a key change, or looked up more than is worth repeating, has answers that nobody would
         // check.
         boolean isWorthSharing = !leader.hasListed()
-                && prefix.getFoundCount() <= MAX_LOOK_UPS
+                && prefix.getFoundCount() + prefix.getOpened().getDependenciesCount() <= MAX_LOOK_UPS
                 && prefix.getFoundList().stream().noneMatch(Sighting::hasLatest)
                 && usage.cpu().toNanos() - prefix.getCpuNanos() >= LEAST_CPU_WORTH_SHARING.toNanos()
                 && !usage.looks().contains(OwnInputQuery.ENTROPY);
@@ -192,7 +197,7 @@ public final class PrefixSharing implements SharedRunListener {
                 prefix.setContinuation(UnsafeByteOperations.unsafeWrap(rest.encode()));
             case Step.Finished(Outcome.Succeeded(var stdout, var stderr), var _)
             when isWorthSharing -> prefix.getEndingBuilder().setResult(stdout).setLog(stderr);
-            default -> prefix.clearFound();
+            default -> prefix.clearFound().clearOpened();
         }
         deliver(leader, prefix.build());
     }
@@ -208,7 +213,7 @@ public final class PrefixSharing implements SharedRunListener {
                     outcome, new ResourceUsage(Duration.ofNanos(prefix.getCpuNanos()), 0, 0, List.of()));
         }
         MemorySegment encoded = MemorySegment.ofBuffer(prefix.getContinuation().asReadOnlyByteBuffer());
-        var inputs = attempt.inputs(true);
+        var inputs = attempt.inputs(true).reusing(true);
         return runner.turn().apply(() -> {
             try {
                 return runner.function().restoreForAnother(encoded, inputs, runner.supervisor());

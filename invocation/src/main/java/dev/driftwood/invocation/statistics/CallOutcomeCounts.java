@@ -17,10 +17,12 @@ public final class CallOutcomeCounts {
     private long succeeded;
     private long failed;
     private long refused;
+    private long cpuMicros;
     private long totalWaitMillis;
     private long longestWaitMillis;
 
-    void countEnded(boolean hasFailed, long waitMillis) {
+    void countEnded(boolean hasFailed, long waitMillis, long usedCpuMicros) {
+        cpuMicros += usedCpuMicros;
         if (hasFailed) {
             failed++;
         } else {
@@ -43,6 +45,7 @@ public final class CallOutcomeCounts {
         succeeded += other.getSucceeded();
         failed += other.getFailed();
         refused += other.getRefused();
+        cpuMicros += other.getCpuMicros();
         totalWaitMillis += other.getTotalWaitMillis();
         longestWaitMillis = Math.max(longestWaitMillis, other.getLongestWaitMillis());
         other.getWaitsMap().forEach((bucket, count) -> waits[bucket] += count);
@@ -53,6 +56,7 @@ public final class CallOutcomeCounts {
                 .setSucceeded(succeeded)
                 .setFailed(failed)
                 .setRefused(refused)
+                .setCpuMicros(cpuMicros)
                 .setTotalWaitMillis(totalWaitMillis)
                 .setLongestWaitMillis(longestWaitMillis);
         for (int bucket = 0; bucket < BUCKETS; bucket++) {

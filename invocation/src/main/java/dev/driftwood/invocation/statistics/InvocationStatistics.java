@@ -6,6 +6,7 @@ import dev.driftwood.invocation.wire.Entry;
 import dev.driftwood.invocation.wire.Fault;
 import dev.driftwood.invocation.wire.FunctionStatistics;
 import dev.driftwood.invocation.wire.StatisticsReport;
+import io.micrometer.core.instrument.MeterRegistry;
 import java.time.InstantSource;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -14,6 +15,7 @@ import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.SequencedSet;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 
@@ -34,6 +36,7 @@ public final class InvocationStatistics {
     private static final int SENDS_REMEMBERED = 8192;
 
     private final InstantSource clock;
+    private final FunctionMeters meters;
     private final Map<String, NavigableMap<Long, CallOutcomeCounts>> minutesByFunction = new HashMap<>();
     private final Deque<EndedInvocation> recent = new ArrayDeque<>();
     private final Deque<EndedInvocation> failed = new ArrayDeque<>();
@@ -43,7 +46,8 @@ public final class InvocationStatistics {
 
     private long expiredAtMinute;
 
-    public InvocationStatistics(InstantSource clock) {
+    public InvocationStatistics(InstantSource clock, MeterRegistry metrics) {
+        meters = new FunctionMeters(metrics);
         this.clock = clock;
     }
 
@@ -56,7 +60,12 @@ public final class InvocationStatistics {
             if (counted.size() > SENDS_REMEMBERED) {
                 counted.removeFirst();
             }
-            currentTally(ended.getFunction()).countEnded(ended.getHasFailed(), ended.getWaitMillis());
+            currentTally(ended.getFunction())
+                    .countEnded(
+                            ended.getHasFailed(),
+                            ended.getWaitMillis(),
+                            entry.getEnding().getCpuMicros());
+            meters.count(entry);
             list(ended, recent);
             if (ended.getHasFailed()) {
                 list(ended, failed);
@@ -88,7 +97,8 @@ public final class InvocationStatistics {
         var lastHour = new CallOutcomeCounts();
         minutes.forEach((minute, tally) -> {
             CallCounts counts = tally.counts();
-            summary.putMinutes(minute, counts.toBuilder().clearWaits().build());
+            summary.putMinutes(
+                    minute, counts.toBuilder().clearWaits().clearCpuMicros().build());
             lastHour.add(counts);
             if (minute > expiredAtMinute - RECENT_MINUTES) {
                 lastFiveMinutes.add(counts);
@@ -101,10 +111,14 @@ public final class InvocationStatistics {
 
     private CallOutcomeCounts currentTally(String function) {
         expire();
-        boolean hasRoom = minutesByFunction.containsKey(function) || minutesByFunction.size() < MAX_FUNCTIONS;
+
         return minutesByFunction
-                .computeIfAbsent(hasRoom ? function : OTHERS, _ -> new TreeMap<>())
+                .computeIfAbsent(nameAmong(minutesByFunction.keySet(), function), _ -> new TreeMap<>())
                 .computeIfAbsent(expiredAtMinute, _ -> new CallOutcomeCounts());
+    }
+
+    static String nameAmong(Set<String> counted, String function) {
+        return counted.contains(function) || counted.size() < MAX_FUNCTIONS ? function : OTHERS;
     }
 
     /** Minutes that lie ahead go too, so the bound holds even if the clock is set back. */

@@ -16,6 +16,16 @@ interface EventSender {
     /** Whether this node takes one more of the trigger's invocations now, as background work. It never blocks. */
     boolean tryAdmit(long subscription);
 
+    /** The most of its events that this node may send in a second, which is 0 while it is paused or unknown here. It never blocks. */
+    default double rateOf(long subscription) {
+        return Double.POSITIVE_INFINITY;
+    }
+
+    /** Whether this node is serving calls that somebody waits for. It never blocks. */
+    default boolean hasCallers() {
+        return false;
+    }
+
     /** Blocks until the invocation has ended, or for a few seconds. */
     Result send(long subscription, Event event);
 }

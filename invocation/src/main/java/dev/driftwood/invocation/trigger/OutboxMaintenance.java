@@ -71,8 +71,9 @@ final class OutboxMaintenance {
                 .anyMatch(backlog -> hasUnbegun(backlog) && !isKnown.test(backlog.getSubscription()));
     }
 
+    /** The events of a walk are left to the {@link WalkDriver}. */
     private static boolean hasUnbegun(Backlog backlog) {
-        return backlog.getWaiting() + backlog.getFailed() > 0;
+        return backlog.getShardsBegun() == 0 && backlog.getWaiting() + backlog.getFailed() > 0;
     }
 
     private void tidy(OutboxSummary outbox) throws NotApplied, OutcomeUnknown {

@@ -5,6 +5,7 @@ import dev.driftwood.store.outbox.FailurePage;
 import dev.driftwood.store.outbox.Outboxes;
 import dev.driftwood.store.outbox.Outboxes.Survey;
 import dev.driftwood.store.wire.Backlog;
+import dev.driftwood.store.wire.Event;
 import dev.driftwood.store.wire.FailurePosition;
 import dev.driftwood.store.wire.OutboxCommand;
 import dev.driftwood.store.wire.OutboxQuery;
@@ -22,9 +23,6 @@ public final class TriggerBacklogs {
     /** What the shards that answered came to. */
     public record Partial<T>(T value, int unreachableShards) {}
 
-    /** For one list of failures, each of which may name thousands of writes. */
-    private static final int MAX_FAILURES_BYTES = 1 << 20;
-
     private final Outboxes outboxes;
     private final MapCache maps;
 
@@ -33,19 +31,38 @@ public final class TriggerBacklogs {
         this.maps = maps;
     }
 
-    /** A trigger that has no events is absent. */
-    public Partial<Map<Long, Backlog>> byTriggerId() {
+    /** The backlogs of the shards that answered, added up. */
+    public record Totals(Map<Long, Backlog> byId, int shards, int unreachableShards) {
+        public Backlog of(Trigger trigger) {
+            return byId.getOrDefault(trigger.id(), Backlog.getDefaultInstance());
+        }
+
+        /** Whether every object of its walk has been counted. */
+        public boolean isCounted(Trigger trigger) {
+            return unreachableShards == 0 && of(trigger).getShardsCounted() == shards;
+        }
+
+        /** Whether every object of its walk has succeeded or failed. */
+        public boolean isDone(Trigger job) {
+            Backlog left = of(job);
+            return unreachableShards == 0
+                    && left.getShardsQueued() == shards
+                    && left.getWaiting() + left.getRunning() == 0;
+        }
+    }
+
+    public Totals totals() {
         Survey<List<Backlog>> survey = outboxes.survey(
                 maps.current(), OutboxQuery.getDefaultInstance(), (_, report) -> report.getBacklogsList());
-        return new Partial<>(sum(survey.answers()), survey.unreachableShards());
+        return new Totals(sum(survey.answers()), survey.answers().size(), survey.unreachableShards());
     }
 
     /** A page of the failed events, the most recently written first. */
-    public Partial<FailurePage> failures(Trigger trigger, int limit, Optional<FailurePosition> from) {
+    public Partial<FailurePage<Event>> failures(Trigger trigger, int limit, Optional<FailurePosition> from) {
         var query = OutboxQuery.newBuilder().setSubscription(trigger.id()).setFailures(limit);
         from.ifPresent(query::setFrom);
         // The answers are merged as they arrive, so that those of thousands of shards are never all in memory.
-        var page = new FailurePage(limit, MAX_FAILURES_BYTES, from);
+        var page = new FailurePage<Event>(FailurePage::positionOf, limit, FailurePage.MAX_BYTES, from);
         Survey<Integer> survey = outboxes.survey(maps.current(), query.build(), (_, report) -> {
             if (report.hasNext()) {
                 page.endBefore(report.getNext());
@@ -100,6 +117,11 @@ public final class TriggerBacklogs {
                 .setRunning(one.getRunning() + other.getRunning())
                 .setFailed(one.getFailed() + other.getFailed())
                 .setDroppedFailures(one.getDroppedFailures() + other.getDroppedFailures())
+                .setUnqueued(one.getUnqueued() + other.getUnqueued())
+                .setCompleted(one.getCompleted() + other.getCompleted())
+                .setShardsBegun(one.getShardsBegun() + other.getShardsBegun())
+                .setShardsCounted(one.getShardsCounted() + other.getShardsCounted())
+                .setShardsQueued(one.getShardsQueued() + other.getShardsQueued())
                 .setOldestMillis(LongStream.of(one.getOldestMillis(), other.getOldestMillis())
                         .filter(millis -> millis != 0)
                         .min()

@@ -6,19 +6,25 @@ import dev.driftwood.store.catalog.Catalog;
 import dev.driftwood.store.catalog.CatalogSection.Entry;
 import dev.driftwood.store.catalog.CatalogSnapshot;
 import dev.driftwood.store.catalog.CatalogTransaction;
+import dev.driftwood.store.outbox.EventFilters;
 import dev.driftwood.store.outbox.Outbox;
 import dev.driftwood.store.outbox.Subscriptions;
+import dev.driftwood.store.wire.EventFilter;
 import dev.driftwood.store.wire.Subscription;
+import dev.driftwood.store.wire.Walk;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 
 /**
- * Makes, finds and deletes triggers. Methods throw a {@code StoreException} if too little of the cluster can be reached.
+ * Makes, finds and deletes triggers and jobs. Methods throw a {@code StoreException} if too little of the cluster can be reached.
  *
  * <p>Any key may make triggers, so their names must not decide where they lie in the catalog. Each keeps one
  * {@linkplain CatalogTransaction#freeSlot slot} for life. Where a name has come to have two, only the later counts, and a change removes the other.
@@ -32,8 +38,8 @@ public final class TriggerCatalog {
     private static final Duration PATIENCE = Duration.ofSeconds(3);
     private static final Duration CHANGE_PATIENCE = Duration.ofSeconds(8);
 
-    /** @param accessKey the key that asks for it, unless that is the cluster's owner */
-    public record Draft(String prefix, String function, String arguments, Optional<String> accessKey) {}
+    /** @param walk the generation of the walk that it gets unless it has one, if it is to cover the objects that exist */
+    public record Draft(EventFilter filter, TriggerDefinition definition, OptionalLong walk) {}
 
     public sealed interface PutResult {
         record Saved(Trigger trigger) implements PutResult {}
@@ -45,7 +51,10 @@ public final class TriggerCatalog {
         record TooManyOfKey() implements PutResult {}
 
         /** A node that is cut off may have confirmed writes under this, which can only be matched later. */
-        record PrefixStillNeeded(String prefix) implements PutResult {}
+        record FilterStillNeeded(EventFilter filter) implements PutResult {}
+
+        /** A job that has the name does something else. */
+        record OtherJob() implements PutResult {}
     }
 
     private final Catalog catalog;
@@ -56,13 +65,36 @@ public final class TriggerCatalog {
         this.catalog = catalog;
     }
 
-    /** If it saves the trigger, it returns once every write that begins on any node is covered. */
-    public PutResult put(String name, Draft draft, Predicate<Trigger> mayReplace) {
-        PutResult result = save(name, draft, mayReplace);
-        if (result instanceof PutResult.Saved) {
-            catalog.awaitOldLeases();
-        }
-        return result;
+    /** Call it after {@link #save}. It returns once every write that begins on any node is covered. */
+    void awaitOldLeases() {
+        catalog.awaitOldLeases();
+    }
+
+    /** Returns once no node would go by the old definition, or with nothing if the trigger has been deleted. */
+    public Optional<Trigger> redefine(Trigger trigger, UnaryOperator<TriggerDefinition.Builder> edit) {
+        Optional<Trigger> changed = change(
+                trigger,
+                old -> old.subscription().toBuilder()
+                        .setDefinition(
+                                edit.apply(old.definition().toBuilder()).build().toByteString()));
+        catalog.awaitOldLeases();
+        return changed;
+    }
+
+    /** Every shard has begun its walk. */
+    Optional<Trigger> markStarted(Trigger trigger) {
+        return change(trigger, old -> old.subscription().toBuilder().clearIsStarting());
+    }
+
+    private Optional<Trigger> change(Trigger trigger, Function<Trigger, Subscription.Builder> edit) {
+        return catalog.change(
+                Deadline.after(CHANGE_PATIENCE),
+                transaction -> find(transaction, trigger.subscription().getName())
+                        .filter(entry -> entry.value().getId() == trigger.id())
+                        .map(entry -> write(
+                                transaction,
+                                entry.name(),
+                                edit.apply(Trigger.of(entry)).build())));
     }
 
     PutResult save(String name, Draft draft, Predicate<Trigger> mayReplace) {
@@ -76,35 +108,56 @@ public final class TriggerCatalog {
         if (old.isPresent() && !mayReplace.test(old.get())) {
             return new PutResult.NameTaken();
         }
-        if (old.isPresent() && !old.get().prefix().startsWith(draft.prefix())) {
-            return new PutResult.PrefixStillNeeded(old.get().prefix());
+        if (old.isPresent() && old.get().kind() == Trigger.Kind.JOB) {
+            boolean isRepeat = old.get().filter().equals(draft.filter())
+                    && old.get().definition().toBuilder()
+                            .clearIsPaused()
+                            .build()
+                            .equals(draft.definition());
+            return isRepeat ? new PutResult.Saved(old.get()) : new PutResult.OtherJob();
+        }
+        if (old.isPresent() && !EventFilters.includes(draft.filter(), old.get().filter())) {
+            return new PutResult.FilterStillNeeded(old.get().filter());
         }
         Optional<String> slot =
                 entry.map(Entry::name).or(() -> transaction.freeSlot(Subscriptions.SECTION, MAX_TRIGGERS));
         if (slot.isEmpty()) {
             return new PutResult.TooMany();
         }
-        if (old.isEmpty()
-                && draft.accessKey().isPresent()
-                && countMadeBy(draft.accessKey(), transaction) >= MAX_TRIGGERS_OF_A_KEY) {
+        String maker = draft.definition().getAccessKey();
+        if (old.isEmpty() && !maker.isEmpty() && countMadeBy(maker, transaction) >= MAX_TRIGGERS_OF_A_KEY) {
             return new PutResult.TooManyOfKey();
         }
-        var subscription = Subscription.newBuilder()
-                .setId(old.map(Trigger::id).orElseGet(() -> ids.nextLong(Outbox.UNMATCHED + 1, Long.MAX_VALUE)))
-                .setName(name)
-                .setPrefix(draft.prefix())
-                .setDefinition(TriggerDefinition.newBuilder()
-                        .setFunction(draft.function())
-                        .setArguments(draft.arguments())
-                        .setAccessKey(draft.accessKey().orElse(""))
-                        .build()
-                        .toByteString());
-        entry.ifPresent(
-                replaced -> subscription.addAllFormerPrefixes(replaced.value().getFormerPrefixesList()));
+        Subscription.Builder subscription = entry.map(replaced -> replaced.value().toBuilder())
+                .orElseGet(() -> Subscription.newBuilder()
+                        .setId(ids.nextLong(Outbox.UNMATCHED + 1, Long.MAX_VALUE))
+                        .setName(name)
+                        .setIsStarting(draft.walk().equals(OptionalLong.of(0))));
         removeAllBut(slot, name, transaction);
-        long revision = transaction.put(Subscriptions.SECTION, slot.get(), subscription.build());
-        return new PutResult.Saved(
-                Trigger.of(new Entry<>(slot.get(), subscription.build(), revision, transaction.now())));
+        return new PutResult.Saved(write(transaction, slot.get(), filledIn(subscription, draft)));
+    }
+
+    private static Subscription filledIn(Subscription.Builder subscription, Draft draft) {
+        EventFilter filter = draft.filter();
+        if (draft.walk().isPresent() && !subscription.hasWalk()) {
+            subscription.setWalk(Walk.newBuilder()
+                    .setSubscription(subscription.getId())
+                    .setFilter(filter)
+                    .setGeneration(draft.walk().getAsLong()));
+        }
+        return subscription
+                .setPrefix(filter.getPrefix())
+                .clearSuffixes()
+                .addAllSuffixes(filter.getSuffixesList())
+                .setSkipsWrites(filter.getSkipsWrites())
+                .setTakesDeletes(filter.getTakesDeletes())
+                .setDefinition(draft.definition().toByteString())
+                .build();
+    }
+
+    private static Trigger write(CatalogTransaction transaction, String slot, Subscription subscription) {
+        long revision = transaction.put(Subscriptions.SECTION, slot, subscription);
+        return Trigger.of(new Entry<>(slot, subscription, revision, transaction.now()));
     }
 
     private static Optional<Entry<Subscription>> find(CatalogTransaction transaction, String name) {
@@ -125,9 +178,9 @@ public final class TriggerCatalog {
                 .forEach(other -> transaction.remove(Subscriptions.SECTION, other));
     }
 
-    private static long countMadeBy(Optional<String> accessKey, CatalogTransaction transaction) {
+    private static long countMadeBy(String accessKey, CatalogTransaction transaction) {
         return transaction.list(Subscriptions.SECTION).stream()
-                .filter(entry -> Trigger.of(entry).accessKey().equals(accessKey))
+                .filter(entry -> Trigger.of(entry).definition().getAccessKey().equals(accessKey))
                 .count();
     }
 
@@ -160,12 +213,32 @@ public final class TriggerCatalog {
         return isFound;
     }
 
-    /** Every trigger that was made before this call, by name. */
+    /**
+     * For the id of a subscription that some node has seen: whether it has been deleted, and no node would any longer send its events.
+     * It asks the primary, because the mirrors may also lack one that is merely new.
+     */
+    boolean isGoneForGood(long id) {
+        boolean isGone = catalog.change(
+                Deadline.after(CHANGE_PATIENCE),
+                transaction -> Subscriptions.latestOfEachName(transaction.list(Subscriptions.SECTION)).stream()
+                        .noneMatch(entry -> entry.value().getId() == id));
+        if (isGone) {
+            catalog.awaitOldLeases();
+        }
+        return isGone;
+    }
+
+    /** Every trigger and job that was made before this call, by name. */
     public List<Trigger> list() {
         return subscriptions.all(latest()).stream()
                 .map(Trigger::of)
                 .sorted(Comparator.comparing(Trigger::name))
                 .toList();
+    }
+
+    /** Brings what is last known up to at most a lease ago, if that is quick. */
+    void refresh() {
+        catalog.renewIfQuick(Deadline.after(PATIENCE));
     }
 
     /** As it was at most a lease ago. */

@@ -10,21 +10,28 @@ import dev.driftwood.store.outbox.OutboxView;
 import dev.driftwood.store.wire.Event;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Queue;
 import java.util.SequencedMap;
+import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.function.LongSupplier;
+import java.util.stream.Collectors;
 
 /**
  * Sends the waiting events of the shards that this node leads, as fast as the node admits background work. Queues take
  * turns. Each trigger has its own limit on sends in flight, of which one shard can use only half, so neither a stuck trigger
  * nor a dead shard holds up the rest.
+ *
+ * <p>A walk always has more to send, and callers share the cores with whatever is in flight. So while this node has callers, all walks
+ * together have one place for each core, which rests after a send for as long as that took.
  *
  * <p>All its state is soft. A new leader starts from the head of each queue, and home denies whatever has been taken.
  */
@@ -34,11 +41,15 @@ final class TriggerDispatcher {
 
     private static final Duration STALLED_PAUSE = Duration.ofSeconds(1);
 
+    /** Rounds are not evenly spaced, so a trigger that has a rate may make up for this much time. */
+    private static final Duration LONGEST_CATCH_UP = Duration.ofMillis(100);
+
     private record QueueId(GroupId shard, long term, long subscription) {}
 
     private static final class SendWindow {
         int sending;
         long opensAtNanos;
+        OptionalLong lastTurnAtNanos = OptionalLong.empty();
 
         SendWindow(long now) {
             opensAtNanos = now;
@@ -47,9 +58,23 @@ final class TriggerDispatcher {
         boolean isOpen(long now) {
             return now - opensAtNanos >= 0;
         }
+
+        boolean hasTurn(double perSecond, long now) {
+            return nanosOverdue(perSecond, now) >= 0;
+        }
+
+        void takeTurn(double perSecond, long now) {
+            lastTurnAtNanos =
+                    OptionalLong.of(now - Math.min((long) nanosOverdue(perSecond, now), LONGEST_CATCH_UP.toNanos()));
+        }
+
+        private double nanosOverdue(double perSecond, long now) {
+            return lastTurnAtNanos.isEmpty() ? 0 : (now - lastTurnAtNanos.getAsLong()) - 1e9 / perSecond;
+        }
     }
 
     private final EventSender sender;
+    private final int cores;
     private final int maxSending;
     private final Executor tasks;
     private final LongSupplier nanoTime;
@@ -58,9 +83,14 @@ final class TriggerDispatcher {
     private final SequencedMap<QueueId, QueueCursor> cursors = new LinkedHashMap<>();
 
     private final Map<Long, SendWindow> windows = new HashMap<>();
+    private int sendingWalked;
+
+    /** When each place that a walk has used may be used again. */
+    private final List<Long> restsEndAtNanos = new ArrayList<>();
 
     TriggerDispatcher(EventSender sender, int cores, Executor tasks, LongSupplier nanoTime) {
         this.sender = sender;
+        this.cores = cores;
         this.maxSending = SENDS_FOR_EACH_CORE * cores;
         this.tasks = tasks;
         this.nanoTime = nanoTime;
@@ -69,27 +99,44 @@ final class TriggerDispatcher {
     /** Starts what may be started, and returns whether an event waits that may soon be started too. It never waits. */
     synchronized boolean dispatch(List<OutboxSummary> outboxes) {
         Map<QueueId, Replica> waiting = queuesIn(outboxes);
+        Map<Long, Double> rates = new HashMap<>();
+        waiting.keySet().removeIf(id -> rates.computeIfAbsent(id.subscription(), sender::rateOf) == 0);
         long now = nanoTime.getAsLong();
         cursors.entrySet()
                 .removeIf(row ->
                         !waiting.containsKey(row.getKey()) && row.getValue().sending() == 0);
-        windows.values().removeIf(window -> window.sending == 0 && window.isOpen(now));
+        restsEndAtNanos.removeIf(end -> now - end >= 0);
+        Set<Long> busy = waiting.keySet().stream().map(QueueId::subscription).collect(Collectors.toSet());
+        windows.entrySet()
+                .removeIf(row -> !busy.contains(row.getKey())
+                        && row.getValue().sending == 0
+                        && row.getValue().isOpen(now));
+
         waiting.keySet().forEach(id -> cursors.computeIfAbsent(id, _ -> new QueueCursor(id.subscription(), now)));
 
         for (Queue<QueueId> turns = new ArrayDeque<>(cursors.keySet()); !turns.isEmpty(); ) {
             QueueId id = turns.remove();
             QueueCursor cursor = Objects.requireNonNull(cursors.get(id));
             SendWindow window = windows.computeIfAbsent(id.subscription(), _ -> new SendWindow(now));
-            boolean mayStart = window.isOpen(now) && window.sending < maxSending && cursor.sending() < maxSending / 2;
+            double rate = rates.getOrDefault(id.subscription(), 0.0);
+            boolean mayStart = window.isOpen(now)
+                    && window.hasTurn(rate, now)
+                    && window.sending < maxSending
+                    && cursor.sending() < maxSending / 2;
             Optional<Event> next = Optional.ofNullable(waiting.get(id))
                     .filter(_ -> mayStart)
-                    .flatMap(replica -> nextEvent(cursor, replica, now));
+                    .flatMap(replica -> nextEvent(cursor, replica, now))
+                    .filter(event -> !event.getIsWalked()
+                            || sendingWalked + restsEndAtNanos.size() < cores
+                            || !sender.hasCallers());
             if (next.isPresent()) {
                 if (!sender.tryAdmit(id.subscription())) {
                     break;
                 }
                 cursor.begin(next.get());
                 window.sending++;
+                sendingWalked += next.get().getIsWalked() ? 1 : 0;
+                window.takeTurn(rate, now);
                 tasks.execute(() -> send(id.subscription(), next.get(), cursor, window));
                 cursors.putLast(id, cursor);
                 turns.add(id);
@@ -121,18 +168,23 @@ final class TriggerDispatcher {
     }
 
     private void send(long subscription, Event event, QueueCursor cursor, SendWindow window) {
+        long beganAt = nanoTime.getAsLong();
         Result result = Result.DEFERRED;
         try {
             result = sender.send(subscription, event);
         } finally {
-            finish(event, result, cursor, window);
+            finish(event, result, cursor, window, beganAt);
         }
     }
 
-    private synchronized void finish(Event event, Result result, QueueCursor cursor, SendWindow window) {
+    private synchronized void finish(Event event, Result result, QueueCursor cursor, SendWindow window, long beganAt) {
         long now = nanoTime.getAsLong();
         cursor.finish(event, result, now);
         window.sending--;
+        if (event.getIsWalked()) {
+            sendingWalked--;
+            restsEndAtNanos.add(now + (now - beganAt));
+        }
         if (result == Result.STALLED) {
             window.opensAtNanos = now + STALLED_PAUSE.toNanos();
         }

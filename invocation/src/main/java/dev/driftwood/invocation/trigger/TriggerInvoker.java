@@ -14,19 +14,25 @@ import dev.driftwood.store.outbox.Outboxes;
 import dev.driftwood.store.wire.DeliveryFailure;
 import dev.driftwood.store.wire.Event;
 import dev.driftwood.store.wire.OutboxCommand;
+import dev.driftwood.store.wire.Result;
 import java.time.Duration;
 import java.util.Optional;
+import java.util.function.BooleanSupplier;
+import java.util.function.DoubleSupplier;
 import java.util.function.Function;
 
 /**
  * Sends an event's invocation as the trigger now defines it, with the rights that the trigger's key now has.
  *
  * @param grantsOfKey gives nothing for a key that has been revoked
+ * @param share of all objects, those in the shards that this node leads
  */
 record TriggerInvoker(
         TriggerCatalog triggers,
         Function<String, Optional<Grants>> grantsOfKey,
         Invocations invocations,
+        BooleanSupplier servesCallers,
+        DoubleSupplier share,
         Outboxes outboxes)
         implements EventSender {
     /** Waiting lets the function start before it is accepted, which saves a commit. Its home sees a longer run to its end. */
@@ -39,9 +45,24 @@ record TriggerInvoker(
     }
 
     @Override
+    public double rateOf(long subscription) {
+        return triggers.lastKnownWithId(subscription)
+                .map(Trigger::definition)
+                .filter(known -> !known.getIsPaused())
+                .map(known -> known.getRate() > 0 ? known.getRate() * share.getAsDouble() : Double.POSITIVE_INFINITY)
+                .orElse(0.0);
+    }
+
+    @Override
+    public boolean hasCallers() {
+        return servesCallers.getAsBoolean();
+    }
+
+    @Override
     public Result send(long subscription, Event event) {
         try {
-            Optional<Trigger> trigger = triggers.withId(subscription);
+            Optional<Trigger> trigger = triggers.withId(subscription)
+                    .filter(found -> !found.definition().getIsPaused());
             Optional<Grants> grants = trigger.flatMap(this::grantsOf);
             return grants.isPresent() ? send(trigger.orElseThrow(), grants.get(), event) : Result.STALLED;
         } catch (StoreException _) {
@@ -68,7 +89,8 @@ record TriggerInvoker(
                 grants,
                 Optional.empty(),
                 "",
-                trigger.accessKey().orElse(""));
+                trigger.accessKey().orElse(""),
+                new InvocationRequest.Handling(true, trigger.definition().getNotify()));
         return switch (invocations.invoke(request, Optional.of(trigger.originOf(event)), WAIT)) {
             case InvocationReply.Accepted _ -> Result.TAKEN;
             case InvocationReply.Unknown _ -> Result.DEFERRED;

@@ -14,12 +14,14 @@ import dev.driftwood.continuation.RunSupervisor;
 import dev.driftwood.invocation.LookUps;
 import dev.driftwood.invocation.Reserving;
 import dev.driftwood.invocation.function.Grants;
+import dev.driftwood.invocation.home.InvocationIds;
 import dev.driftwood.invocation.memory.GuestMemoryLease;
 import dev.driftwood.invocation.memory.GuestMemoryPool;
 import dev.driftwood.invocation.memory.SpillFolder;
 import dev.driftwood.invocation.placement.AttemptTrace;
 import dev.driftwood.invocation.placement.FunctionProfiles;
 import dev.driftwood.invocation.wire.Request;
+import dev.driftwood.replication.map.KeyHash;
 import dev.driftwood.store.ObjectCalls;
 import dev.driftwood.store.commit.AppendPlace;
 import dev.driftwood.store.commit.ContentPiece;
@@ -28,10 +30,12 @@ import dev.driftwood.store.commit.KeyState;
 import dev.driftwood.store.commit.TurnAnswer;
 import java.lang.reflect.Proxy;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -43,6 +47,7 @@ class OverlaidEffectsTest {
     private final AttemptTrace.Stop here = new AttemptTrace.Stop("s0", new FunctionProfiles());
     private final List<String> asked = new ArrayList<>();
     private final List<TurnAnswer<KeyState>> refusals = new ArrayList<>();
+    private final Set<KeyHash> slowKeys = new HashSet<>();
     private long nextVersion = 1;
     private final Budget budget = new Budget("functions", 100 << 20);
     private final StoreEffects store = new StoreEffects(
@@ -64,7 +69,7 @@ class OverlaidEffectsTest {
                             default -> absent;
                         };
                     }),
-            LookUps.breakerOfOneHealthyShard(),
+            LookUps.breakerWithASlowShardFor(slowKeys),
             budget);
     private Attempt attempt = Attempt.beginEarly(Request.getDefaultInstance(), here);
 
@@ -159,7 +164,7 @@ class OverlaidEffectsTest {
     void aRunGivesItsTurnsBackWhileItQueuesAndThenGoesOn() throws Exception {
         perform(told("box/a"));
         asked.clear();
-        refusals.add(new TurnAnswer.Queued<>(Duration.ZERO, false));
+        refusals.add(new TurnAnswer.Queued<>(false));
 
         perform(told("box/busy"));
 
@@ -172,7 +177,7 @@ class OverlaidEffectsTest {
     void aRunThatIsNextKeepsItsTurnsAndRenewsThem() throws Exception {
         perform(told("box/a"));
         asked.clear();
-        refusals.add(new TurnAnswer.Queued<>(Duration.ZERO, true));
+        refusals.add(new TurnAnswer.Queued<>(true));
 
         perform(told("box/busy"));
 
@@ -180,18 +185,34 @@ class OverlaidEffectsTest {
     }
 
     @Test
+    void aRunThatQueuesForLongSaysSoAndKeepsWhatItHasComputed() throws Exception {
+        List<String> longWaits = new ArrayList<>();
+        attempt.reportLongWaitsTo(longWaits::add);
+        refusals.addAll(Collections.nCopies(45, new TurnAnswer.Queued<>(false)));
+
+        perform(told("box/busy"));
+
+        assertThat(attempt.holdsTurn()).isTrue();
+        assertThat(longWaits).containsExactly("box/busy", "box/busy");
+    }
+
+    @Test
     void aRunWhoseKeyChangedWhileItQueuedIsRunAgainAndTakesAllItsTurnsAtOnce() throws Exception {
         perform(told("box/a"));
-        refusals.add(new TurnAnswer.Queued<>(Duration.ZERO, false));
+        refusals.add(new TurnAnswer.Queued<>(false));
         nextVersion++;
 
         assertThatThrownBy(() -> perform(told("box/busy"))).isInstanceOf(RerunException.class);
         attempt.turns().endAll(store);
         attempt.restart(attempt.request());
+        assertThat(attempt.waitsForKey())
+                .as("it must not be accepted between its runs")
+                .isTrue();
         asked.clear();
         perform(told("box/a"));
 
         assertThat(asked).containsExactly("lookUpInTurn box/a", "lookUpInTurn box/busy");
+        assertThat(attempt.waitsForKey()).isFalse();
     }
 
     @Test
@@ -226,6 +247,58 @@ class OverlaidEffectsTest {
         assertThat(asked).isEmpty();
         attempt.turns().beforeListing("box/", store);
         assertThat(asked).containsExactly("lookUpInTurn box/a");
+    }
+
+    @Test
+    void aRunWhoseHomeIsSlowTakesNoTurnOrPlaceAtAQuickKey() {
+        slowKeys.add(home());
+
+        assertThatThrownBy(() -> perform(told("box/a"))).isInstanceOf(ShardUnavailable.class);
+        assertThatThrownBy(() -> perform(new Effect.Append("box/log", ByteString.copyFromUtf8("x"), false)))
+                .isInstanceOf(ShardUnavailable.class);
+        assertThat(asked).isEmpty();
+    }
+
+    @Test
+    void aRunThatHoldsAQuickKeyDoesNotCommitToASlowShard() throws Exception {
+        slowKeys.add(KeyHash.of("box/slow"));
+        perform(told("box/a"));
+        perform(put("box/slow", 1));
+
+        assertThatThrownBy(() -> attempt.turns().takeForCommit(attempt.overlay().commits(SUCCESS), store))
+                .isInstanceOf(ShardUnavailable.class);
+    }
+
+    @Test
+    void outputsThatAreOnlyReplacedAreCommittedToSlowAndQuickShardsAlike() throws Exception {
+        slowKeys.addAll(List.of(home(), KeyHash.of("box/slow")));
+        perform(put("box/a", 1));
+        perform(put("box/slow", 1));
+
+        attempt.turns().takeForCommit(attempt.overlay().commits(SUCCESS), store);
+
+        assertThat(asked).containsExactly("lookUpInTurn box/a");
+    }
+
+    @Test
+    void aRunTakesAFreeTurnAtASlowKeyButDoesNotQueueThere() throws Exception {
+        slowKeys.addAll(List.of(KeyHash.of("box/free"), KeyHash.of("box/busy")));
+        perform(told("box/free"));
+        refusals.add(new TurnAnswer.Queued<>(false));
+
+        assertThatThrownBy(() -> perform(told("box/busy"))).isInstanceOf(ShardUnavailable.class);
+    }
+
+    @Test
+    void whereAllShardsAreSlowARunQueuesAsUsual() throws Exception {
+        slowKeys.addAll(List.of(home(), KeyHash.of("box/busy")));
+        refusals.add(new TurnAnswer.Queued<>(false));
+
+        assertThat(perform(told("box/busy"))).isInstanceOf(EffectAnswer.Written.class);
+    }
+
+    private KeyHash home() {
+        return InvocationIds.homeOf(attempt.request().getId());
     }
 
     private EffectAnswer perform(Effect effect) throws Exception {

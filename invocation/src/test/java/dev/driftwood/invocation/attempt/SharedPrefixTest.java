@@ -29,6 +29,7 @@ import java.lang.foreign.MemorySegment;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -51,10 +52,12 @@ class SharedPrefixTest {
             true,
             1 << 20,
             transport,
-            new StoreEffects(
-                    LookUps.thatFirst(_ -> lookUps.incrementAndGet()),
-                    LookUps.breakerOfOneHealthyShard(),
-                    new Budget("reads", 0)),
+            new RenditionDependencies(
+                    new StoreEffects(
+                            LookUps.thatFirst(_ -> lookUps.incrementAndGet()),
+                            LookUps.breakerOfOneHealthyShard(),
+                            new Budget("reads", 0)),
+                    _ -> Optional.empty()),
             new SimpleMeterRegistry());
 
     SharedPrefixTest() throws Exception {}
@@ -70,6 +73,14 @@ class SharedPrefixTest {
 
         assertThat(follows(attempt("{'size': 1, 'output': 'other'}"))).isTrue();
         assertThat(follows(attempt("{'size': 2, 'output': 'mine'}"))).isFalse();
+    }
+
+    @Test
+    void aRunAsCheapAsAThumbnailOfAKeptIntermediateIsShared() throws Exception {
+        var usage = new ResourceUsage(Duration.ofMillis(3), 1, 0, List.of(SIZE));
+        leader().share(new Step.Finished(new Outcome.Succeeded("done", ""), usage), sharing);
+
+        assertThat(follows(attempt())).isTrue();
     }
 
     @Test

@@ -44,7 +44,7 @@ class LargeRecordsTest implements GroupCalls {
 
     private final HomeMachine machine = new HomeMachine();
     private final MachineRegistry machines = new MachineRegistry();
-    private final RocksMemoryBudget memory = new RocksMemoryBudget(32 << 20);
+    private final RocksMemoryBudget memory = new RocksMemoryBudget(32 << 20, System::nanoTime);
     private final Budget budget = new Budget("functions", 32 << 20);
     private final HomeClient homes = new HomeClient(this, RecordRetention.DEFAULT, _ -> HOME, budget);
     private final List<Command> log = new ArrayList<>();

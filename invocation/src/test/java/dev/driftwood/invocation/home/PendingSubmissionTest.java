@@ -42,6 +42,8 @@ class PendingSubmissionTest {
                     .addKeys(PlannedKey.newBuilder().setName(OUTPUT))
                     .setChange(InlineEncoder.commandFor(InlineEncoder.append(OUTPUT, "x"))))
             .build();
+    private static final FirstStep AWAITS_COMMIT =
+            FirstStep.newBuilder().setAwaitsCommit(true).build();
     private static final FirstStep HELD_BACK =
             FirstStep.newBuilder().setHeldBack(true).build();
 
@@ -182,6 +184,46 @@ class PendingSubmissionTest {
         assertThat(send.obstacle().orElseThrow().getIsOverloaded()).isTrue();
         assertThat(send.verdict().hasEntry()).isFalse();
         assertThat(home.proposals).isEmpty();
+    }
+
+    @Test
+    void anAttemptThatHasLostAKeyGetsItsArgumentsWithoutBeingAccepted() {
+        PendingSubmission send = send("id", NOON);
+
+        var answer = send.claim(FirstStep.newBuilder().setRunsAgain(true).build());
+
+        assertThat(answer.getIsDeferred()).isTrue();
+        assertThat(answer.getArguments()).isEqualTo(send.request().getArguments());
+        assertThat(home.proposals).isEmpty();
+    }
+
+    @Test
+    void aSendThatAwaitsItsCommitIsAcceptedWithThat() {
+        PendingSubmission send = send("id", NOON);
+
+        assertThat(send.claim(AWAITS_COMMIT).getIsDeferred()).isTrue();
+        assertThat(home.proposals).isEmpty();
+        assertThat(send.claim(WHOLE_CALL).getFirstStep().getGranted()).isTrue();
+    }
+
+    @Test
+    void oneWhoseClientDoesNotWaitIsAcceptedAtOnce() {
+        PendingSubmission send = send("id", NOON);
+        send.acceptWithoutAwaitingCommit();
+
+        assertThat(send.claim(AWAITS_COMMIT).hasNumber()).isTrue();
+    }
+
+    @Test
+    void oneThatGetsItsTurnAtTheLastMomentHasASecondToCommitAndIsThenAcceptedWithout() {
+        PendingSubmission send = send("id", NOON);
+        now = now.plusMillis(2900);
+        send.claim(HELD_BACK);
+
+        now = now.plusMillis(900);
+        assertThat(send.claim(AWAITS_COMMIT).getIsDeferred()).isTrue();
+        now = now.plusMillis(100);
+        assertThat(send.claim(AWAITS_COMMIT).hasNumber()).isTrue();
     }
 
     @Test

@@ -29,6 +29,8 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** An invocation that has planned its one write, and whose attempts never end. Its shards are slow, and all their holders are heard. */
 class SlowShardsTest extends ReviewedHome implements ShardCircuitBreaker.Shards {
@@ -214,25 +216,26 @@ class SlowShardsTest extends ReviewedHome implements ShardCircuitBreaker.Shards 
         assertThatItNowEndsInTimeWithCommitsOf(Duration.ofSeconds(4));
     }
 
-    @Test
-    void oneThatWasBlockedBySlowCommitsIsRunAgainOnceTheyAreQuick() throws Exception {
-        blockWhileCommitsAreSlowFor(Duration.ofSeconds(6));
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void oneThatWasBlockedBySlowCommitsIsRunAgainOnceTheyAreQuick(boolean mayHaveWritten) throws Exception {
+        blockWhileCommitsAreSlowFor(Duration.ofSeconds(6), mayHaveWritten);
 
         assertThat(entry().getAttempts()).isGreaterThan(1);
     }
 
-    @Test
-    void evenIfThatTakesTenSeconds() throws Exception {
-        blockWhileCommitsAreSlowFor(Duration.ofSeconds(10));
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void evenIfThatTakesTenSeconds(boolean mayHaveWritten) throws Exception {
+        blockWhileCommitsAreSlowFor(Duration.ofSeconds(10), mayHaveWritten);
 
         assertThat(entry().getAttempts()).as("a second attempt").isGreaterThan(1);
     }
 
-    private void blockWhileCommitsAreSlowFor(Duration time) throws HomeUnreachable, NotApplied {
-        Request request = Request.newBuilder().setId("id").build();
-        Entry entry = homes.accept(request, FirstStep.getDefaultInstance(), Stamp.getDefaultInstance())
-                .getEntry();
-        homes.block(InvocationNumber.of(entry), HomeClient.blockedAt(ObjectName.parse("test/written")));
+    private void blockWhileCommitsAreSlowFor(Duration time, boolean mayHaveWritten) throws HomeUnreachable, NotApplied {
+        homes.block(
+                mayHaveWritten ? accept() : accept(FirstStep.newBuilder()),
+                HomeClient.blockedAt(ObjectName.parse("test/written")));
         stepOfAnEnding = Duration.ofSeconds(3);
         reviewUntil(time);
         stepOfAnEnding = Duration.ZERO;
@@ -293,16 +296,15 @@ class SlowShardsTest extends ReviewedHome implements ShardCircuitBreaker.Shards 
     }
 
     private InvocationNumber accept() throws HomeUnreachable {
-        return accept("id");
-    }
-
-    private InvocationNumber accept(String id) throws HomeUnreachable {
         var direct = CommitRound.newBuilder()
                 .setPhase(CommitRound.Phase.DIRECT)
                 .addKeys(PlannedKey.newBuilder().setName("test/written"));
-        var first = FirstStep.newBuilder().setPlan(Command.Plan.newBuilder().setRound(direct));
+        return accept(FirstStep.newBuilder().setPlan(Command.Plan.newBuilder().setRound(direct)));
+    }
+
+    private InvocationNumber accept(FirstStep.Builder first) throws HomeUnreachable {
         Request request = Request.newBuilder()
-                .setId(id)
+                .setId("id")
                 .setTimeMillis(sentAt.toEpochMilli())
                 .build();
         return InvocationNumber.of(

@@ -18,6 +18,8 @@ import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class InvocationAdmissionTest {
     private static final String CODE = "thumbnail";
@@ -30,7 +32,6 @@ class InvocationAdmissionTest {
     private final ObjectHeat heat = new ObjectHeat(() -> now);
     private final InvocationAdmission admission = new InvocationAdmission(
             new AdmissionController(2, () -> schedulingDelay, () -> now, _ -> {}),
-            new BacklogLimiter(() -> schedulingDelay, () -> false, () -> now),
             isShort -> isShort ? ownShortQueue : ownQueue,
             () -> true,
             new HotObjects(heat),
@@ -62,6 +63,33 @@ class InvocationAdmissionTest {
         learn(0);
 
         assertThat(admittedOfAHundred(Duration.ofMillis(2))).isEqualTo(100);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0, 100, 100", "100, 30, 75"})
+    void aFunctionThatWritesOftenIsHeldBackAtADelayThatOthersBear(int writes, long least, long most) {
+        schedulingDelay = Duration.ofMillis(15);
+        learn(writes);
+
+        assertThat(admittedOfAHundred(Duration.ofMillis(4))).isBetween(least, most);
+    }
+
+    @Test
+    void oneCallWithThousandsOfWritesGetsNoCheapCallRefused() {
+        learn(3000);
+
+        assertThat(admittedOfAHundred(Duration.ofMillis(10))).isEqualTo(100);
+    }
+
+    @Test
+    void norDoesOneThatComputedForSeconds() {
+        learn(0);
+        admission.learnFrom(Entry.newBuilder()
+                .setRequest(request("photos/any"))
+                .setEnding(Ending.newBuilder().setCpuMicros(9_000_000))
+                .build());
+
+        assertThat(admittedOfAHundred(Duration.ofMillis(10))).isEqualTo(100);
     }
 
     private long admittedOfAHundred(Duration apart) {
@@ -158,11 +186,12 @@ class InvocationAdmissionTest {
         return admission.admit(request(key), false).getNow(Optional.empty()).isPresent();
     }
 
-    private static Request request(String key) {
-        return Request.newBuilder()
+    private Request request(String key) {
+        Request send = Request.newBuilder()
                 .setId("id")
                 .setCode(Code.newBuilder().setHash(CODE))
                 .setArguments("{\"source\": \"" + key + "\"}")
                 .build();
+        return admission.classify(send, false);
     }
 }

@@ -3,27 +3,29 @@ package dev.driftwood.invocation.host;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
-import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class SlowStartTest {
-    private static final int FLOOD = 10_000;
 
     private long now;
-    private final SlowStart slowStart = new SlowStart(2, () -> now);
+    private final SlowStart slowStart = new SlowStart(() -> now);
 
     @Test
-    void theLimitIsNilUntilTheWarmUpEndsAndThenDoublesUntilItIsLifted() {
+    void itBeginsWhenTheWarmUpEndsAndItsSurchargeThenFallsToNothing() {
         pass(Duration.ofSeconds(3));
-        assertThat(mostOpenAtOnce()).isZero();
+        assertThat(slowStart.hasBegun()).isFalse();
 
         slowStart.begin();
         pass(Duration.ofMillis(1));
-        assertThat(mostOpenAtOnce()).isEqualTo(2);
+        assertThat(slowStart.hasBegun()).isTrue();
+        assertThat(slowStart.surcharge().toMillis()).isEqualTo(299);
         pass(Duration.ofSeconds(5));
-        assertThat(mostOpenAtOnce()).isEqualTo(8);
+        assertThat(slowStart.surcharge().toMillis()).isEqualTo(224);
         pass(Duration.ofSeconds(15));
-        assertThat(mostOpenAtOnce()).isEqualTo(FLOOD);
+        assertThat(slowStart.surcharge()).isZero();
+        assertThat(slowStart.isCold()).isTrue();
+        pass(Duration.ofSeconds(40));
+        assertThat(slowStart.isCold()).isFalse();
     }
 
     @Test
@@ -31,18 +33,11 @@ class SlowStartTest {
         pass(Duration.ofSeconds(40));
         slowStart.begin();
 
-        assertThat(mostOpenAtOnce()).isEqualTo(FLOOD);
+        assertThat(slowStart.hasBegun()).isTrue();
+        assertThat(slowStart.surcharge()).isZero();
     }
 
     private void pass(Duration time) {
         now += time.toNanos();
-    }
-
-    private long mostOpenAtOnce() {
-        long opened = IntStream.range(0, FLOOD).filter(_ -> slowStart.tryOpen()).count();
-        for (int i = 0; i < opened; i++) {
-            slowStart.close();
-        }
-        return opened;
     }
 }

@@ -25,13 +25,17 @@ import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Semaphore;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -179,6 +183,64 @@ class WorkerPoolTest {
     }
 
     @Test
+    void aLongTurnGoesBeforeAShorterOneThatHasMoreSlack() throws InterruptedException {
+        Attempt longer = attempt(Duration.ofMillis(300));
+        Attempt older = sentBefore(longer, Duration.ofMillis(100), attempt(Duration.ofMillis(20)));
+
+        assertThat(firstToRun(older, longer)).isSameAs(longer);
+    }
+
+    @Test
+    void timeThatACallWaitedForAdmissionIsMadeUpAtTheCores() throws InterruptedException {
+        Attempt prompt = attempt(Duration.ofMillis(20));
+        Attempt delayed = sentBefore(prompt, Duration.ofMillis(100), attempt(Duration.ofMillis(20)));
+
+        assertThat(firstToRun(prompt, delayed)).isSameAs(delayed);
+    }
+
+    @Test
+    void aFunctionWithAnOrdinaryQueueIsNotPassedByOthers() throws InterruptedException {
+        Attempt queued = attempt(Duration.ofMillis(300));
+        Attempt rare = sentBefore(queued, Duration.ofMillis(500), attempt(Duration.ofMillis(20), 7));
+        Attempt common = sentBefore(rare, Duration.ofMillis(10), attempt(Duration.ofMillis(20)));
+
+        assertThat(firstToRun(queued, common, rare)).isSameAs(common);
+    }
+
+    private static Attempt sentBefore(Attempt other, Duration by, Attempt attempt) {
+        attempt.journey()
+                .wasAdmittedAfter(by.plusNanos(
+                        attempt.journey().beganAtNanos() - other.journey().sentAtNanos()));
+        return attempt;
+    }
+
+    @Test
+    void aTurnPassesMostOfTheQueueThatAnotherFlowHasBuiltBeforeIt() throws InterruptedException {
+        var release = new CompletableFuture<Step>();
+        fillTheLongLane(release);
+        Queue<Attempt> order = new ConcurrentLinkedQueue<>();
+        List<Attempt> attempts = Stream.generate(() -> attempt(Duration.ofSeconds(10), 7))
+                .limit(20)
+                .collect(Collectors.toCollection(ArrayList::new));
+        attempts.add(attempt(Duration.ofSeconds(10)));
+        List<Thread> callers = new ArrayList<>();
+        for (Attempt each : attempts) {
+            callers.add(Thread.startVirtualThread(() -> pool.run(each, () -> {
+                order.add(each);
+                return Step.Abandoned.CANCELLED;
+            })));
+            awaitQueued(callers);
+        }
+
+        release.complete(Step.Abandoned.CANCELLED);
+        for (Thread caller : callers) {
+            caller.join();
+        }
+
+        assertThat(order.stream().limit(4)).contains(attempts.getLast());
+    }
+
+    @Test
     void anAttemptThatRivalsQueueBehindGoesBeforeOtherWork() throws InterruptedException {
         Attempt other = attempt(Duration.ofSeconds(5));
         Luggage luggage = Luggage.newBuilder()
@@ -194,15 +256,19 @@ class WorkerPoolTest {
         assertThat(firstToRun(other, holder)).isSameAs(holder);
     }
 
-    private Attempt firstToRun(Attempt... inOrderOfArrival) throws InterruptedException {
-        var release = new CompletableFuture<Step>();
+    /** One place becomes free with {@code release}. */
+    private void fillTheLongLane(CompletableFuture<Step> release) throws InterruptedException {
         startEndless(2, Duration.ofSeconds(5));
         Thread.startVirtualThread(() -> pool.run(attempt(Duration.ofSeconds(5)), () -> {
             started.release();
             return release.join();
         }));
         started.acquire(3);
+    }
 
+    private Attempt firstToRun(Attempt... inOrderOfArrival) throws InterruptedException {
+        var release = new CompletableFuture<Step>();
+        fillTheLongLane(release);
         var first = new CompletableFuture<Attempt>();
         for (Attempt each : inOrderOfArrival) {
             Thread waiter = Thread.startVirtualThread(() -> pool.run(each, () -> {
@@ -285,8 +351,14 @@ class WorkerPoolTest {
     }
 
     private static Attempt attempt(Duration expected) {
+        return attempt(expected, 0);
+    }
+
+    private static Attempt attempt(Duration expected, int flow) {
+        var granted = Verdict.newBuilder();
+        granted.getEntryBuilder().getRequestBuilder().setFlow(flow);
         var functionProfiles = new FunctionProfiles();
-        Attempt attempt = Attempt.begin(Verdict.getDefaultInstance(), new AttemptTrace.Stop("node", functionProfiles));
+        Attempt attempt = Attempt.begin(granted.build(), new AttemptTrace.Stop("node", functionProfiles));
         functionProfiles.learn(
                 attempt.journey().code(), attempt.journey().leg(), new LegForecast(0, expected.toNanos()));
         return attempt;

@@ -30,6 +30,7 @@ class CostBasedPlacementTest {
     private float uplinkNanosPerByte = 32;
     private int diskBacklogMillis;
     private int inquiries;
+    private boolean isHolder;
 
     @Test
     void aSmallContinuationGoesToTheLeastBusyHolder() {
@@ -81,6 +82,18 @@ class CostBasedPlacementTest {
 
         learn(Duration.ofMillis(900));
         assertThat(choose(64 * KIB, PHOTO)).isEqualTo(new PlacementDecision.At(RACK_MATE));
+    }
+
+    @Test
+    void aFunctionLeavesItsBytesOnlyForAQueueThatPaysForTheMove() {
+        isHolder = true;
+        learn(Duration.ofMillis(30));
+        waitMillis.putAll(Map.of(SELF, 120, HOLDER, 90, OTHER_HOLDER, 100, RACK_MATE, 100));
+        assertThat(choose(64 * KIB, PHOTO)).isEqualTo(PlacementDecision.HERE);
+        assertThat(inquiries).isZero();
+
+        waitMillis.put(HOLDER, 30);
+        assertThat(choose(64 * KIB, PHOTO)).isEqualTo(new PlacementDecision.At(HOLDER));
     }
 
     @Test
@@ -156,7 +169,7 @@ class CostBasedPlacementTest {
     private final class FakeMarket implements ClusterLoadView {
         @Override
         public Offer here(Effect.Read read) {
-            return offer(new Candidate(SELF, false, false));
+            return offer(new Candidate(SELF, isHolder, isHolder));
         }
 
         @Override

@@ -29,6 +29,32 @@ class FunctionProfilesTest {
         assertThat(functionProfiles.forecast("sheet", leg(1)).readBytes()).isCloseTo(6_000_000, withPercentage(1));
     }
 
+    @Test
+    void formatsAreLearnedApartAndANewOneIsTakenForAMeanOfThem() {
+        for (int run = 0; run < 10; run++) {
+            functionProfiles.learn("thumbnail", readOf("photos/" + run + ".jpg"), new LegForecast(1, 20_000));
+            functionProfiles.learn("thumbnail", readOf("photos/" + run + ".heic"), new LegForecast(1, 160_000));
+        }
+        assertThat(functionProfiles
+                        .forecast("thumbnail", readOf("photos/a.jpg"))
+                        .cpuNanos())
+                .isCloseTo(20_000, withPercentage(1));
+        assertThat(functionProfiles
+                        .forecast("thumbnail", readOf("photos/a.heic"))
+                        .cpuNanos())
+                .isCloseTo(160_000, withPercentage(1));
+        assertThat(functionProfiles
+                        .forecast("thumbnail", readOf("photos/a.png"))
+                        .cpuNanos())
+                .isBetween(70_000L, 110_000L);
+        assertThat(functionProfiles.forecast("thumbnail", readOf("photos/a.")).cpuNanos())
+                .isBetween(70_000L, 110_000L);
+    }
+
+    private static ExecutionLeg readOf(String key) {
+        return ExecutionLeg.after(new Effect.Read(key, 1, 0, 1 << 20, 4 << 20), 0, 0);
+    }
+
     private void assertLearns(String code, ToLongFunction<ExecutionLeg> reads) {
         for (int run = 0; run < 5; run++) {
             ExecutionLeg leg = leg(0);

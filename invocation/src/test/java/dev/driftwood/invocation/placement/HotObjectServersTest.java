@@ -7,6 +7,9 @@ import dev.driftwood.replication.map.KeyHash;
 import java.time.Duration;
 import java.util.List;
 import java.util.Random;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class HotObjectServersTest {
@@ -33,13 +36,19 @@ class HotObjectServersTest {
 
     @Test
     void gatewaysAgreeOnTheDeputiesThoughOneHasLostANode() {
-        List<NodeId> deputies = HotObjectServers.ranked(CAT, nodes.stream()).subList(0, 10);
+        List<NodeId> deputies = ranked(CAT, nodes.stream()).subList(0, 10);
         NodeId lost = deputies.getFirst();
 
-        assertThat(HotObjectServers.ranked(CAT, nodes.reversed().stream().filter(node -> !node.equals(lost))))
+        assertThat(ranked(CAT, nodes.reversed().stream().filter(node -> !node.equals(lost))))
                 .startsWith(deputies.subList(1, 10).toArray(NodeId[]::new));
-        assertThat(HotObjectServers.ranked(KeyHash.of("photos/dog"), nodes.stream())
-                        .subList(0, 10))
+        assertThat(ranked(KeyHash.of("photos/dog"), nodes.stream()).subList(0, 10))
                 .doesNotContainAnyElementsOf(deputies.subList(0, 3));
+    }
+
+    private static List<NodeId> ranked(KeyHash key, Stream<NodeId> members) {
+        var ring = new MemberRing(members.collect(Collectors.toMap(node -> node, _ -> "rack")));
+        return IntStream.range(0, ring.nodes().size())
+                .mapToObj(rank -> ring.deputy(key, rank))
+                .toList();
     }
 }

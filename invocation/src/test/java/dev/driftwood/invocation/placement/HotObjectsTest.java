@@ -3,6 +3,8 @@ package dev.driftwood.invocation.placement;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.driftwood.store.heat.ObjectHeat;
+import java.util.Optional;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -26,6 +28,16 @@ class HotObjectsTest {
         open(CAFE, ObjectHeat.HOT_OPENS_PER_SECOND);
 
         assertThat(hot.hotObjectOf(arguments)).contains(CAFE);
+    }
+
+    @Test
+    void aSurgeIsKnownByItsFirstFewSendsThoughNoneOfThemIsAdmitted() {
+        open(CAFE, 1);
+
+        assertThat(Stream.generate(() -> hot.hotObjectOf("[\"image/jpeg\", \"photos/café.jpg\"]"))
+                        .skip(4)
+                        .limit(100))
+                .containsOnly(Optional.of(CAFE));
     }
 
     @Test

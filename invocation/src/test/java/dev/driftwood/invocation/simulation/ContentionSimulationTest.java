@@ -43,6 +43,15 @@ class ContentionSimulationTest {
     }
 
     @Test
+    void ofABurstTooLargeForItsKeysOnlyThoseThatSucceedAreAccepted() {
+        assertThat(Seeds.runEach(Seeds.FIRST, 8, seed -> new Burst(seed, Workload.HELD_BACK, 400, 3, 3))
+                        .keySet())
+                .as("the endings of calls that were accepted")
+                .contains("succeeded")
+                .isSubsetOf("succeeded", "trap");
+    }
+
+    @Test
     @ExpectedToFail(
             issue = "Calls that contend for the same keys can be accepted and then fail",
             with = "were accepted")
@@ -62,7 +71,11 @@ class ContentionSimulationTest {
         private final List<String> keys;
 
         Burst(long seed, int calls, int keysOfEach, int keys) {
-            super(seed, Workload.STARTED_EARLY, Sabotage.NONE, 4, 8);
+            this(seed, Workload.STARTED_EARLY, calls, keysOfEach, keys);
+        }
+
+        Burst(long seed, Workload workload, int calls, int keysOfEach, int keys) {
+            super(seed, workload, Sabotage.NONE, 4, 8);
             this.calls = calls;
             this.keysOfEach = keysOfEach;
             this.keys = IntStream.range(0, keys).mapToObj(i -> "sim/" + i).toList();

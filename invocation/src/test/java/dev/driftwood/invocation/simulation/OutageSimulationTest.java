@@ -32,9 +32,18 @@ class OutageSimulationTest {
     }
 
     @Test
-    @ExpectedToFail(issue = "Calls that share keys can be late during an outage", with = "isolated: of")
+    @ExpectedToFail(
+            issue = "Calls that share keys can be late during an outage",
+            with = "just before the shard's return")
     void callsThatContendForKeysAreOnTimeInEachOutage() {
-        Seeds.forEach(0, 250, seed -> runContested(seed, new LongOutage(seed, Sabotage.NONE)));
+        Seeds.forEach(0, 250, seed -> {
+            LongOutage outage = new LongOutage(seed, Sabotage.NONE).withContestedKeys();
+            var _ = Seeds.run(seed, outage);
+            assertThat(outage.lateCalls())
+                    .as("late calls that were sent just before the shard's return, with seed %d", seed)
+                    .noneMatch(beforeTheReturn -> beforeTheReturn.toSeconds() < 2);
+            outage.punctuality().check();
+        });
     }
 
     @Test

@@ -205,7 +205,8 @@ final class SimulatedMachine {
             // A later leader may count on an acknowledgement that its predecessor did not need.
             protocol().tellLater(running.replicas().getFirst());
         }
-        running.entriesByRound.put(protocol().promise(running.replicas().getFirst()), entries);
+        running.entriesByRound.put(
+                protocol().promise(running.replicas().getFirst(), Duration.ofMillis(25L * (entries % 3))), entries);
         if (cluster.sabotage == Sabotage.COUNT_A_PROMISE_BEFORE_IT_IS_WITNESSED) {
             counted = entries;
         }

@@ -24,7 +24,7 @@ import dev.driftwood.invocation.home.RecordRetention;
 import dev.driftwood.invocation.home.RoundRecovery;
 import dev.driftwood.invocation.home.RoundStates;
 import dev.driftwood.invocation.home.UnavailableShardRefusals;
-import dev.driftwood.invocation.host.BacklogLimiter;
+import dev.driftwood.invocation.host.AttemptHeartbeats;
 import dev.driftwood.invocation.host.ExcusedAttempts;
 import dev.driftwood.invocation.host.InvocationAdmission;
 import dev.driftwood.invocation.placement.AttemptTrace;
@@ -64,6 +64,8 @@ import java.util.stream.IntStream;
 final class SimulatedNode implements InvocationRecovery.Runner {
     private static final Duration NAP = Duration.ofMillis(100);
     private static final int MAX_NAPS = 70;
+    private static final FirstStep HELD_BACK =
+            FirstStep.newBuilder().setHeldBack(true).build();
     private static final ClusterSecret SECRET = new ClusterSecret("no simulated function makes a rendition");
 
     final Timeline.Life life = new Timeline.Life();
@@ -95,7 +97,6 @@ final class SimulatedNode implements InvocationRecovery.Runner {
         cores = new SimulatedCores(world.time);
         admission = new InvocationAdmission(
                 controller,
-                new BacklogLimiter(this::lag, () -> false, world.time::nanos),
                 isShort -> isShort ? Duration.ZERO : cores.waitForOne(),
                 () -> true,
                 new HotObjects(new ObjectHeat(world.time::nanos)),
@@ -115,7 +116,8 @@ final class SimulatedNode implements InvocationRecovery.Runner {
                 new AttemptCommitter(coordinator, effects),
                 new Forks(forkedTasks),
                 (_, _, _) -> {},
-                new CapturedOutputs((_, _) -> false, SECRET));
+                new CapturedOutputs((_, _) -> false, SECRET),
+                new NoRenditions());
         surroundings = new InvocationRecovery.Surroundings(
                 homes,
                 new RoundRecovery(homes, store.commits(), world.time),
@@ -164,7 +166,11 @@ final class SimulatedNode implements InvocationRecovery.Runner {
     /** @param ifRefused runs if the client is told that this send will never run */
     void send(Request request, Runnable ifRefused) {
         world.time.spawn(life, () -> {
-            var send = new PendingSubmission(homes, request, () -> Duration.ZERO);
+            long sentAt = world.time.nanos();
+            var send = new PendingSubmission(
+                    homes,
+                    request,
+                    () -> Duration.ofNanos(world.workload == Workload.HELD_BACK ? world.time.nanos() - sentAt : 0));
             sends.put(request.getSeed(), send);
             if (isRefused(send)) {
                 world.record.refused(request);
@@ -184,6 +190,10 @@ final class SimulatedNode implements InvocationRecovery.Runner {
         try {
             if (knownObstacle.isPresent()) {
                 send.withdraw(knownObstacle.get());
+            } else if (world.workload == Workload.HELD_BACK) {
+                begin(Attempt.beginEarly(request, here()));
+                world.time.sleep(PendingSubmission.LATEST_DEFERRAL.multipliedBy(2));
+                var _ = send.acceptFirst();
             } else if (world.workload == Workload.ACCEPTED_FIRST || world.random.nextBoolean()) {
                 send.acceptFirst().ifPresent(this::start);
             } else {
@@ -268,15 +278,23 @@ final class SimulatedNode implements InvocationRecovery.Runner {
                             .as("only the attempts of an ended invocation are stopped")
                             .isTrue();
                 }
-            } else if (holder == this) {
+            } else if (holder == this && isDueToClaim(attempt)) {
                 world.time.spawn(
                         life,
-                        () -> claim(attempt.request(), FirstStep.getDefaultInstance())
+                        () -> claim(
+                                        attempt.request(),
+                                        attempt.waitsForKey() ? HELD_BACK : FirstStep.getDefaultInstance())
                                 .filter(Acceptance::hasNumber)
                                 .ifPresent(
                                         acceptance -> attempt.acceptedAs(InvocationNumber.of(acceptance.getNumber()))));
             }
         }
+    }
+
+    private boolean isDueToClaim(Attempt attempt) {
+        Duration age = Duration.ofNanos(world.time.nanos())
+                .minusMillis(attempt.request().getTimeMillis());
+        return world.workload != Workload.HELD_BACK || age.compareTo(AttemptHeartbeats.INTERVAL) >= 0;
     }
 
     @Override

@@ -20,6 +20,7 @@ import dev.driftwood.store.commit.StagedRowWait;
 import dev.driftwood.store.commit.TurnAnswer;
 import dev.driftwood.store.commit.WriteEncoder;
 import dev.driftwood.store.heat.ObjectHeat;
+import dev.driftwood.store.listing.Listings;
 import dev.driftwood.store.object.Bucket;
 import dev.driftwood.store.object.Listing;
 import dev.driftwood.store.object.ObjectName;
@@ -44,7 +45,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.Executor;
-import java.util.function.Predicate;
 import java.util.function.Supplier;
 
 /**
@@ -253,6 +253,9 @@ final class SimulatedStore implements ObjectCalls {
     }
 
     @Override
+    public void expectReader(ObjectName name, long version, long offset, long length) {}
+
+    @Override
     public void lendMemory(long bytes) {}
 
     @Override
@@ -308,7 +311,7 @@ final class SimulatedStore implements ObjectCalls {
     }
 
     @Override
-    public Listing listSome(Listing.Request request, Predicate<KeyHash> isAsked, Deadline deadline) {
+    public Listings listings() {
         throw new AssertionError("no simulated function lists");
     }
 

@@ -39,7 +39,7 @@ final class SimulatedTurns {
     private TurnQueue queueOf(ObjectName name) {
         TurnQueue.Sleeper sleeper =
                 (_, longest) -> time.sleep(longest.compareTo(LONGEST_NAP) < 0 ? SHORTEST_NAP : LONGEST_NAP);
-        return queues.computeIfAbsent(name, _ -> new TurnQueue(() -> headOf.apply(name), time, sleeper));
+        return queues.computeIfAbsent(name, _ -> new TurnQueue(() -> headOf.apply(name), time, time, sleeper));
     }
 
     /** It keeps no order and notices no loss, so many of its predictions are wrong. */

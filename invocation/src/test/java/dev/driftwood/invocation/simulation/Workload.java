@@ -22,5 +22,8 @@ enum Workload {
     /** A home loses its majority several times in a row. */
     REPEATED_OUTAGES,
     /** Machines and racks fail, and the real witness logic decides which replicas may vote. */
-    FAILING_MACHINES
+    FAILING_MACHINES,
+
+    /** Every send starts first, and its gateway waits for its claim, as a real one does for a client that waits. Sends age. */
+    HELD_BACK
 }

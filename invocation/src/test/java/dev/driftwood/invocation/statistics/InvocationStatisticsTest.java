@@ -11,6 +11,8 @@ import dev.driftwood.invocation.wire.Fault;
 import dev.driftwood.invocation.wire.FunctionStatistics;
 import dev.driftwood.invocation.wire.Request;
 import dev.driftwood.invocation.wire.StatisticsReport;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.concurrent.TimeUnit;
@@ -19,7 +21,8 @@ import org.junit.jupiter.api.Test;
 class InvocationStatisticsTest {
     private Instant now = Instant.parse("2027-01-05T12:00:00Z");
     private long sends;
-    private final InvocationStatistics node = new InvocationStatistics(() -> now);
+    private final MeterRegistry metrics = new SimpleMeterRegistry();
+    private final InvocationStatistics node = new InvocationStatistics(() -> now, metrics);
 
     @Test
     void anEndingThatIsHeardOfTwiceCountsOnce() {
@@ -76,7 +79,7 @@ class InvocationStatisticsTest {
         var sum = new StatisticsSum(TimeUnit.MILLISECONDS.toMinutes(now.toEpochMilli()));
         for (int wait = 1; wait <= 600; wait++) {
             now = now.plusSeconds(1);
-            var other = new InvocationStatistics(() -> now);
+            var other = new InvocationStatistics(() -> now, metrics);
             other.countEnded(succeeded("f", wait));
             sum.add(other.report());
         }

@@ -22,6 +22,7 @@ import dev.driftwood.replication.map.KeyHash;
 import dev.driftwood.replication.map.ShardId;
 import dev.driftwood.store.heat.ObjectHeat;
 import dev.driftwood.store.outbox.OutboxMachine;
+import dev.driftwood.store.shard.KeyEvents;
 import dev.driftwood.store.shard.ObjectMachine;
 import java.util.ArrayList;
 import java.util.List;
@@ -32,7 +33,7 @@ import java.util.function.BiFunction;
 /** The real machines of the store, the outbox and the home, with tables in memory standing for each shard's log. */
 public final class SimulatedShards {
     public static final ReplicatedMachine OBJECTS = new ObjectMachine(new ObjectHeat(() -> 0));
-    static final ReplicatedMachine OUTBOX = new OutboxMachine();
+    static final ReplicatedMachine OUTBOX = new OutboxMachine(KeyEvents::visitHeads);
     public static final ReplicatedMachine HOMES = new V37HomeMachine();
     public static final CommittedMembers ROSTER = new CommittedMembers(0, Set.of(new NodeId("s0", 1)), Set.of());
 
@@ -51,6 +52,12 @@ public final class SimulatedShards {
         /** A replica that has stopped here, and goes on believing that it leads. */
         Shard frozen() {
             return new Shard(id, tables.copy(), range);
+        }
+
+        /** From now on its commands are those that a node of format V37 logged. */
+        public Shard fromV37() {
+            tables.setCommandsFromV37(true);
+            return this;
         }
 
         public <T> T apply(ReplicatedMachine machine, MessageLite command, Parser<T> result) {
@@ -104,6 +111,11 @@ public final class SimulatedShards {
         @Override
         public boolean isEntryFull() {
             return all.isEntryFull();
+        }
+
+        @Override
+        public boolean isCommandFromV37() {
+            return all.isCommandFromV37();
         }
 
         @Override

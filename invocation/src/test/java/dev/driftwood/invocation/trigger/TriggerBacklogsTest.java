@@ -23,6 +23,7 @@ import dev.driftwood.store.outbox.Outboxes;
 import dev.driftwood.store.shard.WriteCommands;
 import dev.driftwood.store.wire.Applied;
 import dev.driftwood.store.wire.Command;
+import dev.driftwood.store.wire.Event;
 import dev.driftwood.store.wire.FailurePosition;
 import dev.driftwood.store.wire.OutboxCommand;
 import dev.driftwood.store.wire.OutboxReport;
@@ -41,7 +42,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class TriggerBacklogsTest {
     private static final int FAILURES = 20;
-    private static final Trigger TRIGGER = new Trigger("t", 1, "box/", "f", "{}", Optional.empty(), Instant.EPOCH);
+    private static final Trigger TRIGGER = Triggers.onBox("t", 1, "{}");
 
     private final SimulatedShards shards = new SimulatedShards();
 
@@ -78,7 +79,7 @@ class TriggerBacklogsTest {
         List<String> objects = new ArrayList<>();
         Optional<FailurePosition> from = Optional.empty();
         do {
-            FailurePage page = backlogs.failures(TRIGGER, limit, from).value();
+            FailurePage<Event> page = backlogs.failures(TRIGGER, limit, from).value();
             assertThat(page.events()).hasSizeLessThanOrEqualTo(limit);
             page.events().forEach(event -> objects.add(event.getObject()));
             from = page.next();

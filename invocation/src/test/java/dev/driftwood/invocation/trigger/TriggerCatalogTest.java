@@ -9,7 +9,6 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.BytesValue;
 import dev.driftwood.base.Deadline;
 import dev.driftwood.invocation.MemoryCatalog;
-import dev.driftwood.invocation.trigger.TriggerCatalog.Draft;
 import dev.driftwood.invocation.trigger.TriggerCatalog.PutResult;
 import dev.driftwood.replication.MemoryTable;
 import dev.driftwood.store.catalog.Catalog;
@@ -19,10 +18,10 @@ import dev.driftwood.store.object.StoreException;
 import dev.driftwood.store.outbox.Outbox;
 import dev.driftwood.store.outbox.Subscriptions;
 import dev.driftwood.store.wire.Event;
+import dev.driftwood.store.wire.EventFilter;
 import dev.driftwood.store.wire.Stage;
 import java.time.Duration;
 import java.util.List;
-import java.util.Optional;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -79,7 +78,8 @@ class TriggerCatalogTest {
         loseAndMakeAgain("lost");
 
         assertThat(triggers.list()).extracting(Trigger::arguments).containsExactly("again");
-        assertThat(new Subscriptions().matching(catalog.lastKnown(), "box/key")).hasSize(1);
+        assertThat(new Subscriptions().matching(catalog.lastKnown(), "box/key", false))
+                .hasSize(1);
     }
 
     @Test
@@ -106,7 +106,8 @@ class TriggerCatalogTest {
         save("box/first/");
 
         assertThat(List.of("box/second/", "box/first/part", "other/").stream().map(this::save))
-                .containsOnly(new PutResult.PrefixStillNeeded("box/first/"));
+                .containsOnly(new PutResult.FilterStillNeeded(
+                        EventFilter.newBuilder().setPrefix("box/first/").build()));
         assertThat(triggers.list()).extracting(Trigger::prefix).containsExactly("box/first/");
         assertThat(save("box/")).isInstanceOf(PutResult.Saved.class);
         assertThat(triggers.list().getFirst().covers(unmatched("box/first/key", false)))
@@ -132,7 +133,7 @@ class TriggerCatalogTest {
     }
 
     private PutResult save(String prefix) {
-        return triggers.save("moved", new Draft(prefix, "f", "{}", Optional.empty()), _ -> true);
+        return triggers.save("moved", Triggers.draft(prefix, "{}", ""), _ -> true);
     }
 
     private static Event unmatched(String object, boolean isFromV37) {
@@ -148,12 +149,12 @@ class TriggerCatalogTest {
         put("other", "key", "{}");
         put(name, "key", "{}");
         groups.reviveEmpty();
-        var draft = new Draft("box/", "f", "again", Optional.of("key"));
+        var draft = Triggers.draft("box/", "again", "key");
         new TriggerCatalog(groups.onANewNode()).save(name, draft, _ -> true);
     }
 
     private PutResult put(String name, String key, String arguments) {
-        var draft = new Draft("box/", "f", arguments, Optional.of(key));
+        var draft = Triggers.draft("box/", arguments, key);
         return triggers.save(name, draft, _ -> true);
     }
 

@@ -24,10 +24,12 @@ import dev.driftwood.store.wire.Applied;
 import dev.driftwood.store.wire.Backlog;
 import dev.driftwood.store.wire.DeliveryFailure;
 import dev.driftwood.store.wire.Event;
+import dev.driftwood.store.wire.EventFilter;
 import dev.driftwood.store.wire.OutboxCommand;
 import dev.driftwood.store.wire.OutboxQuery;
 import dev.driftwood.store.wire.OutboxReport;
 import dev.driftwood.store.wire.OutboxResult;
+import dev.driftwood.store.wire.Walk;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayDeque;
@@ -37,7 +39,6 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Queue;
 import java.util.Set;
 import java.util.function.BiFunction;
@@ -58,12 +59,24 @@ class TriggerDispatcherTest {
     private long admissionsLeft = Long.MAX_VALUE;
     private long now;
     private long nonces;
+    private double rate = Double.POSITIVE_INFINITY;
+    private boolean hasCallers;
 
     private final TriggerDispatcher dispatcher = new TriggerDispatcher(
             new EventSender() {
                 @Override
                 public boolean tryAdmit(long subscription) {
                     return admissionsLeft-- > 0;
+                }
+
+                @Override
+                public double rateOf(long subscription) {
+                    return rate;
+                }
+
+                @Override
+                public boolean hasCallers() {
+                    return hasCallers;
                 }
 
                 @Override
@@ -75,6 +88,44 @@ class TriggerDispatcherTest {
             1,
             tasks::add,
             () -> now);
+
+    @Test
+    void aRateIsKeptAndAPauseSavesUpNoBurst() {
+        IntStream.range(0, 200).forEach(key -> write("box/" + key, 1));
+        rate = 10;
+        runFor(Duration.ofSeconds(5));
+        assertThat(sent).hasSize(50);
+
+        rate = 0;
+        runFor(Duration.ofSeconds(60));
+        rate = 10;
+        runFor(Duration.ofSeconds(1));
+        assertThat(sent).hasSize(60);
+    }
+
+    @Test
+    void besideCallersAWalkSendsOneForEachCoreAndRestsWhileATriggerGoesOn() {
+        IntStream.range(0, 10).forEach(key -> write("box/" + key, 1));
+        var walk = Walk.newBuilder()
+                .setSubscription(2)
+                .setGeneration(1)
+                .setFilter(EventFilter.newBuilder().setPrefix("box/"));
+        shard.apply(
+                SimulatedShards.OUTBOX, OutboxCommand.newBuilder().setWalk(walk).build(), OutboxResult.parser());
+
+        onSend = (subscription, event) -> {
+            now += subscription == 2 ? Duration.ofSeconds(1).toNanos() : 0;
+            return succeed(accept(subscription, event));
+        };
+
+        hasCallers = true;
+        runFor(Duration.ofMillis(1900));
+        assertThat(sent).hasSize(11).filteredOn(send -> send.startsWith("2:")).containsExactly("2:box/0");
+
+        hasCallers = false;
+        runFor(Duration.ofMillis(10));
+        assertThat(sent).contains("2:box/1", "2:box/2");
+    }
 
     @Test
     void aLongBacklogDoesNotTakeAllThatIsAdmitted() {
@@ -347,7 +398,7 @@ class TriggerDispatcherTest {
     }
 
     private Entry accept(long subscription, Event event) {
-        var trigger = new Trigger("t", subscription, "box/", "f", "{}", Optional.empty(), Instant.EPOCH);
+        var trigger = Triggers.onBox("t", subscription, "{}");
         var request = Request.newBuilder().setId(trigger.invocationIdFor(event)).setOrigin(trigger.originOf(event));
         return commit(Command.newBuilder().setAccept(Command.Accept.newBuilder().setRequest(request)));
     }

@@ -113,7 +113,7 @@ final class TriggerSimulation {
 
     private void makeTrigger(long id, long committedAt) {
         String arguments = "out/" + id + "/{key}/{version}";
-        var trigger = new Trigger("t" + id, id, "box/", "f", arguments, Optional.empty(), Instant.EPOCH);
+        var trigger = Triggers.onBox("t" + id, id, arguments);
         triggers.add(new Made(trigger, committedAt, committedAt + random.nextInt(3000)));
     }
 

@@ -4,8 +4,6 @@ import static dev.driftwood.invocation.InvocationRequest.MAX_ARGUMENTS_BYTES;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.driftwood.store.wire.Event;
-import java.time.Instant;
-import java.util.Optional;
 import org.junit.jupiter.api.Test;
 
 class TriggerTest {
@@ -25,7 +23,7 @@ class TriggerTest {
     }
 
     private static String filledIn(String arguments, String key) {
-        return new Trigger("t", 1, "box/", "f", arguments, Optional.empty(), Instant.EPOCH)
+        return Triggers.onBox("t", 1, arguments)
                 .argumentsFor(Event.newBuilder().setObject("box/" + key).build());
     }
 }

@@ -59,8 +59,10 @@ public final class BenchmarkCluster {
         this.cores = cores;
         this.corpus = corpus;
         plan.progress().accept("timing the native codecs");
-        this.references = new References(
-                        corpus, plan.checkout().map(OtherCheckout::root).orElseGet(Checkout::root))
+        var direct =
+                new References(corpus, plan.checkout().map(OtherCheckout::root).orElseGet(Checkout::root));
+        boolean reuses = lab != null && !"off".equals(lab.spec().settings().get("reuse"));
+        this.references = (reuses ? direct.withReuse() : direct)
                 .timeRepeatedly(
                         new Mix(corpus, plan.mix()).shares().keySet(),
                         Deadline.after(plan.timing().measure()));
@@ -226,7 +228,10 @@ public final class BenchmarkCluster {
 
     /** Stores these files of the corpus's folder, each as a new version that no node has cached. */
     public void store(List<String> names) {
-        Map<String, Path> files = names.stream().collect(toMap(name -> name, corpus.folder()::resolve));
+        store(names.stream().collect(toMap(name -> name, corpus.folder()::resolve)));
+    }
+
+    public void store(Map<String, Path> files) {
         throughFastLinks(() -> new ClusterPopulator(nodes).store(files));
     }
 

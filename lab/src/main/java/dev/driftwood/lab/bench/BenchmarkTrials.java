@@ -184,7 +184,8 @@ public final class BenchmarkTrials {
         return steady;
     }
 
-    private boolean keepsUp(String phase, Traffic traffic, double rate, Duration length) {
+    /** One run at that rate, with calls that no other run draws. */
+    public boolean keepsUp(String phase, Traffic traffic, double rate, Duration length) {
         Unchecked load = send(traffic, freshSeed.incrementAndGet(), rate, length, it -> it.openLoop(rate, length));
         return check(phase, load).all().keptUp();
     }

@@ -78,7 +78,7 @@ public record KernelCounters(
                 .reduce(new ThreadUsage(kind.name().toLowerCase(Locale.ROOT), 0, 0), ThreadUsage::plus);
     }
 
-    KernelCounters since(KernelCounters earlier) {
+    public KernelCounters since(KernelCounters earlier) {
         var threadsSince = new HashMap<>(threads);
         threadsSince.replaceAll((id, thread) -> thread.since(earlier.threads.get(id)));
         var busySince = new TreeMap<>(busyMs);

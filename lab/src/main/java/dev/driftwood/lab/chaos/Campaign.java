@@ -43,6 +43,7 @@ public record Campaign(Recording recording, ClusterSpec spec, Set<FaultKind> kin
     public static ClusterSpec unhurried(int storage, int compute) {
         return ClusterSpec.of(storage, compute)
                 .withRacks(3)
+                .withSetting("notify.hosts", "127.0.0.1, " + ClusterSpec.THIS_HOST)
                 .withMemory(HostPrivileges.overNetwork() ? MEMORY_CAP : null);
     }
 

@@ -30,6 +30,9 @@ public record ClusterSpec(
         List<String> jvmOptions) {
     private static final int MOST_RACKS_BY_DEFAULT = 6;
 
+    /** In a setting, it stands for the address at which nodes in namespaces reach this host. */
+    public static final String THIS_HOST = "{this host}";
+
     public ClusterSpec {
         if (storage < 1 || compute < 0 || (long) storage + compute > AddressBlock.MAX_NODES) {
             throw new CommandException("a lab needs at least one storage node, and takes at most "

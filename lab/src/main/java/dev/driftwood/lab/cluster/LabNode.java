@@ -97,6 +97,10 @@ public final class LabNode {
         return dataDir().resolve("objects");
     }
 
+    public Path renditionsDir() {
+        return dataDir().resolve("renditions/files");
+    }
+
     public Path logFile() {
         return folder.logFile(member);
     }
@@ -254,12 +258,18 @@ public final class LabNode {
 
     /** Holds up every read that misses the page cache, until {@link #restoreDiskSpeed}. Needs root. */
     public void stallReads() {
-        capDisk(objectsDir(), Optional.of(STALLED), Optional.empty());
+        slowReads(objectsDir(), STALLED);
+    }
+
+    /** Caps the reads of the disk that has this folder. Needs root. */
+    public void slowReads(Path under, ByteSize perSecond) {
+        capDisk(under, Optional.of(perSecond), Optional.empty());
     }
 
     /** Drops its objects from the page cache. Its log and its tables stay. */
     public void evictObjects() {
         PageCache.evict(objectsDir());
+        PageCache.evict(renditionsDir());
     }
 
     public void restoreDiskSpeed() {

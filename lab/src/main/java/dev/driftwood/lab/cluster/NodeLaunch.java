@@ -119,8 +119,12 @@ record NodeLaunch(LabFolder folder, LabRecord lab, Member member) {
         if (lab.spec().memory() != null) {
             settings.setProperty("memory", lab.spec().memory().toString());
         }
+        // A node that a test gives a small disk of its own still gets its even share of replicas.
+        settings.setProperty("store.capacity", "1t");
         settings.putAll(lab.spec().settings());
         settings.putAll(overrides);
+        settings.replaceAll((_, value) ->
+                value.toString().replace(ClusterSpec.THIS_HOST, lab.block().hostAddress()));
         var text = new StringWriter();
         settings.store(text, "Written by the lab each time that it starts this node.");
         return text.toString();

@@ -57,7 +57,9 @@ public final class Demo {
     public static void run(Path folder) {
         // A folder of its own for each run, so that nothing that was in the given one is ever deleted.
         Path nodes = folder.resolve("logs").resolve(UUID.randomUUID().toString().substring(0, 8));
-        ClusterSpec spec = ClusterSpec.of(Runtime.getRuntime().availableProcessors() < CORES_FOR_SIX_NODES ? 4 : 6, 1);
+        // The journeys to show are those to the photos, and not to their small intermediates.
+        ClusterSpec spec = ClusterSpec.of(Runtime.getRuntime().availableProcessors() < CORES_FOR_SIX_NODES ? 4 : 6, 1)
+                .withSetting("reuse", "off");
         try (var cluster = LocalCluster.create(nodes, spec)) {
             try {
                 new Demo(folder, cluster).tell();

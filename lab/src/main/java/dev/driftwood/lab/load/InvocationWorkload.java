@@ -20,6 +20,7 @@ import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** Invokes a mix of calls through the nodes, each under an id of its own, and keeps every reply. One run at a time. */
 public final class InvocationWorkload {
@@ -116,6 +117,15 @@ public final class InvocationWorkload {
         return IntStream.range(0, calls)
                 .mapToObj(_ -> send(draw(), System.nanoTime(), this::invoke))
                 .toList();
+    }
+
+    /** So many calls, so many at a time. */
+    public List<Send> fixedCount(int clients, int calls) {
+        start = System.nanoTime();
+        return Parallel.map(
+                Stream.generate(this::draw).limit(calls).toList(),
+                clients,
+                call -> send(call, System.nanoTime(), this::invoke));
     }
 
     /** Checks every success. This is done between runs, so that it is not part of the load. */

@@ -1,5 +1,6 @@
 package dev.driftwood.lab.media;
 
+import java.util.HashMap;
 import java.util.Map;
 import java.util.TreeMap;
 
@@ -15,7 +16,17 @@ public record Job(String function, String source, String extension, Map<String, 
         return new Request(this, stem + "." + extension, liveStateKib);
     }
 
-    boolean makesSound() {
+    public Job with(String option, Object value) {
+        var others = new HashMap<>(options);
+        others.put(option, value);
+        return new Job(function, source, extension, others);
+    }
+
+    public Job of(String otherSource) {
+        return new Job(function, otherSource, extension, options);
+    }
+
+    public boolean makesSound() {
         return function.equals("transcode");
     }
 

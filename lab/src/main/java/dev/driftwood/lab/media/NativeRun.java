@@ -7,6 +7,7 @@ import dev.driftwood.tooling.Folders;
 import dev.driftwood.tooling.Json;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Optional;
 import java.util.UUID;
 import java.util.regex.Pattern;
 
@@ -24,14 +25,19 @@ public final class NativeRun {
 
     /** Runs it now, on the files under {@code objects}, and leaves them as they were. */
     public static NativeRun of(Job job, Path objects) {
-        return of(job, objects, Checkout.root());
+        return of(job, objects, Checkout.root(), Optional.empty());
     }
 
-    static NativeRun of(Job job, Path objects, Path checkout) {
+    /** @param renditions where it keeps intermediates, if it is to be like a cluster whose reuse is on */
+    static NativeRun of(Job job, Path objects, Path checkout, Optional<Path> renditions) {
         Request request = job.to("native-" + UUID.randomUUID() + "/output", 0);
         Path program = checkout.resolve("build/native").resolve(job.function());
         String printed = ExternalCommand.of(
-                        "env", "DRIFTWOOD_OBJECTS=" + objects, program.toString(), Json.compact(request.arguments()))
+                        "env",
+                        "DRIFTWOOD_OBJECTS=" + objects,
+                        "DRIFTWOOD_RENDITIONS=" + renditions.map(Path::toString).orElse(""),
+                        program.toString(),
+                        Json.compact(request.arguments()))
                 .run();
         Path file = objects.resolve(request.output());
         byte[] output = Folders.readBytes(file);

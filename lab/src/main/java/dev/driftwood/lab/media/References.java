@@ -3,6 +3,7 @@ package dev.driftwood.lab.media;
 import dev.driftwood.base.Deadline;
 import dev.driftwood.lab.Parallel;
 import dev.driftwood.tooling.Checkout;
+import dev.driftwood.tooling.Folders;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -28,6 +29,7 @@ public final class References {
 
     private final Corpus corpus;
     private final Path checkout;
+    private final Optional<Path> renditions;
     private final Map<Job, NativeRun> runs = new ConcurrentHashMap<>();
     private final Map<Job, Duration> medianCpu = new ConcurrentHashMap<>();
     private final Map<Sound, Optional<String>> verdicts = new ConcurrentHashMap<>();
@@ -38,8 +40,20 @@ public final class References {
 
     /** @param checkout whose native build is run */
     public References(Corpus corpus, Path checkout) {
+        this(corpus, checkout, Optional.empty());
+    }
+
+    private References(Corpus corpus, Path checkout, Optional<Path> renditions) {
         this.checkout = checkout;
         this.corpus = corpus;
+        this.renditions = renditions;
+    }
+
+    /** Those for a cluster whose reuse is on, where a small picture of a large photo is made of its intermediate. */
+    public References withReuse() {
+        Path folder = corpus.folder().resolve("renditions");
+        Folders.delete(folder);
+        return new References(corpus, checkout, Optional.of(folder));
     }
 
     /** Runs these jobs now, one on each core, so that no later question waits or is timed under load. */
@@ -58,7 +72,8 @@ public final class References {
             rounds.add(Parallel.map(
                     inOrder,
                     Runtime.getRuntime().availableProcessors(),
-                    job -> NativeRun.of(job, corpus.folder(), checkout).cpu()));
+                    job -> NativeRun.of(job, corpus.folder(), checkout, renditions)
+                            .cpu()));
         }
         for (int i = 0; i < inOrder.size(); i++) {
             int job = i;
@@ -107,7 +122,7 @@ public final class References {
         if (known != null) {
             return known;
         }
-        NativeRun made = NativeRun.of(job, corpus.folder(), checkout);
+        NativeRun made = NativeRun.of(job, corpus.folder(), checkout, renditions);
         NativeRun rival = runs.putIfAbsent(job, made);
         return rival == null ? made : rival;
     }

@@ -67,7 +67,7 @@ public record AddressBlock(int a, int b) {
     }
 
     /** The host's own end of the clients' network, when nodes are in namespaces. */
-    String hostAddress() {
+    public String hostAddress() {
         return clientPrefix() + HOST_NUMBER;
     }
 

@@ -15,6 +15,10 @@ import org.jspecify.annotations.Nullable;
  * @param nativeCpu what the same codec, built natively, spends on it
  */
 public record Errand(PlannedInvocation order, String output, Digest content, Duration nativeCpu) {
+    Errand routedToItsOutput() {
+        return new Errand(order.routedTo(output), output, content, nativeCpu);
+    }
+
     /** @param result what it must print, if that is known */
     static PlannedInvocation order(String id, String function, Map<String, Object> arguments, @Nullable String result) {
         var write = new Script.Step(Script.Action.WRITE, List.of(String.valueOf(arguments.get("output"))), null);

@@ -119,7 +119,8 @@ public final class Load {
                 .forEach(after -> {
                     String id =
                             plan.start().getEpochSecond() + "-" + plan.part().index() + "-" + sent++;
-                    Errand errand = plan.catalogue().errand(id, popularity.draw(random), random);
+                    Errand drawn = plan.catalogue().errand(id, popularity.draw(random), random);
+                    Errand errand = plan.traffic().routesIds() ? drawn.routedToItsOutput() : drawn;
                     boolean isRecorded = random.nextDouble() < plan.traffic().recorded();
                     Deadline due = LoadGenerator.waitUntil(fromNanos, after);
                     boolean isSent = errands.tryBegin(inFlight, () -> {

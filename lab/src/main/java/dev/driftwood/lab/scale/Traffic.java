@@ -10,7 +10,7 @@ import java.util.List;
  * @param readBack the share of outputs that are read again at the end
  * @param recorded the share of invocations that go into the history, and are audited through each of their holders
  */
-public record Traffic(List<Step> steps, double zipfExponent, double readBack, double recorded) {
+public record Traffic(List<Step> steps, double zipfExponent, double readBack, double recorded, boolean routesIds) {
     public Traffic {
         if (!(zipfExponent >= 0 && readBack >= 0 && readBack <= 1 && recorded >= 0 && recorded <= 1)) {
             throw new CommandException("a load needs a Zipf exponent from 0, and shares from 0 to 1");

@@ -20,8 +20,11 @@ public record RawUrlSigner(String accessKey, String secretKey) {
 
     /** @param options escaped, as in {@code width=320&format=auto}, or empty */
     public String sign(String function, String source, String options) {
-        String signed = "/v1/render/" + function + NodeClient.path(source) + "?"
-                + (options.isEmpty() ? "" : options + "&") + "key=" + accessKey;
+        return sign("/v1/render/" + function + NodeClient.path(source), options);
+    }
+
+    public String sign(String path, String options) {
+        String signed = path + "?" + (options.isEmpty() ? "" : options + "&") + "key=" + accessKey;
         try {
             Mac mac = Mac.getInstance("HmacSHA256");
             mac.init(new SecretKeySpec(secretKey.getBytes(UTF_8), "HmacSHA256"));

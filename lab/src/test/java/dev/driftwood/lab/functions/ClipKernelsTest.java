@@ -1,11 +1,14 @@
 package dev.driftwood.lab.functions;
 
+import dev.driftwood.continuation.Outcome;
 import dev.driftwood.lab.media.synthesis.Photos;
 import java.nio.file.Path;
+import java.util.Random;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * The sandbox's FFmpeg has our kernels, and the native build's has its own. A frame that is predicted through several others
@@ -45,9 +48,34 @@ class ClipKernelsTest {
             libvpx-vp9 -crf 15 -b:v 0 -cpu-used 2
             libvpx-vp9 -crf 45 -b:v 0 -cpu-used 2
             libvpx-vp9 -b:v 300k -deadline realtime -cpu-used 5 -auto-alt-ref 1 -lag-in-frames 10
+            libaom-av1 -crf 12 -cpu-used 5
+            libaom-av1 -crf 48 -cpu-used 4
+            libaom-av1 -crf 35 -cpu-used 6 -pix_fmt yuv422p
+            libaom-av1 -crf 35 -cpu-used 6 -pix_fmt yuv420p10
+            libaom-av1 -crf 30 -cpu-used 6 -pix_fmt yuv444p12
+            libaom-av1 -b:v 300k -usage realtime -cpu-used 8
             """)
     void aLateFrameIsWhatFfmpegsOwnKernelsGive(String encoder) {
         bench.ffmpeg("-i scene.y4m -threads 1 -c:v " + encoder + " clip.mkv");
         bench.runLikeNative("preview", "'source': 'b/clip.mkv', 'max_side': 328, 'at_ms': 400", "out.png");
+    }
+
+    /** Garbled frames reach motions and coefficients that no encoder writes. */
+    @ParameterizedTest
+    @ValueSource(
+            strings = {"libx264", "libx265 -x265-params log-level=none:pools=2", "libvpx-vp9", "libaom-av1 -cpu-used 8"
+            })
+    void damageGivesAPictureOrAClearFailureButNoTrap(String encoder) {
+        bench.ffmpeg("-i scene.y4m -threads 1 -c:v " + encoder + " -movflags +faststart sound.mp4");
+        var random = new Random(1);
+        for (int round = 0; round < 25; round++) {
+            byte[] clip = bench.read("sound.mp4");
+            clip[random.nextInt(clip.length / 3, clip.length)] ^= (byte) (1 << random.nextInt(8));
+            bench.write("garbled", clip);
+            var ran = bench.run("preview", "'source': 'b/garbled', 'output': 'b/out', 'max_side': 64, 'at_ms': 440");
+            if (!(ran.outcome() instanceof Outcome.Succeeded)) {
+                ran.assertFailedWithoutWriting("bad_media", "b/garbled");
+            }
+        }
     }
 }

@@ -295,7 +295,9 @@ class PreviewTest {
     @CsvSource(quoteCharacter = '`', delimiter = '|', textBlock = """
             'output': 'b/never.avif'                     | avif
             'output': 'b/never.jpg', 'length_ms': 1000   | webp
-            'output': 'b/never.mp4', 'length_ms': 1000   | webp
+            'output': 'b/never.mov', 'length_ms': 1000   | webp
+            'output': 'b/never.mp4'                      | mp4
+            'output': 'b/never.mp4', 'length_ms': 60001  | length_ms
             'output': 'b/never.webp', 'length_ms': 10001 | length_ms
             'output': 'b/never.webp', 'fps': 10          | length_ms
             'output': 'b/never.jpg', 'keyframe': 1       | keyframe
@@ -345,10 +347,10 @@ class PreviewTest {
 
     @Test
     void whatIsNoSupportedClipFails() {
-        bench.ffmpeg("-i scene.jpg -c:v mpeg4 other.mp4");
+        bench.ffmpeg("-i scene.jpg -c:v qtrle other.mov");
         attempt("missing", 0).assertFailedWithoutWriting("not_found", "b/missing");
         attempt("scene.jpg", 0).assertFailedWithoutWriting("bad_media", "b/scene.jpg");
-        attempt("other.mp4", 0).assertFailedWithoutWriting("bad_media", "no decoder", "mpeg4");
+        attempt("other.mov", 0).assertFailedWithoutWriting("bad_media", "no decoder", "qtrle");
         bench.ffmpeg("-i clip.mp4 -vn -c copy sound.m4a");
         attempt("sound.m4a", 0).assertFailedWithoutWriting("bad_media", "no video track");
     }

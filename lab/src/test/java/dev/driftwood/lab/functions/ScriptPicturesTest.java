@@ -8,6 +8,8 @@ import java.nio.file.Path;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** The module "driftwood/picture", judged by ImageMagick. */
 class ScriptPicturesTest {
@@ -41,6 +43,12 @@ class ScriptPicturesTest {
                     Picture.convert("b/photo.png", "b/square.webp", { width: 100, height: 100, fit: "cover", gravity: "east", quality: 95 });
                     return Picture.open("b/square.webp");
                   },
+                  edited() {
+                    const box = { width: 50, height: 50, dpr: 2, fit: "cover", ...driftwood.args.part };
+                    const picture = Picture.open("b/photo.png", box).blur(3).sharpen(2).pad([1, 2, 3, 4], "#f80");
+                    console.log(picture.placeholder(driftwood.args.hash));
+                    return picture.pad(0).rotate(-90);
+                  },
                   forged: () => Object.assign(photo(), { width: 5000 }),
                 };
                 cases[driftwood.args.case]().save("b/out.png");
@@ -56,6 +64,22 @@ class ScriptPicturesTest {
                                 + " logo.png -geometry -30-20 -composite"));
         assertThat(converted("out.png -crop 80x60+310+230").likenessDb(converted("photo.png -crop 80x60+310+230")))
                 .isLessThan(25);
+    }
+
+    @ParameterizedTest
+    @CsvSource(
+            delimiter = '|',
+            quoteCharacter = '`',
+            value = {"'focus': [0.4, 0] | blurhash", "'gravity': 'smart' | thumbhash"})
+    void editsGiveWhatThumbnailDoes(String part, String hash) {
+        var script = bench.run("cases.wasm", "'case': 'edited', 'part': {%s}, 'hash': '%s'".formatted(part, hash));
+        var shipped = bench.run("thumbnail", """
+                'source': 'b/photo.png', 'output': 'b/shipped.png', 'max_side': 100, 'fit': 'cover', %s, 'blur': 3,
+                'sharpen': 2, 'padding': [1, 2, 3, 4], 'background': '#f80', 'placeholder': '%s'""".formatted(part, hash));
+        assertThat(script.printed().strip())
+                .isEqualTo(shipped.result().path("placeholder").asText());
+        assertThat(converted("out.png -rotate 90").likenessDb(converted("shipped.png")))
+                .isInfinite();
     }
 
     @Test

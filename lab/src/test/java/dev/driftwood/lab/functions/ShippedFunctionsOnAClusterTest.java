@@ -7,15 +7,18 @@ import dev.driftwood.client.InvocationReply;
 import dev.driftwood.client.NodeClient;
 import dev.driftwood.lab.cluster.ClusterFixture;
 import dev.driftwood.lab.cluster.ClusterSpec;
+import dev.driftwood.lab.cluster.LocalCluster;
 import dev.driftwood.lab.media.Corpus;
 import dev.driftwood.lab.media.Job;
 import dev.driftwood.lab.media.References;
 import dev.driftwood.lab.media.Request;
 import dev.driftwood.lab.media.Samples;
+import dev.driftwood.lab.media.synthesis.Photos;
 import dev.driftwood.tooling.Checkout;
 import dev.driftwood.tooling.Folders;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -36,15 +39,14 @@ class ShippedFunctionsOnAClusterTest {
     private static final String PHOTO = Samples.PHOTOS.getFirst();
 
     private static Corpus samples;
+    private static LocalCluster cluster;
     private static NodeClient client;
 
     @BeforeAll
     static void startCluster(@TempDir Path folder) {
         samples = Samples.generate(folder);
-        client = LAB.start(ClusterSpec.of(3, 1))
-                .deployShippedFunctions()
-                .node("c0")
-                .client();
+        cluster = LAB.start(ClusterSpec.of(3, 1)).deployShippedFunctions();
+        client = cluster.node("c0").client();
         client.createBucket(Corpus.BUCKET).orThrow();
         client.createBucket("out").orThrow();
         samples.objects()
@@ -76,8 +78,31 @@ class ShippedFunctionsOnAClusterTest {
 
         assertThat(reply.writes()).extracting(InvocationReply.Write::key).containsExactly(request.output());
         assertThat(new References(samples)
+                        .withReuse()
                         .check(job, client.get(request.output()).orThrow().body()))
                 .isEmpty();
+    }
+
+    @Test
+    void aPhotoIsDecodedOnceForAllItsThumbnailsAndSheets(@TempDir Path folder) {
+        Photos.write(folder.resolve("once.jpg"), 1, 2 << 20);
+        client.put("out/once.jpg", Folders.readBytes(folder.resolve("once.jpg")))
+                .orThrow();
+        client.put("out/once.json", "[\"out/once.jpg\"]").orThrow();
+        List<Path> before = renditionFiles();
+
+        succeed("thumbnail", Map.of("source", "out/once.jpg", "output", "out/a.jpg", "max_side", 100));
+        succeed("thumbnail", Map.of("source", "out/once.jpg", "output", "out/b.webp", "width", 700));
+        succeed("contact_sheet", Map.of("source", "out/once.json", "output", "out/c.jpg", "max_side", 64));
+
+        // A sweep may meanwhile delete the files of sources that other tests have replaced.
+        assertThat(renditionFiles()).filteredOn(file -> !before.contains(file)).hasSize(1);
+    }
+
+    private static List<Path> renditionFiles() {
+        List<Path> files = new ArrayList<>();
+        cluster.nodes().forEach(node -> Folders.forEachFile(node.renditionsDir(), files::add));
+        return files;
     }
 
     @Test
@@ -87,6 +112,45 @@ class ShippedFunctionsOnAClusterTest {
 
         assertThat(client.get("out/small.html").header("Content-Type")).contains("image/webp");
         assertThat(client.get("out/short").header("Content-Type")).contains("audio/ogg");
+    }
+
+    private static String lastLinkIn(String url) {
+        return client.send("GET", url)
+                .orThrow()
+                .text()
+                .lines()
+                .filter(line -> line.startsWith("/"))
+                .toList()
+                .getLast();
+    }
+
+    @Test
+    void oneSignatureLeadsToAllOfOneVersionOfAStreamAndToNothingElse(@TempDir Path folder) {
+        var bench = new Workbench(folder);
+        bench.ffmpeg("-f lavfi -i testsrc=s=64x48:d=5 -f lavfi -i sine=d=5 clip.webm");
+        client.put("out/a clip?", bench.read("clip.webm")).orThrow();
+        var arguments = BodyPublishers.ofString("{\"source\": \"out/a clip?\", \"format\": \"m3u8\"}");
+        String url = client.send("POST", "/v1/functions/stream/urls?expires_in=3600", arguments)
+                .json()
+                .path("url")
+                .asText();
+        String address = "'" + client.url().resolve(url) + "'";
+
+        var playlist = client.send("GET", url);
+        assertThat(playlist.header("Content-Type")).contains("application/vnd.apple.mpegurl");
+        assertThat(bench.shell("curl --silent --range 9-199 " + address))
+                .isEqualTo(playlist.text().substring(9, 200));
+        assertThat(bench.ffprobe(address, "stream=nb_read_frames -count_frames -select_streams v"))
+                .startsWith("125\n");
+        String segment = lastLinkIn(lastLinkIn(url));
+        assertThat(segment).contains(url.replaceAll(".*(&expires=\\d+&key=).*", "$1"));
+        assertThat(client.send("GET", segment.replace("segment=2", "segment=1")).status())
+                .isEqualTo(403);
+
+        client.put("out/a clip?", bench.read("clip.webm")).orThrow();
+        assertThat(client.send("GET", segment).status()).isEqualTo(404);
+        assertThat(client.send("GET", lastLinkIn(lastLinkIn(url))).header("Content-Type"))
+                .contains("video/mp2t");
     }
 
     @Test

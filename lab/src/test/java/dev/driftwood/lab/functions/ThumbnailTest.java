@@ -2,6 +2,7 @@ package dev.driftwood.lab.functions;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.driftwood.continuation.Effect;
 import dev.driftwood.lab.media.synthesis.Photos;
 import java.nio.ByteOrder;
 import java.nio.file.Path;
@@ -52,6 +53,22 @@ class ThumbnailTest {
             Pixels expected = bench.render("-i whole.ppm -vf scale=" + side + ":-1");
             thumbnail("source", "'max_side': " + side).assertLooksLike(expected);
         }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"write", "delete"})
+    void givenAnEventItKeepsItsOutputsInStepWithItsSource(String event) {
+        String options =
+                "'event': '" + event + "', 'max_side': 64, 'output': 'b/a.jpg', 'renditions': [{'output': 'b/b.png'}]";
+
+        assertThat(bench.run("thumbnail", "'source': 'b/photo.jpg', " + options).contentTypes())
+                .hasSize(2);
+        Workbench.Ran gone = bench.run("thumbnail", "'source': 'b/gone.jpg', " + options);
+        assertThat(gone.result().path("deleted").asBoolean()).isTrue();
+        assertThat(gone.effects())
+                .filteredOn(Effect.Delete.class::isInstance)
+                .map(effect -> ((Effect.Delete) effect).key())
+                .containsExactly("b/a.jpg", "b/b.png");
     }
 
     /** Noise fills blocks to their last coefficient, and needs the longest codes. One lost bit would garble the rest. */
@@ -334,7 +351,6 @@ class ThumbnailTest {
 
     @ParameterizedTest
     @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
-            max_side       | 'output': 'b/o'
             max_side       | 'output': 'b/o', 'max_side': 0
             max_side       | 'output': 'b/o', 'max_side': 'large'
             output         | 'max_side': 9
@@ -346,11 +362,24 @@ class ThumbnailTest {
             crop           | 'output': 'b/o', 'max_side': 9, 'crop': [0, -0.1, 0, 0]
             width          | 'output': 'b/o', 'max_side': 9, 'width': 9
             fit            | 'output': 'b/o', 'width': 9, 'fit': 'fill'
-            gravity        | 'output': 'b/o', 'width': 9, 'gravity': 'smart'
+            gravity        | 'output': 'b/o', 'width': 9, 'gravity': 'clever'
             renditions     | 'max_side': 9, 'renditions': []
             output         | 'max_side': 9, 'renditions': [{'output': 'b/o'}, {'width': 5}]
             twice          | 'max_side': 9, 'renditions': [{'output': 'b/o'}, {'output': 'b/o'}]
-            blur           | 'max_side': 9, 'renditions': [{'output': 'b/o', 'blur': 2}]
+            smear          | 'max_side': 9, 'renditions': [{'output': 'b/o', 'smear': 2}]
+            blur           | 'output': 'b/o', 'blur': -1
+            sharpen        | 'output': 'b/o', 'sharpen': 11
+            dpr            | 'output': 'b/o', 'dpr': 0
+            rotate         | 'output': 'b/o', 'rotate': 45
+            flip           | 'output': 'b/o', 'flip': 'x'
+            focus          | 'output': 'b/o', 'focus': [0.5, 2]
+            focus          | 'output': 'b/o', 'focus': [0.5, 0.5], 'gravity': 'north'
+            gravity        | 'output': 'b/o', 'region': {'width': 9, 'gravity': 'smart'}
+            padding        | 'output': 'b/o', 'padding': [1, 2]
+            background     | 'output': 'b/o', 'background': '#12345'
+            source         | 'output': 'b/o', 'watermark': {'opacity': 1}
+            tile           | 'output': 'b/o', 'watermark': {'source': 'b/w', 'tile': true}
+            placeholder    | 'output': 'b/o', 'placeholder': 'md5'
             live_state_kib | 'output': 'b/o', 'max_side': 9, 'live_state_kib': -1
             """)
     void aWrongArgumentIsNamedBeforeAnyEffect(String name, String arguments) {

@@ -4,7 +4,9 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import dev.driftwood.lab.media.synthesis.Recordings;
+import dev.driftwood.tooling.Json;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.file.Path;
@@ -37,11 +39,8 @@ class TranscodeTest {
                 .asLong();
     }
 
-    /** In stereo at 8 kHz, which holds the tune and gives 16 samples a millisecond. */
     private static double[] listen(String file, String filter) {
-        bench.ffmpeg("-i " + file + " -af " + filter + " -ac 2 -ar 8000 -f f64be heard");
-        var heard = ByteBuffer.wrap(bench.read("heard")).asDoubleBuffer();
-        return IntStream.range(0, heard.remaining()).mapToDouble(heard::get).toArray();
+        return Sounds.listen(bench, file, filter);
     }
 
     /** Sample by sample, so that a shift of a millisecond, swapped channels or a wrong level all fail. */
@@ -49,13 +48,9 @@ class TranscodeTest {
         double[] heard = listen(output, "anull");
         double[] expected = listen(source, "atrim=start=" + startMs + "ms:duration=" + lengthMs + "ms");
         assertThat(heard.length).isCloseTo(16 * lengthMs, within(16));
-        double signal = 0;
-        double noise = 0;
-        for (int i = 0; i < Math.min(heard.length, expected.length); i++) {
-            signal += expected[i] * expected[i];
-            noise += Math.pow(heard[i] - expected[i], 2);
-        }
-        assertThat(10 * Math.log10(signal / noise)).as("signal to noise, in dB").isGreaterThan(15);
+        assertThat(Sounds.signalToNoiseDb(heard, expected, 0, Math.min(heard.length, expected.length)))
+                .as("signal to noise, in dB")
+                .isGreaterThan(15);
     }
 
     @ParameterizedTest
@@ -109,6 +104,25 @@ class TranscodeTest {
                 "-c:a libopus in.opus",
                 "-c:a alac in.m4a",
                 "-c:a pcm_mulaw in.wav",
+                "-c:a adpcm_ima_wav in.wav",
+                "-c:a adpcm_ms in.wav",
+                "-c:a pcm_s24be in.aiff",
+                "-c:a adpcm_ima_qt in.aiff",
+                "-c:a pcm_f32le in.caf",
+                "-c:a alac in.caf",
+                "-c:a adpcm_ima_qt in.caf",
+                "-c:a ac3 in.ac3",
+                "-c:a eac3 in.eac3",
+                "-c:a eac3 in.mp4",
+                "-c:a ac3 in.m2ts",
+                "-ar 48000 -c:a pcm_bluray in.m2ts",
+                "-c:a aac in.ts",
+                "-c:a aac -mpegts_flags latm in.ts",
+                "-f lavfi -i testsrc=s=64x64:d=8 -c:a mp2 in.ts",
+                "-f lavfi -i testsrc=s=64x64:d=8 -c:a mp2 in.mpg",
+                "-f lavfi -i testsrc=s=64x64:d=8 -c:a ac3 -ar 48000 in.vob",
+                "-f lavfi -i testsrc=s=64x64:d=8 -c:a pcm_s16le in.avi",
+                "-f lavfi -i testsrc=s=64x64:d=8 -c:a libmp3lame in.avi",
                 "-f lavfi -i testsrc=s=64x64:d=8 -c:a aac in.mov",
                 "-f lavfi -i testsrc=s=64x64:d=8 -c:a aac -g 25 -bf 0 -movflags frag_keyframe+empty_moov in.mp4"
             })
@@ -716,16 +730,72 @@ class TranscodeTest {
         attempt("cut", "'start_ms': 30000").assertFailedWithoutWriting("bad_media", "b/cut", "truncated");
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"whole.aiff", "whole.caf", "whole.avi"})
+    void aRecordingThatIsShorterThanItsHeaderSaysFails(String source) {
+        bench.ffmpeg("-i tune.wav -t 2 " + source);
+        bench.derive(source, "cut", Forgery::firstHalf);
+        attempt("cut", "'start_ms': 500").assertFailedWithoutWriting("bad_media", "b/cut", "truncated");
+    }
+
+    /** Debian's FFmpeg cannot encode it, but any bits make a frame of 20 ms. */
+    @Test
+    void decodesAmr() {
+        bench.write("voice.amr", ("#!AMR\n" + "<These 31 bytes are one frame...".repeat(50)).getBytes(ISO_8859_1));
+        assertThat(transcode("voice.amr", "'output': 'b/out.mp3'")).isEqualTo(1000);
+    }
+
+    private static double loudnessOf(String file) {
+        return Double.parseDouble(bench.shell("ffmpeg -i " + file
+                + " -af ebur128 -f null - 2>&1 | awk '$1 == \"I:\" { last = $2 } END { print last }'"));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"volume=0.05", "'volume=0.01:enable=gt(t\\,2)' -ar 48000", "highpass=3000 -ac 1"})
+    void bringsAnExcerptToTheLoudnessThatIsAskedFor(String change) {
+        bench.ffmpeg("-i tune.wav -t 4 -af " + change + " level.wav");
+        var result = bench.run("transcode", "'source': 'b/level.wav', 'output': 'b/out.opus', 'lufs': -24")
+                .result();
+
+        assertThat(result.path("source_lufs").asDouble()).isCloseTo(loudnessOf("level.wav"), within(0.25));
+        assertThat(loudnessOf("out.opus")).isCloseTo(-24, within(0.5));
+    }
+
+    @Test
+    void makingItLouderClipsNoPeakAndLeavesSilenceAlone() {
+        bench.ffmpeg("-f lavfi -i 'aevalsrc=sin(3000*t)*if(between(t\\,1\\,1.01)\\,0.9\\,0.1):d=2' peak.wav");
+        transcode("peak.wav", "'output': 'b/out', 'lufs': -10, 'format': 'waveform', 'points_per_second': 1");
+        assertThat(bench.shell("cat out")).contains(",-115,114]");
+
+        bench.ffmpeg("-f lavfi -i anullsrc=d=1 silence.wav");
+        assertThat(attempt("silence.wav", "'lufs': -10").printed()).doesNotContain("lufs");
+    }
+
+    @Test
+    void aWaveformHasThePeaksOfTheWholeRecording() {
+        bench.ffmpeg("-f lavfi -i 'aevalsrc=0|sin(3000*t)*(floor(t)+0.5)/128:d=40.5:s=8000' rising.flac");
+        var ran = attempt("rising.flac", "'format': 'waveform', 'points_per_second': 1");
+
+        assertThat(ran.contentTypes()).containsExactly("application/json");
+        JsonNode waveform = Json.parse(bench.shell("cat never"));
+        assertThat(waveform.path("samples_per_pixel").asInt()).isEqualTo(8000);
+        assertThat(waveform.path("length").asInt()).isEqualTo(41);
+        assertThat(waveform.path("data").valueStream().mapToInt(JsonNode::asInt).toArray())
+                .isEqualTo(IntStream.range(0, 41)
+                        .flatMap(second -> IntStream.of(-second - 1, second))
+                        .toArray());
+    }
+
     @Test
     void whatIsNoSoundRecordingFails() {
         bench.derive("tune.flac", "garbled", file -> Forgery.garbled(file, 0.02));
-        bench.ffmpeg("-i tune.wav -t 1 -c:a adpcm_ms adpcm.wav -t 1 -ar 4000 slow.wav -t 1 other.aiff");
+        bench.ffmpeg("-i tune.wav -t 1 -c:a wavpack other.mka -t 1 -ar 4000 slow.wav -t 1 other.voc");
         bench.ffmpeg("-f lavfi -i testsrc=s=64x64:d=1 silent.mp4");
         attempt("missing", "'start_ms': 0").assertFailedWithoutWriting("not_found", "b/missing");
         attempt("garbled", "'start_ms': 0").assertFailedWithoutWriting("bad_media", "b/garbled", "corrupt");
-        attempt("adpcm.wav", "'start_ms': 0").assertFailedWithoutWriting("bad_media", "no decoder", "adpcm_ms");
+        attempt("other.mka", "'start_ms': 0").assertFailedWithoutWriting("bad_media", "no decoder", "wavpack");
         attempt("slow.wav", "'start_ms': 0").assertFailedWithoutWriting("bad_media", "4000 Hz");
-        attempt("other.aiff", "'start_ms': 0").assertFailedWithoutWriting("bad_media", "it is not WAV, FLAC");
+        attempt("other.voc", "'start_ms': 0").assertFailedWithoutWriting("bad_media", "it is not WAV, FLAC");
         attempt("silent.mp4", "'start_ms': 0").assertFailedWithoutWriting("bad_media", "no sound track");
     }
 

@@ -40,10 +40,21 @@ final class Workbench {
 
     private final Path root;
     private final Path bucket;
+    private final UnaryOperator<LocalRunner> setUp;
 
     Workbench(Path root) {
+        this(root, UnaryOperator.identity());
+    }
+
+    private Workbench(Path root, UnaryOperator<LocalRunner> setUp) {
+        this.setUp = setUp;
         this.root = root;
         this.bucket = Folders.create(root.resolve(BUCKET));
+    }
+
+    /** The same folder, as on a cluster whose reuse is on. */
+    Workbench withReuse() {
+        return new Workbench(root, LocalRunner::withReuse);
     }
 
     record Ran(Outcome outcome, List<Effect> effects, List<Integer> continuationBytes) {
@@ -92,7 +103,8 @@ final class Workbench {
         }
         Limits usual = Limits.DEFAULT;
         var limits = new Limits(memoryBytes, usual.cpu(), usual.outputBytes(), usual.writtenBytes(), usual.effects());
-        var result = LocalRunner.moving(LOADED.computeIfAbsent(moduleOf(function), Workbench::load), objects)
+        var result = setUp.apply(
+                        LocalRunner.moving(LOADED.computeIfAbsent(moduleOf(function), Workbench::load), objects))
                 .run(new RunInputs(json(arguments), 0, Instant.EPOCH), limits);
         assertThat(result.usage().looks()).doesNotContain(OwnInputQuery.ENTROPY);
         for (Effect effect : result.outcome() instanceof Outcome.Succeeded ? result.effects() : List.<Effect>of()) {

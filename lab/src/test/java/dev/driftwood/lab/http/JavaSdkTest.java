@@ -10,6 +10,7 @@ import dev.driftwood.lab.cluster.ClusterSpec;
 import dev.driftwood.lab.cluster.LocalCluster;
 import dev.driftwood.tooling.ClusterFile;
 import java.net.URI;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -22,6 +23,7 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
@@ -82,7 +84,7 @@ class JavaSdkTest {
 
     @ParameterizedTest
     @ValueSource(ints = {0, 10, 100_000, 2 * PART_BYTES + 7})
-    void whatIsUploadedAndCopiedIsDownloadedByItsParts(int size) {
+    void whatIsUploadedAndCopiedIsDownloadedByItsParts(int size, @TempDir Path downloads) {
         byte[] body = new byte[size];
         new Random(size).nextBytes(body);
         put("sized", body);
@@ -92,8 +94,12 @@ class JavaSdkTest {
                         .destinationKey("copy"))
                 .join();
 
-        assertThat(get("sized", _ -> {}).asByteArray()).isEqualTo(body);
-        assertThat(get("copy", _ -> {}).asByteArray()).isEqualTo(body);
+        // The SDK's joining of parts in memory can hang if a body ends as it begins, so these go to files.
+        for (String key : List.of("sized", "copy")) {
+            s3.getObject(get -> get.bucket(BUCKET).key(key), downloads.resolve(key))
+                    .join();
+            assertThat(downloads.resolve(key)).binaryContent().isEqualTo(body);
+        }
     }
 
     @Test

@@ -23,6 +23,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -58,6 +59,36 @@ class OperatorsViewTest {
             ExternalCommand.of(PROMTOOL, "check", "metrics").run(scrape(node));
         }
         ExternalCommand.of(PROMTOOL, "check", "rules", ALERTS.toString()).run();
+    }
+
+    @Test
+    void aFillingDiskAndAnExpiringCertificateFireTheirAlerts() {
+        assertThat(ExternalCommand.of(
+                                PROMTOOL,
+                                "test",
+                                "rules",
+                                inCheckout("lab/src/test/resources/alert-tests.yml")
+                                        .toString())
+                        .run())
+                .contains("SUCCESS");
+    }
+
+    @Test
+    void aBucketsBytesAreCountedOnceAndEveryNodeTellsOfItsDisk() {
+        NodeClient client = cluster.client();
+        client.createBucket("sized").orThrow();
+        IntStream.range(0, 20)
+                .forEach(i -> client.put("sized/" + i, new byte[1000]).orThrow());
+
+        await().atMost(Duration.ofMinutes(5))
+                .until(() -> client.send("GET", "/v1/activity")
+                                .json()
+                                .at("/bucket_bytes/sized")
+                                .asLong()
+                        == 20_000);
+        assertThat(client.send("GET", "/v1/activity").json().findValues("disk_size_bytes"))
+                .map(JsonNode::asLong)
+                .containsOnly(cluster.dir().toFile().getTotalSpace());
     }
 
     @Test

@@ -247,15 +247,23 @@ class RenditionsTest {
     }
 
     @Test
-    void aNewDeploymentMakesNewRenditions() {
+    void anotherModuleMakesNewRenditionsAndTheSameOneKeepsThem() {
         owner.put("test/deployed", "text").orThrow();
         cluster.deployGuest("again", "copy");
         String url = signer.sign("again", "test/deployed", "");
         String before = etagOf(fetch(url).orThrow());
 
-        cluster.deployGuest("again", "copy");
+        double computed = computed();
 
-        assertThat(fetch(url, "If-None-Match", before).status()).isEqualTo(200);
+        cluster.deployGuest("again", "copy");
+        assertThat(fetch(url, "If-None-Match", before).status()).isEqualTo(304);
+
+        cluster.deployGuest("again", "shout");
+        assertThat(fetch(url, "If-None-Match", before).text()).isEqualTo("TEXT");
+
+        cluster.deployGuest("again", "copy");
+        assertThat(fetch(url, "If-None-Match", before).status()).isEqualTo(304);
+        assertThat(computed()).isEqualTo(computed + 1);
     }
 
     @Test
@@ -336,7 +344,7 @@ class RenditionsTest {
 
     static List<Path> filesOf(LabNode node) {
         var files = new ArrayList<Path>();
-        Folders.forEachFile(node.dataDir().resolve("renditions"), files::add);
+        Folders.forEachFile(node.renditionsDir(), files::add);
         return files;
     }
 

@@ -1,23 +1,19 @@
 package dev.driftwood.lab.sabotage;
 
+import static dev.driftwood.lab.sabotage.Edit.dropSyncs;
+import static dev.driftwood.lab.sabotage.Edit.prepend;
+import static dev.driftwood.lab.sabotage.Edit.replace;
+import static dev.driftwood.lab.sabotage.Edit.skipCalls;
 import static java.lang.constant.ConstantDescs.CD_boolean;
 
-import java.lang.classfile.ClassFile;
-import java.lang.classfile.ClassHierarchyResolver;
-import java.lang.classfile.ClassTransform;
+import java.io.File;
 import java.lang.classfile.CodeBuilder;
-import java.lang.classfile.CodeModel;
-import java.lang.classfile.MethodModel;
-import java.lang.classfile.instruction.InvokeInstruction;
 import java.lang.constant.ClassDesc;
 import java.lang.constant.MethodTypeDesc;
 import java.lang.instrument.ClassFileTransformer;
 import java.lang.instrument.Instrumentation;
 import java.security.ProtectionDomain;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.Consumer;
-import java.util.function.Predicate;
 
 /**
  * Breaks a node on purpose, to show that the history checker can fail. It is a Java agent that rewrites classes as they
@@ -26,7 +22,9 @@ import java.util.function.Predicate;
  */
 public final class Sabotage {
     private static final String CONSENSUS = "dev/driftwood/replication/";
-    private static final String SHARD = "dev/driftwood/store/shard/";
+    private static final String STORE = "dev/driftwood/store/";
+    private static final String SHARD = STORE + "shard/";
+    private static final String INVOCATION = "dev/driftwood/invocation/";
     private static final ClassDesc OPTIONAL = ClassDesc.of("java.util.Optional");
 
     static final List<String> BREAKAGES = List.of(
@@ -40,16 +38,30 @@ public final class Sabotage {
             "lock-without-checking",
             "read-without-the-look-up",
             "trust-an-old-disk",
-            "trigger-without-the-lease-wait");
-
-    /** A campaign cannot even deploy its functions if reads are stale from the start. */
-    private static final AtomicLong HONEST_READS_LEFT = new AtomicLong(200);
+            "trigger-without-the-lease-wait",
+            "walk-without-moving-the-cursor",
+            "walk-without-a-generation",
+            "drop-a-refused-notice",
+            "apply-a-late-notice-result",
+            "prune-without-the-fence",
+            "prune-a-rewritten-name",
+            "version-without-the-fence",
+            "reinstate-under-the-old-number",
+            "append-over-a-deleted-version",
+            "expire-a-later-version",
+            "expire-by-a-removed-rule",
+            "expire-by-one-clock",
+            "switch-formats-without-sealing",
+            "switch-formats-outside-the-log",
+            "forget-what-a-rendition-read",
+            "open-beyond-the-callers-rights",
+            "take-state-without-its-hash");
 
     private Sabotage() {}
 
-    /** Called by rewritten code, once for each read. */
+    /** Rewritten code asks this, since a campaign cannot even deploy its functions if reads are stale before its first fault. */
     public static boolean isPastSetUp() {
-        return HONEST_READS_LEFT.decrementAndGet() < 0;
+        return new File(System.getProperty("sabotage.faults")).length() > 0;
     }
 
     public static void premain(String breakage, Instrumentation instrumentation) {
@@ -59,7 +71,7 @@ public final class Sabotage {
             public byte[] transform(
                     ClassLoader loader, String name, Class<?> old, ProtectionDomain domain, byte[] file) {
                 for (Edit edit : edits) {
-                    file = edit.target.equals(name) ? edit.applyTo(file) : file;
+                    file = edit.target().equals(name) ? edit.applyTo(file) : file;
                 }
                 return file;
             }
@@ -130,47 +142,50 @@ public final class Sabotage {
                                 code -> code.lconst_0().lreturn()));
             case "trigger-without-the-lease-wait" ->
                 List.of(replace("dev/driftwood/store/catalog/Catalog", "awaitOldLeases", CodeBuilder::return_));
+            case "walk-without-moving-the-cursor" -> List.of(skipCalls(STORE + "outbox/Walks", "move", "setAfter"));
+            case "walk-without-a-generation" ->
+                List.of(replace(STORE + "outbox/Walks", "raiseGeneration", CodeBuilder::return_));
+            case "drop-a-refused-notice" ->
+                List.of(skipCalls(INVOCATION + "notice/NoticeDispatcher", "post", "setAfter"));
+            case "apply-a-late-notice-result" ->
+                List.of(replace(INVOCATION + "notice/NoticeMachine", "standsSo", Sabotage::returnTrue));
+            case "prune-without-the-fence" ->
+                List.of(replace(
+                        STORE + "listing/Listings$Node",
+                        "scannerBehind",
+                        code -> code.aload(0)
+                                .invokevirtual(
+                                        ClassDesc.ofInternalName(STORE + "listing/Listings$Node"),
+                                        "settledScanner",
+                                        MethodTypeDesc.of(ClassDesc.ofInternalName(STORE + "listing/ShardScanner")))
+                                .areturn()));
+            case "prune-a-rewritten-name" -> List.of(skipCalls(STORE + "index/RangeChange", "remove", "filter"));
+            case "version-without-the-fence" -> List.of(skipCalls(SHARD + "VersionRetention", "makeWay", "raiseFence"));
+            case "reinstate-under-the-old-number" ->
+                List.of(skipCalls(SHARD + "KeyChange", "reinstateNewest", "setNumber"));
+            case "append-over-a-deleted-version" ->
+                List.of(skipCalls(SHARD + "KeyChange", "reinstateNewest", "setHasStaleTail"));
+            case "expire-a-later-version" ->
+                List.of(skipCalls(SHARD + "WriteCommands", "deletionOf", "setPrecondition"));
+            case "expire-by-a-removed-rule" ->
+                List.of(skipCalls(STORE + "lifecycle/LifecycleEnforcer", "expire", "setAdmittedBy"));
+            case "expire-by-one-clock" -> List.of(skipCalls(STORE + "lifecycle/MajorityClock", "reachedBy", "skip"));
+            case "switch-formats-without-sealing" ->
+                List.of(skipCalls("dev/driftwood/cluster/membership/FormatUpgrade", "seal", "raiseFormat"));
+            case "switch-formats-outside-the-log" ->
+                List.of(replace(CONSENSUS + "FormatMachine", "formatIn", code -> {
+                    var format = ClassDesc.of("dev.driftwood.base.FormatVersion");
+                    code.invokestatic(format, "current", MethodTypeDesc.of(format))
+                            .areturn();
+                }));
+            case "forget-what-a-rendition-read" ->
+                List.of(replace(INVOCATION + "attempt/RenditionOpeningEffects", "dependOn", CodeBuilder::return_));
+            case "open-beyond-the-callers-rights" ->
+                List.of(skipCalls(INVOCATION + "attempt/RenditionOpeningEffects", "open", "within"));
+            case "take-state-without-its-hash" ->
+                List.of(replace(CONSENSUS + "replica/ReceivedFiles", "keepIfItIs", Sabotage::returnTrue));
             default -> throw new IllegalArgumentException("Choose one of " + BREAKAGES + ", not " + breakage);
         };
-    }
-
-    /** @param target a class's internal name */
-    record Edit(String target, ClassTransform change) {
-        byte[] applyTo(byte[] original) {
-            var hierarchy = ClassHierarchyResolver.ofResourceParsing(ClassLoader.getSystemClassLoader());
-            var files = ClassFile.of(ClassFile.ClassHierarchyResolverOption.of(hierarchy));
-            return files.transformClass(files.parse(original), change);
-        }
-    }
-
-    private static Edit replace(String target, String method, Consumer<CodeBuilder> body) {
-        Predicate<MethodModel> named = candidate -> candidate.methodName().equalsString(method);
-        return new Edit(target, ClassTransform.transformingMethods(named, (builder, part) -> {
-            var _ = part instanceof CodeModel ? builder.withCode(body) : builder.with(part);
-        }));
-    }
-
-    private static Edit prepend(String target, String method, Consumer<CodeBuilder> prologue) {
-        Predicate<MethodModel> named = candidate -> candidate.methodName().equalsString(method);
-        return new Edit(target, ClassTransform.transformingMethods(named, (builder, part) -> {
-            var _ = part instanceof CodeModel original
-                    ? builder.withCode(prologue.andThen(code -> original.forEach(code)))
-                    : builder.with(part);
-        }));
-    }
-
-    private static Edit dropSyncs(String target) {
-        Predicate<MethodModel> syncs = method ->
-                method.code().stream().flatMap(CodeModel::elementStream).anyMatch(Sabotage::isSync);
-        return new Edit(target, ClassTransform.transformingMethodBodies(syncs, (code, instruction) -> {
-            var _ = isSync(instruction) ? code.pop2() : code.with(instruction);
-        }));
-    }
-
-    private static boolean isSync(Object instruction) {
-        return instruction instanceof InvokeInstruction call
-                && call.name().equalsString("force")
-                && call.type().equalsString("(Z)V");
     }
 
     private static void returnTrue(CodeBuilder code) {

@@ -13,10 +13,10 @@ class SabotageTest {
     @Test
     void everyBreakageStillFindsWhatItBreaks() throws IOException {
         for (String breakage : Sabotage.BREAKAGES) {
-            for (Sabotage.Edit edit : Sabotage.edits(breakage)) {
+            for (Edit edit : Sabotage.edits(breakage)) {
                 try (var in = ClassLoader.getSystemResourceAsStream(edit.target() + ".class")) {
                     byte[] original = Objects.requireNonNull(in, edit.target()).readAllBytes();
-                    byte[] untouched = new Sabotage.Edit(edit.target(), ClassTransform.ACCEPT_ALL).applyTo(original);
+                    byte[] untouched = new Edit(edit.target(), ClassTransform.ACCEPT_ALL).applyTo(original);
                     byte[] broken = edit.applyTo(original);
 
                     assertThat(broken).as("%s in %s", breakage, edit.target()).isNotEqualTo(untouched);

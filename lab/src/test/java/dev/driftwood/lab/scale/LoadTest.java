@@ -76,7 +76,7 @@ class LoadTest {
         var url = URI.create("http://127.0.0.1:" + node.getAddress().getPort());
         var cluster = new ClusterFile(
                 "token", "", "", List.of(new ClusterFile.Node("s0", "storage", "r0", url, null, "", "running")));
-        var traffic = new Traffic(List.of(new Step(200, 1)), 0.9, 1, 0);
+        var traffic = new Traffic(List.of(new Step(200, 1)), 0.9, 1, 0, false);
         Path part = dir.resolve("part" + index);
         new Load(cluster, new Load.Plan(NOISE, traffic, start, new Part(index, 2)), _ -> {}).run(part);
         return part;

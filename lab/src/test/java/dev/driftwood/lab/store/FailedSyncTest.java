@@ -49,11 +49,33 @@ class FailedSyncTest {
         assertStopsAtItsNextWrite("unsynced", 100, "log_inprogress", "cannot write the log");
     }
 
+    @Test
+    void aFurtherDiskThatCannotSyncIsGivenUpAndTheNodeGoesOn() throws IOException {
+        LabNode other = Box.on(LAB.start(ClusterSpec.of(1, 0))).cluster().node("s0");
+        Path extra = Files.createDirectory(other.dataDir().resolve("extra"));
+        other.kill();
+        other.setSetting("store.disks", extra.toString()).start().awaitReady();
+        Process tracer = failSyncsOf("objects-", other);
+        try {
+            for (int i = 0; i < 40; i++) {
+                byte[] content = Box.content("object-" + i, MIB / 2);
+                if (other.client().put("box/object-" + i, content).ok()) {
+                    assertThat(other.client().get("box/object-" + i).orThrow().body())
+                            .isEqualTo(content);
+                }
+            }
+            assertThat(other.log()).containsPattern("out of service.*could not sync");
+            assertThat(other.client().put("box/last", new byte[MIB]).ok()).isTrue();
+        } finally {
+            tracer.destroy();
+        }
+    }
+
     private static void assertStopsAtItsNextWrite(String key, int size, String failing, String why) throws IOException {
         byte[] earlier = box.put("earlier", size);
         // After a restart, a shard begins a new segment of its log with its first write.
         box.put("unsynced", size);
-        Process tracer = failSyncsOf(failing);
+        Process tracer = failSyncsOf(failing, node);
         try {
             assertThat(isSaved(key, size)).isFalse();
             eventually().until(() -> !node.isRunning());
@@ -74,7 +96,7 @@ class FailedSyncTest {
         }
     }
 
-    private static Process failSyncsOf(String namePrefix) throws IOException {
+    private static Process failSyncsOf(String namePrefix, LabNode node) throws IOException {
         var command = new ArrayList<>(List.of("strace", "--follow-forks", "--output=/dev/null"));
         command.add("--attach=" + node.process().orElseThrow().pid());
         command.addAll(List.of("--trace=fsync,fdatasync", "--inject=fsync,fdatasync:error=EIO"));

@@ -119,6 +119,20 @@ final class StoredFunctions {
         expected.add("inbox/new");
         assertThat(api.text("work/index").lines()).containsExactlyInAnyOrderElementsOf(expected);
 
+        api.send(
+                "PUT",
+                "/v1/jobs/old",
+                Json.compact(Map.of(
+                        "prefix", "work/inbox/", "function", "append", "arguments", appendingTo("work/walked"))));
+        Api.until(() -> api.json("/v1/jobs/old").path("state").asText(), "done"::equals);
+        assertThat(api.text("work/walked").lines()).containsExactlyInAnyOrderElementsOf(expected);
+
+        JsonNode old = api.json("/v1/functions/confined");
+        deploy(api, "confined?cpu_ms=500", "append");
+        assertThat(api.send("POST", "/v1/functions/confined/rollback?version=" + old.path("version"), "")
+                        .json())
+                .isEqualTo(old);
+
         api.put("work/absent", "there now");
         api.send("POST", "/v1/triggers/failing/failures/retry", "");
         Api.until(() -> api.text("work/mended"), "there now"::equals);

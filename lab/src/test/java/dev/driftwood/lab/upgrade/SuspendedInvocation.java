@@ -66,15 +66,15 @@ final class SuspendedInvocation {
         assertThat(old.client().find(id).state()).isEqualTo("pending");
     }
 
-    /** It ends, its listed writes are exactly those that are visible, none is repeated, and its lock is free. */
+    /** It ends, its listed writes are exactly those that are visible, and none is repeated. As in V37, its lock stays only if it guards a write. */
     InvocationReply assertEndsAt(Api api) {
         InvocationReply ended = Api.until(() -> api.client().find(id), InvocationReply::ended);
         List<String> written =
                 ended.writes().stream().map(InvocationReply.Write::key).toList();
-        assertThat(written).as("%s", ended).isIn(List.of(first, lock, lock), List.of(first, lock, second, lock));
+        assertThat(written).as("%s", ended).isIn(List.of(first, lock, lock), List.of(first, lock, second));
         assertThat(api.text(first)).isEqualTo("once\n");
         assertThat(api.text(second)).isEqualTo(written.contains(second) ? "old\nonce\n" : "old\n");
-        assertThat(api.get(lock).status()).isEqualTo(404);
+        assertThat(api.get(lock).status()).isEqualTo(written.contains(second) ? 200 : 404);
         return ended;
     }
 

@@ -42,6 +42,7 @@ public final class Identity {
     private final Path stateDir;
     private final boolean isNew;
     private final CompletableFuture<Void> retired = new CompletableFuture<>();
+    private int raisedTo;
 
     private Identity(NodeId id, Path stateDir, boolean isNew) {
         this.id = id;
@@ -99,14 +100,27 @@ public final class Identity {
      * a migration that is half done. Each part migrates its own files later, and knows from them whether that is due.
      */
     private Identity upgrade() throws IOException {
-        sealIn(stateDir)
-                .upgrade()
-                .ifPresent(earlier -> log.warn(
-                        "Upgrading {} from format V{} to {}. The release that wrote it cannot open it any more",
-                        stateDir,
-                        earlier,
-                        FormatVersion.current()));
+        int sealed = sealIn(stateDir).formatOnDisk().orElseThrow();
+        raiseFormat(FormatVersion.spokenAt(sealed).orElseThrow());
         return this;
+    }
+
+    /** Makes this the active format, unless a later one is. No release that lacks it opens the folder again. */
+    public synchronized void raiseFormat(FormatVersion format) throws IOException {
+        if (format.number() <= raisedTo || retired.isDone()) {
+            return;
+        }
+        int sealed = sealIn(stateDir).formatOnDisk().orElseThrow(() -> new IOException(id + " has retired"));
+        if (sealed < format.number()) {
+            format.seal(sealIn(stateDir).path()).replace(id.toString().getBytes(UTF_8));
+            log.warn(
+                    "Upgrading {} from format V{} to {}. The release that wrote it cannot open it any more",
+                    stateDir,
+                    sealed,
+                    format);
+        }
+        raisedTo = format.number();
+        FormatVersion.activate(format);
     }
 
     private Identity checkNamed(String name, Path dataDir) throws IOException {

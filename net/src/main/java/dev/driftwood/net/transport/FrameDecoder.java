@@ -1,10 +1,12 @@
 package dev.driftwood.net.transport;
 
+import com.google.protobuf.CodedOutputStream;
 import com.google.protobuf.MessageLite;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.ByteToMessageDecoder;
 import io.netty.handler.codec.CorruptedFrameException;
+import java.io.IOException;
 import java.util.List;
 
 /**
@@ -47,7 +49,21 @@ final class FrameDecoder extends ByteToMessageDecoder {
     }
 
     static ByteBuf write(ByteBuf out, byte kind, long call, MessageLite payload) {
-        return writeHeader(out, kind, call, payload.getSerializedSize()).writeBytes(payload.toByteArray());
+        encode(payload, writeHeader(out, kind, call, payload.getSerializedSize()));
+        return out;
+    }
+
+    /** Returns the message's size. */
+    static int encode(MessageLite message, ByteBuf out) {
+        int bytes = message.getSerializedSize();
+        try {
+            message.writeTo(
+                    CodedOutputStream.newInstance(out.ensureWritable(bytes).nioBuffer(out.writerIndex(), bytes)));
+        } catch (IOException e) {
+            throw new IllegalStateException("a message is larger than it says", e);
+        }
+        out.writerIndex(out.writerIndex() + bytes);
+        return bytes;
     }
 
     /** Yields each frame from its kind onwards. */

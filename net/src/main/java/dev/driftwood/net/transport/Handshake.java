@@ -85,6 +85,7 @@ final class Handshake extends SimpleChannelInboundHandler<ByteBuf> {
                     context,
                     Challenge.newBuilder()
                             .setProtocol(PROTOCOL)
+                            .setLeastProtocol(FormatVersion.active().number())
                             .setNonce(ownNonce)
                             .build());
         }
@@ -98,7 +99,7 @@ final class Handshake extends SimpleChannelInboundHandler<ByteBuf> {
         var payload = frame.skipBytes(Long.BYTES).nioBuffer();
         if (role == Role.DIALLER && challenge == null) {
             challenge = Challenge.parseFrom(payload);
-            checkProtocol(challenge.getProtocol());
+            checkProtocol(challenge.getLeastProtocol(), challenge.getProtocol());
             introduce(context, challenge.getNonce());
             return;
         }
@@ -132,6 +133,7 @@ final class Handshake extends SimpleChannelInboundHandler<ByteBuf> {
     private void introduce(ChannelHandlerContext context, ByteString theirNonce) {
         ByteString introduction = Introduction.newBuilder()
                 .setProtocol(PROTOCOL)
+                .setLeastProtocol(FormatVersion.active().number())
                 .setNonce(ownNonce)
                 .setNode(self.node().toString())
                 .setAddress(self.address().toString())
@@ -153,7 +155,7 @@ final class Handshake extends SimpleChannelInboundHandler<ByteBuf> {
             throw new IOException("it does not hold the cluster's secret");
         }
         var introduction = Introduction.parseFrom(proven.getIntroduction());
-        checkProtocol(introduction.getProtocol());
+        checkProtocol(introduction.getLeastProtocol(), introduction.getProtocol());
         return introduction;
     }
 
@@ -161,9 +163,12 @@ final class Handshake extends SimpleChannelInboundHandler<ByteBuf> {
         return secret.sign(ByteString.copyFromUtf8(prover.name()).concat(nonce).concat(introduction));
     }
 
-    private static void checkProtocol(int protocol) throws IOException {
-        if (protocol != PROTOCOL) {
-            throw new IOException("it speaks protocol " + protocol + ", and this release knows only " + PROTOCOL);
+    private static void checkProtocol(int least, int newest) throws IOException {
+        int ownLeast = FormatVersion.active().number();
+        if (newest < ownLeast || (least == 0 ? newest : least) > PROTOCOL) {
+            throw new IOException(
+                    "it speaks up to protocol %d, and this node those from %d to %d. Upgrade the older one"
+                            .formatted(newest, ownLeast, PROTOCOL));
         }
     }
 

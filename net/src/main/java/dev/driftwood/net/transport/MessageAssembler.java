@@ -1,5 +1,7 @@
 package dev.driftwood.net.transport;
 
+import static com.google.protobuf.UnsafeByteOperations.unsafeWrap;
+
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Parser;
 import dev.driftwood.net.transport.wire.Head;
@@ -29,7 +31,8 @@ final class MessageAssembler {
     }
 
     <M> RpcPayload<M> open(Parser<M> parser) throws InvalidProtocolBufferException {
-        return new RpcPayload<>(parser.parseFrom(message.array()), ByteBuffer.wrap(attachment.array()));
+        return new RpcPayload<>(
+                SharedBytes.parse(parser, unsafeWrap(message.array())), ByteBuffer.wrap(attachment.array()));
     }
 
     private static void fill(ByteBuffer target, ByteBuf source) {

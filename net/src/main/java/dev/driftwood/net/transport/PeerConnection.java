@@ -83,9 +83,12 @@ abstract sealed class PeerConnection extends SimpleChannelInboundHandler<ByteBuf
             Head.Builder draft,
             RpcPayload<? extends MessageLite> parcel,
             IntFunction<Optional<Budget.Lease>> takeRoom) {
-        var message = ByteBuffer.wrap(parcel.message().toByteArray());
+        int messageBytes = parcel.message().getSerializedSize();
+        // Nearly every message fits in its first frame, and is encoded straight into that.
+        boolean fits = messageBytes <= FrameDecoder.MAX_PAYLOAD_BYTES;
+        var message = ByteBuffer.wrap(fits ? new byte[0] : parcel.message().toByteArray());
         var attachment = parcel.attachment().slice();
-        Head head = draft.setMessageBytes(message.remaining())
+        Head head = draft.setMessageBytes(messageBytes)
                 .setAttachmentBytes(attachment.remaining())
                 .build();
         long left = bodyBytes(head);
@@ -109,7 +112,8 @@ abstract sealed class PeerConnection extends SimpleChannelInboundHandler<ByteBuf
                 FrameDecoder.write(out, FrameDecoder.HEAD, call, head);
             }
             FrameDecoder.writeHeader(out, FrameDecoder.BODY, call, payloadBytes);
-            int fromMessage = copy(message, out, payloadBytes);
+            int fromMessage =
+                    first && fits ? FrameDecoder.encode(parcel.message(), out) : copy(message, out, payloadBytes);
             copy(attachment, out, payloadBytes - fromMessage);
             socketWriter.write(out, room);
             left -= payloadBytes;
@@ -179,8 +183,10 @@ abstract sealed class PeerConnection extends SimpleChannelInboundHandler<ByteBuf
 
     private static int copy(ByteBuffer source, ByteBuf target, int atMost) {
         int bytes = Math.min(source.remaining(), atMost);
-        target.writeBytes(source.slice(source.position(), bytes));
-        source.position(source.position() + bytes);
+        if (bytes > 0) {
+            target.writeBytes(source.slice(source.position(), bytes));
+            source.position(source.position() + bytes);
+        }
         return bytes;
     }
 }

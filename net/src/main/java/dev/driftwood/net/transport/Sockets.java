@@ -57,6 +57,7 @@ final class Sockets implements AutoCloseable {
     private final Consumer<Party> onIntroduction;
     private final Counter rejections;
     private final EventLoopGroup loops;
+    private final Channel listener;
     private final Map<EventExecutor, ReplyTimeoutTimer> tickers = new ConcurrentHashMap<>();
     private final SequencedSet<Channel> strangers = new LinkedHashSet<>();
     private final InetSocketAddress source;
@@ -80,7 +81,7 @@ final class Sockets implements AutoCloseable {
         int threads = Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, MAX_EVENT_LOOPS);
         this.loops = new MultiThreadIoEventLoopGroup(
                 threads, new DefaultThreadFactory("transport", true), NioIoHandler.newFactory());
-        Channel listener = bind(settings.listen());
+        listener = bind(settings.listen());
         var bound = (InetSocketAddress) listener.localAddress();
         this.source = new InetSocketAddress(bound.getAddress(), 0);
         Address advertised = settings.advertised();
@@ -115,8 +116,17 @@ final class Sockets implements AutoCloseable {
     @Override
     public void close() {
         synchronized (this) {
+            if (closed) {
+                return;
+            }
             closed = true;
         }
+        // Otherwise it could hand a new connection to a loop that has already ended.
+        var _ = listener.close().awaitUninterruptibly();
+        stopLoops();
+    }
+
+    private void stopLoops() {
         loops.shutdownGracefully(0, 0, MILLISECONDS).awaitUninterruptibly();
     }
 
@@ -151,7 +161,7 @@ final class Sockets implements AutoCloseable {
                 .bind(address.resolve())
                 .awaitUninterruptibly();
         if (!binding.isSuccess()) {
-            close();
+            stopLoops();
             throw new IOException("cannot listen for peers on " + address + ": " + binding.cause(), binding.cause());
         }
         return binding.channel();

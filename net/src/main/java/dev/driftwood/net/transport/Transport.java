@@ -75,6 +75,7 @@ public final class Transport implements AutoCloseable {
             .executor(Runnable::run)
             .build();
 
+    private volatile Supplier<Optional<Duration>> ownBacklog = Optional::empty;
     private volatile boolean closed;
 
     /** Starts listening. Calls are refused until their handlers are in place. */
@@ -255,9 +256,19 @@ public final class Transport implements AutoCloseable {
                         || slowSyncTime(node).isPositive();
     }
 
-    /** Has every reply carry this node's {@link PeerCpuBacklog}, whenever {@code source} gives one. It must not block. */
-    public void mentionBacklog(Supplier<Optional<Duration>> source) {
-        services.mention(source);
+    /**
+     * Has every reply carry this node's {@link PeerCpuBacklog}, whenever {@code source} gives one. Neither must block.
+     *
+     * @param surcharge what peers are told on top, so that they send less
+     */
+    public void mentionBacklog(Supplier<Optional<Duration>> source, Supplier<Duration> surcharge) {
+        ownBacklog = source;
+        services.mention(() -> source.get().map(surcharge.get()::plus));
+    }
+
+    /** How long a function would wait for a core here. */
+    public Optional<Duration> ownBacklog() {
+        return ownBacklog.get();
     }
 
     /** What the node's last reply mentioned. */

@@ -5,20 +5,31 @@ import java.nio.charset.CharacterCodingException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Function;
 
-/** A file in Java's properties format, whose every key is a {@link Setting}. */
+/**
+ * A file in Java's properties format, whose every key is a {@link Setting}. A variable of the environment, such as
+ * {@code DRIFTWOOD_PEER_ADDRESS} for {@code peer.address}, takes the place of what the file says of that setting.
+ */
 final class ConfigFile {
-    private final Path path;
+    private final Optional<Path> path;
+    private final Map<String, String> variables = new HashMap<>();
     private final Map<String, SettingLine> lines = new HashMap<>();
 
-    ConfigFile(Path path) throws BadConfiguration {
+    ConfigFile(Optional<Path> path, Map<String, String> environment) throws BadConfiguration {
         this.path = path;
+        for (String key : Setting.keys()) {
+            Optional.ofNullable(environment.get(variableOf(key)))
+                    .filter(text -> !text.isBlank())
+                    .ifPresent(text -> variables.put(key, text.strip()));
+        }
         try {
-            for (SettingLine line : SettingLine.allIn(Files.readString(path))) {
+            for (SettingLine line : SettingLine.allIn(path.isPresent() ? Files.readString(path.get()) : "")) {
                 SettingLine earlier = lines.putIfAbsent(line.key(), line);
                 if (earlier != null && !earlier.value().equals(line.value())) {
                     throw mistake("line %d: '%s' has another value on line %d. Remove one of them"
@@ -32,11 +43,22 @@ final class ConfigFile {
         } catch (SettingLine.Unclear e) {
             throw mistake(String.valueOf(e.getMessage()));
         }
+        for (Setting setting : Setting.values()) {
+            if (variables.containsKey(setting.key) || variables.containsKey(setting.fileKey())) {
+                lines.keySet().removeAll(Set.of(setting.key, setting.fileKey()));
+            }
+        }
+    }
+
+    private static String variableOf(String key) {
+        return "DRIFTWOOD_" + key.toUpperCase(Locale.ROOT).replace('.', '_');
     }
 
     /** @param parser throws {@link IllegalArgumentException} to say what a value should look like */
     <T> T required(Setting setting, Function<String, T> parser) throws BadConfiguration {
-        return optional(setting, parser).orElseThrow(() -> mistake("'%s' must be set".formatted(setting.key)));
+        return optional(setting, parser)
+                .orElseThrow(() -> mistake(
+                        "'%s' must be set".formatted(path.isPresent() ? setting.key : variableOf(setting.key))));
     }
 
     <T> T valueOr(String byDefault, Setting setting, Function<String, T> parser) throws BadConfiguration {
@@ -59,13 +81,15 @@ final class ConfigFile {
         return value(setting.key).isPresent();
     }
 
-    /** A relative path starts at the folder that holds this file. */
+    /** A relative path starts at the folder that holds this file, or else at the working one. */
     Path resolve(String other) {
-        return path.toAbsolutePath().resolveSibling(other).normalize();
+        return path.map(file -> file.toAbsolutePath().resolveSibling(other))
+                .orElse(Path.of(other).toAbsolutePath())
+                .normalize();
     }
 
     BadConfiguration mistake(String what) {
-        return new BadConfiguration(path + ": " + what);
+        return new BadConfiguration(path.map(Path::toString).orElse("without --config") + ": " + what);
     }
 
     private Optional<String> textOf(Setting setting) throws BadConfiguration {
@@ -98,10 +122,15 @@ final class ConfigFile {
     }
 
     private BadConfiguration mistakeIn(String key, String what) {
-        return mistake("line " + Objects.requireNonNull(lines.get(key)).number() + ": " + what);
+        return variables.containsKey(key)
+                ? new BadConfiguration(variableOf(key) + ": " + what)
+                : mistake("line " + Objects.requireNonNull(lines.get(key)).number() + ": " + what);
     }
 
     private Optional<String> value(String key) {
-        return Optional.ofNullable(lines.get(key)).map(SettingLine::value).filter(text -> !text.isEmpty());
+        return Optional.ofNullable(lines.get(key))
+                .map(SettingLine::value)
+                .or(() -> Optional.ofNullable(variables.get(key)))
+                .filter(text -> !text.isEmpty());
     }
 }

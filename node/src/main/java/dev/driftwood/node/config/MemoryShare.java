@@ -15,8 +15,8 @@ public enum MemoryShare {
     FUNCTIONS(320, 1.0 / RunSupervisor.HEAP_WEIGHT + 1.0 / InvocationService.MEMORY_OVER_REUSE, 1),
     /** Objects stream through buffers off the heap. Other bodies are parsed on it. */
     BODIES(56, 0.45, 0.75),
-    /** The index of this node's renditions, and copies of those that it serves most. */
-    RENDITIONS(8, 1, 0),
+    /** Copies of the renditions that this node serves most are on the heap. The cache of their index is off it. */
+    RENDITIONS(8, 0.5, 0.5),
     /** Clients' connections, each with its thread. */
     CONNECTIONS(48, 1, 0);
 

@@ -6,6 +6,7 @@ import dev.driftwood.cluster.membership.Membership;
 import dev.driftwood.gateway.Gateway;
 import dev.driftwood.gateway.auth.Credentials;
 import dev.driftwood.gateway.auth.UrlLifetime;
+import dev.driftwood.gateway.notice.NoticeHosts;
 import dev.driftwood.gateway.s3.HostAddressing;
 import dev.driftwood.invocation.InvocationService;
 import dev.driftwood.invocation.function.EngineChoice;
@@ -19,11 +20,13 @@ import dev.driftwood.net.transport.ClusterSecret;
 import dev.driftwood.net.transport.Transport;
 import dev.driftwood.replication.map.Role;
 import dev.driftwood.store.StoreSettings;
+import dev.driftwood.store.file.DiskFolders;
 import dev.driftwood.wasm.engine.aot.NativeEngine;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.LongUnaryOperator;
 import org.slf4j.event.Level;
@@ -48,16 +51,19 @@ public record NodeConfig(
 
     /** For a node that will run in this JVM. */
     public static NodeConfig read(Path path) throws BadConfiguration {
-        return read(path, _ -> Runtime.getRuntime().maxMemory());
+        return read(Optional.of(path), Map.of());
+    }
+
+    public static NodeConfig read(Optional<Path> path, Map<String, String> environment) throws BadConfiguration {
+        return read(new ConfigFile(path, environment), _ -> Runtime.getRuntime().maxMemory());
     }
 
     /** For a node that a launcher will start. */
     public static NodeConfig preview(Path path) throws BadConfiguration {
-        return read(path, MemoryPlan::usualHeapBytes);
+        return read(new ConfigFile(Optional.of(path), Map.of()), MemoryPlan::usualHeapBytes);
     }
 
-    private static NodeConfig read(Path path, LongUnaryOperator heapWithin) throws BadConfiguration {
-        var file = new ConfigFile(path);
+    private static NodeConfig read(ConfigFile file, LongUnaryOperator heapWithin) throws BadConfiguration {
         String name = file.required(Setting.NAME, NodeId::checkName);
         Address peerAddress = file.required(Setting.PEER_ADDRESS, SettingParsers::reachable);
         Path dataDir = file.required(Setting.DATA_DIR, text -> SettingParsers.dataFolder(file.resolve(text)));
@@ -71,6 +77,10 @@ public record NodeConfig(
                 file.required(Setting.SECRET, ClusterSecret::new),
                 memory.bytesFor(MemoryShare.TRANSPORT),
                 encryption.at(TlsPorts.Port.PEERS, peerListen));
+        var disks = new DiskFolders(
+                dataDir.resolve("objects"),
+                file.optional(Setting.DISKS, text -> SettingParsers.folders(text, file::resolve))
+                        .orElse(List.of()));
         return new NodeConfig(
                 name,
                 dataDir,
@@ -78,25 +88,28 @@ public record NodeConfig(
                 file.valueOr("info", Setting.LOG_LEVEL, SettingParsers.oneOf(Level.class)),
                 file.valueOr("off", Setting.LOG_JSON, SettingParsers::onOrOff),
                 transport,
-                membership(file, name),
-                store(file, dataDir, memory),
+                membership(file, name, disks),
+                store(file, disks, memory),
                 functions(file, dataDir, memory),
                 gateway(file, encryption, peerAddress, memory));
     }
 
-    private static Membership.Settings membership(ConfigFile file, String name) throws BadConfiguration {
+    private static Membership.Settings membership(ConfigFile file, String name, DiskFolders disks)
+            throws BadConfiguration {
+        Optional<Long> capacity = file.optional(Setting.CAPACITY, SettingParsers::bytes);
         return new Membership.Settings(
                 file.valueOr("storage", Setting.ROLE, SettingParsers.oneOf(Role.class)),
                 file.valueOr(name, Setting.RACK, NodeId::checkName),
                 file.required(Setting.SEEDS, SettingParsers.listOf(SettingParsers::reachable)),
                 file.optional(Setting.FOUNDING_NODES, text -> text.equals("0") ? 0 : SettingParsers.count(text)),
                 file.optional(Setting.SHARDS, SettingParsers::count),
-                file.valueOr("10m", Setting.LOST_AFTER, SettingParsers::duration));
+                file.valueOr("10m", Setting.LOST_AFTER, SettingParsers::duration),
+                () -> capacity.orElseGet(disks::capacityBytes));
     }
 
-    private static StoreSettings store(ConfigFile file, Path dataDir, MemoryPlan memory) throws BadConfiguration {
+    private static StoreSettings store(ConfigFile file, DiskFolders disks, MemoryPlan memory) throws BadConfiguration {
         return new StoreSettings(
-                dataDir.resolve("objects"),
+                disks,
                 memory.bytesFor(MemoryShare.STORE),
                 memory.bufferPoolBytes(),
                 file.optional(Setting.READ_CACHE, NodeConfig::bytesOrNone).orElse(Long.MAX_VALUE),
@@ -127,7 +140,7 @@ public record NodeConfig(
                         .orElse(RecordRetention.DEFAULT),
                 new Renditions.Settings(
                         dataDir.resolve("renditions"),
-                        file.valueOr("1g", Setting.RENDITIONS_CACHE, SettingParsers::bytes),
+                        file.optional(Setting.RENDITIONS_CACHE, SettingParsers::bytes),
                         file.valueOr("30d", Setting.RENDITIONS_KEEP, SettingParsers::duration),
                         file.valueOr("1g", Setting.DISK_RESERVE, SettingParsers::bytes),
                         memory.bytesFor(MemoryShare.RENDITIONS)),
@@ -146,7 +159,8 @@ public record NodeConfig(
         var credentials = new Credentials(
                 file.required(Setting.TOKEN, SettingParsers::headerText),
                 file.required(Setting.ACCESS_KEY, SettingParsers::headerText),
-                file.required(Setting.SECRET_KEY, identity()));
+                file.required(Setting.SECRET_KEY, identity()),
+                previousSecret(file));
         List<String> domains = file.optional(Setting.HTTP_DOMAINS, SettingParsers.listOf(SettingParsers::domain))
                 .orElse(List.of());
         var ownNames = new ArrayList<>(List.of(peerAddress.host(), listen.host()));
@@ -161,8 +175,19 @@ public record NodeConfig(
                         "1m",
                         Setting.RENDITIONS_MAX_AGE,
                         text -> text.equals("0") ? Duration.ZERO : SettingParsers.duration(text)),
+                ImgproxyConfig.from(file),
+                new NoticeHosts(file.optional(Setting.NOTIFY_HOSTS, SettingParsers.listOf(NoticeHosts::parseEntry))
+                        .orElse(List.of())),
                 memory.bytesFor(MemoryShare.BODIES),
                 memory.bytesFor(MemoryShare.CONNECTIONS));
+    }
+
+    private static Optional<Credentials.Previous> previousSecret(ConfigFile file) throws BadConfiguration {
+        Optional<String> secret = file.optional(Setting.PREVIOUS_SECRET_KEY, identity());
+        return secret.isEmpty()
+                ? Optional.empty()
+                : Optional.of(new Credentials.Previous(
+                        secret.get(), file.required(Setting.PREVIOUS_UNTIL, SettingParsers::instant)));
     }
 
     /** By default a node without the tools makes do. One that was told to compile must be able to. */

@@ -51,6 +51,8 @@ enum Setting {
     FOUNDING_NODES("cluster.founding_nodes"),
     SHARDS("cluster.shards"),
     LOST_AFTER("cluster.lost_after"),
+    DISKS("store.disks"),
+    CAPACITY("store.capacity"),
     CACHE("store.cache"),
     READ_CACHE("store.read_cache"),
     KEEP_REPLACED("store.keep_replaced"),
@@ -67,15 +69,33 @@ enum Setting {
     RENDITIONS_KEEP("renditions.keep"),
     RENDITIONS_MAX_AGE("renditions.max_age"),
     /**
+     * With the salt, lets a site keep the URLs that it signed for imgproxy. It is off because whoever has both can see every
+     * picture under {@link #IMGPROXY_SOURCES}. Set it when moving from imgproxy. It costs other requests nothing (journal 1983).
+     */
+    IMGPROXY_KEY("imgproxy.key", Kind.SECRET),
+    IMGPROXY_SALT("imgproxy.salt", Kind.SECRET),
+    IMGPROXY_SIGNATURE_SIZE("imgproxy.signature_size"),
+    IMGPROXY_SOURCES("imgproxy.sources"),
+    IMGPROXY_PRESETS("imgproxy.presets"),
+    IMGPROXY_WATERMARK("imgproxy.watermark"),
+    /**
      * Shows each invocation's hops as an OpenTelemetry trace. It is off because it needs a collector, and costs one
      * empty call for each invocation while off. Set it to find where calls spend their time. Neither its gain nor its
      * cost when on was measured (journal 110).
      */
     TRACING_ENDPOINT("tracing.endpoint"),
     TRACING_SAMPLE("tracing.sample"),
+    /**
+     * Lets callers have outcomes posted to these hosts, so that applications need not poll. It is empty because any key could otherwise
+     * make nodes send requests into their own network. List the hosts of your applications (journal 1943).
+     */
+    NOTIFY_HOSTS("notify.hosts"),
     TOKEN("auth.token", Kind.SECRET),
     ACCESS_KEY("auth.access_key"),
     SECRET_KEY("auth.secret_key", Kind.SECRET),
+    /** Keeps keys and published URLs working while the secret key is changed. It is unset otherwise, since it grants all. See journal 1824. */
+    PREVIOUS_SECRET_KEY("auth.previous_secret_key", Kind.SECRET),
+    PREVIOUS_UNTIL("auth.previous_until"),
     MAX_URL_LIFE("auth.max_url_life");
 
     enum Kind {

@@ -5,7 +5,10 @@ import static java.util.stream.Collectors.joining;
 import dev.driftwood.net.transport.Address;
 import java.net.URI;
 import java.nio.file.Path;
+import java.time.DateTimeException;
 import java.time.Duration;
+import java.time.Instant;
+import java.time.OffsetDateTime;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
@@ -83,6 +86,16 @@ final class SettingParsers {
         return folder;
     }
 
+    static List<Path> folders(String text, Function<String, Path> resolve) {
+        List<String> names = listOf(name -> name).apply(text);
+        List<Path> folders =
+                names.stream().map(resolve).map(Path::normalize).distinct().toList();
+        if (names.contains("") || folders.size() < names.size()) {
+            throw new IllegalArgumentException("name each folder once, with commas between them");
+        }
+        return folders;
+    }
+
     static String headerText(String text) {
         if (!text.matches("[ -~]+")) {
             throw new IllegalArgumentException("clients send it in a header, so it is one line of ASCII");
@@ -130,5 +143,13 @@ final class SettingParsers {
             throw new IllegalArgumentException(otherwise);
         }
         return matcher;
+    }
+
+    static Instant instant(String text) {
+        try {
+            return OffsetDateTime.parse(text).toInstant();
+        } catch (DateTimeException _) {
+            throw new IllegalArgumentException("write a time with its zone, as in 2030-01-31T00:00:00Z");
+        }
     }
 }

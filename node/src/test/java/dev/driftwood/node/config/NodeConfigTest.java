@@ -13,6 +13,8 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -47,6 +49,34 @@ class NodeConfigTest {
     }
 
     @Test
+    void theEnvironmentTakesThePlaceOfTheFileAndIsNamedInMistakes() throws Exception {
+        Path secret = Files.writeString(dir.resolve("token"), "mounted\n");
+        var file = new ConfigFile(
+                Optional.of(Files.writeString(dir.resolve("node.properties"), LEAST)),
+                Map.of(
+                        "DRIFTWOOD_NAME",
+                        "s7",
+                        "DRIFTWOOD_AUTH_TOKEN_FILE",
+                        secret.toString(),
+                        "DRIFTWOOD_CLUSTER_LOST_AFTER",
+                        "soon"));
+
+        assertThat(file.required(Setting.NAME, String::strip)).isEqualTo("s7");
+        assertThat(file.required(Setting.TOKEN, String::strip)).isEqualTo("mounted");
+        assertThat(file.required(Setting.ACCESS_KEY, String::strip)).isEqualTo("access");
+        assertThatThrownBy(() -> file.required(Setting.LOST_AFTER, SettingParsers::duration))
+                .hasMessageStartingWith("DRIFTWOOD_CLUSTER_LOST_AFTER: ");
+        assertThatThrownBy(() -> NodeConfig.read(Optional.empty(), Map.of()))
+                .hasMessageContaining("'DRIFTWOOD_NAME' must be set");
+    }
+
+    @Test
+    void aPreviousSecretKeyNeedsItsEnd() {
+        assertThatThrownBy(() -> read(LEAST + "auth.previous_secret_key = hush-old"))
+                .hasMessageContaining("'auth.previous_until' must be set");
+    }
+
+    @Test
     void sizesAndTimesHaveUnits() throws Exception {
         NodeConfig config = read(LEAST + "memory = 2GiB\ncluster.lost_after = 2h");
 
@@ -65,6 +95,8 @@ class NodeConfigTest {
     @ParameterizedTest
     @CsvSource({
         "role = disk,the choices are storage",
+        "'store.disks = a, ./a',each folder once",
+        "'store.disks = a,,b',each folder once",
         "memory = lots,such as 512m",
         "memory = 1m,at least 512m",
         "cluster.lost_after = 10,such as 30s",

@@ -65,6 +65,16 @@ public final class PeerSuspicion {
                 && voters.stream().filter(voter -> healthOf(voter).maySync()).count() <= voters.size() / 2;
     }
 
+    /** Like {@link #needsSlowDisk}, but by each voter's very last word. So it ends as soon as a disk has recovered. */
+    public boolean waitsForSlowDisk(Collection<NodeId> voters) {
+        return needsSlowDisk(voters)
+                && voters.stream()
+                                .filter(voter -> !isSuspect(voter)
+                                        && transport.slowSyncTime(voter).isZero())
+                                .count()
+                        <= voters.size() / 2;
+    }
+
     public SlowCommitDetector slowCommits() {
         return slowCommits;
     }

@@ -3,11 +3,13 @@ package dev.driftwood.replication.liveness;
 import dev.driftwood.replication.map.KeyHash;
 import dev.driftwood.replication.map.ShardId;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -33,6 +35,9 @@ public final class ShardCircuitBreaker {
     /** If most of its holders look down, or a call has waited that long in vain, a shorter silence is enough to turn new work away. */
     private static final Duration CORROBORATED_SILENCE = Duration.ofSeconds(1);
 
+    /** Calls show which shards are in trouble. So many more are looked at in each tick, in turn, whatever the cluster's size. */
+    static final int SHARDS_SURVEYED = 64;
+
     private static final Duration ANSWER_LIFE = Duration.ofSeconds(1);
     private static final Logger log = LoggerFactory.getLogger(ShardCircuitBreaker.class);
 
@@ -40,6 +45,7 @@ public final class ShardCircuitBreaker {
     public interface Shards {
         ShardId shardFor(KeyHash key);
 
+        /** A view, which costs nothing to get. */
         List<KeyHash> oneKeyOfEach();
 
         /** Whether a majority of the shard's holders is suspected of being dead, cut off or starved. Never blocks. */
@@ -57,6 +63,11 @@ public final class ShardCircuitBreaker {
 
         /** Whether the shard has a majority only with a node whose disk is slow. Never blocks. */
         default boolean needsSlowDisk(ShardId shard) {
+            return false;
+        }
+
+        /** The same by the holders' very last word, and not by the last few seconds. Never blocks. */
+        default boolean waitsForSlowDisk(ShardId shard) {
             return false;
         }
 
@@ -86,8 +97,11 @@ public final class ShardCircuitBreaker {
     private final LongSupplier nanoTime;
     private final Map<ShardId, Circuit> circuits = new ConcurrentHashMap<>();
     private volatile @Nullable Boolean wasAnyOpenThisTick;
-    private final Map<ShardId, Long> holdersGoneAt = new ConcurrentHashMap<>();
-    private volatile boolean hasNotedThisTick;
+
+    /** A key of each shard that was starved when it was last asked about. Such a shard has no circuit. */
+    private final Map<ShardId, KeyHash> starved = new ConcurrentHashMap<>();
+
+    private final AtomicLong ticks = new AtomicLong();
 
     public ShardCircuitBreaker(Shards shards, Executor tasks, LongSupplier nanoTime) {
         this.shards = shards;
@@ -99,6 +113,7 @@ public final class ShardCircuitBreaker {
     public boolean isOpen(KeyHash key) {
         ShardId shard = shards.shardFor(key);
         if (isStarved(shard)) {
+            starved.put(shard, key);
             return true;
         }
         boolean looksDown = shards.looksDown(shard);
@@ -125,18 +140,30 @@ public final class ShardCircuitBreaker {
 
     /** For work that needs every shard, such as a listing. */
     public Optional<KeyHash> anyOpen() {
-        return shards.oneKeyOfEach().stream().filter(this::isOpen).findFirst();
+        return keysToSurvey().stream().filter(this::isOpen).findFirst();
+    }
+
+    /** This tick's part of all the shards, and those that are known to be in trouble. */
+    private List<KeyHash> keysToSurvey() {
+        List<KeyHash> all = shards.oneKeyOfEach();
+        if (all.size() <= SHARDS_SURVEYED) {
+            return all;
+        }
+        List<KeyHash> keys = new ArrayList<>(starved.values());
+        circuits.values().forEach(circuit -> keys.add(circuit.key));
+        long first = ticks.get() * SHARDS_SURVEYED;
+        for (int i = 0; i < SHARDS_SURVEYED; i++) {
+            keys.add(all.get(Math.floorMod(first + i, all.size())));
+        }
+        return keys;
     }
 
     /** Whether any shard is unavailable. It finds that out at most once a tick, so this is cheap enough for every call. */
     public boolean isAnyOpen() {
         Boolean known = wasAnyOpenThisTick;
         if (known == null) {
-            // Every shard is asked about, because asking is what starts its probe.
-            known = !shards.oneKeyOfEach().stream()
-                    .filter(this::isOpen)
-                    .toList()
-                    .isEmpty();
+            // Each is asked about, because asking is what starts its probe.
+            known = !keysToSurvey().stream().filter(this::isOpen).toList().isEmpty();
             wasAnyOpenThisTick = known;
         }
         return known;
@@ -156,26 +183,14 @@ public final class ShardCircuitBreaker {
         return shards.looksGone(shard);
     }
 
-    /** Remembers which shards' holders look gone now, for work that will show only later which shards it needs. */
-    public void noteGoneHolders() {
-        if (!hasNotedThisTick) {
-            hasNotedThisTick = true;
-            shards.oneKeyOfEach().stream()
-                    .map(shards::shardFor)
-                    .filter(shards::looksGone)
-                    .forEach(shard -> holdersGoneAt.put(shard, nanoTime.getAsLong()));
-        }
-    }
-
-    /** The time since {@link #noteGoneHolders} last found the holders of the key's shard gone, if it ever has. */
-    public Optional<Duration> timeSinceHoldersWereGone(KeyHash key) {
-        return Optional.ofNullable(holdersGoneAt.get(shards.shardFor(key)))
-                .map(goneAt -> Duration.ofNanos(nanoTime.getAsLong() - goneAt));
-    }
-
     /** Whether the key's shard has its majority, and a slow disk in it. Its silence is then no outage. */
     public boolean isOnlySlow(KeyHash key) {
         return shards.needsSlowDisk(shards.shardFor(key)) && !holdersLookGone(key);
+    }
+
+    /** Whether a commit of the key's shard would wait for a slow disk just now. */
+    public boolean waitsForSlowDisk(KeyHash key) {
+        return shards.waitsForSlowDisk(shards.shardFor(key));
     }
 
     /** Of CPU, or of the time of a slow disk. */
@@ -193,7 +208,8 @@ public final class ShardCircuitBreaker {
     /** Call this a few times a second. */
     public void tick() {
         wasAnyOpenThisTick = null;
-        hasNotedThisTick = false;
+        ticks.incrementAndGet();
+        starved.keySet().removeIf(shard -> !isStarved(shard));
         circuits.values().removeIf(circuit -> circuit.isStale() || isStarved(circuit.shard));
         circuits.values().forEach(Circuit::probeIfIdle);
     }

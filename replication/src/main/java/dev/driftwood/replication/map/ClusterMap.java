@@ -4,6 +4,7 @@ import dev.driftwood.net.identity.NodeId;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -26,10 +27,14 @@ public final class ClusterMap {
 
     private final long cluster;
     private final long epoch;
+    private final int format;
     private final List<Member> members;
+    private final List<NodeId> memberIds;
     private final List<Shard> shards;
     private final List<GroupPlacement> groups;
     private final long[] firstHashes;
+    private final int replicaTakers;
+    private final Map<ShardId, Shard> shardsById = new HashMap<>();
     private final Map<NodeId, Member> membersById = new HashMap<>();
     private final Map<GroupId, GroupPlacement> groupsById = new HashMap<>();
     private final Map<NodeId, List<GroupPlacement>> groupsByHost = new HashMap<>();
@@ -40,6 +45,17 @@ public final class ClusterMap {
             Collection<Member> members,
             Collection<Shard> shards,
             Collection<GroupPlacement> groups) {
+        this(cluster, epoch, 0, members, shards, groups);
+    }
+
+    public ClusterMap(
+            long cluster,
+            long epoch,
+            int format,
+            Collection<Member> members,
+            Collection<Shard> shards,
+            Collection<GroupPlacement> groups) {
+        this.format = format;
         this.cluster = cluster;
         this.epoch = epoch;
         this.members = members.stream().sorted(Comparator.comparing(Member::id)).toList();
@@ -53,6 +69,10 @@ public final class ClusterMap {
         if (firstHashes.length == 0 || firstHashes[0] != Long.MIN_VALUE) {
             throw new IllegalArgumentException("the shards leave some hashes out");
         }
+        this.replicaTakers =
+                (int) this.members.stream().filter(Member::takesReplicas).count();
+        this.memberIds = this.members.stream().map(Member::id).toList();
+        this.shards.forEach(shard -> shardsById.put(shard.id(), shard));
         this.members.forEach(member -> membersById.put(member.id(), member));
         for (GroupPlacement group : this.groups) {
             groupsById.put(group.id(), group);
@@ -74,6 +94,11 @@ public final class ClusterMap {
         return epoch;
     }
 
+    /** The number of the format that the cluster was founded with, or last upgraded to. It is 0 if V37 founded it. */
+    public int format() {
+        return format;
+    }
+
     /** False only of {@link #NONE}. */
     public boolean isFounded() {
         return epoch > 0;
@@ -82,6 +107,17 @@ public final class ClusterMap {
     /** In the order of their ids. Lost members are among them, so two may share a name. */
     public List<Member> members() {
         return members;
+    }
+
+    /** For a node that is not a member, the place that it would have. */
+    public int placeAmongMembers(NodeId node) {
+        int found = Collections.binarySearch(memberIds, node);
+        return found >= 0 ? found : -found - 1;
+    }
+
+    /** How many members {@linkplain Member#takesReplicas take replicas}. */
+    public int replicaTakers() {
+        return replicaTakers;
     }
 
     public Optional<Member> member(NodeId id) {
@@ -96,6 +132,13 @@ public final class ClusterMap {
     /** In the order of their hashes, all of which they cover. */
     public List<Shard> shards() {
         return shards;
+    }
+
+    /** The hashes of each shard, in their order. */
+    public List<HashRange> ranges() {
+        return shards.stream()
+                .map(shard -> rangeAround(new KeyHash(shard.firstHash())))
+                .toList();
     }
 
     /** So many hashes, evenly spaced. Their shards are a sample that is weighted by how many keys each has. */
@@ -120,10 +163,7 @@ public final class ClusterMap {
     }
 
     public Optional<HashRange> rangeOf(ShardId id) {
-        return shards.stream()
-                .filter(shard -> shard.id().equals(id))
-                .findAny()
-                .map(shard -> rangeAround(new KeyHash(shard.firstHash())));
+        return Optional.ofNullable(shardsById.get(id)).map(shard -> rangeAround(new KeyHash(shard.firstHash())));
     }
 
     /** The hashes that a shard had when the cluster was founded, on which all of its maps agree. A child had none. */
@@ -172,7 +212,7 @@ public final class ClusterMap {
         List<Member> seen = members.stream()
                 .map(member -> member.withLost(member.lost() || nodes.contains(member.id())))
                 .toList();
-        return new ClusterMap(cluster, epoch, seen, shards, groups);
+        return new ClusterMap(cluster, epoch, format, seen, shards, groups);
     }
 
     /** The next epoch, with these members and groups added or put in place of their namesakes. */
@@ -187,7 +227,12 @@ public final class ClusterMap {
         forgotten.forEach(nextMembers::remove);
         var nextGroups = new HashMap<>(groupsById);
         changedGroups.forEach(group -> nextGroups.put(group.id(), group));
-        return new ClusterMap(cluster, epoch + 1, nextMembers.values(), shards, nextGroups.values());
+        return new ClusterMap(cluster, epoch + 1, format, nextMembers.values(), shards, nextGroups.values());
+    }
+
+    /** The same members and groups, at another epoch and in another format. */
+    public ClusterMap at(long otherEpoch, int otherFormat) {
+        return new ClusterMap(cluster, otherEpoch, otherFormat, members, shards, groups);
     }
 
     /** This epoch, with a shard that a split has made. */
@@ -195,6 +240,7 @@ public final class ClusterMap {
         return new ClusterMap(
                 cluster,
                 epoch,
+                format,
                 members,
                 Stream.concat(shards.stream(), Stream.of(shard)).toList(),
                 Stream.concat(groups.stream(), Stream.of(group)).toList());

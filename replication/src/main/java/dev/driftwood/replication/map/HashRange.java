@@ -1,5 +1,7 @@
 package dev.driftwood.replication.map;
 
+import java.util.Optional;
+
 /** The hashes from {@code first} to {@code last}, both included, in signed order. */
 public record HashRange(long first, long last) {
     public static final HashRange ALL = new HashRange(Long.MIN_VALUE, Long.MAX_VALUE);
@@ -12,6 +14,11 @@ public record HashRange(long first, long last) {
 
     public boolean contains(KeyHash hash) {
         return first <= hash.value() && hash.value() <= last;
+    }
+
+    /** Its hashes that are higher than this one, if there are any. */
+    public Optional<HashRange> above(long hash) {
+        return hash < last ? Optional.of(new HashRange(Math.max(first, hash + 1), last)) : Optional.empty();
     }
 
     public boolean overlaps(HashRange other) {

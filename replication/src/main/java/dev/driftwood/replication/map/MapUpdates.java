@@ -25,6 +25,7 @@ public final class MapUpdates {
         var update = MapUpdate.newBuilder()
                 .setCluster(map.cluster())
                 .setBaseEpoch(base.epoch())
+                .setFormat(map.format())
                 .setEpoch(map.epoch());
         var places = new Places();
         for (Member member : map.members()) {
@@ -98,6 +99,7 @@ public final class MapUpdates {
         return new ClusterMap(
                 update.getCluster(),
                 update.getEpoch(),
+                update.getFormat(),
                 members.values(),
                 shards.isEmpty() ? base.shards() : shards,
                 groups.values());
@@ -109,13 +111,15 @@ public final class MapUpdates {
                 .setRack(member.rack())
                 .setAddress(member.address().toString())
                 .setHasOldFiles(member.hasOldFiles())
+                .setCapacityBytes(member.capacityBytes())
                 .build();
     }
 
     public static Member memberOf(NodeId id, Profile profile) {
         Role role = profile.getStorage() ? Role.STORAGE : Role.COMPUTE;
         return new Member(id, role, profile.getRack(), Address.parse(profile.getAddress()))
-                .withOldFiles(profile.getHasOldFiles());
+                .withOldFiles(profile.getHasOldFiles())
+                .withCapacity(profile.getCapacityBytes());
     }
 
     /** Numbers nodes in the order of their first mention. */

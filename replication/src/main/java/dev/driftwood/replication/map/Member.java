@@ -10,11 +10,19 @@ import dev.driftwood.net.transport.Address;
  * @param lost it was silent for too long, or another disk took its name. It stays in the map while any group names it,
  *     and is revived if it answers before then
  * @param hasOldFiles its data folder is that of a member which has retired, whose objects it can use
+ * @param capacityBytes the size of its disks, by which replicas are shared out, or 0 if it has not said
  */
 public record Member(
-        NodeId id, Role role, String rack, Address address, boolean draining, boolean lost, boolean hasOldFiles) {
+        NodeId id,
+        Role role,
+        String rack,
+        Address address,
+        boolean draining,
+        boolean lost,
+        boolean hasOldFiles,
+        long capacityBytes) {
     public Member(NodeId id, Role role, String rack, Address address) {
-        this(id, role, rack, address, false, false, false);
+        this(id, role, rack, address, false, false, false, 0);
     }
 
     public String name() {
@@ -27,14 +35,18 @@ public record Member(
     }
 
     public Member withDraining(boolean draining) {
-        return new Member(id, role, rack, address, draining, lost, hasOldFiles);
+        return new Member(id, role, rack, address, draining, lost, hasOldFiles, capacityBytes);
     }
 
     public Member withOldFiles(boolean hasOldFiles) {
-        return new Member(id, role, rack, address, draining, lost, hasOldFiles);
+        return new Member(id, role, rack, address, draining, lost, hasOldFiles, capacityBytes);
+    }
+
+    public Member withCapacity(long capacityBytes) {
+        return new Member(id, role, rack, address, draining, lost, hasOldFiles, capacityBytes);
     }
 
     public Member withLost(boolean lost) {
-        return new Member(id, role, rack, address, draining, lost, hasOldFiles);
+        return new Member(id, role, rack, address, draining, lost, hasOldFiles, capacityBytes);
     }
 }

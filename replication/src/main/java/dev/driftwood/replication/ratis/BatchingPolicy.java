@@ -8,11 +8,12 @@ import java.util.function.Supplier;
 /**
  * How long this node's groups put off work so as to do it in fewer, larger steps. An entry costs about as much with
  * twenty commands as with one, but waiting for company is only a loss while nothing else waits. So this follows the
- * signal that admission uses for a node's own work.
+ * signals that admission uses.
  *
  * @param schedulingDelay how long messages have lately waited for a thread, as {@link SchedulingDelayMonitor} measures it
+ * @param backlog how long functions have lately waited for a core
  */
-public record BatchingPolicy(Supplier<Duration> schedulingDelay) {
+public record BatchingPolicy(Supplier<Duration> schedulingDelay, Supplier<Duration> backlog) {
     private static final int GAP_OVER_DELAY = 64;
     private static final int SYNC_OVER_LINGER = 4;
     private static final Duration LONGEST_LINGER = Duration.ofMillis(250);
@@ -20,6 +21,27 @@ public record BatchingPolicy(Supplier<Duration> schedulingDelay) {
 
     /** Waking a thread on an idle core takes less than this. */
     private static final Duration BUSY_ABOVE = Duration.ofNanos(250_000);
+
+    /** With less, a round would find next to no company. */
+    private static final Duration BUSY_ABOVE_BACKLOG = Duration.ofMillis(10);
+
+    /** A commit can wait for two rounds, and so at most as long as its function did for a core. */
+    private static final int BACKLOG_OVER_ROUND_GAP = 2;
+
+    private static final Duration LONGEST_ROUND_GAP = Duration.ofMillis(50);
+
+    /** For a node that runs no functions. */
+    public BatchingPolicy(Supplier<Duration> schedulingDelay) {
+        this(schedulingDelay, () -> Duration.ZERO);
+    }
+
+    /** How long after the last round of witnesses the next may begin, if all that wait for it can. */
+    public Duration roundGap() {
+        Duration wait = backlog.get();
+        return wait.compareTo(BUSY_ABOVE_BACKLOG) > 0
+                ? Duration.ofNanos(Math.min(LONGEST_ROUND_GAP.toNanos(), wait.toNanos() / BACKLOG_OVER_ROUND_GAP))
+                : Duration.ZERO;
+    }
 
     /** The least time between two entries of a group that has more than one writer. */
     public Duration gap() {
@@ -36,6 +58,6 @@ public record BatchingPolicy(Supplier<Duration> schedulingDelay) {
 
     /** Whether followers may be sent their entries, and told of commits, in batches. See {@link AppenderScheduler}. */
     boolean batchesForFollowers() {
-        return gap().isPositive();
+        return gap().isPositive() || roundGap().isPositive();
     }
 }

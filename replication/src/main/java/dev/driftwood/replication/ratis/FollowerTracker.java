@@ -49,6 +49,8 @@ final class FollowerTracker {
     /** The voter that the group does without while it saves CPU. The first to ask is it. */
     private final AtomicReference<@Nullable NodeId> spare = new AtomicReference<>();
 
+    private volatile Duration roundGap = Duration.ZERO;
+
     FollowerTracker(ReplicaHost host, ReplicaDatabase state) {
         this.host = host;
         this.state = state;
@@ -74,6 +76,15 @@ final class FollowerTracker {
     /** Empty once the peer has left the group. */
     Optional<FollowerProgressPatch> find(NodeId node) {
         return Optional.ofNullable(followers.get(node)).filter(follower -> !follower.dismissIfGone());
+    }
+
+    void allowRoundGap(Duration gap) {
+        roundGap = gap;
+    }
+
+    /** The {@link BatchingPolicy#roundGap} that the entry in flight allows. */
+    Duration roundGap() {
+        return roundGap;
     }
 
     void checkProgressOfNewcomers() {
@@ -110,6 +121,18 @@ final class FollowerTracker {
                                         .filter(voter -> !isFull(voter) && !isSilent(voter))
                                         .count()
                                 >= roster.majority());
+    }
+
+    /** Whether the leader has a majority with other voters that answer, have room, and hold all that is committed. */
+    boolean canCommitWithout(NodeId node, long committed) {
+        var roster = state.context().roster();
+        long others = followers.entrySet().stream()
+                .filter(each -> each.getValue().info().getMatchIndex() >= committed)
+                .map(Map.Entry::getKey)
+                .filter(other -> !other.equals(node) && roster.voters().contains(other))
+                .filter(other -> !isFull(other) && !isSilent(other))
+                .count();
+        return 1 + others >= roster.majority();
     }
 
     private boolean isFull(NodeId node) {
@@ -181,10 +204,6 @@ final class FollowerTracker {
         return node.equals(host.self()) ? host.reserve().level() : disks.getOrDefault(node, DiskLevel.ROOMY);
     }
 
-    boolean hasOverdueAppend() {
-        return followers.values().stream().anyMatch(FollowerProgressPatch::isAppendOverdue);
-    }
-
     void beatEarly(BatchedHeartbeats batchedHeartbeats, boolean isQuiet) {
         followers.forEach((node, follower) -> {
             if (follower.isAppendOverdue()) {
@@ -240,10 +259,10 @@ final class FollowerTracker {
                         || follower.cadence().isLagging());
     }
 
-    void hurry(NodeId node) {
+    void hurry(NodeId node, long index) {
         FollowerProgressPatch follower = followers.get(node);
-        if (follower != null) {
-            follower.cadence().hurry();
+        if (follower != null && follower.info().getMatchIndex() < index) {
+            follower.cadence().hurryUpTo(index);
         }
     }
 
@@ -289,6 +308,11 @@ final class FollowerTracker {
         @Override
         public boolean mayBatch() {
             return host.batching().batchesForFollowers();
+        }
+
+        @Override
+        public Duration delayOfABusyNode() {
+            return roundGap.multipliedBy(2).plus(host.batching().gap());
         }
 
         @Override

@@ -20,6 +20,7 @@ import java.time.Duration;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.BooleanSupplier;
@@ -94,7 +95,11 @@ final class InboundRaftGate {
                 .enclose(
                         request.getKind(),
                         switch (request.getKind()) {
-                            case APPEND -> append(takeable(AppendEntriesRequestProto.parseFrom(body)), deadline);
+                            case APPEND ->
+                                append(
+                                        takeable(AppendEntriesRequestProto.parseFrom(body)),
+                                        roundGapFor(request),
+                                        deadline);
                             case VOTE -> vote(RequestVoteRequestProto.parseFrom(body), deadline);
                             case TAKE_OVER -> takeOver(StartLeaderElectionRequestProto.parseFrom(body));
                             case UNRECOGNIZED -> throw new Refused("an unknown kind of message");
@@ -113,6 +118,24 @@ final class InboundRaftGate {
                             .setIndex(committed.index()));
         }
         alone(() -> server.appendEntries(heartbeat.build()));
+    }
+
+    /** Like {@link #hear}, for readers, of whom many may bring the same news. None waits for the gate beyond its deadline. */
+    void hearOfCommit(NodeId leader, LogPosition committed, Deadline deadline) {
+        try {
+            if (!gate.tryLock(deadline.remainingNanos(), TimeUnit.NANOSECONDS)) {
+                return;
+            }
+            try {
+                if (division.getRaftLog().getLastCommittedIndex() < committed.index()) {
+                    hear(leader, committed.term(), committed);
+                }
+            } finally {
+                gate.unlock();
+            }
+        } catch (Refused | InterruptedException _) {
+            // The reader finds that the entry is not applied in time.
+        }
     }
 
     /** Completes once more entries have arrived. */
@@ -173,7 +196,14 @@ final class InboundRaftGate {
                 : request;
     }
 
-    private AppendEntriesReplyProto append(AppendEntriesRequestProto request, Deadline deadline) throws Refused {
+    /** Waiting saves the CPU of this node and its witnesses, so it does that only if it is busy itself. */
+    private Duration roundGapFor(Envelope append) {
+        return Duration.ofMillis(
+                Math.min(append.getRoundGapMillis(), host.batching().roundGap().toMillis()));
+    }
+
+    private AppendEntriesReplyProto append(AppendEntriesRequestProto request, Duration roundGap, Deadline deadline)
+            throws Refused {
         boolean hasEntries = request.getEntriesCount() > 0;
         if (hasEntries && host.reserve().isExhausted()) {
             throw new Refused("the disk is full");
@@ -208,7 +238,7 @@ final class InboundRaftGate {
         }
         if (reply.getResult() == AppendResult.SUCCESS
                 ? !voteGuard.awaitMayAcknowledge(
-                        Objects.requireNonNull(promise.get()), request.getLeaderCommit(), deadline)
+                        Objects.requireNonNull(promise.get()), request.getLeaderCommit(), roundGap, deadline)
                 : !host.witnesses().awaitVouchedFor()) {
             throw new Refused("no witnesses vouch for this disk");
         }
@@ -247,7 +277,8 @@ final class InboundRaftGate {
         });
         boolean isVote = !request.getPreVote() && reply.getServerReply().getSuccess();
 
-        if (isVote && !voteGuard.awaitWitnessed(voteGuard.voteIn(request.getCandidateTerm()), deadline)) {
+        if (isVote
+                && !voteGuard.awaitWitnessed(voteGuard.voteIn(request.getCandidateTerm()), Duration.ZERO, deadline)) {
             throw new Refused("no witnesses vouch for this disk");
         }
         // Ratis distrusts a voter with an empty log, which witnesses do better. And only the map retires a replica.

@@ -150,17 +150,13 @@ public final class LeaderOperations {
         return followers.firstNeeded(countsSilent);
     }
 
-    boolean hasOverdueAppend() {
-        return division.getInfo().isLeader() && followers.hasOverdueAppend();
-    }
-
     void beatEarly(BatchedHeartbeats batchedHeartbeats) {
         followers.beatEarly(batchedHeartbeats, applier.isQuiet());
     }
 
-    /** Sends the peer what it lacks now, even if it is the one that the group can do without. */
-    public void hurry(NodeId peer) {
-        followers.hurry(peer);
+    /** Sends the peer that entry now if it lacks it, even if it is the one that the group can do without. */
+    public void hurry(NodeId peer, long index) {
+        followers.hurry(peer, index);
     }
 
     /** Whether, as far as this leader knows, the peer has synced all that is committed, or can do at once. */
@@ -171,8 +167,11 @@ public final class LeaderOperations {
     /**
      * Appends one entry. The commands' results, or a {@link GroupFailure}, follow on one of Ratis's threads, once the
      * entry is applied or this replica stops leading.
+     *
+     * @param roundGap see {@link BatchingPolicy#roundGap}
      */
-    public CompletableFuture<List<Reply>> commit(Batch batch) {
+    public CompletableFuture<List<Reply>> commit(Batch batch, Duration roundGap) {
+        followers.allowRoundGap(roundGap);
         var proposed = new RatisStateMachine.Proposed(batch);
         RaftClientRequest request = RaftClientRequest.newBuilder()
                 .setClientId(client)
@@ -184,6 +183,7 @@ public final class LeaderOperations {
                 .build();
         // Straight to the division: the server would pass it through another thread first.
         return failureOf(() -> ((RaftClientAsynchronousProtocol) division).submitClientRequestAsync(request))
+                .whenComplete((_, _) -> followers.allowRoundGap(Duration.ZERO))
                 .thenCompose(failure -> proposed.results.size() == batch.getCommandsCount()
                         ? CompletableFuture.completedFuture(proposed.results)
                         : CompletableFuture.failedFuture(fateOf(proposed, failure)));
@@ -222,7 +222,7 @@ public final class LeaderOperations {
     }
 
     public boolean handOver(NodeId successor) {
-        hurry(successor);
+        hurry(successor, lastIndex());
         var request = new TransferLeadershipRequest(
                 client,
                 server.getId(),
@@ -235,6 +235,15 @@ public final class LeaderOperations {
         }
         StuckLeaderTransferPatch.abandon(division);
         return false;
+    }
+
+    private long lastIndex() {
+        try {
+            return division.getRaftLog().getNextIndex() - 1;
+        } catch (IllegalStateException _) {
+            // The log has closed.
+            return RaftLog.INVALID_LOG_INDEX;
+        }
     }
 
     @FunctionalInterface

@@ -136,16 +136,15 @@ final class OutboundRaftRpc implements RaftServerRpc, ServerFactory {
                 follower.inFlight().noteEnded();
             }
             if (request.getEntriesCount() > 0) {
-                boolean hasSlowDisk = host.liveness().hasSlowDisk(node);
+                // A disk that has been spared looks quick, so it is tried with more while its catch-ups still take
+                // turns.
+                boolean hasSlowDisk = host.transport().slowSyncTime(node).isPositive();
                 follower.credit()
                         .note(
                                 request.getSerializedSize(),
                                 CALL_TIMEOUT.minus(deadline.remaining()),
                                 hasSlowDisk,
-                                hasSlowDisk
-                                        && host.liveness()
-                                                .needsSlowDisk(
-                                                        state.context().roster().voters()));
+                                hasSlowDisk && needsSlowDisk());
             }
         }
     }
@@ -153,7 +152,8 @@ final class OutboundRaftRpc implements RaftServerRpc, ServerFactory {
     private void addOwnPart(AppendInFlight inFlight, long term, long index) throws Undelivered {
         Deadline deadline = Deadline.after(WitnessProtocol.LONGEST_ROUND);
         inFlight.waitUntil(deadline);
-        boolean counts = standing().awaitWitnessed(standing().acknowledge(term, index, deadline), deadline);
+        boolean counts = standing()
+                .awaitWitnessed(standing().acknowledge(term, index, deadline), followers.roundGap(), deadline);
         inFlight.noteEnded();
         inFlight.noteWhetherLeaderStalled(deadline.hasPassed());
         if (!counts) {
@@ -189,7 +189,7 @@ final class OutboundRaftRpc implements RaftServerRpc, ServerFactory {
         host.witnesses().beginTelling(ownVote);
         Thread.startVirtualThread(own::finishSavingVote);
         RequestVoteReplyProto reply = askForVote(voter, request, deadline);
-        if (reply.getServerReply().getSuccess() && !own.awaitWitnessed(Optional.of(ownVote), deadline)) {
+        if (reply.getServerReply().getSuccess() && !own.awaitWitnessed(Optional.of(ownVote), Duration.ZERO, deadline)) {
             throw new Undelivered("this replica's vote for itself does not count yet");
         }
         return reply;
@@ -247,6 +247,8 @@ final class OutboundRaftRpc implements RaftServerRpc, ServerFactory {
         try {
             Envelope request = own.enclose(kind, message)
                     .setFirstNeeded(followers.firstNeeded(true))
+                    .setRoundGapMillis((int) followers.roundGap().toMillis())
+                    .setIsCatchUp(message instanceof AppendEntriesRequestProto append && isCatchUp(peer, append))
                     .build();
             Envelope reply = host.transport().call(peer, RaftReplica.MESSAGE, request, deadline);
             own.receivedFrom(peer, reply);
@@ -255,6 +257,18 @@ final class OutboundRaftRpc implements RaftServerRpc, ServerFactory {
         } catch (CallFailed e) {
             throw undelivered(e);
         }
+    }
+
+    private boolean isCatchUp(NodeId peer, AppendEntriesRequestProto append) {
+        // Ratis sends a request again as it was, with the commit index of its first try.
+        long committed = Math.max(append.getLeaderCommit(), state.applied().getIndex());
+        return append.getEntriesCount() > 0
+                && RatisConversions.lastIndexOf(append) <= committed
+                && followers.canCommitWithout(peer, committed);
+    }
+
+    private boolean needsSlowDisk() {
+        return host.liveness().needsSlowDisk(state.context().roster().voters());
     }
 
     private static ByteBuffer bodyOf(Envelope envelope) {

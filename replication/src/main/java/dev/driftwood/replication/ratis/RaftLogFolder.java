@@ -39,6 +39,9 @@ import org.apache.ratis.util.SizeInBytes;
  * </pre>
  */
 public record RaftLogFolder(GroupId group, Path root) {
+    /** One that an append has cut short, and the three that its entries can begin. */
+    private static final int MOST_UNSYNCED_SEGMENTS = 4;
+
     /** Deletes the log. The term and the vote stay, since a member keeps those promises for as long as it lives. */
     public void discardEntries() throws IOException {
         for (Path segment : segments()) {
@@ -154,9 +157,12 @@ public record RaftLogFolder(GroupId group, Path root) {
         }
     }
 
+    /** Syncs those that may need it. Every other was synced before it was closed. */
     public void syncSegments() throws IOException {
-        for (Path segment : segments()) {
-            try (var file = FileChannel.open(segment, READ)) {
+        for (LogSegmentPath segment : segmentsInOrder().reversed().stream()
+                .limit(MOST_UNSYNCED_SEGMENTS)
+                .toList()) {
+            try (var file = FileChannel.open(segment.getPath(), READ)) {
                 file.force(false);
             } catch (NoSuchFileException _) {
                 // Compaction has just deleted it.

@@ -10,6 +10,7 @@ import dev.driftwood.net.transport.Rpc;
 import dev.driftwood.net.transport.TrafficClass;
 import dev.driftwood.replication.ratis.patches.AdaptiveElectionTimeout;
 import dev.driftwood.replication.ratis.patches.IdleWakeUpPatch;
+import dev.driftwood.replication.ratis.patches.LogSyncListenerPatch;
 import dev.driftwood.replication.ratis.patches.SegmentMetadataSyncPatch;
 import dev.driftwood.replication.ratis.patches.SelfElectionPatch;
 import dev.driftwood.replication.ratis.patches.StaleConfigurationPatch;
@@ -69,10 +70,14 @@ public final class RaftReplica implements AutoCloseable {
     /** Asked for on every request and several times a second, and too dear to parse each time. */
     private volatile @Nullable Named lastLeader;
 
+    private volatile @Nullable Electorates lastElectorates;
+
     /** What a leader last said. Until one has, any entry may be needed. */
     private volatile long firstNeededByMembers;
 
     private record Named(RaftPeerId peer, NodeId node) {}
+
+    private record Electorates(RaftConfiguration configuration, List<Set<NodeId>> voters) {}
 
     /**
      * @param founders the voters until the log says otherwise. If there are none, the replica waits for a leader
@@ -128,6 +133,11 @@ public final class RaftReplica implements AutoCloseable {
         inbound = new InboundRaftGate(host, division, segments, voteGuard, configurations, pause);
         leadership = new LeaderOperations(folder.group(), division, applier, followers);
         soleVoter = new SoleVoterCommitGuard(host.self(), division, state, voteGuard);
+        LogSyncListenerPatch.afterEachSync(division.getRaftLog(), () -> {
+            if (info.isLeader()) {
+                Thread.startVirtualThread(() -> voteGuard.beginTellingOfOwnLog(followers.roundGap()));
+            }
+        });
         outbound.speakFor(voteGuard);
         applier.begin(soleVoter);
         if (voteGuard.hasCaughtUp()) {
@@ -164,9 +174,9 @@ public final class RaftReplica implements AutoCloseable {
         return Math.max(term(), voteGuard.lastDoubtfulTerm());
     }
 
-    /** Refuses a peer whose log ends there, if that is from before the group was revived. */
-    public void checkNotOutlived(long lastIndex) throws CallFailed.Refused {
-        voteGuard.checkNotOutlived(lastIndex);
+    /** Whether a peer whose log ends there is from before the group was revived. */
+    public boolean isOutlived(long lastIndex) {
+        return voteGuard.isOutlived(lastIndex);
     }
 
     /** Whether others may be told that this entry is committed. See {@link SoleVoterCommitGuard}. */
@@ -218,13 +228,25 @@ public final class RaftReplica implements AutoCloseable {
         return voteGuard.end();
     }
 
+    /** Unlike {@link #end}, it takes no lock. */
+    public long lastSyncedIndex() {
+        return Math.max(division.getRaftLog().getFlushIndex(), state.applied().getIndex());
+    }
+
     /** The sets of voters that must each give a majority: two during a change, and none before any are known. */
     public List<Set<NodeId>> electorates() {
         RaftConfiguration latest = configurations.latest();
-        return Stream.of(latest.getCurrentPeers(), latest.getPreviousPeers())
-                .filter(peers -> !peers.isEmpty())
-                .map(RatisConversions::nodes)
-                .toList();
+        Electorates known = lastElectorates;
+        if (known == null || !known.configuration().equals(latest)) {
+            known = new Electorates(
+                    latest,
+                    Stream.of(latest.getCurrentPeers(), latest.getPreviousPeers())
+                            .filter(peers -> !peers.isEmpty())
+                            .map(RatisConversions::nodes)
+                            .toList());
+            lastElectorates = known;
+        }
+        return known.voters();
     }
 
     @Nullable
@@ -242,9 +264,16 @@ public final class RaftReplica implements AutoCloseable {
         }
     }
 
-    /** Waits for the leader to send that entry. */
-    public boolean awaitHeld(LogPosition committed, Deadline deadline) {
-        return TimeoutScheduler.awaitUntil(() -> holds(committed), inbound::nextAppend, deadline);
+    /** Waits for the leader to send an entry of its own term that it has said to be committed, and has that applied. */
+    public void hearOnceHeld(NodeId leader, LogPosition committed, Deadline deadline) {
+        if (TimeoutScheduler.awaitUntil(
+                () -> lastSyncedIndex() >= committed.index() && holds(committed), inbound::nextAppend, deadline)) {
+            inbound.hearOfCommit(leader, committed, deadline);
+        }
+    }
+
+    public boolean hasApplied(long index) {
+        return state.applied().getIndex() >= index;
     }
 
     public boolean awaitApplied(long index, Deadline deadline) {
@@ -276,11 +305,7 @@ public final class RaftReplica implements AutoCloseable {
 
     /** If this replica leads, sends the heartbeats that would soon be due, or leaves them to {@code heartbeats}. */
     public void beatEarly(BatchedHeartbeats heartbeats) {
-        long term = term();
         leadership.beatEarly(heartbeats);
-        if (leadership.hasOverdueAppend()) {
-            voteGuard.beginTellingOfOwnLog(term);
-        }
     }
 
     /** Takes a pulse for a heartbeat, if this replica stands where its leader thinks. */

@@ -64,6 +64,10 @@ public final class RatisConversions {
         return unsafeWrap(message.toByteArray());
     }
 
+    static ByteString bytes(org.apache.ratis.thirdparty.com.google.protobuf.ByteString bytes) {
+        return unsafeWrap(bytes.toByteArray());
+    }
+
     /** The last entry that a follower holds once it has accepted the request, or -1. */
     static long lastIndexOf(AppendEntriesRequestProtoOrBuilder request) {
         if (request.getEntriesCount() > 0) {

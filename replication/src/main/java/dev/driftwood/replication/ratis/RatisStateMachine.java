@@ -7,8 +7,10 @@ import dev.driftwood.base.Deadline;
 import dev.driftwood.base.FatalError;
 import dev.driftwood.base.TimeoutScheduler;
 import dev.driftwood.net.identity.NodeId;
+import dev.driftwood.net.transport.SharedBytes;
 import dev.driftwood.replication.ApplyContext;
 import dev.driftwood.replication.CommittedMembers;
+import dev.driftwood.replication.ratis.patches.ConfigurationSyncPatch;
 import dev.driftwood.replication.ratis.patches.LostVotePatch;
 import dev.driftwood.replication.ratis.patches.SegmentMetadataSyncPatch;
 import dev.driftwood.replication.ratis.patches.StuckClosePatch;
@@ -88,10 +90,12 @@ final class RatisStateMachine extends BaseStateMachine {
     /** An entry on its way through the leader that proposed it. Results go this way rather than through Ratis. */
     static final class Proposed implements Message {
         private final org.apache.ratis.thirdparty.com.google.protobuf.ByteString content;
+        final Batch batch;
         volatile boolean reachedLog;
         volatile List<Reply> results = List.of();
 
         Proposed(Batch batch) {
+            this.batch = batch;
             content = unsafeWrap(batch.toByteArray());
         }
 
@@ -161,6 +165,7 @@ final class RatisStateMachine extends BaseStateMachine {
     public void initialize(RaftServer server, RaftGroupId group, RaftStorage storage) throws IOException {
         super.initialize(server, group, storage);
         LostVotePatch.replaceVoteFile(storage, votes);
+        ConfigurationSyncPatch.stopSaving(server.getDivision(group), storage);
         division = server.getDivision(group);
     }
 
@@ -208,8 +213,11 @@ final class RatisStateMachine extends BaseStateMachine {
         var data = entry.getStateMachineLogEntry().getLogData();
         appliedBytes = appliedBytes() + data.size();
         apply(entry, () -> {
-            var commands = Batch.parseFrom(data.asReadOnlyByteBuffer()).getCommandsList();
-            List<Reply> results = state.apply(entry.getTerm(), entry.getIndex(), commands, host.machines());
+            Batch batch = transaction.getStateMachineContext() instanceof Proposed proposed
+                    ? proposed.batch
+                    : SharedBytes.parse(Batch.parser(), RatisConversions.bytes(data));
+            List<Reply> results =
+                    state.apply(entry.getTerm(), entry.getIndex(), batch.getCommandsList(), host.machines());
             if (transaction.getStateMachineContext() instanceof Proposed proposed) {
                 proposed.results = results;
             }

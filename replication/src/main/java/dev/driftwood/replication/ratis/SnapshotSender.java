@@ -34,6 +34,10 @@ record SnapshotSender(
         IntConsumer onPageTaken) {
     private static final Logger log = LoggerFactory.getLogger(SnapshotSender.class);
     private static final int PAGE_BYTES = 512 << 10;
+
+    /** What a slow disk is sent. Pages start at this size and double, since a disk that has been spared looks quick. */
+    private static final int SHORTEST_PAGE_BYTES = 32 << 10;
+
     private static final Duration PAGE_TIMEOUT = Duration.ofSeconds(20);
 
     /** The receipt says that the peer holds the entry, unless it has moved on to a later term. */
@@ -74,11 +78,14 @@ record SnapshotSender(
         long size = page.getFile().getSize();
         SnapshotReceipt receipt = sendNext(page.clearBytes());
         try (var file = new RandomAccessFile(path.toFile(), "r")) {
+            int pageBytes = SHORTEST_PAGE_BYTES;
             while (!isFinal(receipt) && receipt.getFileBytes() < size) {
-                byte[] bytes = new byte[(int) Math.min(PAGE_BYTES, size - receipt.getFileBytes())];
+                byte[] bytes = new byte[(int) Math.min(pageBytes, size - receipt.getFileBytes())];
                 file.seek(receipt.getFileBytes());
                 file.readFully(bytes);
                 receipt = sendNext(page.setBytes(UnsafeByteOperations.unsafeWrap(bytes)));
+                pageBytes =
+                        host.liveness().hasSlowDisk(peer) ? SHORTEST_PAGE_BYTES : Math.min(PAGE_BYTES, 2 * pageBytes);
             }
         }
         return receipt;

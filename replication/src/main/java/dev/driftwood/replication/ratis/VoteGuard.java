@@ -176,36 +176,44 @@ public final class VoteGuard {
         }
     }
 
-    boolean awaitWitnessed(Optional<Progress> promise, Deadline deadline) {
-        return awaitTold(promise, deadline) && host.witnesses().awaitVouchedFor();
+    /** @param roundGap see {@link BatchingPolicy#roundGap} */
+    boolean awaitWitnessed(Optional<Progress> promise, Duration roundGap, Deadline deadline) {
+        return awaitTold(promise, roundGap, deadline) && host.witnesses().awaitVouchedFor();
     }
 
     /**
      * Waits until a follower may give its acknowledgement. One that covers only committed entries can count towards no majority,
      * since a witnessed one has them already. So it needs no round of its own, and the witnesses hear of it with the next.
      */
-    boolean awaitMayAcknowledge(Optional<Progress> promise, long committed, Deadline deadline) {
+    boolean awaitMayAcknowledge(Optional<Progress> promise, long committed, Duration roundGap, Deadline deadline) {
         if (promise.isEmpty() || promise.get().getAcknowledged() > committed) {
-            return awaitWitnessed(promise, deadline);
+            return awaitWitnessed(promise, roundGap, deadline);
         }
         host.witnesses().tellLater(promise.get());
         return finishSavingVote() && host.witnesses().awaitVouchedFor();
     }
 
     /** Has the witnesses told of what this leader has synced, so that their round does not follow its follower's. */
-    void beginTellingOfOwnLog(long term) {
-        acknowledge(term, division.getRaftLog().getFlushIndex(), Deadline.after(Duration.ZERO))
-                .ifPresent(host.witnesses()::beginTelling);
+    void beginTellingOfOwnLog(Duration roundGap) {
+        long term = division.getInfo().getCurrentTerm();
+        // A follower's log may yet be cut short in this term, so it must not promise all that it has synced.
+        if (division.getInfo().isLeader() && isCleared() && !applier.isOutOfRoom()) {
+            acknowledge(term, division.getRaftLog().getFlushIndex(), Deadline.after(Duration.ZERO))
+                    .ifPresent(promise -> host.witnesses().beginTelling(promise, roundGap));
+        }
     }
 
     /** Whether its witnesses have heard of its entries up to {@code index}. */
     boolean awaitTold(long term, long index, Deadline deadline) {
-        return awaitTold(acknowledge(term, index, deadline), deadline);
+        return awaitTold(acknowledge(term, index, deadline), Duration.ZERO, deadline);
     }
 
-    private boolean awaitTold(Optional<Progress> promise, Deadline deadline) {
-        promise.ifPresent(host.witnesses()::beginTelling);
-        return promise.isPresent() && finishSavingVote() && host.witnesses().awaitTold(promise.get(), deadline);
+    private boolean awaitTold(Optional<Progress> promise, Duration roundGap, Deadline deadline) {
+        if (promise.isEmpty()) {
+            return false;
+        }
+        long round = host.witnesses().beginTelling(promise.get(), roundGap);
+        return finishSavingVote() && host.witnesses().awaitConfirmed(round, deadline);
     }
 
     /** False if the disk refuses. Call it once Ratis has closed, too, so that nothing writes to the file after another replica has opened it. */

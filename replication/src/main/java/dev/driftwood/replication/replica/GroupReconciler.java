@@ -68,7 +68,7 @@ record GroupReconciler(ReplicaHost host, LocalReplica replica, GroupPlacement pl
     private Optional<NodeId> successor(CommittedMembers roster) {
         // The preferred leader must think so too, or two nodes with different maps would pass the lead to and fro.
         NodeId preferred = plan.preferredLeader();
-        if (!host.liveness().isStarved(preferred)
+        if (host.liveness().healthOf(preferred).mayVote()
                 && isEligible(preferred, roster)
                 && says(preferred, request().setOffersLead(true), Status::getTakesLead)) {
             return Optional.of(preferred);
@@ -81,7 +81,7 @@ record GroupReconciler(ReplicaHost host, LocalReplica replica, GroupPlacement pl
         boolean isOnlySwamped = !leaving && !replica.isDamaged() && !host.cannotLead();
         Optional<NodeId> fit = firstThatSays(
                 plan.wanted().stream()
-                        .filter(node -> !host.liveness().isStarved(node))
+                        .filter(node -> host.liveness().healthOf(node).mayVote())
                         .toList(),
                 roster,
                 status -> status.getFitToLead() && (status.getKeepsUp() || !isOnlySwamped));

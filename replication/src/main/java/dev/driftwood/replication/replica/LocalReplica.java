@@ -78,6 +78,7 @@ public final class LocalReplica implements Replica {
             ReplicaHost host,
             ReplicaFolder folder,
             Collection<NodeId> founders,
+            TermExchange terms,
             Predicate<ShardId> isMissing,
             Consumer<Replica> onApplied)
             throws IOException {
@@ -98,7 +99,7 @@ public final class LocalReplica implements Replica {
             throw e;
         }
         proposer = new BatchingProposer(this::commit, host.batching()::gap, this::linger);
-        barrier = new ReadBarrier(host, folder.group(), raft);
+        barrier = new ReadBarrier(host, folder.group(), raft, terms);
         rehearsal = new LeaderTransferPrecheck(host, folder.group());
         compaction = new LogCompaction(state, raft, host.reserve());
         snapshots = new SnapshotReceiver(host, folder, MonotonicClock.SYSTEM);
@@ -134,6 +135,20 @@ public final class LocalReplica implements Replica {
     @Override
     public <T> T read(MachineId machine, BiFunction<TableView, ApplyContext, T> reader) throws NotApplied {
         return state.read(machine.value(), reader);
+    }
+
+    /** Has its machine answer a query from the state as it is. */
+    public ByteString answer(Command query) throws NotApplied {
+        return state.readAndCache(query.getMachine(), readerOf(query));
+    }
+
+    /** The same, if that needs no disk. */
+    public Optional<ByteString> answerFromMemory(Command query) {
+        return state.readIfCached(query.getMachine(), readerOf(query));
+    }
+
+    private BiFunction<TableView, ApplyContext, ByteString> readerOf(Command query) {
+        return (table, context) -> host.machines().get(query.getMachine()).query(query.getBody(), table, context);
     }
 
     @Override
@@ -289,6 +304,16 @@ public final class LocalReplica implements Replica {
         return BatchingPolicy.linger(host.syncTimeOfACommit(context().roster()));
     }
 
+    private Duration roundGapFor(Batch batch) {
+        Duration gap = host.batching().roundGap();
+        return gap.isPositive() && batch.getCommandsList().stream().allMatch(this::mayWait) ? gap : Duration.ZERO;
+    }
+
+    private boolean mayWait(Command command) {
+        return command.getMachine() != SplitState.SPLIT_STEP
+                && host.machines().get(command.getMachine()).mayWaitForCompany(command.getBody());
+    }
+
     private CompletableFuture<List<Reply>> commit(Batch batch) {
         if (state.isDamaged()) {
             return CompletableFuture.failedFuture(new NotApplied("the leader of " + group() + " is damaged"));
@@ -299,7 +324,7 @@ public final class LocalReplica implements Replica {
                     new NotApplied("the leader of " + group() + " cannot reach its witnesses"));
         }
         long start = System.nanoTime();
-        return raft.leadership().commit(batch).thenApply(results -> {
+        return raft.leadership().commit(batch, roundGapFor(batch)).thenApply(results -> {
             Duration took = Duration.ofNanos(System.nanoTime() - start);
             commits.record(took);
             newData.noteCommit(batch.getSerializedSize(), took);

@@ -21,10 +21,12 @@ import java.nio.file.Files;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
@@ -45,12 +47,16 @@ public final class LocalReplicas implements AutoCloseable {
 
     private static final Duration PAUSE_WITHOUT_ROOM = Duration.ofSeconds(1);
 
+    /** Each reads its whole log, and waits for a dozen syncs. */
+    private static final int OPENED_AT_ONCE = 6;
+
     private final ReplicaHost host;
     private final Map<GroupId, LocalReplica> running;
     private final Consumer<Replica> onApplied;
+    private final TermExchange terms;
 
     /** What each replica had promised that was closed to be opened again, until the disk has room for that. */
-    private final Map<GroupId, Progress> reopening = new HashMap<>();
+    private final Map<GroupId, Progress> reopening = new ConcurrentHashMap<>();
 
     private final CatchUpProgress headway = new CatchUpProgress();
     private volatile Deadline waitsForRoomUntil = Deadline.after(Duration.ZERO);
@@ -66,6 +72,7 @@ public final class LocalReplicas implements AutoCloseable {
         ChecksummedFile.syncFolder(host.identity().stateDir());
         this.running = running;
         this.onApplied = onApplied;
+        this.terms = ReadBarrier.newExchange(host);
     }
 
     public static List<Progress> progressOf(Collection<LocalReplica> replicas) {
@@ -85,17 +92,33 @@ public final class LocalReplicas implements AutoCloseable {
 
     /** Opens what is on the disk, and returns how far each group had got here, removed ones included. It may be repeated if it fails. */
     synchronized List<Progress> openSaved() throws IOException {
-        var found = new ArrayList<Progress>();
-        for (ReplicaFolder folder : ReplicaFolder.allIn(host.identity().stateDir())) {
-            LocalReplica opened = running.get(folder.group());
-            if (opened == null) {
-                folder.settle();
+        var openings = new ArrayList<Future<Progress>>();
+        try (var threads = Executors.newFixedThreadPool(
+                OPENED_AT_ONCE,
+                Thread.ofPlatform().name("replica-opening").daemon().factory())) {
+            for (ReplicaFolder folder : ReplicaFolder.allIn(host.identity().stateDir())) {
+                openings.add(threads.submit(() -> openSaved(folder)));
             }
-            found.add(
-                    folder.isRemoved() ? folder.past().orElseThrow() : extent(opened == null ? open(folder) : opened));
+        }
+        for (Future<Progress> opening : openings) {
+            if (opening.state() == Future.State.FAILED) {
+                switch (opening.exceptionNow()) {
+                    case IOException e -> throw e;
+                    case Error e -> throw e;
+                    default -> throw (RuntimeException) opening.exceptionNow();
+                }
+            }
         }
         hasOpenedSaved = true;
-        return found;
+        return openings.stream().map(Future::resultNow).toList();
+    }
+
+    private Progress openSaved(ReplicaFolder folder) throws IOException {
+        LocalReplica opened = running.get(folder.group());
+        if (opened == null) {
+            folder.settle();
+        }
+        return folder.isRemoved() ? folder.past().orElseThrow() : extent(opened == null ? open(folder) : opened);
     }
 
     synchronized void create(GroupId group) throws IOException {
@@ -277,7 +300,7 @@ public final class LocalReplicas implements AutoCloseable {
     }
 
     private LocalReplica openAsItIs(ReplicaFolder folder) throws IOException {
-        var replica = new LocalReplica(host, folder, founders(folder), this::lacks, onApplied);
+        var replica = new LocalReplica(host, folder, founders(folder), terms, this::lacks, onApplied);
         running.put(folder.group(), replica);
         return replica;
     }

@@ -2,6 +2,7 @@ package dev.driftwood.replication.replica;
 
 import dev.driftwood.base.Deadline;
 import dev.driftwood.base.RequestCoalescer;
+import dev.driftwood.base.TimeoutScheduler;
 import dev.driftwood.net.identity.NodeId;
 import dev.driftwood.net.transport.CallFailed;
 import dev.driftwood.net.transport.ParallelPeerQuery;
@@ -10,10 +11,13 @@ import dev.driftwood.net.transport.TrafficClass;
 import dev.driftwood.replication.map.GroupId;
 import dev.driftwood.replication.ratis.RaftReplica;
 import dev.driftwood.replication.ratis.ReplicaHost;
+import dev.driftwood.replication.wire.AskedTerm;
 import dev.driftwood.replication.wire.Barrier;
 import dev.driftwood.replication.wire.BarrierRequest;
+import dev.driftwood.replication.wire.ToldTerm;
 import dev.driftwood.replication.witness.LogPosition;
 import java.time.Duration;
+import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -28,159 +32,201 @@ import java.util.Set;
  * arrival, covers it, unless a later leader had been elected by then. That would have put a majority in a later term
  * before the arrival, and terms never fall. So it is enough that a majority is seen, after the arrival, in no later
  * term. The follower that asks is one of them, so in a group of three any read costs one round trip. {@link
- * RequestCoalescer} sees to it that a round serves only reads that arrived before it began. A voter's term says nothing
+ * TermExchange} sees to it that a round serves only reads that arrived before it began. A voter's term says nothing
  * once a copy of its disk has been started elsewhere, so whoever knows of that does not count it. Nor does the voter
  * itself, unless its lease or these same calls show that no copy has voted. That is the only use of a clock. A term also says nothing after a revival,
  * which takes the lead without a majority, so a revived replica tells it to no leader from before.
+ *
+ * <p>No reader waits here for a disk, or for a lock that is held while a disk is waited for.
  */
 final class ReadBarrier {
+    /** Like {@link TermExchange#RPC}, for one group, but the leader asks other voters if it has to. */
     static final Rpc<BarrierRequest, Barrier> RPC =
             Rpc.of("raft.barrier", TrafficClass.CONSENSUS, BarrierRequest.parser(), Barrier.parser());
 
-    static final Rpc<BarrierRequest, Barrier> TERM =
-            Rpc.of("raft.term", TrafficClass.CONSENSUS, BarrierRequest.parser(), Barrier.parser());
-
     private static final Duration ROUND_TIMEOUT = Duration.ofSeconds(1);
+
     /** A follower that needs longer than this is behind, and another replica had better answer. */
     private static final Duration CATCH_UP_TIMEOUT = Duration.ofMillis(250);
 
     private static final int MOST_ENTRIES_BEHIND = 64;
 
-    /** A shorter deadline would cost every call a timer of its own. */
     private static final Duration PATIENCE_WITH_ONE_VOTER = Duration.ofMillis(550);
 
     private final ReplicaHost host;
     private final GroupId group;
     private final RaftReplica raft;
-    private final RequestCoalescer<GroupId, Optional<LogPosition>> rounds =
-            RequestCoalescer.ofQuery((_, _, deadline) -> round(deadline.atMost(ROUND_TIMEOUT)));
+    private final TermExchange terms;
+    private final RequestCoalescer<NodeId, Optional<ToldTerm>> widerRounds =
+            RequestCoalescer.ofQuery((leader, _, deadline) -> haveOthersAsked(leader, deadline));
 
     /** The voter that last made a majority with this leader, and so is asked alone. */
     private volatile Optional<NodeId> seconder = Optional.empty();
 
-    ReadBarrier(ReplicaHost host, GroupId group, RaftReplica raft) {
+    ReadBarrier(ReplicaHost host, GroupId group, RaftReplica raft, TermExchange terms) {
         this.host = host;
         this.group = group;
         this.raft = raft;
+        this.terms = terms;
+    }
+
+    /** The exchange that all of a node's barriers share. */
+    static TermExchange newExchange(ReplicaHost host) {
+        return new TermExchange((peer, groups) -> host.transport()
+                .callAsync(peer, TermExchange.RPC, request(host, groups), Deadline.after(ROUND_TIMEOUT)));
     }
 
     /** Waits until the state holds every write that was saved before this call. Returns false if it cannot be sure. */
-    boolean pass(Deadline deadline) {
-        return RequestCoalescer.valueNow(rounds.call(group, deadline)).isPresent();
+    boolean pass(Deadline callers) {
+        Deadline deadline = callers.atMost(ROUND_TIMEOUT);
+        NodeId leader = raft.leader().orElse(null);
+        if (leader == null) {
+            return false;
+        }
+        if (leader.equals(host.self())) {
+            LogPosition last = raft.leadership().readIndexAsLeader().orElse(null);
+            return last != null
+                    && isUnchallenged(last.term(), Map.of(), deadline)
+                    && raft.awaitApplied(last.index(), deadline);
+        }
+        ToldTerm told = awaitTermOf(leader, deadline).orElse(ToldTerm.getDefaultInstance());
+        if (told.getNeedsOthers()) {
+            told = RequestCoalescer.valueNow(widerRounds.call(leader, deadline)).orElse(told);
+        }
+        return told.hasIndex() && catchUp(leader, new LogPosition(told.getTerm(), told.getIndex()), deadline);
     }
 
-    /** Answers a leader. */
-    Barrier tellTerm(NodeId leader, BarrierRequest request) throws CallFailed.Refused {
-        host.witnesses().checkNotOutdated(leader, request.getGeneration());
-        raft.checkNotOutlived(request.getLastIndex());
-        return answer(termToTell(leader)).build();
+    /** Answers a peer at once: as its leader if this replica leads, and otherwise as a voter. */
+    Optional<ToldTerm> tell(NodeId peer, AskedTerm asked) {
+        if (raft.isLeader()) {
+            return grant(peer, asked, Deadline.after(Duration.ZERO))
+                    .or(() -> Optional.of(told(raft.term()).setNeedsOthers(true).build()));
+        }
+        return raft.isOutlived(asked.getLastIndex())
+                ? Optional.empty()
+                : Optional.of(told(termToTell(peer)).build());
     }
 
-    /** Answers a follower. */
-    Barrier grant(NodeId follower, BarrierRequest request) throws CallFailed.Refused {
-        host.witnesses().checkNotOutdated(follower, request.getGeneration());
-        raft.leadership().hurry(follower);
-        Deadline deadline = Deadline.after(ROUND_TIMEOUT);
-        return confirmedCommit(Map.of(follower, request.getTerm()), deadline)
-                .filter(commit -> raft.awaitCounts(commit, deadline))
-                .map(commit -> answer(commit.term()).setIndex(commit.index()).build())
-                .orElseThrow(() -> new CallFailed.Refused("this node cannot confirm that it leads " + group));
-    }
-
-    private Optional<LogPosition> round(Deadline deadline) {
-        Optional<NodeId> leader = raft.leader();
-        if (leader.isEmpty()) {
+    /** Answers a follower, unless this replica cannot confirm by the deadline that it leads. */
+    Optional<ToldTerm> grant(NodeId follower, AskedTerm asked, Deadline deadline) {
+        LogPosition commit = raft.leadership().commitAsLeader().orElse(null);
+        if (commit == null
+                || !isUnchallenged(commit.term(), Map.of(follower, asked.getTerm()), deadline)
+                || !raft.awaitCounts(commit, deadline)) {
             return Optional.empty();
         }
-        if (leader.get().equals(host.self())) {
-            return raft.leadership()
-                    .readIndexAsLeader()
-                    .filter(last -> isUnchallenged(last.term(), Map.of(), deadline))
-                    .filter(last -> raft.awaitApplied(last.index(), deadline));
-        }
-        try {
-            Barrier barrier = ask(leader.get(), RPC, deadline);
-            var commit = new LogPosition(barrier.getTerm(), barrier.getIndex());
-            return catchUp(leader.get(), commit, deadline.atMost(CATCH_UP_TIMEOUT))
-                    ? Optional.of(commit)
-                    : Optional.empty();
-        } catch (CallFailed _) {
-            return Optional.empty();
-        }
+        raft.leadership().hurry(follower, commit.index());
+        return Optional.of(told(commit.term()).setIndex(commit.index()).build());
     }
 
     /** The barrier doubles as a heartbeat. Otherwise the last write would be applied here only with the next one. */
-    private boolean catchUp(NodeId leader, LogPosition commit, Deadline deadline) throws CallFailed {
-        if (raft.awaitApplied(commit.index(), Deadline.after(Duration.ZERO))) {
+    private boolean catchUp(NodeId leader, LogPosition commit, Deadline round) {
+        if (raft.hasApplied(commit.index())) {
             return true;
         }
-        if (raft.end().index() + MOST_ENTRIES_BEHIND < commit.index() || !raft.awaitHeld(commit, deadline)) {
+        if (raft.lastSyncedIndex() + MOST_ENTRIES_BEHIND < commit.index()) {
             return false;
         }
-        raft.hear(leader, commit.term(), commit);
+        Deadline deadline = round.atMost(CATCH_UP_TIMEOUT);
+        Thread.startVirtualThread(() -> raft.hearOnceHeld(leader, commit, deadline));
         return raft.awaitApplied(commit.index(), deadline);
     }
 
     /** @param termsSeen of peers, read after the waiting reads had arrived */
-    private Optional<LogPosition> confirmedCommit(Map<NodeId, Long> termsSeen, Deadline deadline) {
-        return raft.leadership().commitAsLeader().filter(commit -> isUnchallenged(commit.term(), termsSeen, deadline));
-    }
-
     private boolean isUnchallenged(long term, Map<NodeId, Long> termsSeen, Deadline deadline) {
         List<Set<NodeId>> electorates = raft.electorates();
-        if (isMajority(electorates, term, termsSeen)
-                || isMajority(electorates, term, askSeconder(deadline.atMost(PATIENCE_WITH_ONE_VOTER)))) {
+        if (isMajority(electorates, term, termsSeen)) {
             return true;
         }
+        return !deadline.hasPassed()
+                && (isMajority(electorates, term, askSeconder(electorates, deadline.atMost(PATIENCE_WITH_ONE_VOTER)))
+                        || isMajority(electorates, term, askAll(electorates, term, deadline)));
+    }
+
+    private Map<NodeId, Long> askSeconder(List<Set<NodeId>> electorates, Deadline deadline) {
+        NodeId voter = seconder.orElse(null);
+        if (voter == null
+                || (host.liveness().isStarved(voter)
+                        && electorates.stream().allMatch(host.liveness()::hasWellMajority))) {
+            return Map.of();
+        }
+        return Map.of(voter, termAsVoter(awaitTermOf(voter, deadline)));
+    }
+
+    private Map<NodeId, Long> askAll(List<Set<NodeId>> electorates, long term, Deadline deadline) {
         var others = new HashSet<NodeId>();
         electorates.forEach(others::addAll);
         others.remove(host.self());
-        // Calls to a paused voter would pile up, one for every read.
+        // A starved voter is spared the calls that its group can do without.
         var trusted = new HashSet<>(others);
         trusted.removeIf(voter -> !host.liveness().healthOf(voter).mayVote());
         trusted.add(host.self());
-        if (electorates.stream().allMatch(voters -> isMajorityOf(voters, trusted))) {
+        if (electorates.stream()
+                .allMatch(voters -> voters.stream().filter(trusted::contains).count() > voters.size() / 2)) {
             others.retainAll(trusted);
         }
-        Map<NodeId, Long> terms = ParallelPeerQuery.<NodeId, Long>of(others, voter -> termOf(voter, deadline))
+        Map<NodeId, Long> seen = ParallelPeerQuery.<NodeId, Long>of(
+                        others, voter -> termAsVoter(awaitTermOf(voter, deadline)))
                 .await(answers -> isMajority(electorates, term, answers), deadline);
-        seconder = terms.keySet().stream()
-                .filter(voter -> isMajority(electorates, term, Map.of(voter, terms.getOrDefault(voter, term))))
+        seconder = seen.keySet().stream()
+                .filter(voter -> isMajority(electorates, term, Map.of(voter, seen.getOrDefault(voter, term))))
                 .findAny();
-        return isMajority(electorates, term, terms);
+        return seen;
     }
 
-    private Map<NodeId, Long> askSeconder(Deadline deadline) {
-        Optional<NodeId> voter = seconder.filter(last -> !host.liveness().isStarved(last)
-                || !raft.electorates().stream().allMatch(host.liveness()::hasWellMajority));
+    /** Neither silence nor another leader's word supports this leader. */
+    private static long termAsVoter(Optional<ToldTerm> told) {
+        return told.isPresent() && told.get().getCommitCase() == ToldTerm.CommitCase.COMMIT_NOT_SET
+                ? told.get().getTerm()
+                : Long.MAX_VALUE;
+    }
+
+    private Optional<ToldTerm> awaitTermOf(NodeId peer, Deadline deadline) {
+        var answer = terms.ask(peer, question(peer));
+        return TimeoutScheduler.awaitUntil(answer::isDone, () -> answer, deadline)
+                ? answer.resultNow().flatMap(barrier -> ownPartOf(peer, barrier))
+                : Optional.empty();
+    }
+
+    private Optional<ToldTerm> haveOthersAsked(NodeId leader, Deadline deadline) {
         try {
-            return voter.isPresent() ? Map.of(voter.get(), termOf(voter.get(), deadline)) : Map.of();
+            return ownPartOf(
+                    leader, host.transport().call(leader, RPC, request(host, List.of(question(leader))), deadline));
         } catch (CallFailed _) {
-            return Map.of();
+            return Optional.empty();
         }
     }
 
-    private long termOf(NodeId voter, Deadline deadline) throws CallFailed {
-        return ask(voter, TERM, deadline).getTerm();
+    private Optional<ToldTerm> ownPartOf(NodeId peer, Barrier answer) {
+        for (ToldTerm told : answer.getGroupsList()) {
+            if (told.getGroup() == group.value() && !host.witnesses().isOutdated(peer, answer.getGeneration())) {
+                return Optional.of(told);
+            }
+        }
+        return Optional.empty();
     }
 
-    private Barrier ask(NodeId peer, Rpc<BarrierRequest, Barrier> rpc, Deadline deadline) throws CallFailed {
-        var request = BarrierRequest.newBuilder()
+    private static BarrierRequest request(ReplicaHost host, Collection<AskedTerm> groups) {
+        return BarrierRequest.newBuilder()
+                .setGeneration(host.witnesses().generation())
+                .addAllGroups(groups)
+                .build();
+    }
+
+    private AskedTerm question(NodeId peer) {
+        return AskedTerm.newBuilder()
                 .setGroup(group.value())
                 .setTerm(termToTell(peer))
-                .setLastIndex(raft.end().index())
-                .setGeneration(host.witnesses().generation());
-        Barrier answer = host.transport().call(peer, rpc, request.build(), deadline);
-        host.witnesses().checkNotOutdated(peer, answer.getGeneration());
-        return answer;
+                .setLastIndex(raft.lastSyncedIndex())
+                .build();
+    }
+
+    private ToldTerm.Builder told(long term) {
+        return ToldTerm.newBuilder().setGroup(group.value()).setTerm(term);
     }
 
     private long termToTell(NodeId peer) {
         return host.witnesses().isOnlyCopy(Set.of(peer)) ? raft.latestPossibleTerm() : Long.MAX_VALUE;
-    }
-
-    private Barrier.Builder answer(long term) {
-        return Barrier.newBuilder().setTerm(term).setGeneration(host.witnesses().generation());
     }
 
     private boolean isMajority(List<Set<NodeId>> electorates, long term, Map<NodeId, Long> termsSeen) {
@@ -193,10 +239,15 @@ final class ReadBarrier {
         if (host.witnesses().isOnlyCopy(loyal)) {
             loyal.add(host.self());
         }
-        return electorates.stream().allMatch(voters -> isMajorityOf(voters, loyal));
-    }
-
-    private static boolean isMajorityOf(Set<NodeId> voters, Set<NodeId> nodes) {
-        return voters.stream().filter(nodes::contains).count() > voters.size() / 2;
+        for (Set<NodeId> voters : electorates) {
+            int votes = 0;
+            for (NodeId node : loyal) {
+                votes += voters.contains(node) ? 1 : 0;
+            }
+            if (votes <= voters.size() / 2) {
+                return false;
+            }
+        }
+        return true;
     }
 }

@@ -17,8 +17,8 @@ import java.util.HexFormat;
  * <p>Why this is safe: a file joins the incoming state only once it has been read back, has its hash, and is synced. So it
  * does not matter who sent which part of it, or what a power cut has left.
  */
-record ReceivedFiles(ReplicaFolder folder) {
-    /** A file goes to the disk in such steps, so that no log's sync finds the whole of it there. */
+record ReceivedFiles(ReplicaFolder folder, boolean isDiskSlow) {
+    /** A file goes to the disk in such steps, so that no log's sync finds the whole of it there. A slow disk syncs every page. */
     private static final long UNSYNCED_BYTES = 2 << 20;
 
     /** Appends the bytes, and returns how many of the file's are here. A whole file is given its name in the incoming state. */
@@ -38,7 +38,7 @@ record ReceivedFiles(ReplicaFolder folder) {
             }
         }
         long held = Files.size(path);
-        if (held >= file.getSize() || held / UNSYNCED_BYTES > before / UNSYNCED_BYTES) {
+        if (isDiskSlow || held >= file.getSize() || held / UNSYNCED_BYTES > before / UNSYNCED_BYTES) {
             sync(path);
         }
         if (held >= file.getSize()) {

@@ -14,16 +14,24 @@ import dev.driftwood.replication.ratis.RaftReplica;
 import dev.driftwood.replication.ratis.ReplicaHost;
 import dev.driftwood.replication.state.DamagedReplicaException;
 import dev.driftwood.replication.state.OutOfSpaceException;
+import dev.driftwood.replication.wire.AskedTerm;
+import dev.driftwood.replication.wire.Barrier;
+import dev.driftwood.replication.wire.BarrierRequest;
 import dev.driftwood.replication.wire.Envelope;
 import dev.driftwood.replication.wire.Pulse;
 import dev.driftwood.replication.wire.SnapshotPage;
 import dev.driftwood.replication.wire.SnapshotReceipt;
 import dev.driftwood.replication.wire.Status;
 import dev.driftwood.replication.wire.StatusRequest;
+import dev.driftwood.replication.wire.ToldTerm;
 import dev.driftwood.replication.witness.LogPosition;
 import java.io.IOException;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionStage;
+import java.util.function.BiFunction;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 
 /** Answers the calls that other replicas make to this node's. */
 public record ReplicaRpcService(
@@ -31,23 +39,45 @@ public record ReplicaRpcService(
         LocalReplicas replicas,
         ReplicaMaintenance upkeep,
         LeaderReclaimThrottle ambition,
+        CatchUpQueue catchUps,
         Predicate<Replica> isReadyToVote) {
     public void serve() {
         host.transport().serve(RaftReplica.MESSAGE, this::message);
         host.transport().serve(BatchedHeartbeats.RPC, this::pulse);
         host.transport().serve(RaftReplica.SNAPSHOT, this::snapshot);
-        host.transport()
-                .serve(
-                        ReadBarrier.TERM,
-                        (request, caller) ->
-                                replica(request.getGroup()).barrier().tellTerm(caller.node(), request));
+        host.transport().serveAsync(TermExchange.RPC, this::terms);
         host.transport().serve(LocalReplica.STATUS, (request, _) -> status(request));
         host.transport().serve(LocalReplica.WHO_LEADS, (request, _) -> status(request));
         host.transport()
                 .serve(
                         ReadBarrier.RPC,
-                        (request, caller) ->
-                                replica(request.getGroup()).barrier().grant(caller.node(), request));
+                        (request, caller) -> answer(
+                                request,
+                                caller.node(),
+                                (barrier, asked) -> barrier.grant(caller.node(), asked, caller.deadline())));
+    }
+
+    private CompletionStage<Barrier> terms(BarrierRequest request, RpcCaller caller) {
+        Supplier<Barrier> answer =
+                () -> answer(request, caller.node(), (barrier, asked) -> barrier.tell(caller.node(), asked));
+        // The event loop must not wait for the disk.
+        return host.witnesses().hasReadRecordOf(caller.node())
+                ? CompletableFuture.completedFuture(answer.get())
+                : CompletableFuture.supplyAsync(answer, Thread::startVirtualThread);
+    }
+
+    private Barrier answer(
+            BarrierRequest request, NodeId peer, BiFunction<ReadBarrier, AskedTerm, Optional<ToldTerm>> tell) {
+        Barrier.Builder answer =
+                Barrier.newBuilder().setGeneration(host.witnesses().generation());
+        if (!host.witnesses().isOutdated(peer, request.getGeneration())) {
+            for (AskedTerm asked : request.getGroupsList()) {
+                replicas.get(GroupId.of(asked.getGroup()))
+                        .flatMap(replica -> tell.apply(replica.barrier(), asked))
+                        .ifPresent(answer::addGroups);
+            }
+        }
+        return answer.build();
     }
 
     private Envelope message(Envelope request, RpcCaller caller) throws CallFailed, IOException {
@@ -55,7 +85,9 @@ public record ReplicaRpcService(
         if (request.getKind() == Envelope.Kind.APPEND) {
             upkeep.calledFor(GroupId.of(group), caller.node());
         }
-        return replica(group).raft().receive(caller.node(), request, caller.deadline());
+        CatchUpQueue.Append<Envelope> delivery =
+                () -> replica(group).raft().receive(caller.node(), request, caller.deadline());
+        return request.getIsCatchUp() ? catchUps.run(caller.deadline(), delivery) : delivery.run();
     }
 
     private Pulse pulse(Pulse request, RpcCaller caller) {

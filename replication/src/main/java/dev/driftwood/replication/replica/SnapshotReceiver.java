@@ -142,7 +142,8 @@ final class SnapshotReceiver implements AutoCloseable {
         if (page.getLast()) {
             return new Taken(0, Optional.of(finish()));
         }
-        long fileBytes = new ReceivedFiles(folder).add(page.getFile(), page.getBytes());
+        long fileBytes = new ReceivedFiles(folder, host.liveness().hasSlowDisk(host.self()))
+                .add(page.getFile(), page.getBytes());
         lastPage++;
         loadedBytes += page.getSerializedSize();
         return new Taken(fileBytes, Optional.empty());

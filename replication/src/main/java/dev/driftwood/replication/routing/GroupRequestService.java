@@ -9,7 +9,6 @@ import dev.driftwood.net.transport.Rpc;
 import dev.driftwood.net.transport.TrafficClass;
 import dev.driftwood.replication.NotApplied;
 import dev.driftwood.replication.OutcomeUnknown;
-import dev.driftwood.replication.ReplicatedMachine;
 import dev.driftwood.replication.map.GroupId;
 import dev.driftwood.replication.ratis.ReplicaHost;
 import dev.driftwood.replication.replica.LocalReplica;
@@ -41,9 +40,20 @@ public record GroupRequestService(ReplicaHost host, LocalReplicas replicas) {
 
     private static final Logger log = LoggerFactory.getLogger(GroupRequestService.class);
 
+    /** Work that a stalled disk can hold up, in Ratis or in RocksDB, whatever its deadline. */
+    @FunctionalInterface
+    interface Step {
+        Reply run() throws CallFailed;
+    }
+
+    @FunctionalInterface
+    interface StepRunner {
+        Reply run(Step step) throws CallFailed;
+    }
+
     public void serve() {
         host.transport().serve(PROPOSE, (request, caller) -> propose(request, caller.deadline()));
-        host.transport().serve(QUERY, (request, caller) -> query(request, caller.deadline()));
+        host.transport().serve(QUERY, (request, caller) -> query(request, caller.deadline(), Step::run));
         host.transport().serve(RELAY, (request, caller) -> relay(request, caller.deadline()));
     }
 
@@ -120,7 +130,7 @@ public record GroupRequestService(ReplicaHost host, LocalReplicas replicas) {
         }
     }
 
-    private Reply query(Request request, Deadline deadline) throws Refused {
+    Reply query(Request request, Deadline deadline, StepRunner forDisk) throws CallFailed {
         LocalReplica replica = replica(request);
         Optional<Reply> redirect = replica.lineage().redirect(request.getCommand());
         if (redirect.isPresent()) {
@@ -134,20 +144,33 @@ public record GroupRequestService(ReplicaHost host, LocalReplicas replicas) {
         }
         Command query = request.getCommand();
         try {
-            ReplicatedMachine machine = host.machines().get(query.getMachine());
-            // A range only ever narrows, so if the hash is still the shard's own afterwards, it was in the state that
-            // answered.
-            ByteString answer =
-                    replica.read(machine.id(), (state, context) -> machine.query(query.getBody(), state, context));
-            return replica.lineage()
-                    .redirect(query)
-                    .orElseGet(() -> Reply.newBuilder().setResult(answer).build());
+            Optional<ByteString> cached = replica.answerFromMemory(query);
+            return cached.isPresent() ? replyTo(query, cached.get(), replica) : forDisk.run(() -> read(query, replica));
+        } catch (RuntimeException e) {
+            return failed(replica, e);
+        }
+    }
+
+    private static Reply read(Command query, LocalReplica replica) throws Refused {
+        try {
+            return replyTo(query, replica.answer(query), replica);
         } catch (NotApplied e) {
             throw new Refused(String.valueOf(e.getMessage()));
         } catch (RuntimeException e) {
-            log.error("A query of {} failed", replica.group(), e);
-            return notApplied("the query failed: " + e);
+            return failed(replica, e);
         }
+    }
+
+    /** A range only ever narrows, so if the hash is still the shard's own afterwards, it was in the state that answered. */
+    private static Reply replyTo(Command query, ByteString answer, LocalReplica replica) {
+        return replica.lineage()
+                .redirect(query)
+                .orElseGet(() -> Reply.newBuilder().setResult(answer).build());
+    }
+
+    private static Reply failed(LocalReplica replica, RuntimeException failure) {
+        log.error("A query of {} failed", replica.group(), failure);
+        return notApplied("the query failed: " + failure);
     }
 
     private LocalReplica replica(Request request) throws Refused {

@@ -23,6 +23,7 @@ import dev.driftwood.replication.wire.Command;
 import dev.driftwood.replication.wire.Reply;
 import dev.driftwood.replication.wire.Request;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.LinkedHashSet;
@@ -63,11 +64,13 @@ public final class GroupRouter {
 
     private final ReplicaHost host;
     private final LocalReplicas replicas;
+    private final GroupRequestService own;
     private final Map<GroupId, LeaderSearch> searches = new ConcurrentHashMap<>();
 
     public GroupRouter(ReplicaHost host, LocalReplicas replicas) {
         this.host = host;
         this.replicas = replicas;
+        this.own = new GroupRequestService(host, replicas);
     }
 
     public Optional<NodeId> leader(GroupId group) {
@@ -160,10 +163,13 @@ public final class GroupRouter {
         String obstacle = "no replica is known";
         Duration patience = FIRST_PATIENCE_WITH_A_REPLICA;
         Duration pause = FIRST_PAUSE;
+        // Most queries end at the replica here, and need no ranking of the others.
+        boolean isOwnFirst = by == QueryTarget.QUICKEST && hasFitReplicaHere(group);
         do {
-            for (NodeId node : readers(group, by)) {
+            var readers = new ArrayDeque<>(isOwnFirst ? List.of(host.self()) : readers(group, by));
+            for (NodeId node = readers.poll(); node != null; node = readers.poll()) {
                 try {
-                    Reply reply = call(node, GroupRequestService.QUERY, request, deadline.atMost(patience));
+                    Reply reply = queryAt(node, request, deadline.atMost(patience));
                     if (reply.hasNotApplied()) {
                         throw new NotApplied(reply.getNotApplied());
                     }
@@ -178,24 +184,34 @@ public final class GroupRouter {
                         host.maps().refreshFrom(node);
                     }
                 }
+                if (isOwnFirst) {
+                    isOwnFirst = false;
+                    readers.addAll(readers(group, by));
+                    readers.remove(host.self());
+                }
             }
             pause = longer(pause);
         } while (deadline.pause(pause));
         throw new NotApplied("Cannot read from " + group + ": " + obstacle);
     }
 
-    /**
-     * The replica here gets a thread of its own, as it would for any other node. A stalled disk can hold it up in many
-     * places that know no deadline, in Ratis and in RocksDB, and must not hold up the caller.
-     */
+    private Reply queryAt(NodeId node, Request request, Deadline deadline) throws CallFailed {
+        return node.equals(host.self())
+                ? own.query(request, deadline, step -> onItsOwnThread(step, deadline))
+                : host.transport().call(node, GroupRequestService.QUERY, request, deadline);
+    }
+
     private Reply call(NodeId node, Rpc<Request, Reply> rpc, Request request, Deadline deadline) throws CallFailed {
-        if (!node.equals(host.self())) {
-            return host.transport().call(node, rpc, request, deadline);
-        }
+        GroupRequestService.Step call = () -> host.transport().call(node, rpc, request, deadline);
+        return node.equals(host.self()) ? onItsOwnThread(call, deadline) : call.run();
+    }
+
+    /** The replica here gets a thread, as it would for any other node, so that a stalled disk does not hold up the caller. */
+    private static Reply onItsOwnThread(GroupRequestService.Step step, Deadline deadline) throws CallFailed {
         var reply = new CompletableFuture<Reply>();
         Thread.startVirtualThread(() -> {
             try {
-                reply.complete(host.transport().call(node, rpc, request, deadline));
+                reply.complete(step.run());
             } catch (CallFailed failure) {
                 reply.completeExceptionally(failure);
             }
@@ -211,6 +227,11 @@ public final class GroupRouter {
             case FAILED -> throw (CallFailed) reply.exceptionNow();
             case RUNNING, CANCELLED -> throw new CallFailed.NoReply("this node's own replica did not answer in time");
         };
+    }
+
+    private boolean hasFitReplicaHere(GroupId group) {
+        return replicas.get(group).flatMap(LocalReplica::leader).isPresent()
+                && host.liveness().healthOf(host.self()).mayAnswerLookUps();
     }
 
     /** The replica here, the leader, which need not catch up first, the others, the slow, and at worst suspects. */

@@ -24,6 +24,7 @@ public final class DatabaseFiles {
 
     private final DatabaseHandle handle;
     private final Path folder;
+    private final RewritePacer pacer;
     private final AtomicLong droppedBlobBytes = new AtomicLong();
     private final CompactRangeOptions compacting = new CompactRangeOptions()
             .setExclusiveManualCompaction(false)
@@ -54,7 +55,8 @@ public final class DatabaseFiles {
         }
     }
 
-    DatabaseFiles(DatabaseHandle handle, Path folder) {
+    DatabaseFiles(DatabaseHandle handle, Path folder, RewritePacer pacer) {
+        this.pacer = pacer;
         this.handle = handle;
         this.folder = folder;
     }
@@ -67,6 +69,10 @@ public final class DatabaseFiles {
 
     public long bytesOnDisk() throws NotApplied {
         return property("live-sst-files-size") + property("live-blob-file-size");
+    }
+
+    RewritePacer pacer() {
+        return pacer;
     }
 
     Usage usage() throws NotApplied {

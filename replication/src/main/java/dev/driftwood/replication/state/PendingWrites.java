@@ -3,8 +3,10 @@ package dev.driftwood.replication.state;
 import static com.google.protobuf.UnsafeByteOperations.unsafeWrap;
 
 import com.google.protobuf.ByteString;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
@@ -42,6 +44,8 @@ final class PendingWrites implements AutoCloseable {
 
     /** The lengths of the values that it has read, and that are long enough for a blob file. */
     private final Map<ByteString, Integer> blobsRead = new HashMap<>();
+
+    private final List<byte[]> writtenKeys = new ArrayList<>();
 
     private long heldBytes;
     private long droppedBlobBytes;
@@ -94,6 +98,13 @@ final class PendingWrites implements AutoCloseable {
         known.put(unsafeWrap(key), value);
         Optional<ByteString> replaced = notInBatch.put(key, value);
         hold(bytesOf(key, value) - (replaced == null ? 0 : bytesOf(key, replaced)));
+        if (replaced == null) {
+            writtenKeys.add(key);
+        }
+    }
+
+    List<byte[]> writtenKeys() {
+        return writtenKeys;
     }
 
     private static long bytesOf(byte[] key, Optional<ByteString> value) {

@@ -63,6 +63,7 @@ public final class ReplicaDatabase implements AutoCloseable {
     private final ReadOptions latest = new ReadOptions();
     private final DatabaseHandle handle;
     private final DatabaseFiles files;
+    private final RowCache rows;
     private volatile Consumer<ShardId> beforeDroppingChild = _ -> {};
 
     /** Changes together with the database, under this object's monitor. */
@@ -90,13 +91,15 @@ public final class ReplicaDatabase implements AutoCloseable {
             throw DamagedReplicaException.shownBy(e, "cannot open the state of " + group);
         }
         handle = new DatabaseHandle(group, db);
-        files = new DatabaseFiles(handle, folder);
+        files = new DatabaseFiles(handle, folder, memory.pacer());
         try {
             mark = storedMark();
         } catch (RuntimeException e) {
             db.close();
             throw e;
         }
+        rows = memory.newRowCache();
+        rows.standAt(mark.context);
     }
 
     public static CommittedMembers rosterOf(Applied applied) {
@@ -279,6 +282,16 @@ public final class ReplicaDatabase implements AutoCloseable {
         }
     }
 
+    /** Like {@link #read}, for a query that may soon be asked again. */
+    public <T> T readAndCache(int machine, BiFunction<TableView, ApplyContext, T> reader) throws NotApplied {
+        return read(machine, (table, context) -> reader.apply(rows.filling(table, machine, context), context));
+    }
+
+    /** It never waits for a disk. See {@link RowCache#read}. */
+    public <T> Optional<T> readIfCached(int machine, BiFunction<TableView, ApplyContext, T> reader) {
+        return isDamaged() || isOutOfRoom() ? Optional.empty() : rows.read(machine, reader);
+    }
+
     /** Every row of one consistent state. It keeps this one from closing meanwhile. */
     public Export export() throws NotApplied {
         return new Export(new Still());
@@ -302,6 +315,7 @@ public final class ReplicaDatabase implements AutoCloseable {
     /** Waits for readers. The applying thread must have stopped. */
     @Override
     public void close() {
+        rows.invalidate(List.of());
         files.cancelAndClose();
         latest.close();
     }
@@ -309,8 +323,10 @@ public final class ReplicaDatabase implements AutoCloseable {
     private synchronized void commit(PendingWrites pending, Mark next) {
         try {
             pending.set(APPLIED_KEY, Optional.of(next.applied.toByteString()));
+            rows.invalidate(pending.writtenKeys());
             pending.commit(memory.unlogged());
             mark = next;
+            rows.standAt(next.context);
             files.noteDroppedBlobs(pending.droppedBlobBytes());
         } catch (RocksDBException e) {
             throw handle.failedWrite(e);

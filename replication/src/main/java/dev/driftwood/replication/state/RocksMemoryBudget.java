@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.function.LongSupplier;
 import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.BloomFilter;
 import org.rocksdb.CompressionType;
@@ -20,7 +21,8 @@ import org.rocksdb.WriteOptions;
 
 /**
  * The one budget that all of a node's databases share. Write buffers, indexes and filters are all charged to a single
- * block cache, and indexes are partitioned, so memory does not grow with the number of keys or of replicas.
+ * block cache, and indexes are partitioned, so memory does not grow with the number of keys or of replicas. An eighth
+ * is set aside for the {@link RowRing}.
  */
 public final class RocksMemoryBudget implements AutoCloseable {
     /** What one compaction may write before it deletes its inputs: a table file and those below it. */
@@ -40,6 +42,12 @@ public final class RocksMemoryBudget implements AutoCloseable {
     /** A table file goes to the disk in such steps, so that no log's sync finds the whole of it there. */
     private static final long UNSYNCED_BYTES = 256 << 10;
 
+    /** Nearly twenty times what a busy node stores. */
+    private static final long REWRITTEN_BYTES_A_SECOND = 32 << 20;
+
+    private static final int BUDGET_OVER_ROWS = 8;
+    private static final int MOST_ROW_BYTES = 1 << 30;
+
     private static final long DIARY_BYTES = 256 << 10;
     private static final long MANIFEST_BYTES = 1 << 20;
     private static final int CACHE_SHARD_BITS = 3;
@@ -50,16 +58,21 @@ public final class RocksMemoryBudget implements AutoCloseable {
         loadLibraryWithoutLitter();
     }
 
+    private final RowRing rows;
     private final LRUCache cache;
     private final WriteBufferManager writeBuffers;
     private final BloomFilter filter = new BloomFilter(FILTER_BITS_PER_KEY);
     private final Options options;
+    private final RewritePacer pacer;
 
     /** The group's log is the write-ahead log: what a crash takes from the state is applied again. */
     private final WriteOptions unlogged = new WriteOptions().setDisableWAL(true);
 
-    public RocksMemoryBudget(long bytes) {
-        cache = new LRUCache(bytes, CACHE_SHARD_BITS);
+    public RocksMemoryBudget(long bytes, LongSupplier nanoTime) {
+        pacer = new RewritePacer(REWRITTEN_BYTES_A_SECOND, nanoTime);
+        int rowBytes = (int) Math.min(bytes / BUDGET_OVER_ROWS, MOST_ROW_BYTES);
+        rows = new RowRing(rowBytes);
+        cache = new LRUCache(bytes - rowBytes, CACHE_SHARD_BITS);
         writeBuffers = new WriteBufferManager(bytes / 2, cache);
         var tables = new BlockBasedTableConfig()
                 .setBlockCache(cache)
@@ -71,7 +84,8 @@ public final class RocksMemoryBudget implements AutoCloseable {
                 .setCreateIfMissing(true)
                 .setTableFormatConfig(tables)
                 .setWriteBufferManager(writeBuffers)
-                .setWriteBufferSize(WRITE_BUFFER_BYTES)
+                // While a flush is slow, only the size of a database's two write buffers bounds them.
+                .setWriteBufferSize(Math.min(WRITE_BUFFER_BYTES, bytes / 3))
                 .setMemtableWholeKeyFiltering(true)
                 .setMemtablePrefixBloomSizeRatio(FILTER_SHARE_OF_WRITE_BUFFER)
                 .setArenaBlockSize(ARENA_BLOCK_BYTES)
@@ -101,12 +115,20 @@ public final class RocksMemoryBudget implements AutoCloseable {
         return cache.getUsage();
     }
 
+    RowCache newRowCache() {
+        return new RowCache(rows);
+    }
+
     RocksDB open(Path folder) throws RocksDBException {
         return RocksDB.open(options, folder.toString());
     }
 
     RocksDB openReadOnly(Path folder) throws RocksDBException {
         return RocksDB.openReadOnly(options, folder.toString());
+    }
+
+    RewritePacer pacer() {
+        return pacer;
     }
 
     WriteOptions unlogged() {

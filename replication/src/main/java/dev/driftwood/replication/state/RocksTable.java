@@ -121,6 +121,10 @@ final class RocksTable implements Table, AutoCloseable {
 
     private byte[] stored(ByteString key) {
         checkOpen();
+        return storedKey(machine, key);
+    }
+
+    static byte[] storedKey(int machine, ByteString key) {
         byte[] stored = new byte[1 + key.size()];
         stored[0] = (byte) machine;
         key.copyTo(stored, 1);

@@ -14,7 +14,7 @@ import java.util.function.LongPredicate;
 /**
  * Decides when the space of a database's deleted rows is worth rewriting its {@link DatabaseFiles}. While deletions keep
  * coming it lets waste build up, since much of what it would copy is about to be deleted too. Once they have slowed, it
- * takes nearly all of the space back. One thread owns it.
+ * takes nearly all of the space back. Unless the disk is short of room, it rests after each step. One thread owns it.
  */
 public final class SpaceReclaimer {
     private static final Duration INTERVAL = Duration.ofSeconds(30);
@@ -28,7 +28,7 @@ public final class SpaceReclaimer {
     private static final int SLOWDOWN = 10;
 
     /** Blob files are rewritten in steps, since the old ones go only at the end of each. */
-    private static final long LEAST_STEP_BYTES = 1 << 30;
+    private static final long LEAST_STEP_BYTES = 128 << 20;
 
     /** Each step rewrites the tables too, so it covers at least so many times their size. */
     private static final int STEP_IN_TABLES = 8;
@@ -71,6 +71,9 @@ public final class SpaceReclaimer {
     private long lastWaste;
     private long fastestGrowth;
 
+    /** What is left of a rewrite of the blob files, which goes at most once through them all. */
+    private long blobBytesToRewrite;
+
     /** @param hasRoomFor whether the disk can take so many more bytes */
     public SpaceReclaimer(DatabaseFiles files, LongPredicate hasRoomFor, MonotonicClock clock) {
         this.clock = clock;
@@ -82,32 +85,47 @@ public final class SpaceReclaimer {
 
     /** It never blocks. */
     public void startIfDue(boolean isShortOfRoom) {
-        if (pass.isDone() && (nextPass.hasPassed() || (isShortOfRoom && nextUrgentPass.hasPassed()))) {
+        if (pass.isDone()) {
             boolean isUrgent = isShortOfRoom && nextUrgentPass.hasPassed();
-            pass = CompletableFuture.runAsync(() -> reclaim(isUrgent), REWRITER);
+            if (isUrgent || (!files.pacer().isResting() && (blobBytesToRewrite > 0 || nextPass.hasPassed()))) {
+                pass = CompletableFuture.runAsync(() -> reclaim(isUrgent), REWRITER);
+            }
         }
     }
 
     void reclaim(boolean isUrgent) {
+        if (!isUrgent && files.pacer().isResting()) {
+            return;
+        }
         try {
-            Usage usage = files.usage();
-            long growth = usage.wastedBytes() - lastWaste;
-            fastestGrowth = Math.max(fastestGrowth, growth);
-            boolean hasSlowed = growth <= fastestGrowth / SLOWDOWN;
-            Tolerance usual = hasSlowed ? Tolerance.AFTER_DELETING : Tolerance.WHILE_DELETING;
-            boolean hasRewritten = rewriteBeyond(isUrgent ? Tolerance.SHORT_OF_ROOM : usual, usage);
-            if (hasRewritten && hasSlowed) {
-                fastestGrowth = 0;
-            }
-            lastWaste = (hasRewritten ? files.usage() : usage).wastedBytes();
-            if (isUrgent) {
-                long rest = hasRewritten ? usage.tableBytes() / REWRITTEN_TABLE_BYTES_A_SECOND : 0;
-                nextUrgentPass = Deadline.after(clock, Duration.ofSeconds(Math.max(rest, URGENT_INTERVAL.toSeconds())));
+            if (!isUrgent && blobBytesToRewrite > 0) {
+                var _ = rewriteSomeBlobs();
+                lastWaste = files.usage().wastedBytes();
+            } else {
+                judge(isUrgent);
             }
         } catch (NotApplied | OutOfSpaceException _) {
             // The replica has closed, or is to be replaced.
+            blobBytesToRewrite = 0;
         }
         nextPass = Deadline.after(clock, INTERVAL);
+    }
+
+    private void judge(boolean isUrgent) throws NotApplied {
+        Usage usage = files.usage();
+        long growth = usage.wastedBytes() - lastWaste;
+        fastestGrowth = Math.max(fastestGrowth, growth);
+        boolean hasSlowed = growth <= fastestGrowth / SLOWDOWN;
+        Tolerance usual = hasSlowed ? Tolerance.AFTER_DELETING : Tolerance.WHILE_DELETING;
+        boolean hasRewritten = rewriteBeyond(isUrgent ? Tolerance.SHORT_OF_ROOM : usual, usage);
+        if (hasRewritten && hasSlowed) {
+            fastestGrowth = 0;
+        }
+        lastWaste = (hasRewritten ? files.usage() : usage).wastedBytes();
+        if (isUrgent) {
+            long rest = hasRewritten ? usage.tableBytes() / REWRITTEN_TABLE_BYTES_A_SECOND : 0;
+            nextUrgentPass = Deadline.after(clock, Duration.ofSeconds(Math.max(rest, URGENT_INTERVAL.toSeconds())));
+        }
     }
 
     /** Returns whether it rewrote anything. */
@@ -116,29 +134,34 @@ public final class SpaceReclaimer {
         if (compacts) {
             files.compactTables();
             usage = files.usage();
+            files.pacer().noteWritten(usage.tableBytes());
         }
-        return (tolerance.isExceededByGarbage(usage) && rewriteBlobs(usage)) || compacts;
+        blobBytesToRewrite = tolerance.isExceededByGarbage(usage) ? usage.blobBytes() : 0;
+        boolean hasCopied = blobBytesToRewrite > 0 && rewriteSomeBlobs();
+        while (tolerance == Tolerance.SHORT_OF_ROOM && blobBytesToRewrite > 0) {
+            var _ = rewriteSomeBlobs();
+        }
+        return hasCopied || compacts;
     }
 
-    /** Goes from the oldest file on until hardly any garbage is left, and at most once through them all. */
-    private boolean rewriteBlobs(Usage before) throws NotApplied {
-        long done = 0;
-        for (Usage usage = before;
-                done < before.blobBytes() && Tolerance.SHORT_OF_ROOM.isExceededByGarbage(usage);
-                usage = files.usage()) {
-            long step = Math.max(LEAST_STEP_BYTES, STEP_IN_TABLES * usage.tableBytes());
-            long liveBytes = usage.blobBytes() - usage.garbageBytes();
-            // Half of the room stays for the writes that go on meanwhile.
-            while (step > 0 && !hasRoomFor.test(2 * Math.min(step, liveBytes) + roomForTables(usage))) {
-                step /= 2;
-            }
-            long rewritten = files.rewriteOldestBlobs(step);
-            if (rewritten == 0) {
-                break;
-            }
-            done += rewritten;
+    /** Takes one step from the oldest file on, unless hardly any garbage is left. Returns whether it did. */
+    private boolean rewriteSomeBlobs() throws NotApplied {
+        Usage usage = files.usage();
+        long step = Tolerance.SHORT_OF_ROOM.isExceededByGarbage(usage)
+                ? Math.max(LEAST_STEP_BYTES, STEP_IN_TABLES * usage.tableBytes())
+                : 0;
+        long liveBytes = usage.blobBytes() - usage.garbageBytes();
+        // Half of the room stays for the writes that go on meanwhile.
+        while (step > 0 && !hasRoomFor.test(2 * Math.min(step, liveBytes) + roomForTables(usage))) {
+            step /= 2;
         }
-        return done > 0;
+        long rewritten = files.rewriteOldestBlobs(step);
+        blobBytesToRewrite = rewritten == 0 ? 0 : blobBytesToRewrite - rewritten;
+        if (rewritten > 0) {
+            long freed = Math.clamp(usage.garbageBytes() - files.usage().garbageBytes(), 0, rewritten);
+            files.pacer().noteWritten(usage.tableBytes() + rewritten - freed);
+        }
+        return rewritten > 0;
     }
 
     private static long roomForTables(Usage usage) {

@@ -43,14 +43,14 @@ final class BootRecord {
     Ledger notingCopy(Ledger found) {
         boolean isCopy = found.getCounter() > 0
                 && lastRound(found).isEmpty()
-                && node.isCopy(WitnessReporter.LEDGER_FILE, found.getBirthmark());
+                && node.isCopy(OwnLedger.FILE, found.getBirthmark());
         return isCopy
                 ? found.toBuilder()
                         .clearBirthmark()
                         .setCopies(found.getCopies() + 1)
                         .build()
                 : found.toBuilder()
-                        .setBirthmark(node.birthmarkOf(WitnessReporter.LEDGER_FILE))
+                        .setBirthmark(node.birthmarkOf(OwnLedger.FILE))
                         .build();
     }
 

@@ -1,6 +1,5 @@
 package dev.driftwood.replication.witness;
 
-import com.google.protobuf.MessageLite;
 import dev.driftwood.base.ChecksummedFile;
 import dev.driftwood.base.Deadline;
 import dev.driftwood.base.FatalError;
@@ -34,15 +33,12 @@ import java.util.concurrent.locks.ReentrantReadWriteLock;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 
-/** The real clock, transport and disk. Each timer and each call has a virtual thread, on which its callback runs. */
+/** The real clock, transport and disk. A witness's reply is taken on the event loop, and every other callback has a virtual thread. */
 final class RealWitnessEnvironment implements WitnessEnvironment, AutoCloseable {
     private static final Rpc<Testify, Witnessed> TESTIFY =
             Rpc.of("witness.testify", TrafficClass.CONSENSUS, Testify.parser(), Witnessed.parser());
     private static final Rpc<RecallRequest, Recollection> RECALL =
             Rpc.of("witness.recall", TrafficClass.CONSENSUS, RecallRequest.parser(), Recollection.parser());
-
-    private static final int GAP_OVER_LAG = 12;
-    private static final Duration LONGEST_GAP = Duration.ofMillis(15);
 
     private final Identity identity;
     private final Transport transport;
@@ -136,12 +132,6 @@ final class RealWitnessEnvironment implements WitnessEnvironment, AutoCloseable 
     }
 
     @Override
-    public Duration gapBetweenRounds() {
-        Duration gap = transport.lag().recent().multipliedBy(GAP_OVER_LAG);
-        return gap.compareTo(LONGEST_GAP) < 0 ? gap : LONGEST_GAP;
-    }
-
-    @Override
     public long nanoTime() {
         return System.nanoTime();
     }
@@ -164,12 +154,27 @@ final class RealWitnessEnvironment implements WitnessEnvironment, AutoCloseable 
 
     @Override
     public void testify(Address to, Testify request, Duration timeout, Consumer<Optional<Witnessed>> onReply) {
-        call(to, TESTIFY, request, timeout, onReply);
+        Thread caller = Thread.currentThread();
+        var _ = transport
+                .callAsync(to, TESTIFY, request, Deadline.after(timeout))
+                .whenComplete((reply, _) -> {
+                    Runnable task = () -> callBack(() -> onReply.accept(Optional.ofNullable(reply)));
+                    // The caller may be in the middle of a round, and must not be called back there.
+                    if (Thread.currentThread().equals(caller)) {
+                        Thread.startVirtualThread(task);
+                    } else {
+                        task.run();
+                    }
+                });
     }
 
     @Override
     public void recall(Address to, RecallRequest request, Duration timeout, Consumer<Optional<Recollection>> onReply) {
-        call(to, RECALL, request, timeout, onReply);
+        var _ = transport
+                .callAsync(to, RECALL, request, Deadline.after(timeout))
+                .whenCompleteAsync(
+                        (reply, _) -> callBack(() -> onReply.accept(Optional.ofNullable(reply))),
+                        Thread::startVirtualThread);
     }
 
     @Override
@@ -221,7 +226,7 @@ final class RealWitnessEnvironment implements WitnessEnvironment, AutoCloseable 
 
     @Override
     public void sync(String file, byte[] value, Runnable onSynced) {
-        if (file.equals(WitnessReporter.LEDGER_FILE)) {
+        if (file.equals(OwnLedger.FILE)) {
             transport.ownDisk().time(() -> write(file, value));
         } else {
             write(file, value);
@@ -256,18 +261,6 @@ final class RealWitnessEnvironment implements WitnessEnvironment, AutoCloseable 
         }
     }
 
-    private <Q extends MessageLite, R extends MessageLite> void call(
-            Address to, Rpc<Q, R> rpc, Q request, Duration timeout, Consumer<Optional<R>> onReply) {
-        Thread.startVirtualThread(() -> {
-            try {
-                R reply = transport.call(to, rpc, request, Deadline.after(timeout));
-                callBack(() -> onReply.accept(Optional.of(reply)));
-            } catch (CallFailed _) {
-                callBack(() -> onReply.accept(Optional.empty()));
-            }
-        });
-    }
-
     /** A record that cannot be written, as on a full disk, fails only this call. */
     private <R> R answer(Consumer<Consumer<Optional<R>>> handler, Deadline deadline) throws CallFailed, IOException {
         var reply = new CompletableFuture<Optional<R>>();
@@ -294,7 +287,9 @@ final class RealWitnessEnvironment implements WitnessEnvironment, AutoCloseable 
     }
 
     private boolean runIfOpen(Runnable task) {
-        running.readLock().lock();
+        if (!running.readLock().tryLock()) {
+            return false;
+        }
         try {
             boolean wasOpen = isOpen;
             if (wasOpen) {

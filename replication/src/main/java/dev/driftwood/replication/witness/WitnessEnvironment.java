@@ -33,11 +33,6 @@ public interface WitnessEnvironment {
     /** Whether this node gets so little CPU that others should put it on standby if they can. */
     boolean isStarved();
 
-    /** The least time between two rounds. A node that is short of CPU lets more promises share each. */
-    default Duration gapBetweenRounds() {
-        return Duration.ZERO;
-    }
-
     long nanoTime();
 
     void schedule(Duration delay, Runnable task);

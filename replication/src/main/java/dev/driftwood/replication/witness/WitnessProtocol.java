@@ -93,7 +93,7 @@ public final class WitnessProtocol {
     public WitnessProtocol(WitnessEnvironment node) {
         this.node = node;
         this.boot = new BootRecord(node);
-        this.foundLedger = boot.notingCopy(WitnessReporter.readLedger(node));
+        this.foundLedger = boot.notingCopy(OwnLedger.read(node));
         this.peers = new PeerProgressCache(node::nanoTime);
         this.service = new WitnessService(node, peers, boot, foundLedger, this::replicasAsPeer, this::isCleared);
         this.reporter = new WitnessReporter(node, foundLedger, boot, peers, () -> goneForGood, this::needsWitnesses);
@@ -167,7 +167,12 @@ public final class WitnessProtocol {
 
     /** Has the witnesses told of what a replica has synced. Returns the round that must be confirmed before it counts. */
     public long promise(Progress synced) {
-        return reporter.promise(synced);
+        return promise(synced, Duration.ZERO);
+    }
+
+    /** The same, but unless another promise needs it sooner, that round begins only so long after the last. */
+    public long promise(Progress synced, Duration roundGap) {
+        return reporter.promise(synced, roundGap);
     }
 
     /** Has the next round tell of something that nobody counts on, and begins none for it. */

@@ -39,7 +39,7 @@ public final class WitnessService {
     private final int copies;
     private final BooleanSupplier isCleared;
     private final Supplier<Optional<List<Progress>>> ownReplicas;
-    private final Map<String, Subject> subjects = new ConcurrentHashMap<>();
+    private final Map<NodeId, Subject> subjects = new ConcurrentHashMap<>();
     private volatile boolean isOldCopy;
     private volatile boolean wasRestored;
 
@@ -57,7 +57,8 @@ public final class WitnessService {
         this.node = node;
         this.peers = peers;
         this.boot = boot;
-        this.isOldCopy = boot.isAheadOf(ledger, id -> subject(id).latest().getWrites());
+        this.isOldCopy =
+                boot.isAheadOf(ledger, id -> subject(NodeId.parse(id)).latest().getWrites());
     }
 
     /** Whether this machine knows that the ledger or these records have gone back in time. */
@@ -78,7 +79,7 @@ public final class WitnessService {
             return;
         }
         Testimony told = request.getTestimony();
-        Subject subject = subject(told.getSubject());
+        Subject subject = subject(NodeId.parse(told.getSubject()));
         if (request.getOnlyRenewsLease()) {
             reply.accept(subject.isRefusedByDisk ? Optional.empty() : Optional.of(verdict(told, subject.latest())));
         } else {
@@ -107,7 +108,7 @@ public final class WitnessService {
             reply.accept(Optional.empty());
             return;
         }
-        subject(asker.toString())
+        subject(asker)
                 .keep(
                         known -> known.toBuilder()
                                 .setGeneration(Math.max(known.getGeneration(), request.getGeneration()))
@@ -117,7 +118,11 @@ public final class WitnessService {
 
     /** Whether another copy of that disk has been started since this generation was. */
     public boolean isOutdated(NodeId subject, long generation) {
-        return subject(subject.toString()).latest().getGeneration() > generation;
+        return subject(subject).latest().getGeneration() > generation;
+    }
+
+    boolean hasReadRecordOf(NodeId subject) {
+        return subject(subject).latest != null;
     }
 
     private Recollection recollection(NodeId asker, RecallRequest request, Testimony witnessed) {
@@ -184,8 +189,8 @@ public final class WitnessService {
                 .build();
     }
 
-    private Subject subject(String id) {
-        return subjects.computeIfAbsent(id, _ -> new Subject(NodeId.parse(id)));
+    private Subject subject(NodeId id) {
+        return subjects.computeIfAbsent(id, Subject::new);
     }
 
     private record Waiter(Testimony record, Consumer<Testimony> onKept) {}
@@ -195,7 +200,7 @@ public final class WitnessService {
         private final NodeId id;
         private final String file;
         private final List<Waiter> waiting = new ArrayList<>();
-        private @Nullable Testimony latest;
+        private volatile @Nullable Testimony latest;
         private long syncedWrites;
         private boolean isSyncing;
 
@@ -207,16 +212,23 @@ public final class WitnessService {
             this.file = FOLDER + "/" + id;
         }
 
-        synchronized Testimony latest() {
-            if (latest == null) {
+        Testimony latest() {
+            Testimony known = latest;
+            return known != null ? known : read();
+        }
+
+        private synchronized Testimony read() {
+            Testimony known = latest;
+            if (known == null) {
                 try {
-                    latest = Testimony.parseFrom(node.read(file).orElse(new byte[0]));
+                    known = Testimony.parseFrom(node.read(file).orElse(new byte[0]));
                 } catch (InvalidProtocolBufferException e) {
                     throw new UncheckedIOException(e);
                 }
-                syncedWrites = latest.getWrites();
+                syncedWrites = known.getWrites();
+                latest = known;
             }
-            return latest;
+            return known;
         }
 
         /**

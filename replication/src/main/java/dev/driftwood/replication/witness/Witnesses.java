@@ -55,7 +55,7 @@ public final class Witnesses implements AutoCloseable {
         this.identity = identity;
         this.node = new RealWitnessEnvironment(identity, transport, maps, seeds, replicas);
         // The file is made now, so that a disk which fills up later has room for it.
-        node.create(WitnessReporter.LEDGER_FILE);
+        node.create(OwnLedger.FILE);
         this.protocol = new WitnessProtocol(node);
         node.serve(protocol.service());
         new WitnessAdmin(transport).serve(this);
@@ -94,9 +94,12 @@ public final class Witnesses implements AutoCloseable {
         return protocol.isCleared(group) && node.isOpen();
     }
 
-    /** Whether a round has told of it, however long ago. */
-    public boolean awaitTold(Progress synced, Deadline deadline) {
-        long round = protocol.promise(synced);
+    /** Returns the round that tells of it, which may be long past. */
+    public long beginTelling(Progress synced, Duration roundGap) {
+        return protocol.promise(synced, roundGap);
+    }
+
+    public boolean awaitConfirmed(long round, Deadline deadline) {
         return TimeoutScheduler.awaitUntil(() -> protocol.isConfirmed(round), protocol::nextConfirmation, deadline);
     }
 
@@ -173,8 +176,17 @@ public final class Witnesses implements AutoCloseable {
         return protocol.generation();
     }
 
+    /** Until then, the next two methods may wait for the disk. */
+    public boolean hasReadRecordOf(NodeId peer) {
+        return protocol.service().hasReadRecordOf(peer);
+    }
+
+    public boolean isOutdated(NodeId peer, long generation) {
+        return protocol.service().isOutdated(peer, generation);
+    }
+
     public void checkNotOutdated(NodeId peer, long generation) throws Refused {
-        if (protocol.service().isOutdated(peer, generation)) {
+        if (isOutdated(peer, generation)) {
             throw new Refused("another copy of the disk of " + peer + " has been started");
         }
     }

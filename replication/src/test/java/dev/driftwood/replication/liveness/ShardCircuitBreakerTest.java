@@ -9,6 +9,8 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Queue;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 class ShardCircuitBreakerTest {
@@ -109,7 +111,41 @@ class ShardCircuitBreakerTest {
         assertThat(breaker.isOpen(KEY)).isFalse();
     }
 
-    private final class OneShard implements ShardCircuitBreaker.Shards {
+    @Test
+    void amongThousandsOfShardsATickLooksAtFewYetFindsOneInTroubleAndRemembersIt() {
+        List<KeyHash> keys =
+                LongStream.rangeClosed(1, 6400).mapToObj(KeyHash::new).toList();
+        var looks = new AtomicInteger();
+        var ofMany = new ShardCircuitBreaker(
+                new OneShard() {
+                    @Override
+                    public ShardId shardFor(KeyHash key) {
+                        return new ShardId((int) key.value());
+                    }
+
+                    @Override
+                    public List<KeyHash> oneKeyOfEach() {
+                        return keys;
+                    }
+
+                    @Override
+                    public boolean isStarved(ShardId shard) {
+                        looks.incrementAndGet();
+                        return shard.value() == 5000;
+                    }
+                },
+                probes::add,
+                () -> now);
+
+        for (int tick = 0; tick < 200; tick++) {
+            looks.set(0);
+            ofMany.tick();
+            assertThat(ofMany.isAnyOpen() || tick < 100).isTrue();
+            assertThat(looks).hasValueLessThan(2 * ShardCircuitBreaker.SHARDS_SURVEYED);
+        }
+    }
+
+    private class OneShard implements ShardCircuitBreaker.Shards {
         @Override
         public ShardId shardFor(KeyHash key) {
             return new ShardId(1);

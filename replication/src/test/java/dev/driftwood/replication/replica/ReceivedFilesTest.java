@@ -25,7 +25,7 @@ class ReceivedFilesTest {
     @BeforeEach
     void describeATable() throws IOException {
         folder = new ReplicaFolder(new ShardId(1), root);
-        files = new ReceivedFiles(folder);
+        files = new ReceivedFiles(folder, false);
         Files.createDirectory(folder.incoming());
         Files.createDirectory(folder.state());
         table = SnapshotFile.newBuilder()

@@ -16,6 +16,7 @@ import dev.driftwood.replication.state.DatabaseFiles.DataFile;
 import dev.driftwood.replication.wire.Command;
 import java.io.RandomAccessFile;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.Random;
@@ -35,8 +36,10 @@ class DatabaseFilesTest {
     private static final int OUTPUT_BYTES = 10_000;
     private static final int RECORD_BYTES = 500;
     private static final int FLUSHES = 10;
+    private static final int REWRITTEN_BYTES_A_SECOND = 32 << 20;
 
-    private final RocksMemoryBudget memory = new RocksMemoryBudget(32 << 20);
+    private long now;
+    private final RocksMemoryBudget memory = new RocksMemoryBudget(32 << 20, () -> now);
     private final MachineRegistry machines = new MachineRegistry();
     private final ReplicaDatabase state;
     private final SpaceReclaimer reclaimer;
@@ -93,8 +96,8 @@ class DatabaseFilesTest {
         long before = state.files().bytesOnDisk();
         delete(row -> row % oneIn == 0);
 
-        reclaimer.reclaim(false);
-        reclaimer.reclaim(false);
+        reclaimLater();
+        reclaimLater();
 
         assertThat(before - state.files().bytesOnDisk()).isGreaterThan(TOTAL_BYTES / oneIn * 95L / 100);
         assertHasOnly(state, row -> row % oneIn != 0);
@@ -106,7 +109,7 @@ class DatabaseFilesTest {
         List<DataFile> before = blobFiles();
         delete(row -> row < rows() / 2);
 
-        reclaimer.reclaim(false);
+        reclaimLater();
 
         assertThat(blobFiles()).isEqualTo(before.subList(FLUSHES / 2, FLUSHES));
     }
@@ -117,7 +120,7 @@ class DatabaseFilesTest {
         List<DataFile> before = blobFiles();
         for (int remainder : List.of(0, 1, 2)) {
             delete(row -> row % 10 == remainder);
-            reclaimer.reclaim(false);
+            reclaimLater();
         }
         assertThat(blobFiles()).isEqualTo(before);
     }
@@ -133,6 +136,20 @@ class DatabaseFilesTest {
         room = TOTAL_BYTES / 4;
         reclaimer.reclaim(true);
 
+        assertThat(state.files().bytesOnDisk()).isLessThan(TOTAL_BYTES * 55L / 100);
+        assertHasOnly(state, row -> row % 2 != 0);
+    }
+
+    @Test
+    void aRewriteRestsAfterEachStepAndThenGoesOn() throws Exception {
+        fill(OUTPUT_BYTES);
+        delete(row -> row % 2 == 0);
+        room = TOTAL_BYTES / 4;
+
+        IntStream.range(0, FLUSHES).forEach(_ -> reclaimer.reclaim(false));
+        assertThat(state.files().bytesOnDisk()).isBetween(TOTAL_BYTES * 90L / 100, TOTAL_BYTES * 99L / 100);
+
+        IntStream.range(0, FLUSHES).forEach(_ -> reclaimLater());
         assertThat(state.files().bytesOnDisk()).isLessThan(TOTAL_BYTES * 55L / 100);
         assertHasOnly(state, row -> row % 2 != 0);
     }
@@ -178,6 +195,14 @@ class DatabaseFilesTest {
         assertThatThrownBy(scrubs ? this::scrub : () -> assertHasOnly(state, _ -> true))
                 .isInstanceOf(NotApplied.class);
         assertThat(state.isDamaged()).isTrue();
+    }
+
+    /** It waits only as long as one copy of all the rows may take. */
+    private void reclaimLater() {
+        now += Duration.ofSeconds(TOTAL_BYTES)
+                .dividedBy(REWRITTEN_BYTES_A_SECOND)
+                .toNanos();
+        reclaimer.reclaim(false);
     }
 
     /** Returns the bytes that one pass has checked. */

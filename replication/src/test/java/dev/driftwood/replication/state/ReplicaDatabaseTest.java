@@ -32,7 +32,7 @@ class ReplicaDatabaseTest {
     @TempDir
     Path folder;
 
-    private final RocksMemoryBudget memory = new RocksMemoryBudget(8 << 20);
+    private final RocksMemoryBudget memory = new RocksMemoryBudget(8 << 20, System::nanoTime);
     private final MachineRegistry machines = new MachineRegistry();
 
     ReplicaDatabaseTest() {

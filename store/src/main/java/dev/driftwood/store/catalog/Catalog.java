@@ -100,7 +100,7 @@ public final class Catalog {
         if (lease.isFailing()) {
             lease.renewInBackground();
         } else if (!lease.isHeld()) {
-            var _ = lease.renew(deadline.atMost(PATIENCE_BEFORE_LAST_KNOWN));
+            var _ = lease.extend(deadline.atMost(PATIENCE_BEFORE_LAST_KNOWN));
         }
     }
 
@@ -111,7 +111,20 @@ public final class Catalog {
 
     /** A copy with every change that was published before this call. */
     public CatalogSnapshot latest(Deadline deadline) {
-        if (!lease.renew(deadline)) {
+        return copyIf(lease.renew(deadline));
+    }
+
+    /** The catalog as it was at most a lease ago. In a large cluster it costs the catalog's groups far less than {@link #latest}. */
+    public CatalogSnapshot recent(Deadline deadline) {
+        return copyIf(lease.extend(deadline));
+    }
+
+    ReadLease lease() {
+        return lease;
+    }
+
+    private CatalogSnapshot copyIf(boolean isConfirmed) {
+        if (!isConfirmed) {
             throw new StoreException.Unavailable(
                     "the catalog cannot be read: neither the map's group nor a third of the shards answered", null);
         }

@@ -2,9 +2,11 @@ package dev.driftwood.store.catalog;
 
 import com.google.protobuf.MessageLite;
 import dev.driftwood.replication.RecoveryEpoch;
+import dev.driftwood.replication.map.KeyHash;
 import dev.driftwood.store.catalog.CatalogSection.Entry;
 import dev.driftwood.store.wire.CatalogState;
 import dev.driftwood.store.wire.SegmentRevision;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -59,6 +61,13 @@ public final class CatalogSnapshot {
                 .setRevision(segment.revision())
                 .addAllEraEnds(segment.entries().getEraEndsList())
                 .build();
+    }
+
+    /** Tags are partly random, so only equal copies have equal digests. */
+    long digest() {
+        ByteBuffer states = ByteBuffer.allocate(2 * Long.BYTES * segments.size());
+        segments.forEach(segment -> states.putLong(segment.revision()).putLong(segment.tag()));
+        return KeyHash.of(states.array()).value();
     }
 
     CatalogPartition segment(int number) {

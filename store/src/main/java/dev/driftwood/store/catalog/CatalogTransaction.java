@@ -75,10 +75,15 @@ public final class CatalogTransaction {
         return Instant.ofEpochMilli(now.toEpochMilli());
     }
 
+    /** What {@link #put} would return. */
+    public long nextRevisionOf(CatalogSection<?> section, String name) {
+        return nextRevision(CatalogPartition.numberFor(section.keyOf(name)));
+    }
+
     /** Returns the entry's new revision. */
     public <T extends MessageLite> long put(CatalogSection<T> section, String name, T value) {
         String key = section.keyOf(name);
-        long revision = nextRevision(CatalogPartition.numberFor(key));
+        long revision = nextRevisionOf(section, name);
         if (get(section, name)
                 .filter(old -> old.value().getSerializedSize() >= value.getSerializedSize())
                 .isEmpty()) {

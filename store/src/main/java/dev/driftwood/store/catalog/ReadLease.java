@@ -12,21 +12,33 @@ import java.util.HashSet;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * This node's right to answer from its copy of the catalog. A renewal asks a read quorum for its revisions, and fetches
  * whatever is newer. The lease then lasts for a fixed time from when that renewal <em>began</em>. Thread-safe.
+ *
+ * <p>A node can also extend its lease to the end of that of another node which has the same copy. It counts what that node had left from
+ * when it <em>asked</em>. So every lease still ends within the fixed time of the beginning of a renewal that brought its copy.
  */
-final class ReadLease {
+final class ReadLease implements LeaseSource {
     private static final Logger log = LoggerFactory.getLogger(ReadLease.class);
 
     /** The price of a longer lease is paid by whoever replaces or removes an entry, who waits this long. */
     static final Duration LENGTH = Duration.ofSeconds(2);
     /** If the groups that answered last time have not answered by now, all are asked. */
     private static final Duration HEDGE_AFTER = Duration.ofMillis(250);
+
+    /** A lease in use is extended once half is left, so an extension must give more than that. */
+    private static final Duration USEFUL_EXTENSION = Duration.ofMillis(1400);
+
+    /** A node that passes a lease on gets this much more for itself, and so can answer others meanwhile without asking. */
+    private static final Duration MARGIN_FOR_PASSING_ON = Duration.ofMillis(200);
 
     private static final Duration PATIENCE = Duration.ofSeconds(3);
     /** Every request for a name that does not exist asks for a renewal, and must not be able to flood the groups. */
@@ -36,10 +48,13 @@ final class ReadLease {
     private final MonotonicClock clock;
     private final RequestCoalescer<ReadLease, Optional<Boolean>> renewals =
             RequestCoalescer.ofQuery((_, _, _) -> renewOnce());
+    private final RequestCoalescer<Duration, Optional<Boolean>> extensions =
+            RequestCoalescer.ofQuery((wanted, _, deadline) -> extendOnce(wanted, deadline));
+    private final AtomicLong expiresAtNanos = new AtomicLong();
+    private volatile LeaseSource source = NONE;
     private final AtomicBoolean isRenewingInBackground = new AtomicBoolean();
 
     // Renewals never overlap, and only they write these.
-    private volatile long expiresAtNanos;
     private volatile long lastBeganAtNanos;
     private volatile boolean isFailing;
     private volatile Set<GroupRecipient> likelyQuorum = Set.of(CatalogQuorums.PRIMARY);
@@ -47,13 +62,13 @@ final class ReadLease {
     ReadLease(CatalogReplication replication, MonotonicClock clock) {
         this.replication = replication;
         this.clock = clock;
-        expiresAtNanos = clock.nanos();
+        expiresAtNanos.set(clock.nanos());
         lastBeganAtNanos = clock.nanos() - SHORTEST_INTERVAL.toNanos();
     }
 
     /** Whether the lease is in force. One that is in use is renewed in the background, before anybody has to wait. */
     boolean isHeld() {
-        long remainingNanos = expiresAtNanos - clock.nanos();
+        long remainingNanos = remaining().toNanos();
         if (remainingNanos > 0 && remainingNanos < LENGTH.toNanos() / 2) {
             renewInBackground();
         }
@@ -67,19 +82,41 @@ final class ReadLease {
 
     /** Waits for a renewal that begins after this call, and returns whether one succeeded before the deadline. */
     boolean renew(Deadline deadline) {
-        boolean renewed;
+        return repeat(() -> renewals.callDetached(this, deadline), deadline);
+    }
+
+    /** Waits for a lease, which unlike a renewal may lack a change that has only just been published. */
+    boolean extend(Deadline deadline) {
+        return repeat(() -> extensions.callDetached(USEFUL_EXTENSION, deadline), deadline);
+    }
+
+    void extendFrom(LeaseSource parent) {
+        source = parent;
+    }
+
+    @Override
+    public Duration confirm(long digest, Duration wanted, Deadline deadline) {
+        if (remaining().compareTo(wanted) < 0) {
+            var _ = extensions.callDetached(wanted.plus(MARGIN_FOR_PASSING_ON), deadline);
+        }
+        // The copy is read last, so it is at least as late as the one that this lease was given for.
+        Duration left = remaining();
+        return left.compareTo(LENGTH.dividedBy(2)) > 0 && replication.copy().digest() == digest ? left : Duration.ZERO;
+    }
+
+    private static boolean repeat(Supplier<CompletableFuture<Optional<Boolean>>> attempt, Deadline deadline) {
+        boolean succeeded;
         do {
-            renewed = RequestCoalescer.valueNow(renewals.callDetached(this, deadline))
-                    .isPresent();
-        } while (!renewed && deadline.pause(SHORTEST_INTERVAL));
-        return renewed;
+            succeeded = RequestCoalescer.valueNow(attempt.get()).isPresent();
+        } while (!succeeded && deadline.pause(SHORTEST_INTERVAL));
+        return succeeded;
     }
 
     void renewInBackground() {
         if (isRenewingInBackground.compareAndSet(false, true)) {
             Thread.startVirtualThread(() -> {
                 try {
-                    var _ = renewals.callDetached(this, Deadline.after(PATIENCE));
+                    var _ = extensions.callDetached(USEFUL_EXTENSION, Deadline.after(PATIENCE));
                 } finally {
                     isRenewingInBackground.set(false);
                 }
@@ -87,13 +124,33 @@ final class ReadLease {
         }
     }
 
+    private Optional<Boolean> extendOnce(Duration wanted, Deadline deadline) {
+        if (isFailing || remaining().compareTo(wanted) < 0) {
+            long askedAtNanos = clock.nanos();
+            Duration granted = source.confirm(replication.copy().digest(), wanted, deadline.atMost(HEDGE_AFTER));
+            if (!granted.isPositive()) {
+                return RequestCoalescer.valueNow(renewals.callDetached(this, deadline));
+            }
+            holdUntil(askedAtNanos + granted.toNanos());
+        }
+        return Optional.of(true);
+    }
+
+    private void holdUntil(long nanos) {
+        expiresAtNanos.updateAndGet(held -> nanos - held > 0 ? nanos : held);
+        isFailing = false;
+    }
+
+    private Duration remaining() {
+        return Duration.ofNanos(Math.max(0, expiresAtNanos.get() - clock.nanos()));
+    }
+
     private Optional<Boolean> renewOnce() {
         try {
             clock.sleep(Duration.ofNanos(Math.max(0, lastBeganAtNanos + SHORTEST_INTERVAL.toNanos() - clock.nanos())));
             lastBeganAtNanos = clock.nanos();
             catchUp(Deadline.after(PATIENCE));
-            expiresAtNanos = lastBeganAtNanos + LENGTH.toNanos();
-            isFailing = false;
+            holdUntil(lastBeganAtNanos + LENGTH.toNanos());
             return Optional.of(true);
         } catch (NotApplied | InterruptedException e) {
             log.debug("Cannot renew the lease on the catalog: {}", e.getMessage());

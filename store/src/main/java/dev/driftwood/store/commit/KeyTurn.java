@@ -23,11 +23,6 @@ public record KeyTurn(long holder, long rank, boolean holdsOthers, boolean barsO
         return sentAtMillis << TIE_BITS | random >>> (Long.SIZE - TIE_BITS);
     }
 
-    /** How much later the caller with the second rank was sent. */
-    public static Duration timeBetween(long earlierRank, long laterRank) {
-        return Duration.ofMillis((laterRank - earlierRank) >> TIE_BITS);
-    }
-
     /** How long the turn may last, unless it is asked for again. One that bars others has lost in its turn, and may need longer. */
     public Duration lease() {
         return barsOthers ? LONGEST_LEASE : USUAL_LEASE;

@@ -33,7 +33,7 @@ record RoundDeciders(ShardPort shards, RoundHomes homes) implements RoundHomes {
             return question.get();
         } catch (StoreException.Unavailable silence) {
             throw new StoreException.Unavailable(
-                    String.valueOf(silence.getMessage()), new DeciderSilent(round, silence));
+                    String.valueOf(silence.getMessage()), new OtherShardSilent(round, silence));
         }
     }
 

@@ -1,6 +1,5 @@
 package dev.driftwood.store.commit;
 
-import java.time.Duration;
 import java.util.function.Function;
 
 /** What a key's leader says to a request for a {@link KeyTurn}, within a fraction of a second. */
@@ -13,12 +12,12 @@ public sealed interface TurnAnswer<T> {
      *
      * @param isNext if not, it must first give back all the turns that it has
      */
-    record Queued<T>(Duration expectedWait, boolean isNext) implements TurnAnswer<T> {}
+    record Queued<T>(boolean isNext) implements TurnAnswer<T> {}
 
     default <R> TurnAnswer<R> map(Function<T, R> convert) {
         return switch (this) {
             case Granted<T>(T key) -> new Granted<>(convert.apply(key));
-            case Queued<T>(var expectedWait, var isNext) -> new Queued<>(expectedWait, isNext);
+            case Queued<T>(var isNext) -> new Queued<>(isNext);
         };
     }
 }

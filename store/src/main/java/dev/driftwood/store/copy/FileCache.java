@@ -102,7 +102,8 @@ public final class FileCache {
     }
 
     private boolean isDiskSlow() {
-        return blobStore.hasDiskFallenBehind() && blobStore.diskLoad().isFarSlowerThan(DiskLoad.IDLE);
+        return blobStore.disks().hasAnyFallenBehind()
+                && blobStore.disks().load().isFarSlowerThan(DiskLoad.IDLE);
     }
 
     /** Counts a read, and returns the file's copy if it has one now. */

@@ -16,14 +16,16 @@ import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 
 /**
- * Where a {@link BlobStore} keeps what. Thread-safe.
+ * Where a {@link BlobStore} keeps what on one disk. Thread-safe.
  *
  * <pre>
  * hash-7f/HASH-ISSUED-NONCE   a sealed file, named by its ticket in hex, under the first byte of that name
  * incoming/HASH-ISSUED-NONCE  chunks that an uploader is pushing
  * copies/RANDOM               cached copies, which do not outlive the process
  * drafts/RANDOM               files that this process is writing, or deleting
- * scrubbed/                   the bookmarks of scrubbing and repair
+ * scrubbed/                   the bookmarks of scrubbing and repair, on the main disk
+ * disk-ID                     the {@link DiskLabel}, if the node has several disks
+ * retired/                    on an extra disk, the {@link RetiredFiles}
  * </pre>
  */
 final class BlobFolders {
@@ -32,6 +34,7 @@ final class BlobFolders {
     private static final Pattern FILE_NAME = Pattern.compile("[0-9a-f]{16}-[0-9a-f]{16}-[0-9a-f]{16}");
 
     private final Path root;
+    private final FileSyncs syncs;
     private final Path incoming;
     private final Path drafts;
     private final Path copies;
@@ -39,16 +42,17 @@ final class BlobFolders {
     /** The folders whose own names this process has made durable. */
     private final Set<Path> durable = ConcurrentHashMap.newKeySet();
 
-    BlobFolders(Path root) throws IOException {
+    BlobFolders(Path root, FileSyncs syncs) throws IOException {
+        this.syncs = syncs;
         this.root = root.toAbsolutePath();
         this.incoming = Files.createDirectories(root.resolve("incoming"));
         forgetFailedWrites(incoming);
         this.drafts = emptied(root.resolve("drafts"));
         this.copies = emptied(root.resolve("copies"));
-        FileSyncs.sync(this.root.resolve(".."));
+        syncs.sync(this.root.resolve(".."));
     }
 
-    void visit(BlobStore.Visitor visitor) throws IOException {
+    void visit(BlobStore.Visitor visitor) throws IOException, InterruptedException {
         try (var folders = Files.newDirectoryStream(root, FOLDER_PREFIX + "*")) {
             for (Path folder : folders) {
                 try (Stream<Path> paths = Files.list(folder)) {
@@ -85,9 +89,9 @@ final class BlobFolders {
 
     /** Makes the file's name durable, and that of its folder. */
     void syncFolderOf(Ticket file) throws IOException {
-        FileSyncs.sync(folderOf(file));
+        syncs.sync(folderOf(file));
         if (!durable.contains(folderOf(file))) {
-            FileSyncs.sync(root);
+            syncs.sync(root);
             durable.add(folderOf(file));
         }
     }

@@ -5,7 +5,7 @@ import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import dev.driftwood.base.Deadline;
-import dev.driftwood.base.load.DiskLoad;
+import dev.driftwood.base.MonotonicClock;
 import dev.driftwood.store.wire.StoredFile;
 import dev.driftwood.store.wire.Ticket;
 import java.io.Closeable;
@@ -20,6 +20,7 @@ import java.time.Instant;
 import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLongArray;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
@@ -27,53 +28,45 @@ import java.util.stream.Stream;
 
 /**
  * This node's files. A file reaches its place only checked and synced, and whole unless a block is lost everywhere. It never changes there. That place
- * depends on its key's hash and not on its shard, so a split moves no file.
+ * depends on its ticket and the {@link DiskSet}, and not on its shard, so a split moves no file.
  *
  * <p>The folder outlives the node's identity, so a node that rejoins as a new member need not fetch what it still has.
  */
 public final class BlobStore {
     private static final int SEAL_LOCKS = 1024;
 
-    private final BlobFolders folders;
-    private final DiskSpace space;
-    private final FileSyncs syncs = new FileSyncs();
+    private final DiskSet disks;
+    private final BlobReaders readers;
     private final AtomicLongArray stepsCheckedUnderLock = new AtomicLongArray(SEAL_LOCKS);
-    private final FrameLoader loader;
-    private final SkippableCacheWrites copyWrites = new SkippableCacheWrites();
+
     private final List<ReentrantLock> sealLocks =
             Stream.generate(ReentrantLock::new).limit(SEAL_LOCKS).toList();
 
+    interface Step {
+        void run() throws IOException;
+    }
+
     public interface Visitor {
-        void see(List<Ticket> files) throws IOException;
+        void see(List<Ticket> files) throws IOException, InterruptedException;
     }
 
     /** With the least memory for reading, and no cache. */
     public BlobStore(Path root, long reserveBytes) throws IOException {
-        this(root, reserveBytes, new BufferPool(BufferPool.LEAST_BYTES, 0, System::nanoTime));
+        this(new DiskFolders(root), reserveBytes, new BufferPool(BufferPool.LEAST_BYTES, 0, System::nanoTime));
     }
 
-    public BlobStore(Path root, long reserveBytes, BufferPool pool) throws IOException {
-        this.loader = new FrameLoader(pool, new DiskScheduler(new DiskThreads(), System::nanoTime));
-        this.folders = new BlobFolders(root);
-        this.space = new DiskSpace(root, reserveBytes);
+    public BlobStore(DiskFolders folders, long reserveBytes, BufferPool pool) throws IOException {
+        this.disks = new DiskSet(folders, reserveBytes, MonotonicClock.SYSTEM);
+        this.readers = new BlobReaders(disks, pool, new LongAdder());
     }
 
-    public DiskSpace space() {
-        return space;
+    public DiskSet disks() {
+        return disks;
     }
 
-    public DiskLoad diskLoad() {
-        return loader.disk().load();
-    }
-
-    /** See {@link DiskScheduler#hasFallenBehind}. */
-    public boolean hasDiskFallenBehind() {
-        return loader.disk().hasFallenBehind();
-    }
-
-    /** What readers, repair and scrubbing have taken from the disk. */
+    /** What readers, repair and scrubbing have taken from the disks. */
     public long bytesRead() {
-        return loader.bytesRead().sum();
+        return readers.bytesRead().sum();
     }
 
     /** It touches no disk, so a file that is missing shows only when it is read. */
@@ -83,12 +76,12 @@ public final class BlobStore {
 
     /** @param since when the work that needs a read began. Older work is served first */
     public ChecksumVerifyingFile open(StoredFile file, LongSupplier since) {
-        return new ChecksumVerifyingFile(pathOf(file.getTicket()), file, loader, since);
+        return readers.open(file, since);
     }
 
     /** For repair and scrubbing, whose reads yield to all others. */
     public UncachedFile openInBackground(StoredFile file) {
-        return new UncachedFile(pathOf(file.getTicket()), file, loader, loader.disk()::backgroundSince);
+        return readers.openUncached(file, readers::backgroundSince);
     }
 
     /** Whether the file is here at its full length. Its bytes are not read. */
@@ -98,60 +91,70 @@ public final class BlobStore {
 
     /** Whether nothing of the file is here, for certain. */
     public boolean isAbsent(StoredFile file) {
-        return Files.notExists(pathOf(file.getTicket()));
+        return disks.searchOrderFor(file.getTicket()).stream()
+                .allMatch(disk -> Files.notExists(disk.folders.pathOf(file.getTicket())));
     }
 
-    public PartialFile draft() throws IOException {
-        return new PartialFile(folders.unusedDraft(), space, syncs);
+    public PartialFile draft(Ticket file) throws IOException {
+        Disk disk = disks.forNew(file);
+        return new PartialFile(disk, disk.syncs);
     }
 
     /** For repair, whose syncs yield to those of uploads. */
-    public PartialFile draftInBackground() throws IOException {
-        return new PartialFile(folders.unusedDraft(), space, syncs.inBackground());
+    public PartialFile draftInBackground(Ticket file) throws IOException {
+        Disk disk = disks.forNew(file);
+        return new PartialFile(disk, disk.syncs.inBackground());
     }
 
     /** For a request. See {@link PartialFile#append(ByteBuffer, Supplier)}. */
-    public PartialFile draft(Supplier<Deadline> patience) throws IOException {
-        return DiskWriters.run(this::draft, patience, PartialFile::close);
+    public PartialFile draft(Ticket file, Supplier<Deadline> patience) throws IOException {
+        Disk disk = disks.forNew(file);
+        return disk.writers.run(() -> new PartialFile(disk, disk.syncs), patience, PartialFile::close);
     }
 
     public SparseCacheFile sparse(StoredFile file) throws IOException {
-        return new SparseCacheFile(folders.unusedCopy(), file, space, loader, copyWrites);
+        Disk disk = disks.forNew(file.getTicket());
+        return new SparseCacheFile(disk.folders.unusedCopy(), file, disk, readers.loaderOn(disk));
     }
 
     /** Stores a part of a file that another node wrote. Chunks may repeat; {@link #seal} checks the whole. */
     public void receive(Ticket ticket, long position, ByteBuffer chunk) throws IOException {
-        Path path = folders.chunksOf(ticket);
+        Disk disk = disks.receiving(ticket);
+        Path path = disk.folders.chunksOf(ticket);
         int length = chunk.remaining();
         try (FileChannel channel = FileChannel.open(path, CREATE, WRITE)) {
-            space.write(channel, chunk, position);
+            disk.space.write(channel, chunk, position);
         }
-        syncs.syncIfDue(path, position, length);
+        disk.syncs.syncIfDue(path, position, length);
     }
 
     /** Whether chunks of the file were received in the last {@code span}. */
     public boolean isArriving(Ticket ticket, Duration span) {
-        return changedWithin(folders.chunksOf(ticket), span);
+        return disks.inService().stream().anyMatch(disk -> changedWithin(disk.folders.chunksOf(ticket), span));
     }
 
     /** Makes the received chunks a durable file, unless a sound one is here already. */
     public void seal(StoredFile file) throws IOException {
-        install(file, folders.chunksOf(file.getTicket()), syncs);
+        Disk disk = disks.receiving(file.getTicket());
+        install(file, disk, disk.folders.chunksOf(file.getTicket()), disk.syncs);
     }
 
     /** Makes a finished draft a durable file, unless a sound one is here already. The draft stays readable. */
     public void seal(StoredFile file, PartialFile draft) throws IOException {
-        install(file, Files.createLink(folders.unusedDraft(), draft.path()), draft.syncs());
+        install(file, draft.disk(), Files.createLink(draft.disk().folders.unusedDraft(), draft.path()), draft.syncs());
     }
 
     /** A count that grows while the disk checks or syncs this file, or one that it has to wait for. It never blocks. */
     public long progressTowards(Ticket ticket) {
-        return stepsCheckedUnderLock.get(sealLockNumberOf(ticket)) + syncs.stepsEnded();
+        return stepsCheckedUnderLock.get(sealLockNumberOf(ticket))
+                + disks.inService().stream()
+                        .mapToLong(disk -> disk.syncs.stepsEnded())
+                        .sum();
     }
 
     /** Whether the file is here and every byte of it passes. If so, it is also durable when this returns. */
     public boolean confirm(StoredFile file) {
-        return confirm(file, loader.disk()::backgroundSince);
+        return confirm(file, readers::backgroundSince);
     }
 
     private boolean confirm(StoredFile file, LongSupplier since) {
@@ -169,22 +172,21 @@ public final class BlobStore {
 
     /** A file may have been put here by a copy of the disk, or by a process that died before its last sync. */
     public void makeDurable(StoredFile file) throws IOException {
-        FileSyncs.sync(pathOf(file.getTicket()));
-        folders.syncFolderOf(file.getTicket());
+        Disk disk = disks.holding(file.getTicket());
+        disk.syncs.sync(disk.folders.pathOf(file.getTicket()));
+        disk.folders.syncFolderOf(file.getTicket());
     }
 
-    private void install(StoredFile file, Path source, FileSyncs through) throws IOException {
-        ReentrantLock lock = sealLockOf(file.getTicket());
-        lock.lock();
-        // The source goes under the lock, or a repeated seal could check one file and move another into place.
-        try (Closeable _ = () -> Files.deleteIfExists(source)) {
-            if (!confirm(file, System::nanoTime)) {
-                DraftCheck.verify(source, file, () -> noteStepChecked(file));
-                place(file, source, through);
+    private void install(StoredFile file, Disk disk, Path source, FileSyncs through) throws IOException {
+        underSealLock(file.getTicket(), () -> {
+            // The source goes under the lock, or a repeated seal could check one file and move another into place.
+            try (Closeable _ = () -> Files.deleteIfExists(source)) {
+                if (!confirm(file, System::nanoTime)) {
+                    DraftCheck.verify(disk.writers, source, file, () -> noteStepChecked(file));
+                    place(file, disk, source, through);
+                }
             }
-        } finally {
-            lock.unlock();
-        }
+        });
     }
 
     /**
@@ -192,16 +194,13 @@ public final class BlobStore {
      * copies. It does nothing if the file that is here may have a sound block which the draft lacks.
      */
     public void keepRemains(StoredFile file, PartialFile draft) throws IOException {
-        ReentrantLock lock = sealLockOf(file.getTicket());
-        lock.lock();
-        try {
-            BitSet lost = unsoundBlocks(draft.path(), file, 0, file.getSize());
+        underSealLock(file.getTicket(), () -> {
+            BitSet lost = new UncachedFile(draft.path(), file, readers.loaderOn(draft.disk()), readers::backgroundSince)
+                    .damagedBlocks(0, file.getSize());
             if (lost.stream().allMatch(block -> isProvedUnsound(file, block))) {
-                place(file, draft.path(), draft.syncs());
+                place(file, draft.disk(), draft.path(), draft.syncs());
             }
-        } finally {
-            lock.unlock();
-        }
+        });
     }
 
     private boolean isProvedUnsound(StoredFile file, long block) {
@@ -219,7 +218,11 @@ public final class BlobStore {
      * @throws IOException if that cannot be told
      */
     public BitSet unsoundBlocks(StoredFile file, long offset, long length) throws IOException {
-        return unsoundBlocks(pathOf(file.getTicket()), file, offset, length);
+        try {
+            return openInBackground(file).damagedBlocks(offset, length);
+        } catch (NoSuchFileException _) {
+            return ChecksummedBlobFormat.allBlocksOf(length);
+        }
     }
 
     /** The same for a node that may delete its own copy on this word. A file that is being put in place is not durable yet. */
@@ -231,34 +234,57 @@ public final class BlobStore {
         return unsound;
     }
 
-    private BitSet unsoundBlocks(Path path, StoredFile file, long offset, long length) throws IOException {
-        try {
-            return new UncachedFile(path, file, loader, loader.disk()::backgroundSince).damagedBlocks(offset, length);
-        } catch (NoSuchFileException _) {
-            return ChecksummedBlobFormat.allBlocksOf(length);
+    void place(StoredFile file, Disk disk, Path source, FileSyncs through) throws IOException {
+        Ticket ticket = file.getTicket();
+        Disk before = disks.holding(ticket);
+        through.syncFinished(source);
+        disk.folders.createFolderOf(ticket);
+        Files.move(source, disk.folders.pathOf(ticket), ATOMIC_MOVE);
+        readers.forget(ticket);
+        disk.folders.syncFolderOf(ticket);
+        if (before.id() != disk.id()) {
+            Files.deleteIfExists(before.folders.pathOf(ticket));
         }
     }
 
-    private void place(StoredFile file, Path source, FileSyncs through) throws IOException {
-        through.syncFinished(source);
-        folders.createFolderOf(file.getTicket());
-        Files.move(source, pathOf(file.getTicket()), ATOMIC_MOVE);
-        loader.pool().forget(pathOf(file.getTicket()));
-        folders.syncFolderOf(file.getTicket());
+    /**
+     * Leaves one copy of the file, on the disk where it belongs. That fills a disk that has been added, and relieves one that is
+     * nearly full.
+     */
+    public void rebalance(StoredFile file) throws IOException {
+        new FileMover(this, disks).rebalance(file);
+    }
+
+    void underSealLock(Ticket file, Step step) throws IOException {
+        ReentrantLock lock = sealLockOf(file);
+        lock.lock();
+        try {
+            step.run();
+        } finally {
+            lock.unlock();
+        }
     }
 
     /** Shows every sealed file, a batch at a time. The hashes in one batch are close. */
-    public void visit(Visitor visitor) throws IOException {
-        folders.visit(visitor);
+    public void visit(Visitor visitor) throws IOException, InterruptedException {
+        for (Disk disk : disks.inService()) {
+            disk.folders.visit(visitor);
+        }
     }
 
     public boolean delete(Ticket file) throws IOException {
-        loader.pool().forget(pathOf(file));
+        readers.forget(file);
         return Files.deleteIfExists(pathOf(file));
     }
 
     /** Deletes the chunks of uploads that have been silent for {@code idle}. One that wakes sends them again. */
     public void dropStalledChunks(Duration idle) throws IOException {
+        for (Disk disk : disks.inService()) {
+            dropStalledChunks(disk.folders, idle);
+        }
+    }
+
+    private void dropStalledChunks(BlobFolders folders, Duration idle) throws IOException {
         for (Ticket ticket : folders.arriving()) {
             ReentrantLock lock = sealLockOf(ticket);
             if (!isArriving(ticket, idle) && lock.tryLock()) {
@@ -273,16 +299,17 @@ public final class BlobStore {
 
     /** Takes a file away at once, and returns where it now is. Deleting a large one takes longer. */
     Path detach(Ticket file) throws IOException {
-        loader.pool().forget(pathOf(file));
-        return Files.move(pathOf(file), folders.unusedDraft(), ATOMIC_MOVE);
+        readers.forget(file);
+        BlobFolders folders = disks.holding(file).folders;
+        return Files.move(folders.pathOf(file), folders.unusedDraft(), ATOMIC_MOVE);
     }
 
     public Path bookmarkOf(String name) throws IOException {
-        return folders.bookmarkOf(name);
+        return disks.main().folders.bookmarkOf(name);
     }
 
     public Path pathOf(Ticket ticket) {
-        return folders.pathOf(ticket);
+        return disks.holding(ticket).folders.pathOf(ticket);
     }
 
     ReentrantLock sealLockOf(Ticket ticket) {
@@ -299,10 +326,10 @@ public final class BlobStore {
     }
 
     private void verifyOnDisk(StoredFile file, LongSupplier since) throws IOException {
-        var stored = new UncachedFile(pathOf(file.getTicket()), file, loader, since);
+        UncachedFile stored = readers.openUncached(file, since);
         stored.verifyFooter();
         for (long at = 0, step; at < file.getSize(); at += step) {
-            step = Math.min(loader.disk().requestBytes(), file.getSize() - at);
+            step = Math.min(stored.requestBytes(), file.getSize() - at);
             stored.verify(at, step);
             noteStepChecked(file);
         }

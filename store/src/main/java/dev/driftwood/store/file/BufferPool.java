@@ -22,20 +22,22 @@ import org.jspecify.annotations.Nullable;
  * </pre>
  *
  * A queued {@link Frame} has no memory, so any number may wait for a slow disk. Frames that were read once are evicted first,
- * so a stream of cold objects does not push out the hot ones. An unread frame gives way only to one that a reader is waiting for.
+ * so a stream of cold objects does not push out the hot ones. A frame is unread until all who are expected have passed it, so readers who
+ * queue for cores at the same time share one read, however small the cache. It gives way only to one that a reader is waiting for.
  *
  * <p><b>Why it is safe.</b> A slot is reused only when its frame has loaded or failed, has no pin, and can no longer be found.
  * Readers are given copies of checked blocks, and never the pool's memory.
  */
 public final class BufferPool {
-    /** Twice what the disk is given at once, so a read that waits for a slot waits only for readers that are copying. */
-    public static final long LEAST_BYTES = 2 * DiskScheduler.MOST_BYTES_AT_ONCE;
+    /** For a node with one disk. */
+    public static final long LEAST_BYTES = leastBytesFor(1);
 
-    /** After this an unread frame is taken for a wrong forecast, and counts as read once. */
+    /** After this an unread frame is taken for a wrong forecast, and counts as read. */
     private static final long UNREAD_LIFE_NANOS = Duration.ofSeconds(2).toNanos();
 
     private static final double MOST_SHARE_READ_AGAIN = 0.75;
 
+    private final long leastBytes;
     private final long capacityBytes;
     private final long cacheBytes;
     private final LongSupplier nanoTime;
@@ -49,15 +51,25 @@ public final class BufferPool {
 
     /** @param cacheBytes how much of it may hold what has been read already */
     public BufferPool(long capacityBytes, long cacheBytes, LongSupplier nanoTime) {
-        this.capacityBytes = Math.max(LEAST_BYTES, capacityBytes);
+        this(capacityBytes, cacheBytes, 1, nanoTime);
+    }
+
+    public BufferPool(long capacityBytes, long cacheBytes, int disks, LongSupplier nanoTime) {
+        this.leastBytes = leastBytesFor(disks);
+        this.capacityBytes = Math.max(leastBytes, capacityBytes);
         this.cacheBytes = cacheBytes;
         this.nanoTime = nanoTime;
         this.memory = new FrameMemory(this.capacityBytes);
     }
 
+    /** More than the disks are given at once, so a read that waits for a slot waits only for readers that are copying. */
+    private static long leastBytesFor(int disks) {
+        return (disks + 1L) * DiskScheduler.MOST_BYTES_AT_ONCE;
+    }
+
     /** Does without so much of its memory until it is told otherwise. */
     public synchronized void lend(long bytes) {
-        memory.limitTo(Math.max(LEAST_BYTES, capacityBytes - bytes));
+        memory.limitTo(Math.max(leastBytes, capacityBytes - bytes));
         Stream.of(unread, readOnce, readAgain)
                 .flatMap(SequencedSet::stream)
                 .filter(frame -> !memory.isUsable(frame.slot))
@@ -110,6 +122,28 @@ public final class BufferPool {
         return Objects.requireNonNull(pin(path, from));
     }
 
+    /** Keeps what it has of the range for one more reader. */
+    synchronized void expectReader(Path path, long from, long to) {
+        for (long at = from - from % Frame.BYTES; at < to && files.containsKey(path); at += Frame.BYTES) {
+            Frame frame = find(path, at);
+            if (frame != null && frame.expectedReaders++ == 0) {
+                var _ = readOnce.remove(frame) || readAgain.remove(frame);
+                markUnread(frame);
+            }
+        }
+    }
+
+    private void markUnread(Frame frame) {
+        frame.unreadSinceNanos = nanoTime.getAsLong();
+        unread.add(frame);
+    }
+
+    private void markRead(Frame frame) {
+        frame.expectedReaders = 0;
+        var _ = unread.remove(frame) || readOnce.remove(frame);
+        (frame.wasPassed ? readAgain : readOnce).addLast(frame);
+    }
+
     /** The frame with this offset, if it is loaded or queued. */
     synchronized @Nullable Frame pin(Path path, long offset) {
         Frame frame = find(path, offset - offset % Frame.BYTES);
@@ -125,9 +159,10 @@ public final class BufferPool {
         if (!canBeFound(frame)) {
             releaseIfUnused(frame);
         } else if (isPassed) {
-            boolean isFirstReading = unread.remove(frame);
-            readOnce.remove(frame);
-            (isFirstReading ? readOnce : readAgain).addLast(frame);
+            if (--frame.expectedReaders <= 0) {
+                markRead(frame);
+            }
+            frame.wasPassed = true;
         }
         trim();
         notifyAll();
@@ -169,8 +204,7 @@ public final class BufferPool {
     synchronized void noteLoaded(Frame frame, int[] sums) {
         frame.loaded.complete(sums);
         if (canBeFound(frame)) {
-            frame.loadedAtNanos = nanoTime.getAsLong();
-            unread.add(frame);
+            markUnread(frame);
         } else {
             releaseIfUnused(frame);
         }
@@ -206,8 +240,8 @@ public final class BufferPool {
     }
 
     private void trim() {
-        while (!unread.isEmpty() && nanoTime.getAsLong() - unread.getFirst().loadedAtNanos > UNREAD_LIFE_NANOS) {
-            readOnce.add(unread.removeFirst());
+        while (!unread.isEmpty() && nanoTime.getAsLong() - unread.getFirst().unreadSinceNanos > UNREAD_LIFE_NANOS) {
+            markRead(unread.getFirst());
         }
         long mostFrames = Math.min(cacheBytes, memory.usableBytes()) / Frame.BYTES;
         while (readAgain.size() > MOST_SHARE_READ_AGAIN * (double) mostFrames) {

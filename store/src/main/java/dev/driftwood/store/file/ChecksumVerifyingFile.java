@@ -20,7 +20,7 @@ import java.util.function.Supplier;
  */
 public final class ChecksumVerifyingFile {
     /** This bounds what one wrong forecast can waste. A reader that needs more asks again as it goes on. */
-    private static final long MAX_BYTES_AHEAD = 32 << 20;
+    public static final long MAX_BYTES_AHEAD = 32 << 20;
 
     /** Beyond this, the disk's queue takes only what a reader is waiting for. */
     private static final long MAX_QUEUED_BYTES = 1 << 30;
@@ -47,6 +47,11 @@ public final class ChecksumVerifyingFile {
         return pool.bytesMissing(path, offset, offset + length) == 0;
     }
 
+    /** Keeps whatever part of the range is in memory or queued for one more reader. */
+    public void expectReader(long offset, long length) {
+        pool.expectReader(path, offset, offset + Math.min(length, MAX_BYTES_AHEAD));
+    }
+
     /**
      * Queues whatever part of the range is neither in memory nor queued. So the queue's length tells the next reader how long
      * it would wait.
@@ -58,7 +63,7 @@ public final class ChecksumVerifyingFile {
         if (offset >= end || pool.covers(path, offset, end)) {
             return true;
         }
-        synchronized (loader) {
+        synchronized (loader.disk()) {
             if (timeLeft.isPresent() && !loader.disk().admits(pool.bytesMissing(path, offset, end), timeLeft.get())) {
                 return false;
             }

@@ -25,7 +25,12 @@ public final class DiskSpace {
         return FreeSpace.under(folder).room() < reserveBytes / 2;
     }
 
-    public void demand(long bytes) throws DiskFullException {
+    /** What is free beyond the reserve. It may be negative. */
+    long spareBytes() {
+        return FreeSpace.under(folder).room() - reserveBytes;
+    }
+
+    void demand(long bytes) throws DiskFullException {
         FreeSpace free = FreeSpace.under(folder);
         if (free.roomAfter(bytes) < reserveBytes) {
             throw new DiskFullException(free.room(), reserveBytes);

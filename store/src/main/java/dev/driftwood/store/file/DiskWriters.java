@@ -5,16 +5,25 @@ import java.io.IOException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
-import java.util.concurrent.Executors;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 
-/** Writes on behalf of requests. A write to a stalled disk cannot be interrupted, so it must not have their threads. */
+/** Writes to one disk on behalf of requests. A write to a stalled disk cannot be interrupted, so it must not have their threads. */
 final class DiskWriters {
 
     private static final int THREADS = 8;
 
-    private static final Executor POOL = Executors.newFixedThreadPool(
-            THREADS, Thread.ofPlatform().name("disk-writer-", 0).daemon().factory());
+    private static final long IDLE_SECONDS = 60;
+
+    private final ThreadPoolExecutor pool = new ThreadPoolExecutor(
+            THREADS,
+            THREADS,
+            IDLE_SECONDS,
+            TimeUnit.SECONDS,
+            new LinkedBlockingQueue<>(),
+            Thread.ofPlatform().name("disk-writer-", 0).daemon().factory());
 
     interface Write<T> {
         T run() throws IOException;
@@ -24,19 +33,21 @@ final class DiskWriters {
         void undo(T result) throws IOException;
     }
 
-    private DiskWriters() {}
+    DiskWriters() {
+        pool.allowCoreThreadTimeOut(true);
+    }
 
     /**
      * @param patience how long to wait for the disk. It is asked again when that has run out
      * @param ifLate is given the result of a write that ends after its caller has stopped waiting
      */
-    static <T> T run(Write<T> write, Supplier<Deadline> patience, Undoing<T> ifLate) throws IOException {
-        return runOn(POOL, write, patience, ifLate);
+    <T> T run(Write<T> write, Supplier<Deadline> patience, Undoing<T> ifLate) throws IOException {
+        return runOn(pool, write, patience, ifLate);
     }
 
     /** For a write that nobody waits for. */
-    static void start(Runnable write) {
-        POOL.execute(write);
+    void start(Runnable write) {
+        pool.execute(write);
     }
 
     static <T> T runOn(Executor threads, Write<T> write, Supplier<Deadline> patience, Undoing<T> ifLate)

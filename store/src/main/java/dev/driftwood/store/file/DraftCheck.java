@@ -19,7 +19,7 @@ final class DraftCheck {
 
     private DraftCheck() {}
 
-    static void verify(Path path, StoredFile file, Runnable afterEachStep) throws IOException {
+    static void verify(DiskWriters writers, Path path, StoredFile file, Runnable afterEachStep) throws IOException {
         var sums = new BlockChecksums(file.getTicket());
         try (FileChannel channel = FileChannel.open(path)) {
             DiskWriters.Write<Boolean> turn = () -> {
@@ -40,7 +40,7 @@ final class DraftCheck {
                 return true;
             };
             for (boolean isDone = false; !isDone; ) {
-                isDone = DiskWriters.run(turn, ChecksumVerifyingFile::endless, _ -> {});
+                isDone = writers.run(turn, ChecksumVerifyingFile::endless, _ -> {});
             }
         }
     }

@@ -4,7 +4,6 @@ import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import dev.driftwood.base.Deadline;
-import dev.driftwood.base.FatalError;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.foreign.Arena;
@@ -14,8 +13,10 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
 
-/** Makes a blob store's files durable, through one {@link SyncByteLimiter}. Thread-safe. */
+/** Makes one disk's files durable, through one {@link SyncByteLimiter}. Thread-safe. */
 final class FileSyncs {
     /** A growing file is synced this often, so that dirty pages stay few and the last sync is short. */
     private static final long SYNC_EVERY_BYTES = 8 << 20;
@@ -25,19 +26,25 @@ final class FileSyncs {
 
     private final SyncByteLimiter window;
     private final boolean isBackground;
+    private final Consumer<IOException> onFailure;
+    private final AtomicBoolean hasFailed;
 
-    FileSyncs() {
-        this(new SyncByteLimiter(System::nanoTime), false);
+    /** @param onFailure must see to it that the disk is not used again until it has been opened anew */
+    FileSyncs(Consumer<IOException> onFailure) {
+        this(new SyncByteLimiter(System::nanoTime), false, onFailure, new AtomicBoolean());
     }
 
-    private FileSyncs(SyncByteLimiter window, boolean isBackground) {
+    private FileSyncs(
+            SyncByteLimiter window, boolean isBackground, Consumer<IOException> onFailure, AtomicBoolean hasFailed) {
+        this.onFailure = onFailure;
+        this.hasFailed = hasFailed;
         this.window = window;
         this.isBackground = isBackground;
     }
 
     /** For repairs, which yield to uploads, and wait for as long as that takes. */
     FileSyncs inBackground() {
-        return new FileSyncs(window, true);
+        return new FileSyncs(window, true, onFailure, hasFailed);
     }
 
     long stepsEnded() {
@@ -75,7 +82,7 @@ final class FileSyncs {
     }
 
     /** Java can sync a part of a file only through a mapping. */
-    private static void syncRange(Path path, long position, long length) throws IOException {
+    private void syncRange(Path path, long position, long length) throws IOException {
         try (FileChannel channel = FileChannel.open(path, READ, WRITE);
                 Arena arena = Arena.ofConfined()) {
             if (position + length <= channel.size()) {
@@ -83,20 +90,30 @@ final class FileSyncs {
                         .force();
             }
         } catch (UncheckedIOException failure) {
-            throw FatalError.stop("could not sync " + path, failure);
+            throw failed(path, failure);
         }
     }
 
     /** After a failed sync the kernel may have dropped the dirty pages and would report success the next time. */
-    static void sync(Path path) throws IOException {
+    void sync(Path path) throws IOException {
         try (FileChannel channel = FileChannel.open(path)) {
             try {
                 channel.force(true);
             } catch (ClosedChannelException interrupted) {
                 throw interrupted;
             } catch (IOException failure) {
-                throw FatalError.stop("could not sync " + path, failure);
+                throw failed(path, failure);
             }
         }
+        if (hasFailed.get()) {
+            throw new IOException("an earlier sync has failed on the disk of " + path);
+        }
+    }
+
+    private IOException failed(Path path, Exception cause) {
+        var failure = new IOException("could not sync " + path, cause);
+        hasFailed.set(true);
+        onFailure.accept(failure);
+        return failure;
     }
 }

@@ -20,7 +20,9 @@ import org.jspecify.annotations.Nullable;
 final class Frame {
     static final int BYTES = 256 << 10;
 
+    /** Where its file is looked for first, which names it in the pool. */
     final Path path;
+
     final long offset;
     final int length;
 
@@ -30,14 +32,23 @@ final class Frame {
     /** The request that it is a part of, while that is in the disk's queue. */
     volatile DiskScheduler.@Nullable Read read;
 
+    /** Where its file was found. */
+    volatile Path source;
+
     // The pool's lock guards the rest.
     int pins;
+
+    /** How many readers have yet to pass it, by their forecasts. It is loaded for the first. */
+    int expectedReaders = 1;
+
+    boolean wasPassed;
     int slot = FrameMemory.NO_SLOT;
     MemorySegment memory = MemorySegment.NULL;
-    long loadedAtNanos;
+    long unreadSinceNanos;
 
     Frame(Path path, long offset, int length) {
         this.path = path;
+        this.source = path;
         this.offset = offset;
         this.length = length;
     }
@@ -77,7 +88,7 @@ final class Frame {
         var crc = new CRC32C();
         for (long block = from - from % BLOCK_BYTES; block < end() && into.hasRemaining(); block += BLOCK_BYTES) {
             if (!isSound(block, ticket, content, crc)) {
-                throw new DamagedFileException(path, "block " + block / BLOCK_BYTES + " fails its checksum");
+                throw new DamagedFileException(source, "block " + block / BLOCK_BYTES + " fails its checksum");
             }
             int start = (int) (Math.max(from, block) - offset);
             into.put(content.position(start).limit(start + Math.min(content.remaining(), into.remaining())));

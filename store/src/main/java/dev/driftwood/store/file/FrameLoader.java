@@ -1,14 +1,26 @@
 package dev.driftwood.store.file;
 
 import java.io.IOException;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Supplier;
 
-/** Reads frames from the disk into the {@link BufferPool}. Neighbours share a request, as long as the disk is quick. Thread-safe. */
-record FrameLoader(BufferPool pool, DiskScheduler disk, LongAdder bytesRead) {
+/**
+ * Reads a file's frames into the {@link BufferPool}. Neighbours share a request, as long as the disk is quick. Thread-safe.
+ *
+ * @param disk where the file is expected
+ * @param elsewhere where to look, in turn, if it is not there
+ */
+record FrameLoader(BufferPool pool, DiskScheduler disk, LongAdder bytesRead, Supplier<Iterator<Place>> elsewhere) {
+    record Place(DiskScheduler disk, Path path) {}
+
     FrameLoader(BufferPool pool, DiskScheduler disk) {
-        this(pool, disk, new LongAdder());
+        this(pool, disk, new LongAdder(), Collections::emptyIterator);
     }
 
     /** Queues new frames of one file, which are in order. */
@@ -19,15 +31,32 @@ record FrameLoader(BufferPool pool, DiskScheduler disk, LongAdder bytesRead) {
     }
 
     void submitAsOne(List<Frame> run, StoredSums sums, long since) {
+        submitTo(new Place(disk, run.getFirst().path), elsewhere, run, sums, since);
+    }
+
+    private void submitTo(Place place, Supplier<Iterator<Place>> others, List<Frame> run, StoredSums sums, long since) {
         int bytes = (int) (run.getLast().end() - run.getFirst().offset);
-        DiskScheduler.Read read = disk.submit(since, run.getFirst().offset, bytes, () -> load(run, sums));
+        DiskScheduler.Read read = place.disk().submit(since, run.getFirst().offset, bytes, () -> {
+            try {
+                load(place.path(), run, sums);
+            } catch (IOException | InterruptedException | RuntimeException e) {
+                Iterator<Place> rest = others.get();
+                if (e instanceof NoSuchFileException && rest.hasNext()) {
+                    submitTo(rest.next(), () -> rest, run, sums, since);
+                } else {
+                    IOException failure = e instanceof IOException known ? known : new IOException(e);
+                    run.forEach(frame -> pool.noteFailed(frame, failure));
+                }
+            }
+        });
         run.forEach(frame -> frame.read = read);
     }
 
-    private void load(List<Frame> frames, StoredSums sums) {
-        try (var file = new DirectFile(frames.getFirst().path)) {
+    private void load(Path path, List<Frame> frames, StoredSums sums) throws IOException, InterruptedException {
+        try (var file = new DirectFile(path)) {
             List<Frame> allocated = new ArrayList<>();
             for (Frame frame : frames) {
+                frame.source = path;
                 if (pool.allocate(frame)) {
                     allocated.add(frame);
                 }
@@ -35,9 +64,6 @@ record FrameLoader(BufferPool pool, DiskScheduler disk, LongAdder bytesRead) {
             for (List<Frame> run : runsOf(allocated, frames.size())) {
                 read(run, file, sums);
             }
-        } catch (IOException | InterruptedException | RuntimeException e) {
-            IOException failure = e instanceof IOException known ? known : new IOException(e);
-            frames.forEach(frame -> pool.noteFailed(frame, failure));
         }
     }
 
@@ -50,7 +76,7 @@ record FrameLoader(BufferPool pool, DiskScheduler disk, LongAdder bytesRead) {
                         .toList());
         bytesRead.add(count);
         if (start + count < run.getLast().end()) {
-            throw new DamagedFileException(run.getFirst().path, "it is too short");
+            throw new DamagedFileException(run.getFirst().source, "it is too short");
         }
         // The last first, so that a reader who is woken by one frame does not go to sleep again for the next.
         for (Frame frame : run.reversed()) {

@@ -18,21 +18,21 @@ import java.util.function.Supplier;
  */
 public final class PartialFile implements AutoCloseable {
     private final Path path;
-    private final DiskSpace space;
+    private final Disk disk;
     private final FileSyncs syncs;
     private final FileChannel channel;
     private long length;
 
-    PartialFile(Path path, DiskSpace space, FileSyncs syncs) throws IOException {
-        this.path = path;
-        this.space = space;
+    PartialFile(Disk disk, FileSyncs syncs) throws IOException {
+        this.path = disk.folders.unusedDraft();
+        this.disk = disk;
         this.syncs = syncs;
         this.channel = FileChannel.open(path, CREATE_NEW, WRITE);
     }
 
     /** Leaves the buffer's position where it is. */
     public void append(ByteBuffer bytes) throws IOException {
-        space.write(channel, bytes.duplicate(), length);
+        disk.space.write(channel, bytes.duplicate(), length);
         length += bytes.remaining();
     }
 
@@ -43,7 +43,7 @@ public final class PartialFile implements AutoCloseable {
      */
     public void append(ByteBuffer bytes, Supplier<Deadline> patience) throws IOException {
         ByteBuffer own = bytes.duplicate();
-        var _ = DiskWriters.run(
+        var _ = disk.writers.run(
                 () -> {
                     append(own);
                     return own;
@@ -66,6 +66,15 @@ public final class PartialFile implements AutoCloseable {
     /** Call with each range that was appended, if the draft will be sealed here. */
     public void syncIfDue(long position, int length) throws IOException {
         syncs.syncIfDue(path, position, length);
+    }
+
+    /** Fails at once if so many more bytes would not fit. */
+    public void demandRoom(long bytes) throws DiskFullException {
+        disk.space.demand(bytes);
+    }
+
+    Disk disk() {
+        return disk;
     }
 
     FileSyncs syncs() {

@@ -12,7 +12,12 @@ final class SkippableCacheWrites {
     /** Otherwise a reader would wait for a stalled disk once for every chunk. */
     private static final Duration REST_AFTER_LATE_WRITE = Duration.ofSeconds(15);
 
+    private final DiskWriters writers;
     private volatile Deadline restUntil = Deadline.after(Duration.ZERO);
+
+    SkippableCacheWrites(DiskWriters writers) {
+        this.writers = writers;
+    }
 
     /** @throws IOException after which the write may still be under way */
     <T> T run(DiskWriters.Write<T> write, DiskWriters.Undoing<T> ifLate) throws IOException {
@@ -21,7 +26,7 @@ final class SkippableCacheWrites {
         }
         Deadline due = Deadline.after(PATIENCE);
         try {
-            return DiskWriters.run(write, () -> due, ifLate);
+            return writers.run(write, () -> due, ifLate);
         } catch (DiskTooSlowException late) {
             if (due.hasPassed()) {
                 restUntil = Deadline.after(REST_AFTER_LATE_WRITE);

@@ -31,14 +31,15 @@ public final class SparseCacheFile {
     private final DiskSpace space;
     private final FrameLoader loader;
     private final SkippableCacheWrites writes;
+    private final DiskWriters writers;
 
-    SparseCacheFile(Path path, StoredFile file, DiskSpace space, FrameLoader loader, SkippableCacheWrites writes)
-            throws IOException {
+    SparseCacheFile(Path path, StoredFile file, Disk disk, FrameLoader loader) throws IOException {
         this.path = path;
         this.file = file;
-        this.space = space;
+        this.space = disk.space;
         this.loader = loader;
-        this.writes = writes;
+        this.writes = disk.copyWrites;
+        this.writers = disk.writers;
         var _ = writes.run(this::create, Files::deleteIfExists);
     }
 
@@ -102,7 +103,7 @@ public final class SparseCacheFile {
         try {
             var _ = writes.run(() -> Files.deleteIfExists(path), _ -> {});
         } catch (IOException _) {
-            DiskWriters.start(() -> {
+            writers.start(() -> {
                 try {
                     Files.deleteIfExists(path);
                 } catch (IOException failure) {

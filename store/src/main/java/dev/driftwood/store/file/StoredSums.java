@@ -27,7 +27,7 @@ final class StoredSums {
             IntBuffer read = file.read(fileSize + from * Integer.BYTES, (int) (to - from) * Integer.BYTES)
                     .asIntBuffer();
             if (from + read.limit() < first + wanted.length) {
-                throw new DamagedFileException(frame.path, "it is too short");
+                throw new DamagedFileException(frame.source, "it is too short");
             }
             sums = read;
             firstBlock = from;

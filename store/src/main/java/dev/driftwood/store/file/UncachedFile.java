@@ -46,6 +46,24 @@ public final class UncachedFile {
         into.position(into.limit());
     }
 
+    /** Appends the whole file, checked, to an empty draft. */
+    void copyTo(PartialFile draft) throws IOException {
+        var copied = new BlockChecksums(file.getTicket());
+        ByteBuffer part = ByteBuffer.allocate(Frame.BYTES);
+        for (long at = 0; at < file.getSize(); at = copied.size()) {
+            read(at, part.clear().limit((int) Math.min(Frame.BYTES, file.getSize() - at)));
+            copied.add(part.flip());
+            draft.append(part);
+            draft.syncIfDue(at, part.remaining());
+        }
+        draft.append(copied.trailer());
+    }
+
+    /** See {@link DiskScheduler#requestBytes}. */
+    int requestBytes() {
+        return loader.disk().requestBytes();
+    }
+
     /** Checks every block that the range touches. */
     public void verify(long offset, long length) throws IOException {
         int damaged = damagedBlocks(offset, length).nextSetBit(0);

@@ -25,6 +25,9 @@ public final class ObjectHeat {
     /** Long enough for a node among hundreds to meet the object again. */
     private static final Duration REPORT_LIFE = Duration.ofSeconds(10);
 
+    /** Names are counted over this part of a second, so a surge is told from other calls after its first five. */
+    private static final int NAMING_SPANS_IN_A_SECOND = 4;
+
     private static final int MAX_OBJECTS = 4096;
 
     private final LongSupplier nanoTime;
@@ -33,7 +36,8 @@ public final class ObjectHeat {
             .executor(Runnable::run)
             .build();
 
-    private record Counts(String name, DecayingCount opened, DecayingCount served, Report report) {}
+    private record Counts(
+            String name, DecayingCount named, DecayingCount opened, DecayingCount served, Report report) {}
 
     private record Report(double perSecond, long atNanos) {}
 
@@ -46,6 +50,16 @@ public final class ObjectHeat {
         countsOf(name).opened().add(1, nanoTime.getAsLong());
     }
 
+    /**
+     * Notes that a call which has yet to be admitted names the object, if that has been opened. Returns the opens a second that
+     * there would be if none were refused, so that shedding an object's calls does not make it look cold.
+     */
+    public double noteNamed(String name) {
+        Counts counts = objects.getIfPresent(KeyHash.of(name));
+        long now = nanoTime.getAsLong();
+        return counts == null ? 0 : Math.max(counts.named().add(NAMING_SPANS_IN_A_SECOND, now), inCluster(counts, now));
+    }
+
     /** Notes, at a holder, a look-up that stands for so many opens. Returns the rate to report. */
     public int noteServed(String name, int opens) {
         return (int) countsOf(name).served().add(opens, nanoTime.getAsLong());
@@ -55,7 +69,9 @@ public final class ObjectHeat {
     public void noteReported(String name, int perSecond) {
         var report = new Report(perSecond, nanoTime.getAsLong());
         objects.asMap()
-                .computeIfPresent(KeyHash.of(name), (_, old) -> new Counts(name, old.opened(), old.served(), report));
+                .computeIfPresent(
+                        KeyHash.of(name),
+                        (_, old) -> new Counts(name, old.named(), old.opened(), old.served(), report));
     }
 
     public double opensPerSecondHere(KeyHash key) {
@@ -94,6 +110,7 @@ public final class ObjectHeat {
                 KeyHash.of(name),
                 _ -> new Counts(
                         name,
+                        new DecayingCount(MEAN_LIFE.dividedBy(NAMING_SPANS_IN_A_SECOND), now),
                         new DecayingCount(MEAN_LIFE, now),
                         new DecayingCount(MEAN_LIFE, now),
                         new Report(0, now)));

@@ -4,6 +4,7 @@ import dev.driftwood.store.shard.OrphanedObjects;
 import dev.driftwood.store.wire.BucketSighting;
 import dev.driftwood.store.wire.LifecycleRule;
 import dev.driftwood.store.wire.Version;
+import dev.driftwood.store.wire.Versioning;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
@@ -15,10 +16,44 @@ import java.util.stream.Stream;
  *
  * @param sighting names that state to a shard
  */
-public record BucketLifecycle(String bucket, BucketSighting sighting, List<LifecycleRule> rules) {
+public record BucketLifecycle(
+        String bucket, BucketSighting sighting, Versioning versioning, List<LifecycleRule> rules) {
     boolean expires(String name, Version version, Instant now) {
         return !OrphanedObjects.isHidden(version, sighting)
                 && rulesFor(name).anyMatch(rule -> fits(rule, version.getSize()) && isDue(rule, version, now));
+    }
+
+    /** @param history the newest versions of its key's history, as many as {@link #deepestLook} says */
+    boolean expiresFromHistory(String name, Version version, List<Version> history, Instant now) {
+        if (OrphanedObjects.isHidden(version, sighting)) {
+            return false;
+        }
+        if (version.getNoncurrentMillis() == 0) {
+            return version.getIsDeleteMarker()
+                    && history.size() == 1
+                    && rulesFor(name)
+                            .anyMatch(rule ->
+                                    rule.getExpireLoneDeleteMarkers() || (fits(rule, 0) && isDue(rule, version, now)));
+        }
+        long newer = history.stream()
+                .takeWhile(each -> each.getNumber() != version.getNumber())
+                .filter(each -> each.getNoncurrentMillis() != 0 && !each.getIsDeleteMarker())
+                .count();
+        return rulesFor(name)
+                .anyMatch(rule -> rule.hasExpireNoncurrentAfterDays()
+                        && fits(rule, version.getSize())
+                        && newer >= rule.getNewerNoncurrentVersions()
+                        && havePassed(rule.getExpireNoncurrentAfterDays(), version.getNoncurrentMillis(), now));
+    }
+
+    /** Enough for a delete marker above each spared version. If more lie between them, more versions are spared. */
+    int deepestLook() {
+        return 2
+                + 2
+                        * rules.stream()
+                                .mapToInt(LifecycleRule::getNewerNoncurrentVersions)
+                                .max()
+                                .orElse(0);
     }
 
     boolean aborts(String target, long begunMillis, Instant now) {

@@ -8,6 +8,7 @@ import dev.driftwood.replication.GroupFailure;
 import dev.driftwood.replication.map.ShardId;
 import dev.driftwood.store.object.MultipartId;
 import dev.driftwood.store.object.StoreException;
+import dev.driftwood.store.outbox.Outbox;
 import dev.driftwood.store.peer.BucketIds;
 import dev.driftwood.store.peer.ShardClient;
 import dev.driftwood.store.shard.ShardView;
@@ -15,6 +16,7 @@ import dev.driftwood.store.shard.WriteCommands;
 import dev.driftwood.store.wire.Applied;
 import dev.driftwood.store.wire.Command;
 import dev.driftwood.store.wire.LifecycleRule;
+import dev.driftwood.store.wire.Notify;
 import dev.driftwood.store.wire.RestoreFences;
 import dev.driftwood.store.wire.Version;
 import dev.driftwood.store.wire.Write;
@@ -50,13 +52,13 @@ public final class LifecycleEnforcer implements PeriodicTask.Round {
     private final MajorityClock time;
     private final MonotonicClock clock;
 
-    /** The last name that each pass has dealt with, or nothing once it has ended. */
+    /** The last row that each pass has dealt with, or nothing once it has ended. */
     private final Map<Pass, Optional<ByteString>> cursors = new HashMap<>();
 
     /** Objects come of age at midnight, so one pass a day finds them all. Other rules make another pass. */
     private record Pass(ShardId shard, String prefix, List<?> rules, Instant period) {}
 
-    private record Batch(ShardId shard, ShardView.Heads heads, long shardsClock) {}
+    private record Batch(ShardId shard, ShardView.Versions rows, long shardsClock) {}
 
     private interface Action {
         /** Returns whether nothing is left to do in the batch. */
@@ -94,7 +96,10 @@ public final class LifecycleEnforcer implements PeriodicTask.Round {
                 if (repeats) {
                     cursors.remove(pass, Optional.empty());
                 }
-                if (repeats || rule.hasExpireAfterDays()) {
+                if (repeats
+                        || rule.hasExpireAfterDays()
+                        || rule.hasExpireNoncurrentAfterDays()
+                        || rule.getExpireLoneDeleteMarkers()) {
                     passes.put(pass, batch -> expire(batch, bucket.bucket(), now));
                 }
                 if (rule.hasAbortAfterDays()) {
@@ -125,12 +130,12 @@ public final class LifecycleEnforcer implements PeriodicTask.Round {
                         pass.shard(),
                         (view, _) -> new Batch(
                                 pass.shard(),
-                                view.headsAfter(pass.prefix(), after, BATCH),
+                                view.versionsAfter(pass.prefix(), after, BATCH),
                                 view.state().getClock()));
                 if (batch.isEmpty() || !action.applyTo(batch.get())) {
                     return;
                 }
-                cursor = batch.get().heads().lastSeen();
+                cursor = batch.get().rows().lastSeen();
                 cursors.put(pass, cursor);
             }
         } catch (GroupFailure | StoreException failure) {
@@ -141,21 +146,33 @@ public final class LifecycleEnforcer implements PeriodicTask.Round {
     private boolean expire(Batch batch, String bucket, Instant now) throws GroupFailure {
         BucketLifecycle rules = source.current(bucket, deadline());
         var deletes = new ArrayList<Write.Builder>();
-        batch.heads().versions().forEach((name, version) -> {
-            if (rules.expires(name, version, now)) {
-                deletes.add(WriteCommands.deletionOf(name, version, batch.shardsClock())
-                        .setBucketId(rules.sighting().getId())
-                        .setAdmittedBy(rules.sighting().getSeenIn()));
+        for (ShardView.Kept kept : batch.rows().kept()) {
+            String name = kept.name();
+            Version version = kept.version();
+            if (kept.isHead() && rules.expires(name, version, now)) {
+                deletes.add(WriteCommands.deletionOf(name, version, batch.shardsClock()));
+            } else if (!kept.isHead()
+                    && shards.readHere(
+                                    batch.shard(),
+                                    (view, _) -> rules.expiresFromHistory(
+                                            name, version, view.historyOf(name, rules.deepestLook()), now))
+                            .orElse(false)) {
+                deletes.add(WriteCommands.deletionForGoodOf(name, version, batch.shardsClock()));
             }
-        });
+        }
+        deletes.forEach(delete -> delete.setBucketId(rules.sighting().getId())
+                .setAdmittedBy(rules.sighting().getSeenIn())
+                .setVersioning(rules.versioning())
+                .setNotify(Notify.newBuilder().addSubscriptions(Outbox.UNMATCHED))
+                .setModifiedMillis(now.toEpochMilli()));
         return send(batch.shard(), deletes);
     }
 
     private boolean abort(Batch batch, Instant now) throws GroupFailure {
         var deletes = new ArrayList<Write.Builder>();
-        for (var stored : batch.heads().versions().entrySet()) {
-            MultipartId upload = MultipartId.parse(stored.getKey().substring(MultipartId.STORED_UNDER.length()));
-            Version version = stored.getValue();
+        for (var stored : batch.rows().kept()) {
+            MultipartId upload = MultipartId.parse(stored.name().substring(MultipartId.STORED_UNDER.length()));
+            Version version = stored.version();
             String target = version.getUserMetadataMap().get(MultipartId.TARGET_NOTE);
             if (target != null
                     && source.current(BucketIds.bucketOf(target), deadline())
@@ -163,7 +180,7 @@ public final class LifecycleEnforcer implements PeriodicTask.Round {
                 var _ = shards.propose(upload.key(), WriteCommands.abort(upload), deadline());
             }
             if (shards.endOf(upload, deadline()).isPresent()) {
-                deletes.add(WriteCommands.deletionOf(stored.getKey(), version, batch.shardsClock()));
+                deletes.add(WriteCommands.deletionOf(stored.name(), version, batch.shardsClock()));
             }
         }
         return send(batch.shard(), deletes);

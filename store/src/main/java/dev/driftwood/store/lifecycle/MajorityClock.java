@@ -40,7 +40,8 @@ public final class MajorityClock implements VerifiedWallClock.Clocks {
     }
 
     Optional<Instant> read(CommittedMembers members, Deadline deadline) {
-        return reachedBy(members.majority(), ask(members.voters(), _ -> false, deadline));
+        return reachedBy(
+                members.majority(), ask(members.voters(), _ -> false, deadline).values());
     }
 
     /** It asks the key's holders and those of the map, which a writer has needed just before. */
@@ -48,7 +49,7 @@ public final class MajorityClock implements VerifiedWallClock.Clocks {
     public VerifiedWallClock.Readings read(KeyHash key, LongPredicate acceptable, Deadline deadline) {
         ClusterMap map = maps.current();
         if (!map.isFounded()) {
-            return new VerifiedWallClock.Readings(List.of(), false, false);
+            return new VerifiedWallClock.Readings(List.of(), true, false);
         }
         // A newcomer may vote already, though the map has not heard of it.
         List<NodeId> nodes = Stream.of(GroupId.MAP, map.shardFor(key))
@@ -56,25 +57,27 @@ public final class MajorityClock implements VerifiedWallClock.Clocks {
                 .flatMap(group -> group.hosts().stream())
                 .distinct()
                 .toList();
-        List<Long> millis = ask(
+        Map<NodeId, Long> millis = ask(
                 nodes,
                 answers -> answers.values().stream().filter(acceptable::test).count() > nodes.size() / 2,
                 deadline);
+        Predicate<NodeId> isAnother = Predicate.not(transport.self()::equals);
         return new VerifiedWallClock.Readings(
-                millis, millis.size() > map.holders(map.shardFor(key)).size() / 2, millis.size() > nodes.size() / 2);
+                List.copyOf(millis.values()),
+                nodes.stream().anyMatch(isAnother) && millis.keySet().stream().noneMatch(isAnother),
+                millis.size() > nodes.size() / 2);
     }
 
-    private List<Long> ask(Collection<NodeId> nodes, Predicate<Map<NodeId, Long>> enough, Deadline deadline) {
-        return List.copyOf(ParallelPeerQuery.of(
+    private Map<NodeId, Long> ask(Collection<NodeId> nodes, Predicate<Map<NodeId, Long>> enough, Deadline deadline) {
+        return ParallelPeerQuery.of(
                         nodes,
                         node -> transport
                                 .call(node, TIME, Empty.getDefaultInstance(), deadline)
                                 .getValue())
-                .await(enough, deadline)
-                .values());
+                .await(enough, deadline);
     }
 
-    static Optional<Instant> reachedBy(int majority, List<Long> millis) {
+    static Optional<Instant> reachedBy(int majority, Collection<Long> millis) {
         return millis.stream()
                 .sorted(Comparator.reverseOrder())
                 .skip(majority - 1L)

@@ -2,6 +2,7 @@ package dev.driftwood.store.object;
 
 import com.google.protobuf.ByteString;
 import java.util.List;
+import java.util.OptionalLong;
 
 /** A write whose bytes are in memory. */
 public sealed interface Mutation {
@@ -22,8 +23,17 @@ public sealed interface Mutation {
         }
     }
 
-    /** Changes the current version in place, so it keeps its number and its time. An empty value removes the attribute. */
-    record SetAttribute(ObjectName name, String attribute, String value) implements Mutation {}
+    /** Changes a version in place, so it keeps its number and its time. An empty value removes the attribute. */
+    record SetAttribute(ObjectName name, String attribute, String value, OptionalLong versionId) implements Mutation {
+        public SetAttribute(ObjectName name, String attribute, String value) {
+            this(name, attribute, value, OptionalLong.empty());
+        }
+    }
 
-    record Delete(ObjectName name, Condition condition) implements Mutation {}
+    /** @param versionId names a version or a delete marker to delete for good. The condition is then about that one */
+    record Delete(ObjectName name, Condition condition, OptionalLong versionId) implements Mutation {
+        public Delete(ObjectName name, Condition condition) {
+            this(name, condition, OptionalLong.empty());
+        }
+    }
 }

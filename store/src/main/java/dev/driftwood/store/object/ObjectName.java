@@ -3,6 +3,7 @@ package dev.driftwood.store.object;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.driftwood.replication.map.KeyHash;
+import java.util.HexFormat;
 import java.util.regex.Pattern;
 
 /** An object's name, written {@code BUCKET/KEY}. A name that breaks S3's rules is an {@link InvalidNameException}. */
@@ -45,6 +46,11 @@ public record ObjectName(String bucket, String key) {
 
     public static ObjectName system(String key) {
         return new ObjectName(SYSTEM_BUCKET, key);
+    }
+
+    /** One of the system's objects that has this hash, and so is always in the shard of the others that have it. */
+    public static ObjectName systemAt(String key, KeyHash hash) {
+        return system(key + "@" + HexFormat.of().toHexDigits(hash.value()));
     }
 
     /** Returns {@code bucket} if a client may use it. */

@@ -17,7 +17,30 @@ public record ObjectVersion(
         String etag,
         Instant modified,
         Instant earlierModified,
-        Metadata metadata) {
+        Metadata metadata,
+        Place place) {
+
+    /**
+     * Where a version stands among those that its key keeps.
+     *
+     * @param id its name in S3, or 0 if it was written without versioning
+     * @param firstNumber orders them. A version that becomes current again takes a new number, but keeps this
+     * @param hasHistory only in a listing with histories: the key has more than a current version
+     */
+    public record Place(long id, long firstNumber, boolean isLatest, boolean isDeleteMarker, boolean hasHistory) {}
+
+    /** In a bucket without versioning. */
+    public ObjectVersion(
+            ObjectName name,
+            long version,
+            long size,
+            String etag,
+            Instant modified,
+            Instant earlierModified,
+            Metadata metadata) {
+        this(name, version, size, etag, modified, earlierModified, metadata, new Place(0, version, true, false, false));
+    }
+
     /** The first version that its key has had. */
     public ObjectVersion(ObjectName name, long version, long size, String etag, Instant modified, Metadata metadata) {
         this(name, version, size, etag, modified, Instant.EPOCH, metadata);

@@ -7,34 +7,22 @@ import java.util.function.Supplier;
 /**
  * Everything about a streamed put but its body.
  *
- * @param completion present if the body is joined from the parts of a multipart upload
  * @param trailer further entries of the metadata, which are asked for once the body has ended
+ * @param original present if it is restored from a backup. It then fires no trigger
  */
 public record PutRequest(
         ObjectName name,
         Metadata metadata,
         Condition condition,
-        Optional<Completion> completion,
-        Supplier<Map<String, String>> trailer) {
+        Supplier<Map<String, String>> trailer,
+        Optional<Original> original) {
     private static final Supplier<Map<String, String>> NO_TRAILER = Map::of;
 
-    /**
-     * If the upload has ended already, the put changes nothing, and has the result of that end.
-     *
-     * @param bucketId of the bucket in which the upload was begun
-     * @param etag to use in place of the body's MD5
-     */
-    public record Completion(MultipartId upload, long bucketId, String etag) {}
-
-    public Optional<String> etag() {
-        return completion.map(Completion::etag);
-    }
-
-    public PutRequest(ObjectName name, Metadata metadata, Condition condition, Optional<Completion> completion) {
-        this(name, metadata, condition, completion, NO_TRAILER);
+    public PutRequest(ObjectName name, Metadata metadata, Condition condition, Supplier<Map<String, String>> trailer) {
+        this(name, metadata, condition, trailer, Optional.empty());
     }
 
     public PutRequest(ObjectName name, Metadata metadata, Condition condition) {
-        this(name, metadata, condition, Optional.empty());
+        this(name, metadata, condition, NO_TRAILER);
     }
 }

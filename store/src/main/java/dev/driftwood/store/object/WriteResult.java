@@ -5,8 +5,16 @@ public sealed interface WriteResult {
     /**
      * Saved on a majority. A delete takes a version too, with size 0 and an empty ETag, even if the key was absent. Only while
      * its shard has no room does a delete of an absent key write nothing, and give version 0.
+     *
+     * @param versionId of the version or delete marker that was made, or deleted for good
      */
-    record Written(long version, long size, String etag) implements WriteResult {}
+    record Written(long version, long size, String etag, long versionId, boolean isDeleteMarker)
+            implements WriteResult {
+        /** In a bucket without versioning. */
+        public Written(long version, long size, String etag) {
+            this(version, size, etag, 0, false);
+        }
+    }
 
     /** @param keyExists whether the key had an object when the condition was checked */
     record ConditionFailed(boolean keyExists) implements WriteResult {}

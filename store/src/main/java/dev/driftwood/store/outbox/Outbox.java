@@ -129,7 +129,15 @@ public final class Outbox extends OutboxView {
 
     /** This and the other ends of a delivery do nothing unless it has begun. */
     public void complete(long subscription, long serial) {
-        end(subscription, serial, _ -> {});
+        end(subscription, serial, event -> {
+            EventQueue.Builder queue = queue(subscription).toBuilder();
+            if (queue.hasWalk()) {
+                queue.getWalkBuilder()
+                        .setCompleted(queue.getWalk().getCompleted() + 1)
+                        .setCompletedAtHash(KeyHash.of(event.getObject()).value());
+                save(queue);
+            }
+        });
     }
 
     /** Puts the event behind those that are waiting. */
@@ -326,9 +334,9 @@ public final class Outbox extends OutboxView {
         save(queue);
     }
 
-    private void save(EventQueue.Builder queue) {
+    void save(EventQueue.Builder queue) {
         ByteString key = queueKey(queue.getSubscription());
-        if (queue.getStagesList().stream().allMatch(extent -> extent.getCount() == 0)) {
+        if (!queue.hasWalk() && queue.getStagesList().stream().allMatch(extent -> extent.getCount() == 0)) {
             table.delete(key);
         } else {
             table.put(key, queue.build().toByteString());

@@ -7,6 +7,7 @@ import dev.driftwood.replication.ReplicatedMachine;
 import dev.driftwood.replication.Table;
 import dev.driftwood.replication.TableView;
 import dev.driftwood.replication.map.KeyHash;
+import dev.driftwood.store.wire.Event;
 import dev.driftwood.store.wire.OutboxCommand;
 import dev.driftwood.store.wire.OutboxQuery;
 import dev.driftwood.store.wire.OutboxReport;
@@ -18,8 +19,11 @@ import java.util.Optional;
 public final class OutboxMachine implements ReplicatedMachine {
     public static final MachineId ID = new MachineId(5);
 
-    /** For the failures in one answer. It holds several hundred of the usual size. */
-    static final int MAX_FAILURES_BYTES = 128 << 10;
+    private final Walks.Heads heads;
+
+    public OutboxMachine(Walks.Heads heads) {
+        this.heads = heads;
+    }
 
     @Override
     public MachineId id() {
@@ -30,13 +34,27 @@ public final class OutboxMachine implements ReplicatedMachine {
     public ByteString apply(ByteString encoded, Table table, ApplyContext context) {
         OutboxCommand command = OutboxView.parse(OutboxCommand.parser(), encoded);
         var outbox = new Outbox(table);
+        var walks = new Walks(table, context.range(), heads);
         OutboxResult result = switch (command.getKindCase()) {
             case MATCH -> outbox.match(command.getMatch());
             case REJECT -> {
                 outbox.reject(command.getReject());
                 yield OutboxResult.getDefaultInstance();
             }
-            case PURGE -> outbox.purge(command.getPurge());
+            case RAISE_GENERATION -> {
+                walks.raiseGeneration(command.getRaiseGeneration());
+                yield OutboxResult.getDefaultInstance();
+            }
+            case WALK -> {
+                walks.advance(command.getWalk());
+                yield OutboxResult.getDefaultInstance();
+            }
+            case PURGE -> {
+                if (command.getPurge().getEndsWalk()) {
+                    walks.end(command.getPurge().getSubscription());
+                }
+                yield outbox.purge(command.getPurge());
+            }
             case REDRIVE -> outbox.redrive(command.getRedrive(), context.range());
             case DISCARD -> outbox.discard(command.getDiscard(), context.range());
             case DROP_STRAYS -> outbox.dropStrays(context.range());
@@ -52,11 +70,13 @@ public final class OutboxMachine implements ReplicatedMachine {
         var report = OutboxReport.newBuilder()
                 .addAllBacklogs(outbox.backlogs())
                 .setLastSerial(outbox.lastSerial())
+                .setGeneration(outbox.walkState().getGeneration())
                 .setLastHash(context.range().last());
         if (query.getFailures() > 0) {
-            var page = new FailurePage(
+            var page = new FailurePage<Event>(
+                    FailurePage::positionOf,
                     query.getFailures(),
-                    MAX_FAILURES_BYTES,
+                    FailurePage.MAX_BYTES_OF_A_SHARD,
                     Optional.of(query.getFrom()).filter(_ -> query.hasFrom()));
             outbox.events(query.getSubscription(), Stage.FAILED, 0)
                     .filter(event -> context.range().contains(KeyHash.of(event.getObject())))
@@ -70,5 +90,6 @@ public final class OutboxMachine implements ReplicatedMachine {
     @Override
     public void narrow(Table table, ApplyContext context) {
         new Outbox(table).noteSplit();
+        new Walks(table, context.range(), heads).noteSplit();
     }
 }

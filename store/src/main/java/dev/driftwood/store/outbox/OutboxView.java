@@ -10,6 +10,7 @@ import dev.driftwood.store.wire.Event;
 import dev.driftwood.store.wire.EventQueue;
 import dev.driftwood.store.wire.OutboxState;
 import dev.driftwood.store.wire.Stage;
+import dev.driftwood.store.wire.WalkState;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -22,6 +23,7 @@ import java.util.stream.StreamSupport;
  *
  * <pre>
  *   's'                                          OutboxState
+ *   'w'                                          WalkState
  *   'q' | subscription:8                         EventQueue
  *   'e' | subscription:8 | stage:1 | serial:8    Event
  *   'l' | subscription:8 | key hash:8            serial:8, of the object's last waiting event
@@ -32,6 +34,7 @@ import java.util.stream.StreamSupport;
  */
 public class OutboxView {
     static final ByteString STATE = ByteString.copyFromUtf8("s");
+    static final ByteString WALKS = ByteString.copyFromUtf8("w");
     static final ByteString EVENTS = ByteString.copyFromUtf8("e");
     static final List<Stage> STAGES = List.of(Stage.WAITING, Stage.RUNNING, Stage.FAILED, Stage.PARKED);
     private static final ByteString QUEUES = ByteString.copyFromUtf8("q");
@@ -54,13 +57,21 @@ public class OutboxView {
         return !state().getStraysFrom().isEmpty();
     }
 
-    /** One for each subscription that has events here. */
+    public WalkState walkState() {
+        return view.get(WALKS).map(row -> parse(WalkState.parser(), row)).orElse(WalkState.getDefaultInstance());
+    }
+
+    /** One for each subscription that has events or a walk here. */
     public List<Backlog> backlogs() {
-        List<Backlog> backlogs = new ArrayList<>();
-        if (lastSerial() > 0) {
-            view.scanPrefix(QUEUES).forEach(row -> backlogs.add(describe(parse(EventQueue.parser(), row.value()))));
+        return queues().stream().map(this::describe).toList();
+    }
+
+    final List<EventQueue> queues() {
+        List<EventQueue> queues = new ArrayList<>();
+        if (lastSerial() > 0 || walkState().getGeneration() > 0) {
+            view.scanPrefix(QUEUES).forEach(row -> queues.add(parse(EventQueue.parser(), row.value())));
         }
-        return backlogs;
+        return queues;
     }
 
     public Optional<Event> event(long subscription, Stage stage, long serial) {
@@ -106,6 +117,7 @@ public class OutboxView {
                 .flatMap(stage -> event(
                         subscription, stage, queue.getStages(stage.getNumber()).getHead())
                         .stream())
+                .filter(event -> !event.getIsWalked())
                 .mapToLong(Event::getWrittenMillis)
                 .min()
                 .orElse(0);
@@ -117,6 +129,11 @@ public class OutboxView {
                 .setFailed(queue.getStages(Stage.FAILED_VALUE).getCount())
                 .setDroppedFailures(queue.getDroppedFailures())
                 .setOldestMillis(oldestMillis)
+                .setUnqueued(queue.getWalk().getUnqueued())
+                .setCompleted(queue.getWalk().getCompleted())
+                .setShardsBegun(queue.hasWalk() ? 1 : 0)
+                .setShardsCounted(queue.getWalk().getCounted().getIsAtEnd() ? 1 : 0)
+                .setShardsQueued(queue.getWalk().getQueued().getIsAtEnd() ? 1 : 0)
                 .build();
     }
 

@@ -1,7 +1,10 @@
 package dev.driftwood.store.outbox;
 
+import com.google.protobuf.ByteString;
+import com.google.protobuf.Parser;
 import dev.driftwood.base.Deadline;
 import dev.driftwood.replication.GroupCalls;
+import dev.driftwood.replication.MachineId;
 import dev.driftwood.replication.NotApplied;
 import dev.driftwood.replication.OutcomeUnknown;
 import dev.driftwood.replication.map.ClusterMap;
@@ -17,6 +20,7 @@ import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.ToLongFunction;
 import java.util.stream.Gatherers;
 
 /** Every shard's {@link Outbox}, from any node. */
@@ -27,14 +31,14 @@ public record Outboxes(GroupCalls groups) {
     private static final int SHARDS_AT_ONCE = 32;
 
     /** The most that the answers to one survey take while they are in flight. */
-    public static final long SURVEY_BYTES = (long) SHARDS_AT_ONCE * OutboxMachine.MAX_FAILURES_BYTES;
+    public static final long SURVEY_BYTES = (long) SHARDS_AT_ONCE * FailurePage.MAX_BYTES_OF_A_SHARD;
 
     /** What the shards that answered came to, and how many did not. */
     public record Survey<T>(List<T> answers, int unreachableShards) {}
 
     /** What to do with one shard's report. It speaks for these {@code hashes}. */
-    public interface Visitor<T> {
-        T visit(HashRange hashes, OutboxReport report) throws NotApplied, OutcomeUnknown;
+    public interface Visitor<R, T> {
+        T visit(HashRange hashes, R report) throws NotApplied, OutcomeUnknown;
     }
 
     /** Proposes the command until it has nothing more to do, and returns how many events it changed. */
@@ -63,7 +67,7 @@ public record Outboxes(GroupCalls groups) {
         int events = 0;
         for (var first = new KeyHash(hashes.first()); ; ) {
             events += apply(first, command);
-            long last = ask(first, OutboxQuery.getDefaultInstance()).getLastHash();
+            long last = ask(first, question(OutboxQuery.getDefaultInstance())).getLastHash();
             if (last >= hashes.last()) {
                 return events;
             }
@@ -71,8 +75,19 @@ public record Outboxes(GroupCalls groups) {
         }
     }
 
+    /** @param lastHashOf the last key hash that a report speaks for */
+    public record Question<R>(MachineId machine, ByteString query, Parser<R> report, ToLongFunction<R> lastHashOf) {}
+
+    private static Question<OutboxReport> question(OutboxQuery query) {
+        return new Question<>(OutboxMachine.ID, query.toByteString(), OutboxReport.parser(), OutboxReport::getLastHash);
+    }
+
+    public <T> Survey<T> survey(ClusterMap map, OutboxQuery query, Visitor<OutboxReport, T> visitor) {
+        return survey(map, question(query), visitor);
+    }
+
     /** Asks every shard. Each says where its keys end, so none is missed even if the map has not heard of a split. */
-    public <T> Survey<T> survey(ClusterMap map, OutboxQuery query, Visitor<T> visitor) {
+    public <R, T> Survey<T> survey(ClusterMap map, Question<R> query, Visitor<R, T> visitor) {
         Queue<T> answers = new ConcurrentLinkedQueue<>();
         var unreachable = new AtomicInteger();
         map.shards().stream()
@@ -82,25 +97,25 @@ public record Outboxes(GroupCalls groups) {
         return new Survey<>(List.copyOf(answers), unreachable.get());
     }
 
-    private <T> boolean tryVisit(HashRange range, OutboxQuery query, Visitor<T> visitor, Queue<T> answers) {
+    private <R, T> boolean tryVisit(HashRange range, Question<R> query, Visitor<R, T> visitor, Queue<T> answers) {
         try {
             for (var first = new KeyHash(range.first()); ; ) {
-                OutboxReport report = ask(first, query);
-                var hashes = new HashRange(first.value(), Math.min(report.getLastHash(), range.last()));
+                R report = ask(first, query);
+                long last = query.lastHashOf().applyAsLong(report);
+                var hashes = new HashRange(first.value(), Math.min(last, range.last()));
                 answers.add(visitor.visit(hashes, report));
-                if (report.getLastHash() >= range.last()) {
+                if (last >= range.last()) {
                     return true;
                 }
-                first = new KeyHash(report.getLastHash() + 1);
+                first = new KeyHash(last + 1);
             }
         } catch (NotApplied | OutcomeUnknown _) {
             return false;
         }
     }
 
-    private OutboxReport ask(KeyHash shard, OutboxQuery query) throws NotApplied {
+    private <R> R ask(KeyHash shard, Question<R> question) throws NotApplied {
         return OutboxView.parse(
-                OutboxReport.parser(),
-                groups.query(shard, OutboxMachine.ID, query.toByteString(), Deadline.after(PATIENCE)));
+                question.report(), groups.query(shard, question.machine(), question.query(), Deadline.after(PATIENCE)));
     }
 }

@@ -4,6 +4,7 @@ import dev.driftwood.replication.RecoveryEpoch;
 import dev.driftwood.store.catalog.CatalogSection;
 import dev.driftwood.store.catalog.CatalogSection.Entry;
 import dev.driftwood.store.catalog.CatalogSnapshot;
+import dev.driftwood.store.wire.EventFilter;
 import dev.driftwood.store.wire.Subscription;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -25,17 +26,29 @@ public final class Subscriptions {
                     entry -> RecoveryEpoch.of(entry.revision()).number())
             .thenComparing(Entry::modified);
 
-    private record Decoded(CatalogSnapshot from, List<Entry<Subscription>> entries) {}
+    private record Decoded(CatalogSnapshot from, List<Entry<Subscription>> entries, List<Listener> listeners) {}
+
+    private record Listener(long id, EventFilter filter) {}
 
     private volatile Optional<Decoded> last = Optional.empty();
 
     public List<Entry<Subscription>> all(CatalogSnapshot catalog) {
+        return decode(catalog).entries();
+    }
+
+    private Decoded decode(CatalogSnapshot catalog) {
         Decoded decoded = last.filter(known -> known.from().equals(catalog)).orElse(null);
         if (decoded == null) {
-            decoded = new Decoded(catalog, latestOfEachName(catalog.list(SECTION)));
+            List<Entry<Subscription>> entries = latestOfEachName(catalog.list(SECTION));
+            List<Listener> listeners = entries.stream()
+                    .map(Entry::value)
+                    .filter(subscription -> !subscription.getIsStarting())
+                    .map(subscription -> new Listener(subscription.getId(), EventFilters.of(subscription)))
+                    .toList();
+            decoded = new Decoded(catalog, entries, listeners);
             last = Optional.of(decoded);
         }
-        return decoded.entries();
+        return decoded;
     }
 
     /** A revival can lose one entry for a while, in which its name is given another slot. Only the later one then counts. */
@@ -45,12 +58,11 @@ public final class Subscriptions {
         return List.copyOf(byName.values());
     }
 
-    /** The ids of those whose prefix the object's {@code BUCKET/KEY} has. */
-    public List<Long> matching(CatalogSnapshot catalog, String object) {
-        return all(catalog).stream()
-                .map(Entry::value)
-                .filter(subscription -> object.startsWith(subscription.getPrefix()))
-                .map(Subscription::getId)
+    /** The ids of those that ask for this change of {@code BUCKET/KEY}. */
+    public List<Long> matching(CatalogSnapshot catalog, String object, boolean isDelete) {
+        return decode(catalog).listeners().stream()
+                .filter(listener -> EventFilters.passes(listener.filter(), object, isDelete))
+                .map(Listener::id)
                 .toList();
     }
 }

@@ -5,8 +5,11 @@ import static java.util.stream.Collectors.toSet;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Parser;
+import dev.driftwood.base.Concurrently;
 import dev.driftwood.base.Deadline;
+import dev.driftwood.base.LastResult;
 import dev.driftwood.net.identity.NodeId;
+import dev.driftwood.net.transport.SharedBytes;
 import dev.driftwood.replication.ApplyContext;
 import dev.driftwood.replication.CommittedMembers;
 import dev.driftwood.replication.Groups;
@@ -47,9 +50,11 @@ import dev.driftwood.store.wire.Version;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.Queue;
 import java.util.Set;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.BiFunction;
-import java.util.stream.Gatherers;
+import java.util.function.Predicate;
 
 /** Every shard's {@link ObjectMachine}, in its own terms. Queries are linearizable, and tried until their deadline. */
 public final class ShardClient {
@@ -59,6 +64,12 @@ public final class ShardClient {
     private final Groups groups;
     private final MapCache maps;
     private final BucketIds buckets;
+    private final LastResult<ClusterMap, Integer> lastRevival =
+            new LastResult<>(map -> RecoveryEpoch.of(map.groups().stream()
+                            .mapToLong(GroupPlacement::votersIndex)
+                            .max()
+                            .orElse(0))
+                    .revival());
 
     /** All three are of one state. */
     public record Status(long clock, CommittedMembers roster, HashRange range) {}
@@ -87,10 +98,12 @@ public final class ShardClient {
     }
 
     public List<HashRange> ranges() {
-        ClusterMap map = maps.current();
-        return map.shards().stream()
-                .map(shard -> map.rangeAround(new KeyHash(shard.firstHash())))
-                .toList();
+        return maps.current().ranges();
+    }
+
+    /** The latest {@linkplain RecoveryEpoch#revival revival} of any group that this node's map has heard of. */
+    public int lastRevival() {
+        return lastRevival.of(maps.current());
     }
 
     public Applied propose(GroupRecipient to, Command command, Deadline deadline) throws NotApplied, OutcomeUnknown {
@@ -99,25 +112,36 @@ public final class ShardClient {
 
     /** Returns once every shard refuses the writes that an earlier revision of the segment admitted. */
     public void fence(SegmentRevision least, Deadline deadline) {
-        Command command = Command.newBuilder().setFence(least).build();
-        ranges().stream()
-                .gather(Gatherers.mapConcurrent(FENCES_AT_ONCE, range -> proposeThroughout(range, command, deadline)))
-                .forEach(_ -> {});
+        if (!tryToFence(ranges(), least, deadline).isEmpty()) {
+            throw new StoreException.Unavailable("some shards did not set a fence in time", null);
+        }
     }
 
-    /** Each shard says where its keys end, so none is missed even if this node's map has not heard of a split. */
-    private HashRange proposeThroughout(HashRange range, Command command, Deadline deadline) {
-        var next = new KeyHash(range.first());
+    /** The same for some shards. Returns those that did not confirm it in time. */
+    public List<HashRange> tryToFence(List<HashRange> shards, SegmentRevision least, Deadline deadline) {
+        Queue<HashRange> missed = new ConcurrentLinkedQueue<>();
+        Concurrently.forEach(shards, FENCES_AT_ONCE, range -> {
+            try {
+                // Each shard says where its keys end, so none is missed by a map that has not heard of a split.
+                for (Optional<HashRange> left = Optional.of(range); left.isPresent(); ) {
+                    left = range.above(fence(new KeyHash(left.get().first()), least, deadline));
+                }
+            } catch (StoreException.Unavailable _) {
+                missed.add(range);
+            }
+        });
+        return List.copyOf(missed);
+    }
+
+    /** The same for one shard. Returns the hash above which that has no keys. */
+    public long fence(KeyHash key, SegmentRevision least, Deadline deadline) {
         while (true) {
             try {
-                long last = propose(next, command, deadline).getLastHash();
-                if (last >= range.last()) {
-                    return range;
-                }
-                next = new KeyHash(last + 1);
+                return propose(key, Command.newBuilder().setFence(least).build(), deadline)
+                        .getLastHash();
             } catch (NotApplied | OutcomeUnknown failure) {
                 if (!deadline.pause(RETRY_PAUSE)) {
-                    throw unavailable(next, failure);
+                    throw unavailable(key, failure);
                 }
             }
         }
@@ -147,16 +171,27 @@ public final class ShardClient {
 
     private Located locate(KeyHash key, QueryTarget by, Locate locate, Deadline deadline) {
         Located located = query(key, by, Query.newBuilder().setLocate(locate), Located.parser(), deadline);
-        Version version = located.getVersion();
-        if (locate.getVersion() != 0 || version.getBucketId() == 0) {
-            return located;
-        }
-        String bucket = BucketIds.bucketOf(locate.getName());
-        boolean isOrphan = located.getMayBeOrphan()
+        Predicate<Version> isOrphan = version -> locate.getVersion() == 0
+                && version.getBucketId() != 0
+                && isOrphan(version, BucketIds.bucketOf(locate.getName()), located.getMayBeOrphan(), deadline);
+        Located shown = isOrphan.test(located.getVersion())
+                ? located.toBuilder().clearVersion().clearExtents().build()
+                : located;
+        return shown.getHistoryCount() == 0
+                ? shown
+                : shown.toBuilder()
+                        .clearHistory()
+                        .addAllHistory(shown.getHistoryList().stream()
+                                .filter(isOrphan.negate())
+                                .toList())
+                        .build();
+    }
+
+    private boolean isOrphan(Version version, String bucket, boolean isShardRevived, Deadline deadline) {
+        return isShardRevived
                 ? OrphanedObjects.isHidden(version, buckets.sight(bucket, deadline))
                 : OrphanedObjects.isOfAnotherBucket(version, presumedId(bucket, deadline))
                         && OrphanedObjects.isOfALostBucket(version, buckets.sightOrLastKnown(bucket, deadline));
-        return isOrphan ? located.toBuilder().clearVersion().clearExtents().build() : located;
     }
 
     /** Once the catalog has been revived, an old copy of it may still have a bucket that was lost. */
@@ -277,7 +312,7 @@ public final class ShardClient {
 
     private static <T> T parse(ByteString answer, Parser<T> parser) {
         try {
-            return parser.parseFrom(answer);
+            return SharedBytes.parse(parser, answer);
         } catch (InvalidProtocolBufferException unreadable) {
             throw new IllegalStateException("a shard's answer is unreadable", unreadable);
         }

@@ -5,6 +5,7 @@ import dev.driftwood.base.load.DiskLoad;
 import dev.driftwood.replication.map.KeyHash;
 import dev.driftwood.store.copy.RemoteFiles;
 import dev.driftwood.store.file.BlobStore;
+import dev.driftwood.store.file.ChecksumVerifyingFile;
 import dev.driftwood.store.file.LostFileListener;
 import dev.driftwood.store.object.ObjectName;
 import dev.driftwood.store.object.StoreException;
@@ -107,6 +108,15 @@ public record ReaderResources(
                         : remote.isInMemory(file, within, length));
     }
 
+    /** Only the first file of the range is kept. */
+    public void expectReader(ObjectName name, long version, long offset, long length) {
+        var _ = shards.isHere(name.hash())
+                && isAtHand(name, version, offset, 1, (file, within) -> {
+                    shelf.open(file).expectReader(within, length);
+                    return true;
+                });
+    }
+
     public boolean load(ObjectName name, long version, long offset, int length, long since, Deadline deadline) {
         KeyHash key = name.hash();
         Supplier<Deadline> patience =
@@ -123,7 +133,7 @@ public record ReaderResources(
 
     /** Whether this holder should leave its reads of the key to another. */
     boolean isOutpacedHere(KeyHash key) {
-        return shelf.hasDiskFallenBehind() && disks.isOutpacedHere(key);
+        return shelf.disks().hasAnyFallenBehind() && disks.isOutpacedHere(key);
     }
 
     private interface FileTest {
@@ -157,17 +167,26 @@ public record ReaderResources(
         try {
             ExtentLayout layout = versions.layoutHere(new VersionLookUp.Pin(name, version), offset)
                     .orElse(null);
-            if (layout == null
-                    || offset >= layout.size()
-                    || !layout.extentAt(offset).hasFile()) {
-                return true;
-            }
-            Extent extent = layout.extentAt(offset);
-            return shelf.open(extent.getFile(), () -> since).prefetch(offset - extent.getOffset(), length, timeLeft);
+            return layout == null || prefetch(layout, offset, length, since, timeLeft);
         } catch (StoreException _) {
             // The read itself meets the same failure, and knows what to do about it.
             return true;
         }
+    }
+
+    /** Only the first file may be refused, since a refusal must leave nothing queued. */
+    private boolean prefetch(ExtentLayout layout, long offset, long length, long since, Optional<Duration> timeLeft) {
+        long end = Math.min(layout.size(), offset + Math.min(length, ChecksumVerifyingFile.MAX_BYTES_AHEAD));
+        for (long at = offset; at < end && layout.explains(at); ) {
+            Extent extent = layout.extentAt(at);
+            if (extent.hasFile()
+                    && !shelf.open(extent.getFile(), () -> since)
+                            .prefetch(at - extent.getOffset(), end - at, at == offset ? timeLeft : Optional.empty())) {
+                return false;
+            }
+            at += layout.remainingIn(extent, at);
+        }
+        return true;
     }
 
     /** Going by a disk that the pull then leaves idle would admit pulls without end. */

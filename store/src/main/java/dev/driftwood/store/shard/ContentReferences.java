@@ -46,7 +46,11 @@ public final class ContentReferences {
 
     /** Returns the content without any bytes that are now kept elsewhere. */
     static Content retain(Table table, ShardState.Builder state, Content content) {
-        if (content.hasFile()) {
+        if (content.hasFile()
+                && table.get(RowKeys.file(content.getFile().getTicket())).isPresent()) {
+            ByteString links = RowKeys.fileLinks(content.getFile().getTicket());
+            table.put(links, RowKeys.number(RowDecoder.number(table, links, 0) + 1));
+        } else if (content.hasFile()) {
             long serial = state.setLastSerial(state.getLastSerial() + 1).getLastSerial();
             table.put(RowKeys.arrival(serial), content.getFile().toByteString());
             table.put(RowKeys.file(content.getFile().getTicket()), RowKeys.number(serial));
@@ -67,8 +71,16 @@ public final class ContentReferences {
     }
 
     static void release(Table table, StoredFile stored) {
-        ByteString file = RowKeys.file(stored.getTicket());
-        table.delete(RowKeys.arrival(RowKeys.lastNumber(table.get(file).orElseThrow())));
-        table.delete(file);
+        ByteString links = RowKeys.fileLinks(stored.getTicket());
+        long others = RowDecoder.number(table, links, 0);
+        if (others > 1) {
+            table.put(links, RowKeys.number(others - 1));
+        } else if (others == 1) {
+            table.delete(links);
+        } else {
+            ByteString file = RowKeys.file(stored.getTicket());
+            table.delete(RowKeys.arrival(RowKeys.lastNumber(table.get(file).orElseThrow())));
+            table.delete(file);
+        }
     }
 }

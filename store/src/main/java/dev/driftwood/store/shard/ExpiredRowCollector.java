@@ -6,13 +6,13 @@ import dev.driftwood.replication.TableView;
 import dev.driftwood.replication.map.HashRange;
 import dev.driftwood.replication.map.KeyHash;
 import dev.driftwood.store.wire.Expiry;
-import dev.driftwood.store.wire.Extent;
 import dev.driftwood.store.wire.KeyRows;
 import dev.driftwood.store.wire.RowNote;
 import dev.driftwood.store.wire.ShardState;
 import dev.driftwood.store.wire.Tick;
 import dev.driftwood.store.wire.Version;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 
 /** One tick of a shard's clock: retires tickets, and collects a bounded batch of rows that have aged out. */
@@ -60,10 +60,12 @@ final class ExpiredRowCollector {
         if (state.getStraysFrom().isEmpty() || !dropStrayRows()) {
             return;
         }
-        for (var row : table.scan(state.getStraysFrom(), TableView.endOf(RowKeys.HEADS))) {
-            if (!dropIfStray(row)) {
-                state.setStraysFrom(row.key());
-                return;
+        for (ByteString kind : List.of(RowKeys.HEADS, RowKeys.HISTORY)) {
+            for (var row : ShardView.rowsFrom(table, kind, state.getStraysFrom())) {
+                if (!dropIfStray(row)) {
+                    state.setStraysFrom(row.key());
+                    return;
+                }
             }
         }
         state.clearStraysFrom();
@@ -88,14 +90,17 @@ final class ExpiredRowCollector {
     }
 
     /** @return false if the batch ended first */
-    private boolean dropIfStray(TableView.Entry head) {
-        ByteString name = head.key().substring(RowKeys.HEADS.size());
-        return range.contains(KeyHash.of(name.toByteArray()))
-                ? spend()
-                : dropChain(
-                                name,
-                                RowDecoder.parse(head.value(), Version.parser()).getChain())
-                        && drop(head.key());
+    private boolean dropIfStray(TableView.Entry row) {
+        ByteString name = RowKeys.nameIn(row.key());
+        if (range.contains(KeyHash.of(name.toByteArray()))) {
+            return spend();
+        }
+        Version version = RowDecoder.parse(row.value(), Version.parser());
+        boolean isDropped = dropChain(name, version.getChain()) && drop(row.key());
+        if (isDropped && row.key().startsWith(RowKeys.HISTORY)) {
+            KeyHistory.remove(table, name, version);
+        }
+        return isDropped;
     }
 
     /** Has something of a key's collected once it is old enough. */
@@ -152,15 +157,10 @@ final class ExpiredRowCollector {
 
     private boolean dropChain(ByteString name, long chain) {
         for (var row : table.scan(RowKeys.extent(name, chain, 0), RowKeys.extent(name, chain + 1, 0))) {
-            if (!drop(row.key())) {
+            if (!spend()) {
                 return false;
             }
-            Extent extent = RowDecoder.parse(row.value(), Extent.parser());
-            if (extent.hasFile()) {
-                ContentReferences.release(table, extent.getFile());
-            } else if (extent.hasShared()) {
-                DeduplicatedContent.release(table, extent.getShared());
-            }
+            ExtentChain.drop(table, row);
         }
         return true;
     }

@@ -1,6 +1,5 @@
 package dev.driftwood.store.shard;
 
-import static dev.driftwood.store.shard.ObjectMachine.MAX_INLINE_EXTENT_BYTES;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 
@@ -10,14 +9,11 @@ import dev.driftwood.replication.Table;
 import dev.driftwood.store.object.Metadata;
 import dev.driftwood.store.object.WriteResult;
 import dev.driftwood.store.object.WriteResult.Reason;
-import dev.driftwood.store.outbox.Outbox;
-import dev.driftwood.store.wire.BucketSighting;
 import dev.driftwood.store.wire.Content;
-import dev.driftwood.store.wire.Event;
 import dev.driftwood.store.wire.Expiry;
-import dev.driftwood.store.wire.Extent;
 import dev.driftwood.store.wire.Precondition;
 import dev.driftwood.store.wire.Version;
+import dev.driftwood.store.wire.Versioning;
 import dev.driftwood.store.wire.Write;
 import java.util.List;
 import java.util.Optional;
@@ -25,21 +21,8 @@ import java.util.stream.Stream;
 
 /**
  * What one write does to its key.
- *
- * <p>A put starts a chain of extents, and an append adds to it. Bytes in a chain never change, so each version is a
- * prefix of its chain, and an append writes a few small rows whatever the object's size.
- *
- * <pre>
- * chain 4:  [ file, 9 MiB ][ inline ][ inline ]
- *           |-- version 4 -|
- *           |----- version 5 ----|
- *           |-------- version 6 -------------|
- * </pre>
  */
 final class KeyChange {
-    /** Small appends are joined up to this size, so that reading a long log of lines visits few rows. */
-    private static final int MAX_JOINED_EXTENT_BYTES = 4 << 10;
-
     private static final String RCLONE_MD5 = "x-amz-meta-md5chksum";
     private static final String S3CMD_ATTRIBUTES = "x-amz-meta-s3cmd-attrs";
 
@@ -48,8 +31,9 @@ final class KeyChange {
     private final Write write;
     private final ByteString name;
     private final KeyHead last;
+    private final VersionRetention retention;
 
-    /** The head, unless that is one of the {@link OrphanedObjects}. */
+    /** The head, or the version that the write names, unless that is one of the {@link OrphanedObjects}. */
     private final Optional<Version> current;
 
     private final boolean isContentRetained;
@@ -64,22 +48,17 @@ final class KeyChange {
         this.write = write;
         this.name = write.getNameBytes();
         this.last = KeyHead.read(table, shard::state, name);
-        this.current = last.head()
-                .filter(version ->
-                        !write.hasAdmittedBy() || !OrphanedObjects.include(version, shard.era(), bucketOf(write)));
+        this.retention = new VersionRetention(shard, write);
+        this.current = (write.hasVersionId()
+                        ? retention.history().find(write.getVersionId(), last.head())
+                        : last.head())
+                .filter(retention::isVisible);
         this.isContentRetained = isContentRetained;
     }
 
     /** For the write of a staged row, which has been judged already. */
     static WriteResult.Written performStaged(ShardUpdate shard, Write write) {
         return new KeyChange(shard, write, true).perform();
-    }
-
-    private static BucketSighting bucketOf(Write write) {
-        return BucketSighting.newBuilder()
-                .setId(write.getBucketId())
-                .setSeenIn(write.getAdmittedBy())
-                .build();
     }
 
     Write write() {
@@ -129,7 +108,11 @@ final class KeyChange {
         return switch (write.getChangeCase()) {
             case PUT -> put();
             case APPEND -> current.isPresent() ? append(current.get()) : put();
-            case DELETE -> delete();
+            case DELETE ->
+                write.hasVersionId()
+                        ? current.map(this::deleteForGood)
+                                .orElseGet(() -> new WriteResult.Written(0, 0, "", write.getVersionId(), false))
+                        : delete();
             case SET_ATTRIBUTE -> setAttribute(current.orElseThrow());
             case CHECK -> new WriteResult.Written(0, 0, "");
             case NO_SUCH_BUCKET, CHANGE_NOT_SET -> throw new IllegalStateException("a write from a newer version");
@@ -149,12 +132,16 @@ final class KeyChange {
 
     private WriteResult.Written put() {
         long number = takeNumber();
-        endChain();
+        retention.makeWay(last.head(), number);
         List<Content> pieces = ContentReferences.piecesOf(write);
         Version.Builder next = Version.newBuilder()
                 .setNumber(number)
                 .setChain(number)
-                .setSize(extend(number, 0, pieces))
+                .setSize(chain(number)
+                        .extend(
+                                0,
+                                write.getPartsCount() > 0 ? LinkedParts.contentOf(table, write) : pieces,
+                                isContentRetained))
                 .setEtag(pieces.size() == 1 ? pieces.getFirst().getEtag() : etagOf("", pieces, pieces.size()))
                 .setContentType(write.hasAppend() ? Metadata.NONE.contentType() : write.getContentType())
                 .putAllUserMetadata(write.getUserMetadataMap());
@@ -167,17 +154,27 @@ final class KeyChange {
         Version.Builder changed = value.isEmpty()
                 ? head.toBuilder().removeUserMetadata(attribute)
                 : head.toBuilder().putUserMetadata(attribute, value);
-        table.put(RowKeys.head(name), changed.build().toByteString());
-        return new WriteResult.Written(head.getNumber(), head.getSize(), head.getEtag());
+        if (current.equals(last.head())) {
+            table.put(RowKeys.head(name), changed.build().toByteString());
+        } else {
+            KeyHistory.put(table, name, changed.build());
+        }
+        return resultOf(head);
     }
 
     private WriteResult.Written append(Version before) {
         long number = takeNumber();
-        keepForAWhile(before);
+        retention.makeWay(last.head(), before.getChain());
+        ExtentChain chain = chain(before.getChain());
+        if (before.getHasStaleTail()) {
+            retention.forgetLongerThan(before);
+            chain.clear(before.getSize(), before.getSize() + ContentReferences.sizeOf(write));
+        }
         List<Content> pieces = ContentReferences.piecesOf(write);
         return publish(withoutDigests(before)
                 .setNumber(number)
-                .setSize(extend(before.getChain(), before.getSize(), pieces))
+                .clearFirstNumber()
+                .setSize(chain.extend(before.getSize(), pieces, isContentRetained))
                 .setEtag(etagOf(before.getEtag(), pieces, number - before.getChain() + 1)));
     }
 
@@ -211,7 +208,53 @@ final class KeyChange {
 
     private WriteResult.Written delete() {
         long number = takeNumber();
-        endChain();
+        retention.makeWay(last.head(), 0);
+        leaveTombstone(number);
+        if (write.getVersioning() == Versioning.UNVERSIONED) {
+            return new WriteResult.Written(number, 0, "");
+        }
+        Version marker = stamp(Version.newBuilder().setNumber(number).setIsDeleteMarker(true));
+        KeyHistory.put(table, name, marker);
+        return resultOf(marker);
+    }
+
+    private WriteResult.Written deleteForGood(Version version) {
+        boolean isHead = current.equals(last.head());
+        KeyHistory.remove(table, name, version);
+        retention.discard(
+                version, isHead ? 0 : last.head().map(Version::getChain).orElse(0L));
+        long number = 0;
+        if (isHead || retention.isCurrentMarker(version)) {
+            number = takeNumber();
+            last.head().filter(_ -> !isHead).ifPresent(orphan -> retention.displace(orphan, 0));
+            reinstateNewest(number);
+        }
+        return new WriteResult.Written(number, 0, "", KeyHistory.idOf(version), version.getIsDeleteMarker());
+    }
+
+    /** It keeps its id and its date, but takes a new number, since those who remember a key's version expect it only to rise. */
+    private void reinstateNewest(long number) {
+        Optional<Version> next = retention
+                .history()
+                .newest()
+                .filter(version -> write.hasAdmittedBy() && retention.isVisible(version))
+                .map(version -> version.toBuilder()
+                        .setFirstNumber(KeyHistory.firstNumberOf(version))
+                        .setNumber(number)
+                        .clearNoncurrentMillis()
+                        .setHasStaleTail(true)
+                        .setEarlierModifiedMillis(VersionTimes.latestOf(last.previous()))
+                        .build());
+        if (next.isPresent() && !next.get().getIsDeleteMarker()) {
+            KeyHistory.remove(table, name, next.get());
+            makeHead(next.get());
+        } else {
+            next.ifPresent(marker -> KeyHistory.put(table, name, marker));
+            leaveTombstone(number);
+        }
+    }
+
+    private void leaveTombstone(long number) {
         table.delete(RowKeys.head(name));
         table.put(
                 RowKeys.tombstone(name),
@@ -219,8 +262,9 @@ final class KeyChange {
                         .setNumber(number)
                         .build()
                         .toByteString());
-        expire(Expiry.newBuilder().setTombstone(number));
-        return new WriteResult.Written(number, 0, "");
+        retention.expire(Expiry.newBuilder().setTombstone(number));
+        current.filter(removed -> !removed.getIsDeleteMarker())
+                .ifPresent(_ -> new KeyEvents(table, write).deleted(number));
     }
 
     private long takeNumber() {
@@ -234,91 +278,41 @@ final class KeyChange {
         return RecoveryEpoch.versionAt(era.firstIndex()) + 1;
     }
 
-    /** Returns the chain's new size. */
-    private long extend(long chain, long from, List<Content> pieces) {
-        long size = from;
-        for (Content piece : pieces) {
-            if (!join(chain, size, piece)) {
-                addExtent(chain, size, piece);
-            }
-            size += ContentReferences.sizeOf(piece);
-        }
-        return size;
-    }
-
-    private boolean join(long chain, long size, Content content) {
-        if (size == 0 || !content.hasInline()) {
-            return false;
-        }
-        var row = table.floor(RowKeys.extent(name, chain, size - 1)).orElseThrow();
-        Extent tail = RowDecoder.parse(row.value(), Extent.parser());
-        ByteString joined = tail.getInline().concat(content.getInline());
-        if (!tail.hasInline() || joined.size() > MAX_JOINED_EXTENT_BYTES) {
-            return false;
-        }
-        table.put(row.key(), tail.toBuilder().setInline(joined).build().toByteString());
-        return true;
-    }
-
-    private void addExtent(long chain, long offset, Content piece) {
-        if (ContentReferences.sizeOf(piece) == 0) {
-            return;
-        }
-        Content content = isContentRetained ? piece : ContentReferences.retain(table, shard.state(), piece);
-        if (content.hasFile()) {
-            putExtent(chain, offset, Extent.newBuilder().setFile(content.getFile()));
-        } else if (content.hasShared()) {
-            putExtent(chain, offset, Extent.newBuilder().setShared(content.getShared()));
-        } else {
-            ByteString bytes = content.getInline();
-            for (int at = 0; at < bytes.size(); at += MAX_INLINE_EXTENT_BYTES) {
-                ByteString part = bytes.substring(at, Math.min(bytes.size(), at + MAX_INLINE_EXTENT_BYTES));
-                putExtent(chain, offset + at, Extent.newBuilder().setInline(part));
-            }
-        }
-    }
-
-    private void putExtent(long chain, long offset, Extent.Builder extent) {
-        table.put(
-                RowKeys.extent(name, chain, offset),
-                extent.setOffset(offset).build().toByteString());
-    }
-
     private WriteResult.Written publish(Version.Builder next) {
+        Version version = stamp(next);
+        makeHead(version);
+        return resultOf(version);
+    }
+
+    private Version stamp(Version.Builder next) {
         next.setBucketId(write.getBucketId())
+                .setIsVersioned(write.getVersioning() == Versioning.ENABLED)
                 .setAdmittedAt(write.getAdmittedBy().getRevision());
-        Version version = VersionTimes.date(next, last.previous(), write.getModifiedMillis())
-                .build();
-        table.put(RowKeys.head(name), version.toByteString());
-        if (write.getNotify().getSubscriptionsCount() > 0) {
-            Event event = Event.newBuilder()
-                    .setObjectBytes(name)
-                    .setVersion(version.getNumber())
-                    .setWrittenMillis(
-                            write.getNotify().hasWrittenMillis()
-                                    ? write.getNotify().getWrittenMillis()
-                                    : write.getModifiedMillis())
-                    .addAllCauses(write.getNotify().getCausesList())
+        if (write.getIsRestored()) {
+            return next.setModifiedMillis(write.getModifiedMillis())
+                    .setEarlierModifiedMillis(last.lastNumber() == 0 ? 0 : VersionTimes.latestOf(last.previous()))
                     .build();
-            Outbox.beside(table).publish(event, write.getNotify().getSubscriptionsList());
         }
-        return new WriteResult.Written(version.getNumber(), version.getSize(), version.getEtag());
+        return VersionTimes.date(next, last.previous(), write.getModifiedMillis())
+                .build();
     }
 
-    /** Expiries are taken in order, so a chain goes only after every version that reads from it. */
-    private void endChain() {
-        last.head().ifPresent(head -> {
-            keepForAWhile(head);
-            expire(Expiry.newBuilder().setChain(head.getChain()));
-        });
+    private void makeHead(Version version) {
+        table.put(
+                RowKeys.head(name),
+                new KeyEvents(table, write).written(version, current).toByteString());
     }
 
-    private void keepForAWhile(Version replaced) {
-        table.put(RowKeys.replaced(name, replaced.getNumber()), replaced.toByteString());
-        expire(Expiry.newBuilder().setVersion(replaced.getNumber()));
+    private ExtentChain chain(long number) {
+        return new ExtentChain(table, shard.state(), name, number);
     }
 
-    private void expire(Expiry.Builder what) {
-        ExpiredRowCollector.enqueue(table, shard.state(), name, what);
+    private static WriteResult.Written resultOf(Version version) {
+        return new WriteResult.Written(
+                version.getNumber(),
+                version.getSize(),
+                version.getEtag(),
+                KeyHistory.idOf(version),
+                version.getIsDeleteMarker());
     }
 }

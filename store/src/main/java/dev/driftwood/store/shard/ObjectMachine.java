@@ -183,7 +183,9 @@ public final class ObjectMachine implements ReplicatedMachine {
             return located;
         }
         return located.toBuilder()
-                .setMayBeOrphan(locate.getVersion() == 0 && view.mayBeOrphan(located.getVersion()))
+                .setMayBeOrphan(locate.getVersion() == 0
+                        && (view.mayBeOrphan(located.getVersion())
+                                || located.getHistoryList().stream().anyMatch(view::mayBeOrphan)))
                 .setLookUpsASecond(heat.noteServed(locate.getName(), locate.getCallers()))
                 .build();
     }
@@ -229,9 +231,7 @@ public final class ObjectMachine implements ReplicatedMachine {
 
     /** A fence only rises, so this may be repeated, or arrive late. */
     private static Applied.Builder fence(SegmentRevision least, Table table, ApplyContext context) {
-        if (!WriteGuard.isFencedOff(least, table)) {
-            table.put(RowKeys.fence(least.getSegment()), RowKeys.number(least.getRevision()));
-        }
+        WriteGuard.raiseFence(least, table);
         return Applied.newBuilder().setLastHash(context.range().last());
     }
 

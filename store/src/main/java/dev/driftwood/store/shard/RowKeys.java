@@ -7,19 +7,22 @@ import java.nio.ByteBuffer;
 
 /**
  * The rows of a shard's table, version 1. Numbers are big-endian and 8 bytes wide, so they sort; {@code len} has 2
- * bytes and {@code step} 4.
+ * bytes and {@code step} 4. {@code sorted} is the name with 1 added to each byte, and then a 0, which sorts as names do.
  *
  * <pre>
  * s                          ShardState
  * h name                     Version     the current version: all that a listing reads
  * t name                     Version     the number that deleted the key, and the times that it last had, for a while
  * v len name version         Version     a replaced version, for a while
+ * n sorted ~first            Version     a version or a delete marker that is kept for good, the newest first
+ * l name                     number      the first number of the one among those whose id is 0
  * e len name chain offset    Extent
  * c sha256                   bytes       that extents share
  * r sha256                   number      of extents that share them
  * x serial                   Expiry      what to collect, oldest first
  * a serial                   StoredFile  the files that versions name, in the order of their commits
  * f issued nonce             serial      the same files, by name
+ * g issued nonce             number      of extents beyond the first that name the file
  * k issued nonce             Result      of the client write with this ticket
  * u issued nonce hash        Result      that ended the multipart upload with this ticket
  * b segment                  number      the least revision of that part of the catalog that may admit a write
@@ -33,6 +36,7 @@ import java.nio.ByteBuffer;
 final class RowKeys {
     static final ByteString STATE = ByteString.copyFromUtf8("s");
     static final ByteString HEADS = ByteString.copyFromUtf8("h");
+    static final ByteString HISTORY = ByteString.copyFromUtf8("n");
     static final ByteString STAGED = ByteString.copyFromUtf8("p");
 
     /** Sorts after any byte of UTF-8, so a name followed by this is above all names that begin with it. */
@@ -53,6 +57,40 @@ final class RowKeys {
 
     static ByteString replaced(ByteString name, long version) {
         return named('v', name, version);
+    }
+
+    static ByteString history(ByteString name, long firstNumber) {
+        return historyOf(name).concat(number(~firstNumber));
+    }
+
+    static ByteString historyOf(ByteString name) {
+        return historyUnder(name).concat(LOWEST);
+    }
+
+    /** UTF-8 has no byte above 0xF4, and {@link #AFTER_TEXT} stays what it is. */
+    static ByteString historyUnder(ByteString prefix) {
+        byte[] bytes = prefix.toByteArray();
+        for (int i = 0; i < bytes.length; i++) {
+            bytes[i] = (byte) Math.min(Byte.toUnsignedInt(bytes[i]) + 1, 0xFF);
+        }
+        return HISTORY.concat(UnsafeByteOperations.unsafeWrap(bytes));
+    }
+
+    /** For the row of a head, or one of the history. */
+    static ByteString nameIn(ByteString key) {
+        if (key.startsWith(HEADS)) {
+            return key.substring(HEADS.size());
+        }
+        byte[] bytes = key.substring(HISTORY.size(), key.size() - LOWEST.size() - Long.BYTES)
+                .toByteArray();
+        for (int i = 0; i < bytes.length; i++) {
+            bytes[i]--;
+        }
+        return UnsafeByteOperations.unsafeWrap(bytes);
+    }
+
+    static ByteString nullVersion(ByteString name) {
+        return numbered('l').concat(name);
     }
 
     static ByteString extent(ByteString name, long chain, long offset) {
@@ -85,6 +123,10 @@ final class RowKeys {
 
     static ByteString file(Ticket ticket) {
         return numbered('f', ticket.getIssuedAt(), ticket.getNonce());
+    }
+
+    static ByteString fileLinks(Ticket ticket) {
+        return numbered('g', ticket.getIssuedAt(), ticket.getNonce());
     }
 
     static ByteString ticket(long issuedAt, long nonce) {

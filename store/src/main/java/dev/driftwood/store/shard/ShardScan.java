@@ -19,6 +19,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Supplier;
 
 /** One shard's part of a page of a listing. The reply is bounded in bytes as well as in entries. */
 final class ShardScan {
@@ -30,69 +31,115 @@ final class ShardScan {
     private final RecoveryEpoch era;
     private final Scan request;
     private final Scanned.Builder reply;
+    private final NameRollUp rollUp;
     private int bytes;
+
+    private enum Offered {
+        PASSED,
+        ROLLED_UP,
+        ENDS_THE_REPLY
+    }
 
     ShardScan(TableView table, HashRange range, RecoveryEpoch era, Scan request) {
         this.table = table;
         this.range = range;
         this.era = era;
         this.request = request;
+        this.rollUp = NameRollUp.of(request);
         this.reply = Scanned.newBuilder().setLastHash(range.last());
     }
 
     Scanned run() {
-        ByteString prefix = request.getPrefixBytes();
-        ByteString after = request.getAfterBytes();
-        ByteString start = ORDER.compare(after, prefix) < 0 ? prefix : after.concat(RowKeys.LOWEST);
-        ByteString end = prefix.concat(RowKeys.AFTER_TEXT);
-        if (!request.getBefore().isEmpty()) {
-            end = Collections.min(List.of(end, request.getBefore()), ORDER);
-        }
-        for (ByteString from = start; ORDER.compare(from, end) < 0; ) {
-            from = scanToNextRollUp(from, end);
-        }
-        if (reply.getMore() && reply.getEntriesCount() > 0) {
-            end = reply.getEntriesList().getLast().getName().concat(RowKeys.AFTER_TEXT);
-        }
+        Supplier<Iterable<TableView.Entry>> staged = request.getNamesCount() > 0 ? lookUpNames() : scanPrefix();
         ShardState state = RowDecoder.state(table);
-        if (state.getStagedKeys() > 0 && !reply.getNeedsBucket() && ORDER.compare(start, end) < 0) {
+        if (state.getStagedKeys() > 0 && !reply.getNeedsBucket()) {
             reply.setLastSerial(state.getLastSerial())
-                    .addAllStaged(StagedRowConflicts.byRound(stagedBetween(start, end)));
+                    .addAllStaged(StagedRowConflicts.byRound(unresolvedAmong(staged.get())));
         }
         return reply.build();
     }
 
+    /** Returns what is staged on those names. */
+    private Supplier<Iterable<TableView.Entry>> lookUpNames() {
+        for (ByteString name : request.getNamesList()) {
+            Optional<Version> version = versionOf(name);
+            if (version.isPresent() && offer(name, version.get()) == Offered.ENDS_THE_REPLY) {
+                break;
+            }
+        }
+        return () -> request.getNamesList().stream()
+                .map(RowKeys::staged)
+                .flatMap(key -> table.get(key).map(rows -> new TableView.Entry(key, rows)).stream())
+                .toList();
+    }
+
+    /** Returns what is staged as far as the scan has got. */
+    private Supplier<Iterable<TableView.Entry>> scanPrefix() {
+        ByteString start = rollUp.firstAfter(request.getAfterBytes());
+        ByteString end = request.getBefore().isEmpty()
+                ? rollUp.end()
+                : Collections.min(List.of(rollUp.end(), request.getBefore()), ORDER);
+        for (ByteString from = start; ORDER.compare(from, end) < 0; ) {
+            from = scanToNextRollUp(from, end);
+        }
+        ByteString reached = reply.getMore() && reply.getEntriesCount() > 0
+                ? reply.getEntriesList().getLast().getName().concat(RowKeys.AFTER_TEXT)
+                : end;
+        return () -> ORDER.compare(start, reached) < 0
+                ? table.scan(RowKeys.staged(start), RowKeys.staged(reached))
+                : List.of();
+    }
+
     /** Returns where to go on: past every name under a common prefix, so that a folder costs one seek. */
     private ByteString scanToNextRollUp(ByteString from, ByteString end) {
-        for (var row : table.scan(RowKeys.head(from), RowKeys.head(end))) {
-            ByteString name = row.key().substring(RowKeys.HEADS.size());
-            if (!range.contains(KeyHash.of(name.toByteArray()))) {
-                continue;
-            }
-            Version version = RowDecoder.parse(row.value(), Version.parser());
-            if (!request.hasBucket()
-                    && (OrphanedObjects.mayInclude(version, era)
-                            || OrphanedObjects.isOfAnotherBucket(version, request.getPresumedBucketId()))) {
-                reply.clear().setNeedsBucket(true);
-                return end;
-            }
-            if (OrphanedObjects.include(version, era, request.getBucket())) {
-                continue;
-            }
-            Optional<ByteString> common = commonPrefix(name);
-            if (ORDER.compare(common.orElse(name), request.getAfterBytes()) > 0) {
-                if (reply.getEntriesCount() == request.getLimit() || bytes >= MAX_PAGE_BYTES) {
-                    reply.setMore(true);
-                    return end;
-                }
-                Scanned.Entry.Builder entry = Scanned.Entry.newBuilder().setName(common.orElse(name));
-                add((common.isEmpty() ? entry.setVersion(asListed(version)) : entry).build());
-            }
-            if (common.isPresent()) {
-                return common.get().concat(RowKeys.AFTER_TEXT);
+        for (var row : rowsBetween(from, end)) {
+            Offered offered = offer(row.name(), row.version());
+            if (offered != Offered.PASSED) {
+                return offered == Offered.ROLLED_UP ? rollUp.firstAfter(row.name()) : end;
             }
         }
         return end;
+    }
+
+    /** A get is far cheaper than a seek, which only the history needs. */
+    private Optional<Version> versionOf(ByteString name) {
+        if (!request.getWithHistory()) {
+            return RowDecoder.get(table, RowKeys.head(name), Version.parser());
+        }
+        var rows = rowsBetween(name, NameRollUp.successorOf(name)).iterator();
+        return rows.hasNext() ? Optional.of(rows.next().version()) : Optional.empty();
+    }
+
+    private Iterable<ListedRows.Row> rowsBetween(ByteString from, ByteString end) {
+        return ListedRows.between(
+                table,
+                from,
+                end,
+                request.getWithHistory(),
+                version -> !OrphanedObjects.include(version, era, request.getBucket()));
+    }
+
+    private Offered offer(ByteString name, Version version) {
+        if (!range.contains(KeyHash.of(name.toByteArray()))) {
+            return Offered.PASSED;
+        }
+        if (!request.hasBucket()
+                && (OrphanedObjects.mayInclude(version, era)
+                        || OrphanedObjects.isOfAnotherBucket(version, request.getPresumedBucketId()))) {
+            reply.clear().setNeedsBucket(true);
+            return Offered.ENDS_THE_REPLY;
+        }
+        if (OrphanedObjects.include(version, era, request.getBucket())) {
+            return Offered.PASSED;
+        }
+        if (reply.getEntriesCount() == request.getLimit() || bytes >= MAX_PAGE_BYTES) {
+            reply.setMore(true);
+            return Offered.ENDS_THE_REPLY;
+        }
+        Optional<ByteString> common = rollUp.commonPrefixOf(name);
+        Scanned.Entry.Builder entry = Scanned.Entry.newBuilder().setName(common.orElse(name));
+        add((common.isEmpty() ? entry.setVersion(asListed(version)) : entry).build());
+        return common.isEmpty() ? Offered.PASSED : Offered.ROLLED_UP;
     }
 
     private void add(Scanned.Entry entry) {
@@ -100,12 +147,12 @@ final class ShardScan {
         bytes += entry.getSerializedSize();
     }
 
-    private List<KeyRows> stagedBetween(ByteString start, ByteString end) {
+    private List<KeyRows> unresolvedAmong(Iterable<TableView.Entry> staged) {
         Set<RoundName> known = Set.copyOf(request.getIgnored().getRoundsList());
         long lastSerial = request.hasIgnored() ? request.getIgnored().getAfterSerial() : Long.MAX_VALUE;
         List<KeyRows> keys = new ArrayList<>();
         long stagedBytes = 0;
-        for (var row : table.scan(RowKeys.staged(start), RowKeys.staged(end))) {
+        for (var row : staged) {
             KeyRows key = StagedRowConflicts.only(
                     StagedRowConflicts.seenByAReader(ShardView.keyRowsIn(row)),
                     note -> note.getSerial() <= lastSerial && !known.contains(note.getRound()));
@@ -121,7 +168,7 @@ final class ShardScan {
         return keys;
     }
 
-    private static Version asListed(Version version) {
+    static Version asListed(Version version) {
         Version.Builder listed =
                 version.toBuilder().clearContentType().clearUserMetadata().clearMadeFrom();
         version.getUserMetadataMap().forEach((name, value) -> {
@@ -130,17 +177,5 @@ final class ShardScan {
             }
         });
         return listed.build();
-    }
-
-    private Optional<ByteString> commonPrefix(ByteString name) {
-        if (request.getDelimiter().isEmpty()) {
-            return Optional.empty();
-        }
-        String text = name.toStringUtf8();
-        int at = text.indexOf(request.getDelimiter(), request.getPrefix().length());
-        return at < 0
-                ? Optional.empty()
-                : Optional.of(ByteString.copyFromUtf8(
-                        text.substring(0, at + request.getDelimiter().length())));
     }
 }

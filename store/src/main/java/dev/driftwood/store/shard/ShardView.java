@@ -17,11 +17,13 @@ import dev.driftwood.store.wire.StoredFile;
 import dev.driftwood.store.wire.Ticket;
 import dev.driftwood.store.wire.Version;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /** The questions that one consistent state of a shard can answer. Every answer has a bounded size. */
 public final class ShardView {
@@ -44,6 +46,12 @@ public final class ShardView {
      * @param lastSeen where to go on from, unless no name is left
      */
     public record Heads(Map<String, Version> versions, Optional<ByteString> lastSeen) {}
+
+    /** @param lastSeen where to go on from, unless no row is left */
+    public record Versions(List<Kept> kept, Optional<ByteString> lastSeen) {}
+
+    /** A head, or a version of a {@link KeyHistory}. */
+    public record Kept(String name, Version version, boolean isHead) {}
 
     /** @param range the shard's own hashes. For a while after a split, the table has the other half's rows too */
     public ShardView(TableView table, HashRange range, RecoveryEpoch era) {
@@ -71,7 +79,27 @@ public final class ShardView {
         }
         Located.Builder located = Located.newBuilder();
         Optional<Version> version =
-                request.getVersion() == 0 ? locateHead(name, located) : version(name, request.getVersion());
+                request.getVersion() == 0 ? locateHead(name, located) : version(table, name, request.getVersion());
+        if (request.getHistoryLimit() > 0) {
+            Stream.concat(
+                            version.stream()
+                                    .filter(head -> KeyHistory.firstNumberOf(head) < request.getHistoryBefore()),
+                            new KeyHistory(table, name).before(request.getHistoryBefore()))
+                    .limit(request.getHistoryLimit())
+                    .map(ShardScan::asListed)
+                    .forEach(located::addHistory);
+        }
+
+        if (request.hasVersionId()) {
+            // Only its first number names a noncurrent version for as long as it is kept.
+            version = new KeyHistory(table, name)
+                    .find(request.getVersionId(), version)
+                    .map(found -> found.getNoncurrentMillis() == 0
+                            ? found
+                            : found.toBuilder()
+                                    .setNumber(KeyHistory.firstNumberOf(found))
+                                    .build());
+        }
         version.ifPresent(found -> located.setVersion(found.toBuilder().clearMadeFrom())
                 .addAllExtents(extents(name, found, request.getOffset())));
         return located.build();
@@ -87,10 +115,12 @@ public final class ShardView {
         return key.head();
     }
 
-    private Optional<Version> version(ByteString name, long number) {
-        return RowDecoder.get(table, RowKeys.head(name), Version.parser())
-                .filter(head -> head.getNumber() == number)
-                .or(() -> RowDecoder.get(table, RowKeys.replaced(name, number), Version.parser()));
+    static Optional<Version> version(TableView table, ByteString name, long number) {
+        Optional<Version> head = RowDecoder.get(table, RowKeys.head(name), Version.parser());
+        return head.filter(current -> current.getNumber() == number)
+                .or(() -> RowDecoder.get(table, RowKeys.replaced(name, number), Version.parser()))
+                .or(() -> new KeyHistory(table, name).find(number, head))
+                .filter(version -> !version.getIsDeleteMarker());
     }
 
     /** Every key of this shard's own that has rows or a reservation. */
@@ -116,27 +146,61 @@ public final class ShardView {
         return range.contains(KeyHash.of(key.getName()));
     }
 
+    /** The newest versions of a key's history. */
+    public List<Version> historyOf(String name, int limit) {
+        return new KeyHistory(table, ByteString.copyFromUtf8(name))
+                .before(Long.MAX_VALUE)
+                .limit(limit)
+                .toList();
+    }
+
     boolean mayBeOrphan(Version version) {
         return OrphanedObjects.mayInclude(version, era);
     }
 
     /** Looks at so many of the names that follow. */
     public Heads headsAfter(String prefix, ByteString after, int limit) {
+        Versions found = versionsAfter(
+                List.of(RowKeys.head(ByteString.copyFromUtf8(prefix))),
+                after.isEmpty() ? after : RowKeys.head(after),
+                limit);
         var heads = new LinkedHashMap<String, Version>();
-        ByteString first = RowKeys.head(ByteString.copyFromUtf8(prefix));
+        found.kept().forEach(head -> heads.put(head.name(), head.version()));
+        return new Heads(heads, found.lastSeen().map(RowKeys::nameIn));
+    }
+
+    /** Goes through the heads under the prefix, and then through their histories. */
+    public Versions versionsAfter(String prefix, ByteString after, int limit) {
+        ByteString bytes = ByteString.copyFromUtf8(prefix);
+        return versionsAfter(List.of(RowKeys.head(bytes), RowKeys.historyUnder(bytes)), after, limit);
+    }
+
+    private Versions versionsAfter(List<ByteString> prefixes, ByteString after, int limit) {
+        var kept = new ArrayList<Kept>();
         int seen = 0;
-        for (var row : table.scan(
-                after.isEmpty() ? first : RowKeys.head(after.concat(RowKeys.LOWEST)),
-                first.concat(RowKeys.AFTER_TEXT))) {
-            ByteString name = row.key().substring(RowKeys.HEADS.size());
-            if (range.contains(KeyHash.of(name.toByteArray()))) {
-                heads.put(name.toStringUtf8(), RowDecoder.parse(row.value(), Version.parser()));
-            }
-            if (++seen == limit) {
-                return new Heads(heads, Optional.of(name));
+        for (ByteString prefix : prefixes) {
+            for (var row : rowsFrom(table, prefix, after.concat(RowKeys.LOWEST))) {
+                ByteString name = RowKeys.nameIn(row.key());
+                if (range.contains(KeyHash.of(name.toByteArray()))) {
+                    kept.add(new Kept(
+                            name.toStringUtf8(),
+                            RowDecoder.parse(row.value(), Version.parser()),
+                            row.key().startsWith(RowKeys.HEADS)));
+                }
+                if (++seen == limit) {
+                    return new Versions(kept, Optional.of(row.key()));
+                }
             }
         }
-        return new Heads(heads, Optional.empty());
+        return new Versions(kept, Optional.empty());
+    }
+
+    /** The rows under the prefix that are not below {@code from}. */
+    static Iterable<TableView.Entry> rowsFrom(TableView table, ByteString prefix, ByteString from) {
+        ByteString end = TableView.endOf(prefix);
+        return ORDER.compare(from, end) < 0
+                ? table.scan(Collections.max(List.of(prefix, from), ORDER), end)
+                : List.of();
     }
 
     public static long endOf(Extent extent) {
@@ -166,6 +230,10 @@ public final class ShardView {
                         .setInline(DeduplicatedContent.read(table, extent.getShared()))
                         .build()
                 : extent;
+    }
+
+    public RecentDeletions deletions(long afterSerial, long lastSerial, int limit) {
+        return RecentDeletions.read(table, afterSerial, lastSerial, limit);
     }
 
     public Scanned scan(Scan request) {

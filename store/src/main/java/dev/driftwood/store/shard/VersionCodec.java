@@ -18,6 +18,12 @@ public final class VersionCodec {
                 version.getEtag(),
                 Instant.ofEpochMilli(version.getModifiedMillis()),
                 Instant.ofEpochMilli(version.getEarlierModifiedMillis()),
-                new Metadata(version.getContentType(), version.getUserMetadataMap()));
+                new Metadata(version.getContentType(), version.getUserMetadataMap()),
+                new ObjectVersion.Place(
+                        KeyHistory.idOf(version),
+                        KeyHistory.firstNumberOf(version),
+                        version.getNoncurrentMillis() == 0,
+                        version.getIsDeleteMarker(),
+                        version.getHasHistory()));
     }
 }

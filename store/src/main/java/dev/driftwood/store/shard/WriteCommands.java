@@ -5,9 +5,11 @@ import dev.driftwood.store.commit.Change;
 import dev.driftwood.store.commit.ContentPiece;
 import dev.driftwood.store.commit.KeyEdit;
 import dev.driftwood.store.object.Condition;
+import dev.driftwood.store.object.MultipartCompletion;
 import dev.driftwood.store.object.MultipartId;
 import dev.driftwood.store.object.Mutation;
 import dev.driftwood.store.object.ObjectName;
+import dev.driftwood.store.object.Original;
 import dev.driftwood.store.object.PutRequest;
 import dev.driftwood.store.object.WriteId;
 import dev.driftwood.store.object.WriteResult;
@@ -31,6 +33,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.ThreadLocalRandom;
 
 /** Writes as {@link ObjectMachine} takes them. They come without an id, and with any content still inline. */
@@ -46,22 +49,43 @@ public final class WriteCommands {
                 to(append.name(), Condition.ALWAYS, now)
                         .setAppend(inline(append.bytes()))
                         .mergeFrom(causedBy(append.causes()));
-            case Mutation.SetAttribute(var name, String attribute, String value) ->
-                to(name, new Condition.Present(), now)
+            case Mutation.SetAttribute(var name, String attribute, String value, var id) ->
+                ofVersion(id, to(name, new Condition.Present(), now))
                         .setSetAttribute(
                                 Attribute.newBuilder().setName(attribute).setValue(value));
             case Mutation.Delete delete ->
-                to(delete.name(), delete.condition(), now).setDelete(true);
+                ofVersion(delete.versionId(), to(delete.name(), delete.condition(), now))
+                        .setDelete(true);
         };
     }
 
+    private static Write.Builder ofVersion(OptionalLong id, Write.Builder write) {
+        id.ifPresent(write::setVersionId);
+        return write;
+    }
+
     public static Write.Builder put(PutRequest request, Content.Builder content, Instant now) {
+        request.original().map(Original::etag).ifPresent(content::setEtag);
         Write.Builder write = to(request.name(), request.condition(), now)
                 .setPut(content)
                 .setContentType(request.metadata().contentType())
                 .putAllUserMetadata(request.metadata().user())
                 .putAllUserMetadata(request.trailer().get());
-        request.completion().ifPresent(completion -> write.setCompletes(ticketOf(completion.upload())));
+        request.original()
+                .ifPresent(original -> write.setIsRestored(true)
+                        .setModifiedMillis(original.modified().toEpochMilli())
+                        .setHasNoId(!original.hasId()));
+        request.original().filter(Original::isDeleteMarker).ifPresent(_ -> write.setDelete(true));
+        return write;
+    }
+
+    public static Write.Builder complete(MultipartCompletion completion, Instant now) {
+        Write.Builder write = put(completion.put(), Content.newBuilder().setEtag(completion.etag()), now)
+                .setCompletes(ticketOf(completion.upload()));
+        completion
+                .parts()
+                .forEach(part ->
+                        write.addPartsBuilder().setName(part.name().toString()).setVersion(part.version()));
         return write;
     }
 
@@ -122,6 +146,13 @@ public final class WriteCommands {
                 .build();
     }
 
+    public static Locate locateTargetOf(Write.Builder write) {
+        Locate head = locateHead(ObjectName.ofStored(write.getName()));
+        return write.hasVersionId()
+                ? head.toBuilder().setVersionId(write.getVersionId()).build()
+                : head;
+    }
+
     public static Ticket ticketOf(MultipartId upload) {
         return Ticket.newBuilder()
                 .setIssuedAt(upload.begunAt())
@@ -139,6 +170,11 @@ public final class WriteCommands {
                         .setNonce(ThreadLocalRandom.current().nextLong()))
                 .setDelete(true)
                 .setPrecondition(Precondition.newBuilder().setVersionIs(version.getNumber()));
+    }
+
+    /** The same, but it leaves no delete marker, and the version need not be the head. */
+    public static Write.Builder deletionForGoodOf(String name, Version version, long clock) {
+        return deletionOf(name, version, clock).setVersionId(KeyHistory.firstNumberOf(version));
     }
 
     public static Command abort(MultipartId upload) {

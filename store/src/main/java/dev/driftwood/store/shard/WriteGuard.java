@@ -36,7 +36,13 @@ final class WriteGuard {
                         change.newerOutput().map(number -> Applied.newBuilder().setMayBeOlderThan(number)));
     }
 
-    static boolean isFencedOff(SegmentRevision seen, Table table) {
+    static void raiseFence(SegmentRevision least, Table table) {
+        if (least.getRevision() > RowDecoder.number(table, RowKeys.fence(least.getSegment()), -1)) {
+            table.put(RowKeys.fence(least.getSegment()), RowKeys.number(least.getRevision()));
+        }
+    }
+
+    private static boolean isFencedOff(SegmentRevision seen, Table table) {
         return seen.getRevision() < RowDecoder.number(table, RowKeys.fence(seen.getSegment()), 0);
     }
 
@@ -46,6 +52,9 @@ final class WriteGuard {
         }
         if (write.hasAdmittedBy() && isFencedOff(write.getAdmittedBy(), shard.table())) {
             return Optional.of(Refusal.FENCED);
+        }
+        if (!LinkedParts.areKept(shard.table(), write)) {
+            return Optional.of(Refusal.PART_GONE);
         }
         var files = new HashSet<Ticket>();
         for (Content piece : ContentReferences.piecesOf(write)) {
@@ -58,7 +67,7 @@ final class WriteGuard {
         return Optional.empty();
     }
 
-    /** A file is named once. Otherwise dropping the row of an aborted round would take it from the round that followed. */
+    /** A write names only a new file. Otherwise dropping the row of an aborted round would take it from the round that followed. */
     private static Optional<Refusal> refusalOfFile(Content content, Set<Ticket> earlier, ShardUpdate shard) {
         Ticket file = content.getFile().getTicket();
         if (isRetired(file, shard)

@@ -18,11 +18,13 @@ public final class WriteResultCodec {
     static Result encode(WriteResult result) {
         Result.Builder wire = Result.newBuilder();
         return (switch (result) {
-                    case WriteResult.Written(long version, long size, String etag) ->
+                    case WriteResult.Written(long version, long size, String etag, long id, boolean isMarker) ->
                         wire.setKind(Kind.WRITTEN)
                                 .setVersion(version)
                                 .setSize(size)
-                                .setEtag(etag);
+                                .setEtag(etag)
+                                .setVersionId(id)
+                                .setIsDeleteMarker(isMarker);
                     case WriteResult.ConditionFailed(boolean keyExists) ->
                         wire.setKind(Kind.CONDITION_FAILED).setKeyExists(keyExists);
                     case WriteResult.Rejected(Reason reason) ->
@@ -35,7 +37,13 @@ public final class WriteResultCodec {
 
     public static WriteResult decode(Result wire) {
         return switch (wire.getKind()) {
-            case WRITTEN -> new WriteResult.Written(wire.getVersion(), wire.getSize(), wire.getEtag());
+            case WRITTEN ->
+                new WriteResult.Written(
+                        wire.getVersion(),
+                        wire.getSize(),
+                        wire.getEtag(),
+                        wire.getVersionId(),
+                        wire.getIsDeleteMarker());
             case CONDITION_FAILED -> new WriteResult.ConditionFailed(wire.getKeyExists());
             case NO_SUCH_BUCKET -> new WriteResult.Rejected(Reason.NO_SUCH_BUCKET);
             case TOO_LARGE -> new WriteResult.Rejected(Reason.TOO_LARGE);

@@ -1,6 +1,7 @@
 package dev.driftwood.store.turn;
 
 import dev.driftwood.base.Deadline;
+import dev.driftwood.base.MonotonicClock;
 import dev.driftwood.store.commit.KeyTurn;
 import dev.driftwood.store.shard.WriteResultCodec;
 import dev.driftwood.store.wire.Applied;
@@ -85,26 +86,31 @@ final class AppendLine {
 
     private final Deque<Ticket> line = new ArrayDeque<>();
     private final SequencedSet<Long> served = new LinkedHashSet<>();
+    private final MonotonicClock clock;
     private boolean isProposing;
+
+    AppendLine(MonotonicClock clock) {
+        this.clock = clock;
+    }
 
     /**
      * One caller at a time.
      *
      * @param look finds the state of the key, and is called only if nobody is in line
      */
-    Place join(KeyTurn turn, PlaceRequest request, Supplier<Located> look, Deadline now) {
+    Place join(KeyTurn turn, PlaceRequest request, Supplier<Located> look) {
         synchronized (this) {
-            if (isBusy(now) && !served.contains(turn.holder())) {
+            if (isBusy() && !served.contains(turn.holder())) {
                 Optional<Ticket> own = find(turn.holder());
                 own.ifPresent(ticket -> ticket.askers++);
                 return own.map(ticket -> ticket.place)
-                        .orElseGet(() -> add(turn, line.getLast().next(), request, now));
+                        .orElseGet(() -> add(turn, line.getLast().next(), request));
             }
         }
         Place real = placeAt(look.get());
         synchronized (this) {
             // A hedge whose call has committed will write nothing, and others must not count on it.
-            return served.contains(turn.holder()) ? real : add(turn, real, request, now);
+            return served.contains(turn.holder()) ? real : add(turn, real, request);
         }
     }
 
@@ -116,17 +122,17 @@ final class AppendLine {
                 .build();
     }
 
-    private Place add(KeyTurn turn, Place place, PlaceRequest request, Deadline now) {
+    private Place add(KeyTurn turn, Place place, PlaceRequest request) {
         line.add(new Ticket(turn.holder(), place, request, turn.lease()));
-        var _ = isBusy(now);
+        var _ = isBusy();
         return place;
     }
 
-    /** Whether anybody is in line, once a holder that has let its lease run out is gone. The deadline only lends its clock. */
-    synchronized boolean isBusy(Deadline now) {
+    /** Whether anybody is in line, once a holder that has let its lease run out is gone. */
+    synchronized boolean isBusy() {
         Ticket first = line.peekFirst();
         if (first != null && first.leaseEnd == null) {
-            first.leaseEnd = Deadline.after(now.clock(), first.lease);
+            first.leaseEnd = Deadline.after(clock, first.lease);
         } else if (first != null
                 && first.write == null
                 && Objects.requireNonNull(first.leaseEnd).hasPassed()) {
@@ -136,8 +142,8 @@ final class AppendLine {
     }
 
     /** Of two in line that stage one key, the later could get its row first, and then each would wait for the other. */
-    synchronized boolean isInTheWayOf(KeyTurn turn, PlaceRequest request, Deadline now) {
-        return isBusy(now)
+    synchronized boolean isInTheWayOf(KeyTurn turn, PlaceRequest request) {
+        return isBusy()
                 && line.stream()
                         .anyMatch(ticket -> ticket.holder != turn.holder()
                                 && !Collections.disjoint(ticket.beside, request.getBesideList()));
@@ -185,7 +191,7 @@ final class AppendLine {
 
     /** Returns none if there is no more to wait for, or if it is time to look at the first one's lease again. */
     private synchronized List<Ticket> awaitTurnToPropose(Ticket own, Deadline deadline) throws InterruptedException {
-        if (!isBusy(deadline) || own.answer.isDone()) {
+        if (!isBusy() || own.answer.isDone()) {
             return List.of();
         }
         if (isProposing || line.getFirst().write == null) {

@@ -15,7 +15,7 @@ import java.util.OptionalLong;
 import java.util.TreeSet;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Predicate;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 
 /**
@@ -31,6 +31,9 @@ public final class TurnQueue {
     /** A waiter asks again after this, so one whose node has died or whose call is over soon leaves the queue. */
     static final Duration LONGEST_WAIT = Duration.ofMillis(250);
 
+    /** The first waiter keeps its place for this much of a lease's time while it asks again, or a younger one could slip past it. */
+    private static final Duration TIME_TO_ASK_AGAIN = Duration.ofMillis(50);
+
     /** Only the first in the queue looks, and only at this node's own replica. */
     private static final Duration LOOK_INTERVAL = Duration.ofMillis(2);
 
@@ -45,26 +48,34 @@ public final class TurnQueue {
 
     private record Waiter(KeyTurn turn, long arrival, Semaphore wakeUp) {}
 
+    private record KeptPlace(long rank, Deadline end) {}
+
     /** It has no version while the key is being looked up. */
     private record Grant(KeyTurn turn, OptionalLong version, Deadline leaseEnd, Deadline latestEnd) {}
 
     private final Supplier<Located> keyHere;
     private final MonotonicClock clock;
+    private final MonotonicClock leases;
     private final Sleeper sleeper;
-    private final TurnWaitForecast forecast;
-    private final AppendLine appends = new AppendLine();
+
+    private final AppendLine appends;
     private final NavigableSet<Waiter> waiters = new TreeSet<>(
             Comparator.<Waiter>comparingLong(waiter -> waiter.turn().rank()).thenComparingLong(Waiter::arrival));
 
     private Optional<Grant> current = Optional.empty();
+    private Optional<KeptPlace> kept = Optional.empty();
     private long arrivals;
 
-    /** @param keyHere the key in this node's replica */
-    public TurnQueue(Supplier<Located> keyHere, MonotonicClock clock, Sleeper sleeper) {
+    /**
+     * @param keyHere the key in this node's replica
+     * @param leases the clock by which turns run out
+     */
+    public TurnQueue(Supplier<Located> keyHere, MonotonicClock clock, MonotonicClock leases, Sleeper sleeper) {
         this.keyHere = keyHere;
         this.clock = clock;
+        this.leases = leases;
         this.sleeper = sleeper;
-        this.forecast = new TurnWaitForecast(clock);
+        appends = new AppendLine(leases);
     }
 
     /** @param look finds the state of the key from which the turn starts */
@@ -84,9 +95,9 @@ public final class TurnQueue {
     /** Appends share their turn, so this waits only for turns of the other kind, and for commits that have another key in common. */
     TurnAnswer<Place> joinAppends(KeyTurn turn, PlaceRequest request, Supplier<Located> look)
             throws InterruptedException {
-        return await(turn, now -> appends.isInTheWayOf(turn, request, now)).map(grant -> {
+        return await(turn, () -> appends.isInTheWayOf(turn, request)).map(grant -> {
             try {
-                return appends.join(turn, request, look, grant.leaseEnd());
+                return appends.join(turn, request, look);
             } finally {
                 replace(grant, Optional.empty());
             }
@@ -115,7 +126,7 @@ public final class TurnQueue {
         wakeTheFirst();
     }
 
-    private TurnAnswer<Grant> await(KeyTurn turn, Predicate<Deadline> isLineInTheWay) throws InterruptedException {
+    private TurnAnswer<Grant> await(KeyTurn turn, BooleanSupplier isLineInTheWay) throws InterruptedException {
         Deadline wait = Deadline.after(clock, LONGEST_WAIT);
         Waiter waiter = enter(turn);
         try {
@@ -132,7 +143,7 @@ public final class TurnQueue {
     }
 
     private synchronized Optional<TurnAnswer<Grant>> answerFor(
-            Waiter waiter, Predicate<Deadline> isLineInTheWay, Deadline wait) {
+            Waiter waiter, BooleanSupplier isLineInTheWay, Deadline wait) {
         KeyTurn turn = waiter.turn();
         if (current.filter(grant -> grant.turn().holder() == turn.holder()
                         && grant.version().isPresent())
@@ -145,19 +156,27 @@ public final class TurnQueue {
             // A new version is either the holder's own, or has spoilt what the holder read.
             current = current.filter(grant -> !grant.leaseEnd().hasPassed()
                     && key.getLastNumber() <= grant.version().orElse(Long.MAX_VALUE));
-            if (current.isEmpty() && !isLineInTheWay.test(wait)) {
-                forecast.noteServed(turn.rank(), () -> keyHere.get().getLastNumber());
+            if (current.isEmpty() && !isKeptForOlder(turn) && !isLineInTheWay.getAsBoolean()) {
+
                 return Optional.of(grant(turn));
             }
             isNext = key.getStaged().getRowsCount() > 0
                     || current.stream()
                             .allMatch(grant -> turn.rank() < grant.turn().rank());
         }
-        forecast.noteWaiting(turn.rank());
+
         if (wait.hasPassed() || (turn.holdsOthers() && !isNext)) {
-            return Optional.of(new TurnAnswer.Queued<>(forecast.waitOf(turn.rank()), isNext));
+            if (isFirst(waiter) && !isKeptForOlder(turn)) {
+                kept = Optional.of(new KeptPlace(turn.rank(), Deadline.after(leases, TIME_TO_ASK_AGAIN)));
+            }
+            return Optional.of(new TurnAnswer.Queued<>(isNext));
         }
         return Optional.empty();
+    }
+
+    private boolean isKeptForOlder(KeyTurn turn) {
+        return kept.filter(place -> place.rank() < turn.rank() && !place.end().hasPassed())
+                .isPresent();
     }
 
     private TurnAnswer<Grant> grant(KeyTurn turn) {
@@ -170,8 +189,8 @@ public final class TurnQueue {
         return new Grant(
                 turn,
                 version,
-                Deadline.after(clock, version.isPresent() ? turn.lease() : KeyTurn.LONGEST_LEASE),
-                Deadline.after(clock, KeyTurn.LONGEST_LEASE));
+                Deadline.after(leases, version.isPresent() ? turn.lease() : KeyTurn.LONGEST_LEASE),
+                Deadline.after(leases, KeyTurn.LONGEST_LEASE));
     }
 
     private synchronized void replace(Grant old, Optional<Grant> next) {
@@ -184,6 +203,7 @@ public final class TurnQueue {
     private synchronized Waiter enter(KeyTurn turn) {
         var waiter = new Waiter(turn, arrivals++, new Semaphore(0));
         waiters.add(waiter);
+        kept = kept.filter(place -> place.rank() != turn.rank());
         return waiter;
     }
 

@@ -71,6 +71,7 @@ public final class TurnService {
     private final ShardPort port;
     private final StagedRowResolver rows;
     private final MonotonicClock clock;
+    private final LeaseClock leases;
     private final LoadingCache<ObjectName, TurnQueue> queues = Caffeine.newBuilder()
             .maximumSize(MAX_QUEUES)
             .expireAfterAccess(IDLE_QUEUE_MEMORY)
@@ -99,6 +100,7 @@ public final class TurnService {
         this.port = port;
         this.rows = rows;
         this.clock = clock;
+        leases = new LeaseClock(clock, transport.lag()::recent);
     }
 
     public void serve() {
@@ -110,7 +112,7 @@ public final class TurnService {
     }
 
     private TurnQueue newQueue(ObjectName name) {
-        return new TurnQueue(() -> lookHere(name), clock, TurnQueue.Sleeper.SYSTEM);
+        return new TurnQueue(() -> lookHere(name), clock, leases, TurnQueue.Sleeper.SYSTEM);
     }
 
     /** @param lookUp looks the key up without a turn */
@@ -153,14 +155,14 @@ public final class TurnService {
             Q request,
             Function<TurnReply, T> decode,
             Supplier<T> lookUp) {
-        Supplier<Optional<TurnAnswer<T>>> call = () -> callLeader(
-                        name, rpc, request, Deadline.after(clock, TurnQueue.LONGEST_WAIT.plus(LOOK_PATIENCE)))
-                .map(reply -> reply.hasExpectedWaitMillis()
-                        ? new TurnAnswer.Queued<>(Duration.ofMillis(reply.getExpectedWaitMillis()), reply.getIsNext())
-                        : new TurnAnswer.Granted<>(decode.apply(reply)));
+        Supplier<Optional<TurnAnswer<T>>> call =
+                () -> callLeader(name, rpc, request, Deadline.after(clock, TurnQueue.LONGEST_WAIT.plus(LOOK_PATIENCE)))
+                        .map(reply -> reply.hasIsNext()
+                                ? new TurnAnswer.Queued<>(reply.getIsNext())
+                                : new TurnAnswer.Granted<>(decode.apply(reply)));
         return call.get().orElseGet(() -> {
             if (turn.holdsOthers()) {
-                return new TurnAnswer.Queued<>(Duration.ZERO, false);
+                return new TurnAnswer.Queued<>(false);
             }
             T withoutATurn = lookUp.get();
             return call.get().orElseGet(() -> new TurnAnswer.Granted<>(withoutATurn));
@@ -242,11 +244,8 @@ public final class TurnService {
         try {
             return switch (wait.at(queues.get(name), turn, () -> lookAsWriter(name, turn, caller))) {
                 case TurnAnswer.Granted(var reply) -> reply.build();
-                case TurnAnswer.Queued(var expectedWait, var isNext) ->
-                    TurnReply.newBuilder()
-                            .setExpectedWaitMillis(expectedWait.toMillis())
-                            .setIsNext(isNext)
-                            .build();
+                case TurnAnswer.Queued(var isNext) ->
+                    TurnReply.newBuilder().setIsNext(isNext).build();
             };
         } catch (StoreException failure) {
             throw new CallFailed.Refused("the key could not be looked up: " + failure.getMessage());

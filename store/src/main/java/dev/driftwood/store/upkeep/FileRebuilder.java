@@ -114,13 +114,14 @@ final class FileRebuilder {
 
     private boolean rebuild(StoredFile file, Set<NodeId> asked, List<NodeId> formerHolders)
             throws IOException, InterruptedException {
-        shelf.space().demand(file.getSize());
+
         ByteBuffer part = ByteBuffer.allocate(FileService.CHUNK_BYTES);
         BlockChecksums sums = new BlockChecksums(file.getTicket());
         boolean hasRemains = !shelf.isAbsent(file);
         boolean isWhole = true;
         long blockByBlockUntil = 0;
-        try (PartialFile draft = shelf.draftInBackground()) {
+        try (PartialFile draft = shelf.draftInBackground(file.getTicket())) {
+            draft.demandRoom(file.getSize());
             for (long at = 0; at < file.getSize(); at = sums.size()) {
                 int most = at < blockByBlockUntil ? BLOCK_BYTES : FileService.CHUNK_BYTES;
                 int length = (int) Math.min(most, file.getSize() - at);

@@ -42,12 +42,12 @@ final class OrphanCollector implements PeriodicTask.Round {
     private final BiPredicate<String, Version> recover;
     private final Map<ShardId, Cursor> cursors = new HashMap<>();
 
-    /** @param after the last name that is done, or nothing once all are */
+    /** @param after the last row that is done, or nothing once all are */
     private record Cursor(RecoveryEpoch era, Optional<ByteString> after) {
         static final Cursor NEVER_REVIVED = new Cursor(new RecoveryEpoch(0), Optional.empty());
     }
 
-    private record Batch(ShardView.Heads suspects, long clock) {}
+    private record Batch(ShardView.Versions suspects, long clock) {}
 
     /** @param recover copies an object whose bucket is lost, and returns whether it did */
     OrphanCollector(ShardClient shards, BucketIds buckets, BiPredicate<String, Version> recover) {
@@ -82,7 +82,7 @@ final class OrphanCollector implements PeriodicTask.Round {
             Optional<Batch> batch = shards.readHere(
                     shard,
                     (view, _) -> new Batch(
-                            view.headsAfter("", after, BATCH), view.state().getClock()));
+                            view.versionsAfter("", after, BATCH), view.state().getClock()));
             if (batch.isEmpty() || !deleteOrphans(shard, batch.get())) {
                 return;
             }
@@ -95,7 +95,9 @@ final class OrphanCollector implements PeriodicTask.Round {
     private boolean deleteOrphans(ShardId shard, Batch batch) throws GroupFailure {
         var sightings = new HashMap<String, BucketSighting>();
         Several.Builder deletes = Several.newBuilder();
-        batch.suspects().versions().forEach((name, version) -> {
+        batch.suspects().kept().forEach(suspect -> {
+            String name = suspect.name();
+            Version version = suspect.version();
             if (version.getBucketId() == 0) {
                 return;
             }
@@ -104,7 +106,7 @@ final class OrphanCollector implements PeriodicTask.Round {
             if (OrphanedObjects.isOfADeletedBucket(version, bucket)
                     || (OrphanedObjects.isHidden(version, bucket) && recover.test(name, version))) {
                 deletes.addCommands(
-                        Command.newBuilder().setWrite(WriteCommands.deletionOf(name, version, batch.clock())));
+                        Command.newBuilder().setWrite(WriteCommands.deletionForGoodOf(name, version, batch.clock())));
             }
         });
         if (deletes.getCommandsCount() == 0) {

@@ -1,17 +1,16 @@
 package dev.driftwood.store.upkeep;
 
 import dev.driftwood.net.identity.NodeId;
-import dev.driftwood.replication.map.ShardId;
 import dev.driftwood.store.file.BlobStore;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 
 /**
- * The serial up to which a newcomer has checked and synced its shard's files. It counts only for the member and the roster that
+ * The serial up to which a replica has dealt with its shard's files. It counts only for the member, and the roster or the disks, that
  * it names. Losing it only repeats work, so it is not synced.
  */
-record RepairBookmark(BlobStore blobStore, ShardId shard, NodeId member, long rosterIndex) {
+record RepairBookmark(BlobStore blobStore, String name, NodeId member, long validFor) {
     long read() {
         try {
             String saved = Files.readString(path());
@@ -30,10 +29,10 @@ record RepairBookmark(BlobStore blobStore, ShardId shard, NodeId member, long ro
     }
 
     private Path path() throws IOException {
-        return blobStore.bookmarkOf("newcomer-" + shard.value());
+        return blobStore.bookmarkOf(name);
     }
 
     private String owner() {
-        return member + " " + rosterIndex + " ";
+        return member + " " + validFor + " ";
     }
 }

@@ -38,7 +38,7 @@ import org.slf4j.LoggerFactory;
  */
 final class ReplicaFileRepair implements PeriodicTask.Round {
     private static final Logger log = LoggerFactory.getLogger(ReplicaFileRepair.class);
-    private static final int BATCH = 256;
+    private static final int BATCH = FileWalk.BATCH;
     private static final int MAX_WANTED = 4 * BATCH;
     private static final Duration REST_AFTER_FAILURE = Duration.ofSeconds(2);
     private static final Duration QUERY_PATIENCE = Duration.ofSeconds(5);
@@ -66,7 +66,7 @@ final class ReplicaFileRepair implements PeriodicTask.Round {
     /** Files that have just been found lost, and the ends of their rests. Guarded by this. */
     private final Map<StoredFile, Deadline> rests = new HashMap<>();
 
-    private long cursor;
+    private final FileWalk walk;
     private Probation probation = Probation.NONE;
     private volatile long fitForRoster = Probation.NONE.rosterIndex();
 
@@ -93,6 +93,7 @@ final class ReplicaFileRepair implements PeriodicTask.Round {
         this.node = node;
         this.fetcher = fetcher;
         this.shard = shard;
+        this.walk = new FileWalk(node, shard);
     }
 
     boolean isFitUnder(CommittedMembers roster) {
@@ -131,6 +132,7 @@ final class ReplicaFileRepair implements PeriodicTask.Round {
 
     @Override
     public void run() throws InterruptedException {
+        walk.audit();
         boolean more = true;
         while (more && !Thread.currentThread().isInterrupted()) {
             more = step();
@@ -139,6 +141,8 @@ final class ReplicaFileRepair implements PeriodicTask.Round {
 
     /** Returns whether there is more to do at once. */
     private boolean step() throws InterruptedException {
+
+        long from = walk.cursor();
         Optional<Sight> sight = node.shards()
                 .readHere(
                         shard,
@@ -146,18 +150,24 @@ final class ReplicaFileRepair implements PeriodicTask.Round {
                                 context.roster(),
                                 context.range(),
                                 view.state().getLastSerial(),
-                                view.arrivals(cursor, BATCH)))
+                                view.arrivals(from, BATCH)))
                 .filter(seen -> seen.roster().names(node.self()));
         if (sight.isEmpty()) {
             return false;
         }
+        if (walk.followDisks(sight.get().lastSerial())) {
+            fitForRoster = Probation.NONE.rosterIndex();
+        }
+        if (walk.cursor() != from) {
+            return true;
+        }
         CommittedMembers roster = sight.get().roster();
         boolean newcomer = roster.listeners().contains(node.self());
-        var bookmark = new RepairBookmark(node.shelf(), shard, node.self(), roster.index());
+        var bookmark = new RepairBookmark(node.shelf(), "newcomer-" + shard.value(), node.self(), roster.index());
         if (newcomer && probation.rosterIndex() != roster.index()) {
             node.custody().claim(sight.get().range());
             probation = new Probation(roster.index(), sight.get().lastSerial(), bookmark.read());
-            cursor = 0;
+            walk.moveTo(0);
             return true;
         }
         boolean walked = readyFiles() < MAX_WANTED;
@@ -165,8 +175,9 @@ final class ReplicaFileRepair implements PeriodicTask.Round {
             walk(sight.get(), newcomer);
         }
         boolean fetched = fetchWanted(roster);
+        long complete = Math.min(walk.cursor(), leastWantedSerial() - 1);
+        walk.noteComplete(complete);
         if (newcomer && !isFitUnder(roster)) {
-            long complete = Math.min(cursor, leastWantedSerial() - 1);
             bookmark.write(Math.max(complete, probation.checkedSerial()));
             if (complete >= probation.lastSerial()) {
                 fitForRoster = roster.index();
@@ -186,9 +197,10 @@ final class ReplicaFileRepair implements PeriodicTask.Round {
                 want(arrival);
             }
         }
-        cursor = sight.next().size() < BATCH
-                ? Math.max(cursor, sight.lastSerial())
-                : sight.next().getLast().serial();
+        walk.moveTo(
+                sight.next().size() < BATCH
+                        ? Math.max(walk.cursor(), sight.lastSerial())
+                        : sight.next().getLast().serial());
     }
 
     /** Returns whether the list got shorter. */

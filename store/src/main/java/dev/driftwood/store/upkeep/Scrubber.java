@@ -15,8 +15,8 @@ import java.util.List;
 import java.util.OptionalLong;
 
 /**
- * Reads every file on the node in turn, slowly, so that damage is found while other copies are still sound.
- * A shard's bookmark is the serial of the last file read.
+ * Reads every file on the node in turn, slowly, so that damage is found while other copies are still sound. It also moves files
+ * to the disks where they belong. A shard's bookmark is the serial of the last file read.
  */
 final class Scrubber implements PeriodicTask.Round {
     private static final int FILES_PER_TURN = 16;
@@ -77,6 +77,7 @@ final class Scrubber implements PeriodicTask.Round {
                 checked.verify(at, length);
                 bytes.increment((double) length);
             }
+            node.shelf().rebalance(file);
         } catch (IOException failure) {
             losses.report(file, failure);
         }

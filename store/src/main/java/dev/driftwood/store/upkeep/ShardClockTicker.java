@@ -84,7 +84,7 @@ final class ShardClockTicker implements PeriodicTask.Round {
     }
 
     private void reportRoom(ShardState state) throws NotApplied, OutcomeUnknown {
-        boolean cramped = node.shelf().space().isCramped() && isVoter();
+        boolean cramped = node.shelf().disks().mainSpace().isCramped() && isVoter();
         if (cramped != state.containsCramped(node.self().name())) {
             Cramped.Builder notice =
                     Cramped.newBuilder().setHolder(node.self().name()).setCramped(cramped);

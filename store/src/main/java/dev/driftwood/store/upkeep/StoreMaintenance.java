@@ -43,6 +43,7 @@ public final class StoreMaintenance implements LostFileListener, AutoCloseable {
     /** A replica's periodic tasks rest for this long unless a look finds news for them, so that an idle node stays idle. */
     private static final Duration RESTING_INTERVAL = Duration.ofSeconds(5);
 
+    private static final Duration DISK_PROBE_INTERVAL = Duration.ofSeconds(2);
     private static final Duration SHORTEST_SCRUB_LOOK = Duration.ofSeconds(2);
     private static final Duration LONGEST_SCRUB_LOOK = Duration.ofSeconds(30);
 
@@ -92,7 +93,13 @@ public final class StoreMaintenance implements LostFileListener, AutoCloseable {
         Gauge.builder("driftwood.store.wanted.files", this::wantedFiles)
                 .description("Files that this node knows it lacks")
                 .register(meters);
+        Gauge.builder("driftwood.store.failed.disks", node.shelf().disks()::outOfService)
+                .description("Disks of store.disks that are out of service")
+                .register(meters);
         this.nodeChores = List.of(
+                new PeriodicTask("store-disks", DISK_PROBE_INTERVAL, () -> {
+                    var _ = node.shelf().disks().check();
+                }),
                 new PeriodicTask("store-roll-call", LOOK_INTERVAL, this::matchCrewsToReplicas),
                 new PeriodicTask(
                         "store-scrub",
@@ -150,7 +157,7 @@ public final class StoreMaintenance implements LostFileListener, AutoCloseable {
     private void matchCrewsToReplicas() {
         Set<ShardId> here = node.shards().here();
         here.forEach(shard -> crews.computeIfAbsent(shard, this::startCrew));
-        boolean cramped = node.shelf().space().isCramped();
+        boolean cramped = node.shelf().disks().mainSpace().isCramped();
         boolean roomMatters = cramped || wasCramped;
         wasCramped = cramped;
         crews.forEach((shard, crew) -> {

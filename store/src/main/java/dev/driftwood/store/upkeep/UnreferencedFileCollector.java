@@ -50,6 +50,7 @@ final class UnreferencedFileCollector implements PeriodicTask.Round {
     private final Map<HashRange, Optional<Departure>> absent = new HashMap<>();
 
     private long waitingNanos;
+    private long restedNanos;
 
     /**
      * @param disowned the range of a shard that, after the doubt began, did not name this node
@@ -71,6 +72,7 @@ final class UnreferencedFileCollector implements PeriodicTask.Round {
         }
         long start = System.nanoTime();
         waitingNanos = 0;
+        restedNanos = 0;
         absent.clear();
         node.shelf()
                 .dropStalledChunks(ShardClockTicker.periodFor(node.settings()).multipliedBy(2));
@@ -78,12 +80,23 @@ final class UnreferencedFileCollector implements PeriodicTask.Round {
             for (var part : batch.stream().collect(groupingBy(this::rangeOf)).entrySet()) {
                 sweep(part.getKey(), part.getValue());
             }
+            // A hand-over has only its turn.
+            if (absent.values().stream().allMatch(Optional::isEmpty)) {
+                rest(start);
+            }
         });
         node.custody().doubtOnly(absent.keySet());
+        rest(start);
+    }
+
+    /** It rests as it goes, since a burst of short-lived objects would have the JVM enlarge its heap for good. */
+    private void rest(long passBeganAt) throws InterruptedException {
+        long start = System.nanoTime();
+        long earned = (start - passBeganAt - waitingNanos - restedNanos) * REST_PER_WORK;
         // A pass that was held up by a stall or a pause looks like a great deal of work.
-        long rest = (System.nanoTime() - start - waitingNanos) * REST_PER_WORK;
         Thread.sleep(
-                Duration.ofNanos(Math.min(rest, node.settings().keepReplaced().toNanos())));
+                Duration.ofNanos(Math.min(earned, node.settings().keepReplaced().toNanos()) - restedNanos));
+        restedNanos += System.nanoTime() - start;
     }
 
     private void sweep(HashRange range, List<Ticket> files) throws IOException {

@@ -2,6 +2,7 @@ package dev.driftwood.store.write;
 
 import dev.driftwood.base.Deadline;
 import dev.driftwood.store.wire.SegmentRevision;
+import dev.driftwood.store.wire.Versioning;
 import java.util.List;
 import java.util.Optional;
 
@@ -17,8 +18,13 @@ public interface BucketGate {
     interface Pass {
         long bucketId();
 
+        Versioning versioning();
+
         /** What the write shows to its shard. The system's bucket needs nothing. */
         Optional<SegmentRevision> admittedBy();
+
+        /** Adds the name to the bucket's indexes. No write may be sent with this pass before that. */
+        void announce(String name, Deadline deadline);
 
         /** For an answer that no shard's fence has checked. It needs a lease on the catalog. */
         boolean bucketStillExists(Deadline deadline);

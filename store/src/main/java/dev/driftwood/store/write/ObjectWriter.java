@@ -1,16 +1,15 @@
 package dev.driftwood.store.write;
 
 import static dev.driftwood.store.shard.ObjectMachine.MAX_INLINE_BYTES;
-import static dev.driftwood.store.shard.ObjectMachine.MAX_INLINE_EXTENT_BYTES;
 import static dev.driftwood.store.shard.ObjectMachine.MAX_OBJECT_BYTES;
 
 import com.google.protobuf.ByteString;
-import com.google.protobuf.UnsafeByteOperations;
 import dev.driftwood.base.Budget;
 import dev.driftwood.base.Deadline;
 import dev.driftwood.replication.map.KeyHash;
 import dev.driftwood.store.catalog.CatalogSnapshot;
 import dev.driftwood.store.commit.StagedRowResolver;
+import dev.driftwood.store.object.MultipartCompletion;
 import dev.driftwood.store.object.MultipartId;
 import dev.driftwood.store.object.Mutation;
 import dev.driftwood.store.object.ObjectName;
@@ -29,10 +28,10 @@ import dev.driftwood.store.wire.Write;
 import dev.driftwood.store.write.BucketGate.Pass;
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.nio.channels.Channels;
 import java.nio.channels.ReadableByteChannel;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
@@ -43,6 +42,10 @@ public final class ObjectWriter {
     private static final WriteResult NO_SUCH_BUCKET = new WriteResult.Rejected(Reason.NO_SUCH_BUCKET);
 
     private final UploadResources uploads;
+
+    /** Slow senders must leave room for files, which are charged less. */
+    private final Budget memoryForTheLog;
+
     private final UploadTicketIssuer tickets;
     private final ContentDeduplicator deduplicator = new ContentDeduplicator();
     private final BucketGate buckets;
@@ -60,6 +63,8 @@ public final class ObjectWriter {
             Supplier<Optional<CatalogSnapshot>> leasedCatalog) {
         this.leasedCatalog = leasedCatalog;
         this.uploads = uploads;
+        long capacity = uploads.memory().capacityBytes();
+        this.memoryForTheLog = uploads.memory().part("inline puts", capacity / 2, capacity / 8);
         this.tickets = new UploadTicketIssuer(uploads.shards(), ticketLife);
         this.buckets = buckets;
         this.wallClock = wallClock;
@@ -106,6 +111,18 @@ public final class ObjectWriter {
         return new MultipartId(name.hash(), ticket.getIssuedAt(), ticket.getNonce());
     }
 
+    public WriteResult completeMultipart(MultipartCompletion completion, Deadline deadline) {
+        ObjectName name = completion.put().name();
+        return buckets.admit(name.bucket(), deadline)
+                .filter(pass -> pass.bucketId() == completion.bucketId())
+                .map(pass -> commit(
+                        name,
+                        WriteCommands.complete(completion, dateFor(name, deadline)),
+                        pass,
+                        ProgressDeadline.until(deadline)))
+                .orElse(NO_SUCH_BUCKET);
+    }
+
     public WriteResult abortMultipart(MultipartId upload, Deadline deadline) {
         var proposer = new RetryingProposer(uploads, upload.key(), () -> deadline);
         return WriteResultCodec.decode(
@@ -115,35 +132,31 @@ public final class ObjectWriter {
     public WriteResult put(
             PutRequest request, ReadableByteChannel body, LongSupplier sendersClock, Duration standstill, Duration left)
             throws IOException {
-        ByteString start = readUpTo(MAX_INLINE_EXTENT_BYTES + 1, body);
-        ProgressDeadline patience = ProgressDeadline.forStream(standstill, Deadline.after(left));
-        Optional<Pass> pass = buckets.admit(request.name().bucket(), patience.deadline())
-                .filter(admitted ->
-                        request.completion().stream().allMatch(end -> end.bucketId() == admitted.bucketId()));
-        if (pass.isEmpty()) {
-            return NO_SUCH_BUCKET;
-        }
-        if (start.size() <= MAX_INLINE_EXTENT_BYTES) {
-            return putInline(request, start, pass.get(), patience);
-        }
-        try (var _ = reserveMemory(patience)) {
-            long asked = sendersClock.getAsLong();
-            start = start.concat(readUpTo(MAX_INLINE_BYTES + 1 - start.size(), body));
-            patience.excuse(Duration.ofNanos(sendersClock.getAsLong() - asked));
+        try (var start = new BodyStart(body)) {
+            ProgressDeadline patience = ProgressDeadline.forStream(standstill, Deadline.after(left));
+            Optional<Pass> pass = buckets.admit(request.name().bucket(), patience.deadline());
+            if (pass.isEmpty()) {
+                return NO_SUCH_BUCKET;
+            }
             // Every holder is asked at once for a system object's extents, so each would cross the links three times.
-            return start.size() <= MAX_INLINE_BYTES && !request.name().bucket().equals(ObjectName.SYSTEM_BUCKET)
-                    ? putInline(request, start, pass.get(), patience)
-                    : putFile(request, start, body, sendersClock, pass.get(), patience);
+            if (!start.isWhole() && !request.name().bucket().equals(ObjectName.SYSTEM_BUCKET)) {
+                long asked = sendersClock.getAsLong();
+                start.readOn(memoryForTheLog);
+                patience.excuse(Duration.ofNanos(sendersClock.getAsLong() - asked));
+            }
+            if (start.isWhole()) {
+                return putInline(request, start.bytes(), pass.get(), patience);
+            }
+            start.release();
+            try (var _ = reserveMemory(patience)) {
+                return putFile(request, start, body, sendersClock, pass.get(), patience);
+            }
         }
-    }
-
-    private static ByteString readUpTo(int bytes, ReadableByteChannel body) throws IOException {
-        return UnsafeByteOperations.unsafeWrap(Channels.newInputStream(body).readNBytes(bytes));
     }
 
     private WriteResult putInline(PutRequest request, ByteString bytes, Pass pass, ProgressDeadline patience) {
         Content.Builder content = WriteCommands.inline(bytes);
-        request.etag().ifPresent(content::setEtag);
+
         return commit(
                 request.name(),
                 WriteCommands.put(request, content, dateFor(request.name(), patience.deadline())),
@@ -153,7 +166,7 @@ public final class ObjectWriter {
 
     private WriteResult putFile(
             PutRequest request,
-            ByteString start,
+            BodyStart start,
             ReadableByteChannel body,
             LongSupplier sendersClock,
             Pass pass,
@@ -162,10 +175,12 @@ public final class ObjectWriter {
         try (RetryingCommit commit = begin(request.name().hash(), patience)) {
             ReplicatedUpload upload = commit.beginUpload();
             Etag etag = new Etag();
-            for (ByteBuffer part : start.asReadOnlyByteBufferList()) {
+            start.bytes().asReadOnlyByteBufferList().forEach(part -> {
                 etag.add(part);
                 upload.append(part);
-            }
+            });
+            // A long upload would otherwise keep it on the heap.
+            start.close();
             ByteBuffer chunk = ByteBuffer.allocate(SpoolFile.stepBytes(uploads.memory()));
             for (boolean more = true; more; chunk.clear()) {
                 long asked = sendersClock.getAsLong();
@@ -180,8 +195,7 @@ public final class ObjectWriter {
             upload.finish();
             // The body may have taken longer than the lease by which the write names its subscriptions.
             var _ = buckets.exists(request.name().bucket(), patience.deadline());
-            Content.Builder content =
-                    Content.newBuilder().setEtag(request.etag().orElseGet(etag::finish));
+            Content.Builder content = Content.newBuilder().setEtag(etag.finish());
             return commit.write(
                     notifying(
                             request.name(),
@@ -205,20 +219,25 @@ public final class ObjectWriter {
     }
 
     /**
-     * Names the subscriptions that get an event if the write makes a version. Checking the bucket has just renewed the lease
+     * Names the subscriptions that get an event if the write changes its key. Checking the bucket has just renewed the lease
      * if that was possible. Without one, the write goes ahead, and its event is matched with subscriptions later.
      */
     Write.Builder notifying(ObjectName name, Write.Builder write) {
-        if (!write.hasDelete() && !name.bucket().equals(ObjectName.SYSTEM_BUCKET)) {
-            leasedCatalog
-                    .get()
-                    .ifPresentOrElse(
-                            catalog -> subscriptions
-                                    .matching(catalog, write.getName())
-                                    .forEach(id -> write.getNotifyBuilder().addSubscriptions(id)),
-                            () -> write.getNotifyBuilder().addSubscriptions(Outbox.UNMATCHED));
+        if (!write.getIsRestored() && !name.bucket().equals(ObjectName.SYSTEM_BUCKET)) {
+            subscribersTo(write.getName(), write.hasDelete())
+                    .forEach(id -> write.getNotifyBuilder().addSubscriptions(id));
+            if (write.hasDelete() && write.hasVersionId()) {
+                write.getNotifyBuilder().addAllIfReinstated(subscribersTo(write.getName(), false));
+            }
         }
         return write;
+    }
+
+    private List<Long> subscribersTo(String object, boolean isDelete) {
+        return leasedCatalog
+                .get()
+                .map(catalog -> subscriptions.matching(catalog, object, isDelete))
+                .orElse(List.of(Outbox.UNMATCHED));
     }
 
     private RetryingCommit begin(KeyHash key, ProgressDeadline patience) {

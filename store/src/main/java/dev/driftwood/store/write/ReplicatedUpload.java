@@ -60,7 +60,7 @@ final class ReplicatedUpload implements AutoCloseable {
         this.patience = patience;
         this.ticket = ticket;
         try {
-            this.spool = new SpoolFile(node.shelf().draft(forTheDisk(patience)), ticket, node.memory());
+            this.spool = new SpoolFile(node.shelf().draft(ticket, forTheDisk(patience)), ticket, node.memory());
         } catch (IOException failure) {
             throw cannotSpool(failure);
         }

@@ -6,7 +6,6 @@ import dev.driftwood.replication.map.KeyHash;
 import dev.driftwood.replication.map.ShardId;
 import dev.driftwood.store.commit.StagedRowResolver;
 import dev.driftwood.store.commit.StagedRowWait;
-import dev.driftwood.store.object.ObjectName;
 import dev.driftwood.store.object.StoreException;
 import dev.driftwood.store.object.WriteResult;
 import dev.driftwood.store.peer.ShardClient;
@@ -19,6 +18,7 @@ import dev.driftwood.store.wire.Located;
 import dev.driftwood.store.wire.Refusal;
 import dev.driftwood.store.wire.RestoreFences;
 import dev.driftwood.store.wire.Ticket;
+import dev.driftwood.store.wire.Versioning;
 import dev.driftwood.store.wire.Write;
 import dev.driftwood.store.write.BucketGate.Pass;
 import java.nio.ByteBuffer;
@@ -93,9 +93,14 @@ final class RetryingCommit implements AutoCloseable {
     private WriteResult delete(Write.Builder write) {
         try {
             return sendUntilEnded(write.setNeedsRoom(true));
-        } catch (StoreException.DiskFull _) {
+        } catch (StoreException.DiskFull full) {
+            if (write.getVersioning() == Versioning.ENABLED && !write.hasVersionId()) {
+                throw full;
+            }
             // No send is in doubt, so a look at the key can be the moment at which the delete takes effect.
-            Located now = rows.look(ObjectName.ofStored(write.getName()), patience.deadline());
+            Located now = rows.locate(
+                    () -> uploads.shards().locate(key, WriteCommands.locateTargetOf(write), patience.deadline()),
+                    patience.deadline());
             Optional<WriteResult> idle = WriteCommands.resultOfIdleDelete(write, now);
             if (idle.isEmpty()) {
                 return sendUntilEnded(write.setNeedsRoom(false));
@@ -157,6 +162,8 @@ final class RetryingCommit implements AutoCloseable {
             // The log reaches every holder, but a file can go round the full one.
             case NO_ROOM_INLINE -> upload(bytes);
             case NO_ROOM -> throw new StoreException.DiskFull("the disks of " + shard + " are full");
+            case PART_GONE ->
+                throw new StoreException.Unavailable("a part was replaced while the upload was being completed", null);
             case BYTES_UNKNOWN -> content(write).getSharedBuilder().setBytes(bytes);
             case REFUSAL_UNSPECIFIED, UNRECOGNIZED -> throw new IllegalStateException("an unknown refusal: upgrade");
         }
@@ -170,13 +177,17 @@ final class RetryingCommit implements AutoCloseable {
 
     private void admit(Optional<Pass> latest, Write.Builder write) {
         pass = latest;
-        show(pass, write);
+        show(pass, write, patience.deadline());
     }
 
     /** Even without a bucket the write goes to the log, which alone knows whether an earlier send of it applied. */
-    static void show(Optional<Pass> pass, Write.Builder write) {
+    static void show(Optional<Pass> pass, Write.Builder write, Deadline deadline) {
+        pass.ifPresent(admitted -> admitted.announce(write.getName(), deadline));
         pass.flatMap(Pass::admittedBy).ifPresentOrElse(write::setAdmittedBy, write::clearAdmittedBy);
         write.setBucketId(pass.map(Pass::bucketId).orElse(0L));
+        write.setVersioning(pass.map(Pass::versioning)
+                .map(state -> state == Versioning.ENABLED && write.getHasNoId() ? Versioning.SUSPENDED : state)
+                .orElse(Versioning.UNVERSIONED));
         if (pass.isEmpty()) {
             write.setNoSuchBucket(true);
         }

@@ -64,7 +64,7 @@ public final class UploadingEncoder implements WriteEncoder {
         var encoded = new EncodedChange(
                 change.name().hash(), WriteCommands.change(change, causes, writer.dateFor(change.name(), deadline)));
         if (!(change.edit() instanceof KeyEdit.None)) {
-            encoded.admit(buckets.admit(change.name().bucket(), deadline));
+            encoded.admit(buckets.admit(change.name().bucket(), deadline), deadline);
             writer.notifying(change.name(), encoded.write);
             encoded.place(deadline);
         }
@@ -107,9 +107,9 @@ public final class UploadingEncoder implements WriteEncoder {
             return write;
         }
 
-        void admit(Optional<Pass> latest) {
+        void admit(Optional<Pass> latest, Deadline deadline) {
             pass = latest;
-            RetryingCommit.show(pass, write);
+            RetryingCommit.show(pass, write, deadline);
         }
 
         void place(Deadline deadline) {
@@ -131,7 +131,7 @@ public final class UploadingEncoder implements WriteEncoder {
                 return;
             }
             switch (refusal.getRefusal()) {
-                case FENCED -> admit(pass.orElseThrow().renew(deadline));
+                case FENCED -> admit(pass.orElseThrow().renew(deadline), deadline);
                 case ROSTER_RETIRED, UPLOAD_RETIRED -> uploadWhere(Content::hasFile, deadline);
                 case NO_ROOM_INLINE -> uploadWhere(piece -> !piece.hasFile(), deadline);
                 case NO_ROOM ->
@@ -141,7 +141,7 @@ public final class UploadingEncoder implements WriteEncoder {
                     write.getPutBuilder()
                             .getSharedBuilder()
                             .setBytes(sources.getFirst().getInline());
-                case TICKET_RETIRED, REFUSAL_UNSPECIFIED, UNRECOGNIZED ->
+                case TICKET_RETIRED, PART_GONE, REFUSAL_UNSPECIFIED, UNRECOGNIZED ->
                     throw new IllegalStateException("a change cannot be refused as " + refusal.getRefusal());
             }
         }

@@ -22,21 +22,21 @@ public final class VerifiedWallClock {
 
     private static final Duration PATIENCE = Duration.ofSeconds(1);
     private static final Duration PAUSE = Duration.ofMillis(100);
-    private static final Duration LIFE_OF_A_CORRECTION = Duration.ofMinutes(1);
+    private static final Duration RECHECK_INTERVAL = Duration.ofMinutes(1);
 
     public interface Clocks {
         /** The times of the nodes that answer. It may return once a majority of them is {@code acceptable}. */
         Readings read(KeyHash key, LongPredicate acceptable, Deadline deadline);
     }
 
-    /** @param areEnoughToCommit whether as many have answered as the key's shard needs for a commit */
-    public record Readings(List<Long> millis, boolean areEnoughToCommit, boolean areOfAMajority) {}
+    /** @param lackAnotherNode whether other nodes were asked, and none of them has answered */
+    public record Readings(List<Long> millis, boolean lackAnotherNode, boolean areOfAMajority) {}
 
     /** @param origin the wall clock less the monotonic one, which changes only when the former jumps */
-    private record Verdict(long origin, long behindMillis, Deadline correctionEnds) {
+    private record Verdict(long origin, long behindMillis, Optional<Deadline> end) {
         boolean holdsAt(long presentOrigin) {
             return Math.abs(presentOrigin - origin) <= TOLERANCE_MILLIS
-                    && (behindMillis == 0 || !correctionEnds.hasPassed());
+                    && end.filter(Deadline::hasPassed).isEmpty();
         }
     }
 
@@ -64,10 +64,9 @@ public final class VerifiedWallClock {
         LongPredicate acceptable = other -> other - own <= TOLERANCE_MILLIS;
         Duration patience = PATIENCE;
         Readings readings = others.read(key, acceptable, deadline.atMost(patience));
-        // One answer may be this node's own. The write needs a second of those nodes anyway.
-        while (!readings.areEnoughToCommit() && readings.millis().size() < 2) {
+        while (readings.lackAnotherNode()) {
             if (!deadline.pause(PAUSE)) {
-                throw new StoreException.Unavailable("too few holders answer to confirm this node's clock", null);
+                throw new StoreException.Unavailable("no other node answers to confirm this node's clock", null);
             }
             patience = patience.plus(PATIENCE);
             readings = others.read(key, acceptable, deadline.atMost(patience));
@@ -80,7 +79,12 @@ public final class VerifiedWallClock {
                 .orElse(own);
         long behind = acceptable.test(median) ? 0 : median - own;
         if (readings.areOfAMajority()) {
-            verdict = Optional.of(new Verdict(origin, behind, Deadline.after(clock, LIFE_OF_A_CORRECTION)));
+            // A cluster of one may grow, and the newcomers' clocks then decide what expires.
+            boolean isConfirmed = behind == 0 && readings.millis().size() > 1;
+            verdict = Optional.of(new Verdict(
+                    origin,
+                    behind,
+                    isConfirmed ? Optional.empty() : Optional.of(Deadline.after(clock, RECHECK_INTERVAL))));
         }
         return behind;
     }

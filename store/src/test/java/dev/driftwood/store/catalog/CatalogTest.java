@@ -8,6 +8,8 @@ import com.google.protobuf.BytesValue;
 import com.google.protobuf.Int64Value;
 import dev.driftwood.base.Deadline;
 import dev.driftwood.base.MonotonicClock;
+import dev.driftwood.net.identity.NodeId;
+import dev.driftwood.net.transport.Address;
 import dev.driftwood.replication.ApplyContext;
 import dev.driftwood.replication.CommittedMembers;
 import dev.driftwood.replication.GroupCalls;
@@ -16,9 +18,12 @@ import dev.driftwood.replication.MemoryTable;
 import dev.driftwood.replication.NotApplied;
 import dev.driftwood.replication.OutcomeUnknown;
 import dev.driftwood.replication.RecoveryEpoch;
+import dev.driftwood.replication.map.ClusterMap;
 import dev.driftwood.replication.map.GroupId;
 import dev.driftwood.replication.map.GroupRecipient;
 import dev.driftwood.replication.map.HashRange;
+import dev.driftwood.replication.map.Member;
+import dev.driftwood.replication.map.Role;
 import dev.driftwood.store.object.StoreException;
 import java.time.Duration;
 import java.time.InstantSource;
@@ -47,6 +52,7 @@ class CatalogTest {
 
     private final Map<GroupRecipient, MemoryTable> tables = new HashMap<>();
     private final AtomicLong nanos = new AtomicLong();
+    private final AtomicInteger queries = new AtomicInteger();
     private volatile long logIndex;
 
     /** A node, whose calls reach only the groups that the test allows. Sleeping moves every node's clock. */
@@ -85,6 +91,7 @@ class CatalogTest {
         public ByteString query(GroupRecipient to, MachineId machine, ByteString query, Deadline deadline)
                 throws NotApplied {
             synchronized (tables) {
+                queries.incrementAndGet();
                 return new CatalogMachine().query(query, tableOf(to), context());
             }
         }
@@ -123,6 +130,65 @@ class CatalogTest {
 
         writer.put("new", 2);
         assertThat(reader.reaching(CatalogQuorums.ALL).get("new", patiently())).hasValue(2L);
+    }
+
+    @Test
+    void aLeaseThatIsPassedOnEndsWithItsSourceHoweverLongTheReplyTakes() {
+        Node parent = new Node();
+        Node child = new Node();
+        parent.put("key", 1);
+        assertThat(child.get("key", patiently())).hasValue(1L);
+        child.sleep(ReadLease.LENGTH);
+        child.reaching(List.of()).catalog.lease().extendFrom((digest, wanted, _) -> {
+            Duration left = parent.catalog.lease().confirm(digest, wanted, patiently());
+            parent.sleep(Duration.ofMillis(500));
+            return left;
+        });
+
+        var _ = child.catalog.recent(patiently());
+        assertThat(child.catalog.leased()).isPresent();
+
+        child.sleep(ReadLease.LENGTH.minusMillis(500));
+        assertThat(child.catalog.leased()).isEmpty();
+    }
+
+    @Test
+    void noLeaseIsPassedOnToANodeWithAnOlderCopy() {
+        Node parent = new Node();
+        Node child = new Node();
+        child.catalog.lease().extendFrom(parent.catalog.lease());
+        parent.put("key", 1);
+        assertThat(child.get("key", patiently())).hasValue(1L);
+
+        parent.catalog.remove(NUMBERS, "key", patiently());
+
+        assertThat(child.catalog.recent(patiently()).get(NUMBERS, "key")).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {200, 2000})
+    void thePrimaryRenewsUnderAHundredLeasesASecondHoweverManyNodesAreBusy(int count) {
+        Map<NodeId, Node> nodes = new HashMap<>();
+        IntStream.range(0, count).forEach(i -> nodes.put(new NodeId("s" + i, i), new Node()));
+        List<Member> members = nodes.keySet().stream()
+                .map(id -> new Member(id, Role.STORAGE, "rack", new Address("machine", 1)))
+                .toList();
+        var map = new ClusterMap(1, 1, members, ClusterMap.NONE.shards(), List.of());
+        nodes.forEach((id, node) -> LeaseTree.parentOf(id, map)
+                .map(nodes::get)
+                .ifPresent(parent -> node.catalog
+                        .lease()
+                        .extendFrom(
+                                (digest, wanted, _) -> parent.catalog.lease().confirm(digest, wanted, patiently()))));
+
+        for (int second = 0; second < 3; second++) {
+            for (Node node : nodes.values()) {
+                var _ = node.catalog.recent(patiently());
+                node.sleep(Duration.ofSeconds(1).dividedBy(count));
+            }
+        }
+
+        assertThat(queries).hasValueLessThan(3 * 100);
     }
 
     @Test

@@ -7,11 +7,11 @@ import dev.driftwood.base.Deadline;
 import dev.driftwood.base.VirtualClock;
 import dev.driftwood.replication.map.HashRange;
 import dev.driftwood.store.ScriptedHomes;
+import dev.driftwood.store.listing.ScatterScan;
 import dev.driftwood.store.object.Listing;
 import dev.driftwood.store.object.Metadata;
 import dev.driftwood.store.object.ObjectName;
 import dev.driftwood.store.object.WriteResult;
-import dev.driftwood.store.read.ListingPageBuilder;
 import dev.driftwood.store.shard.WriteCommands;
 import dev.driftwood.store.wire.Applied;
 import dev.driftwood.store.wire.Locate;
@@ -140,7 +140,7 @@ abstract class CommitScenario {
     }
 
     Listing list(String delimiter, int limit) {
-        return ListingPageBuilder.list(
+        return ScatterScan.list(
                 (hash, scan, deadline) -> rows.scan(scan, each -> shards.scan(hash, each), deadline),
                 shards.ranges().subList(0, 1),
                 new Listing.Request("box", "", delimiter, "", limit),

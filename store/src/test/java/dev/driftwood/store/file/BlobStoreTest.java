@@ -100,7 +100,7 @@ class BlobStoreTest {
     void aShelfOpensWhileTheOneBeforeItIsStillInUse() throws Exception {
         var opening = new FutureTask<>(() -> {
             for (int i = 0; i < 200; i++) {
-                new BlobStore(folder, 0).draft().close();
+                new BlobStore(folder, 0).draft(TICKET).close();
             }
             return null;
         });
@@ -108,7 +108,7 @@ class BlobStoreTest {
 
         while (!opening.isDone()) {
             try {
-                blobStore.draft().close();
+                blobStore.draft(TICKET).close();
             } catch (IOException _) {
                 // Its own uploads may fail.
             }
@@ -304,7 +304,7 @@ class BlobStoreTest {
 
     private StoredFile store(byte[] content) throws IOException {
         BlockChecksums sums = new BlockChecksums(TICKET);
-        try (PartialFile draft = blobStore.draft()) {
+        try (PartialFile draft = blobStore.draft(TICKET)) {
             for (int at = 0; at < content.length; at = (int) sums.size()) {
                 ByteBuffer piece = ByteBuffer.wrap(content, at, Math.min(content.length - at, random.nextInt(50_000)));
                 sums.add(piece);

@@ -33,7 +33,7 @@ class BufferPoolTest {
     private final BlobStore blobStore;
 
     BufferPoolTest(@TempDir Path folder) throws IOException {
-        blobStore = new BlobStore(folder, 0, pool);
+        blobStore = new BlobStore(new DiskFolders(folder), 0, pool);
     }
 
     @Test
@@ -62,6 +62,19 @@ class BufferPoolTest {
         read(store(30 * MIB));
 
         assertThat(blobStore.open(awaited).isInMemory(0, 1)).isFalse();
+    }
+
+    @Test
+    void readersWhoWaitAtTheSameTimeShareOneReadAndLeaveNoMoreThanTheCacheHolds() throws IOException {
+        StoredFile shared = store(2 * MIB);
+        blobStore.open(shared).prefetch(0, 2 * MIB, Optional.empty());
+        blobStore.open(shared).expectReader(0, 2 * MIB);
+        read(shared);
+        read(store(30 * MIB));
+        assertThat(blobStore.open(shared).isInMemory(0, 2 * MIB)).isTrue();
+
+        read(shared);
+        assertThat(bytesInMemory()).isEqualTo(CACHE);
     }
 
     @Test
@@ -175,7 +188,7 @@ class BufferPoolTest {
         new Random(contents.size()).nextBytes(content);
         var sums = new BlockChecksums(file.getTicket());
         sums.add(ByteBuffer.wrap(content));
-        try (PartialFile draft = blobStore.draftInBackground()) {
+        try (PartialFile draft = blobStore.draftInBackground(file.getTicket())) {
             draft.append(ByteBuffer.wrap(content));
             draft.append(sums.trailer());
             blobStore.seal(file, draft);

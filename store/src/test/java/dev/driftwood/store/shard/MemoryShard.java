@@ -1,5 +1,7 @@
 package dev.driftwood.store.shard;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import com.google.protobuf.ByteString;
 import dev.driftwood.net.identity.NodeId;
 import dev.driftwood.replication.ApplyContext;
@@ -176,6 +178,7 @@ public final class MemoryShard {
             if (!located.hasVersion()) {
                 return Optional.empty();
             }
+            int before = content.size();
             for (Extent extent : located.getExtentsList()) {
                 content = content.concat(bytesOf(extent).substring(offset + content.size() - (int) extent.getOffset()));
             }
@@ -183,6 +186,7 @@ public final class MemoryShard {
             if (content.size() >= length) {
                 return Optional.of(content.substring(0, length).toStringUtf8());
             }
+            assertThat(content.size()).as("the bytes found of %s", key).isGreaterThan(before);
         }
     }
 

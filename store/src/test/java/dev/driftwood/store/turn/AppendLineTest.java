@@ -28,7 +28,7 @@ class AppendLineTest {
     private static final Duration LEASE = Duration.ofSeconds(1);
 
     private final VirtualClock clock = new VirtualClock(0);
-    private final AppendLine line = new AppendLine();
+    private final AppendLine line = new AppendLine(clock);
     private final List<List<Long>> entries = new ArrayList<>();
     private long version = 4;
 
@@ -80,7 +80,7 @@ class AppendLineTest {
 
         assertThat(propose(1)).isPresent();
 
-        assertThat(line.isBusy(deadline())).isFalse();
+        assertThat(line.isBusy()).isFalse();
     }
 
     @Test
@@ -91,19 +91,19 @@ class AppendLineTest {
 
         join(1);
 
-        assertThat(line.isBusy(deadline())).isFalse();
+        assertThat(line.isBusy()).isFalse();
     }
 
     @Test
     void aCommitThatHasAnotherKeyInCommonWithOneInLineWaitsForThat() throws Exception {
         var second = new KeyTurn(2, 2, false, false);
         join(1);
-        assertThat(line.isInTheWayOf(second, beside(2), deadline())).isFalse();
-        assertThat(line.isInTheWayOf(second, beside(1), deadline())).isTrue();
+        assertThat(line.isInTheWayOf(second, beside(2))).isFalse();
+        assertThat(line.isInTheWayOf(second, beside(1))).isTrue();
 
         assertThat(propose(1)).isPresent();
 
-        assertThat(line.isInTheWayOf(second, beside(1), deadline())).isFalse();
+        assertThat(line.isInTheWayOf(second, beside(1))).isFalse();
     }
 
     private static PlaceRequest beside(long key) {
@@ -116,7 +116,7 @@ class AppendLineTest {
                 .setLastNumber(version)
                 .setNextNumber(version + 1)
                 .build();
-        return line.join(new KeyTurn(holder, holder, false, false), beside(holder), () -> key, deadline());
+        return line.join(new KeyTurn(holder, holder, false, false), beside(holder), () -> key);
     }
 
     private Optional<Applied> propose(long holder) throws InterruptedException {

@@ -1,6 +1,7 @@
 package dev.driftwood.store.turn;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.fail;
 
 import dev.driftwood.base.MonotonicClock;
 import dev.driftwood.store.commit.KeyTurn;
@@ -12,13 +13,17 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** One thread, on a clock that moves only while a caller waits. A caller's number is both its holder and its rank. */
 class TurnQueueTest implements MonotonicClock {
     private long now;
+    private Duration lag = Duration.ZERO;
     private Located key = Located.getDefaultInstance();
     private final Deque<Runnable> duringWaits = new ArrayDeque<>();
-    private final TurnQueue queue = new TurnQueue(() -> key, this, (_, longest) -> sleep(longest));
+    private final TurnQueue queue =
+            new TurnQueue(() -> key, this, new LeaseClock(this, () -> lag), (_, longest) -> sleep(longest));
 
     @Test
     void aTurnEndsWithANewVersionOrWithItsLease() {
@@ -46,6 +51,40 @@ class TurnQueueTest implements MonotonicClock {
         }
 
         assertThat(Duration.ofNanos(now)).isEqualTo(KeyTurn.LONGEST_LEASE);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0, 1", "2, 1", "8, 4", "20, 10", "500, 10"})
+    void aSilentHolderKeepsItsTurnLongerWhileMessagesWaitForThreads(int lagMillis, int seconds) {
+        lag = Duration.ofMillis(lagMillis);
+        var _ = ask(1, false);
+
+        awaitTurn(2);
+
+        assertThat(Duration.ofNanos(now)).isCloseTo(Duration.ofSeconds(seconds), Duration.ofMillis(10));
+    }
+
+    @Test
+    void theOldestWaiterKeepsItsPlaceWhileItAsksAgain() {
+        var _ = ask(1, false);
+        var _ = ask(2, false);
+        queue.end(1);
+        duringWaits.add(() -> assertThat(ask(2, false)).isEqualTo(granted()));
+
+        assertThat(ask(3, false)).isInstanceOf(TurnAnswer.Queued.class);
+        assertThat(duringWaits).isEmpty();
+    }
+
+    /** The look is what reserves a key against writers who take no turns. */
+    @Test
+    void aWaiterThatGetsNoTurnNeverLooksAtTheKeyAndItsEndingEndsNoOtherTurn() throws InterruptedException {
+        var _ = ask(1, false);
+        duringWaits.add(() -> queue.end(2));
+
+        assertThat(queue.take(new KeyTurn(2, 2, false, true), () -> fail("it looked")))
+                .isInstanceOf(TurnAnswer.Queued.class);
+        assertThat(duringWaits).isEmpty();
+        assertThat(ask(3, false)).isInstanceOf(TurnAnswer.Queued.class);
     }
 
     @Test
@@ -83,44 +122,6 @@ class TurnQueueTest implements MonotonicClock {
         assertThat(isNext(ask(6, true))).isTrue();
     }
 
-    @Test
-    void theExpectedWaitIsThePaceOfTheQueueTimesThePlaceInIt() {
-        for (int caller = 1; caller < 40; caller++) {
-            assertThat(ask(caller, false)).isEqualTo(granted());
-            duringWaits.add(() -> {
-                sleep(Duration.ofMillis(20));
-                write();
-            });
-        }
-        duringWaits.clear();
-
-        assertThat(queued(ask(50, false)).expectedWait().toMillis()).isEqualTo(20);
-        assertThat(queued(ask(51, false)).expectedWait().toMillis())
-                .as("behind one who is between two requests")
-                .isEqualTo(40);
-    }
-
-    @Test
-    void aNewcomerIsExpectedToWaitAsLongAsTheHeadOfTheQueueHas() {
-        var _ = ask(1, false);
-        var _ = ask(KeyTurn.rankOf(1_000, 0), false);
-
-        assertThat(queued(ask(KeyTurn.rankOf(10_000, 0), false)).expectedWait()).isEqualTo(Duration.ofSeconds(9));
-    }
-
-    @Test
-    void turnsThatAreGivenBackDoNotMakeAQueueLookQuick() {
-        var _ = ask(1, false);
-        Duration before = queued(ask(99, false)).expectedWait();
-        for (int caller = 2; caller < 40; caller++) {
-            int last = caller - 1;
-            duringWaits.add(() -> queue.end(last));
-            assertThat(ask(caller, false)).isEqualTo(granted());
-        }
-
-        assertThat(queued(ask(99, false)).expectedWait()).isEqualTo(before);
-    }
-
     @Override
     public long nanos() {
         return now;
@@ -140,6 +141,12 @@ class TurnQueueTest implements MonotonicClock {
             return queue.take(new KeyTurn(caller, caller, holdsOthers, false), () -> key);
         } catch (InterruptedException e) {
             throw new AssertionError(e);
+        }
+    }
+
+    private void awaitTurn(long caller) {
+        while (!ask(caller, false).equals(granted())) {
+            assertThat(Duration.ofNanos(now)).isLessThan(Duration.ofMinutes(1));
         }
     }
 

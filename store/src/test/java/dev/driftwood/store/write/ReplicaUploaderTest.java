@@ -36,7 +36,7 @@ class ReplicaUploaderTest {
         ProgressDeadline patience = ProgressDeadline.forStream(MINUTE, Deadline.after(MINUTE));
         List<Long> deadlineAtEachSeal = new CopyOnWriteArrayList<>();
         try (Transport transport = transport();
-                var spool = new SpoolFile(new BlobStore(folder, 0).draft(), TICKET, new Budget("uploads", 0))) {
+                var spool = new SpoolFile(new BlobStore(folder, 0).draft(TICKET), TICKET, new Budget("uploads", 0))) {
             transport.serveParcels(FileService.PUSH, (_, _) -> RpcPayload.of(reply(Status.DONE)));
             transport.serve(FileService.SEAL, (_, _) -> {
                 deadlineAtEachSeal.add(patience.deadline().nanoTime());

@@ -19,12 +19,13 @@ class VerifiedWallClockTest {
     private final VirtualClock clock = new VirtualClock(0);
     private long own = NOW;
     private List<Long> others = List.of(NOW, NOW, NOW);
-    private int voters = 3;
+    private int nodes = 3;
     private int questions;
     private final VerifiedWallClock verified =
             new VerifiedWallClock(() -> Instant.ofEpochMilli(own), clock, (_, _, _) -> {
                 questions++;
-                return new VerifiedWallClock.Readings(others, others.size() > voters / 2, others.size() >= 2);
+                return new VerifiedWallClock.Readings(
+                        others, nodes > 1 && others.size() == 1, others.size() > nodes / 2);
             });
 
     @Test
@@ -64,10 +65,23 @@ class VerifiedWallClockTest {
     }
 
     @Test
-    void aSoleVoterWritesAloneButAsksAgain() {
-        voters = 1;
+    void aSoleNodeWritesAloneButAsksAgain() {
+        nodes = 1;
         own = 0;
         others = List.of(0L);
+        assertThat(date()).isZero();
+
+        nodes = 3;
+        others = List.of(0L, NOW, NOW);
+        clock.sleep(Duration.ofMinutes(1));
+        assertThat(date()).isEqualTo(NOW);
+    }
+
+    @Test
+    void aMinorityConfirmsAClockOnlyForOneWrite() {
+        nodes = 5;
+        own = 0;
+        others = List.of(0L, 0L);
         assertThat(date()).isZero();
 
         others = List.of(0L, NOW, NOW);

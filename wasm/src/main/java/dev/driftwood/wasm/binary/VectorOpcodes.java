@@ -93,7 +93,7 @@ public final class VectorOpcodes {
 
     /**
      * The specification allows a relaxed instruction several results, and here each has one. These have that of a strict
-     * operation. The others are defined in docs/functions.md, so that most are one instruction of x86.
+     * operation. The others are defined in docs/programs.md, so that most are one instruction of x86.
      */
     private static final Map<String, String> STRICT = Map.of(
             "RELAXED_LANESELECT", "BITSELECT",

@@ -22,6 +22,7 @@ import dev.driftwood.invocation.wire.V37Suspend;
 import dev.driftwood.replication.map.KeyHash;
 import dev.driftwood.store.object.WriteId;
 import dev.driftwood.store.outbox.OutboxMachine;
+import dev.driftwood.store.shard.KeyEvents;
 import dev.driftwood.store.shard.WriteCommands;
 import dev.driftwood.store.wire.DeliveryFailure;
 import dev.driftwood.store.wire.Notify;
@@ -63,6 +64,20 @@ class V37ClosingTest {
 
         assertThat(entry().getEnding().getFault().getCode()).isEqualTo("timed_out");
         assertThat(listed()).containsExactly("box/one 1", "box/two 1");
+    }
+
+    /** It had ended, and a later write has told the key's shard so. Its home was then revived from before the end. */
+    @Test
+    void oneThatItsRevivedHomeNeverSawEndStillEnds() throws Exception {
+        accept(Request.newBuilder());
+        write("box/one");
+        var later = new WriteId(accepted.getSeries(), accepted.getSequence() + 1, 0);
+        put("box/one", Write.newBuilder().setNumbered(WriteCommands.numbered(later, later.sequence())));
+
+        assertThat(recover()).isZero();
+
+        assertThat(entry().getEnding().getFault().getCode()).isEqualTo("timed_out");
+        assertThat(listed()).as("the writes that the shard remembers").isEmpty();
     }
 
     @Test
@@ -224,7 +239,7 @@ class V37ClosingTest {
         var query = OutboxQuery.newBuilder().setSubscription(1).setFailures(1).build();
         return shards.all()
                 .getFirst()
-                .query(new OutboxMachine(), query.toByteString(), OutboxReport.parser())
+                .query(new OutboxMachine(KeyEvents::visitHeads), query.toByteString(), OutboxReport.parser())
                 .getFailures(0)
                 .getFailure();
     }

@@ -66,7 +66,7 @@ class V37LogTest {
     }
 
     private void applyAnyCommand() {
-        Shard shard = shards.all().get(random.nextInt(shards.all().size()));
+        Shard shard = shards.all().get(random.nextInt(shards.all().size())).fromV37();
         List<Entry> unfinished = rowsOf(shard).stream()
                 .filter(row -> row.key().byteAt(0) == 'u' || row.key().byteAt(0) == 's')
                 .map(row -> parse(row.value()))

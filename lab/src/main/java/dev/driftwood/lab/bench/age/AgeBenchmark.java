@@ -4,11 +4,13 @@ import com.fasterxml.jackson.databind.JsonNode;
 import dev.driftwood.base.Deadline;
 import dev.driftwood.client.NodeClient;
 import dev.driftwood.lab.bench.report.Finding;
+import dev.driftwood.lab.bench.share.ShareBenchmark;
 import dev.driftwood.lab.bench.store.StoreBenchmark;
 import dev.driftwood.lab.client.Retrying;
 import dev.driftwood.lab.cluster.LocalCluster;
 import dev.driftwood.lab.host.ByteSize;
 import dev.driftwood.tooling.CommandException;
+import dev.driftwood.tooling.Folders;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -33,7 +35,43 @@ public record AgeBenchmark(Path dir, long seed) {
     }
 
     public List<Finding> repair(ByteSize size) {
-        return store().on(DiskRepair.CLUSTER, cluster -> DiskRepair.measure(cluster, size, seed));
+        double replaced = store().on(DiskRepair.CLUSTER, cluster -> DiskRepair.seconds(cluster, size, seed, true));
+        double notReplaced = store().on(DiskRepair.CLUSTER, cluster -> DiskRepair.seconds(cluster, size, seed, false));
+        return List.of(
+                Finding.of(size.toString(), "seconds to repair a lost disk without a replacement", notReplaced),
+                Finding.atMost(size.toString(), "repair with a replaced disk, over that", replaced / notReplaced, 1.2));
+    }
+
+    public List<Finding> receiver(ByteSize size) {
+        return store().on(RepairRate.CLUSTER, cluster -> RepairRate.measure(cluster, size, seed));
+    }
+
+    public List<Finding> disks() {
+        double one = store().on(SeveralDisks.CLUSTER, cluster -> SeveralDisks.mibPerSecond(cluster, 1, seed));
+        double four = store().on(SeveralDisks.CLUSTER, cluster -> SeveralDisks.mibPerSecond(cluster, 4, seed));
+        return List.of(Finding.atLeast(
+                "disks",
+                "MiB/s from four throttled disks, over one (%.0f, %.0f)".formatted(four, one),
+                four / one,
+                3.5));
+    }
+
+    public List<Finding> files(int count) {
+        ManyFiles few = withFiles(count / 10);
+        return withFiles(count).against(few, count + " files");
+    }
+
+    private ManyFiles withFiles(int count) {
+        ManyFiles found;
+        try (var cluster = LocalCluster.create(dir.resolve("cluster"), ShareBenchmark.USUAL_NODE)) {
+            found = ManyFiles.measure(cluster, count, seed);
+        }
+        Folders.delete(dir);
+        return found;
+    }
+
+    public List<Finding> load(int outputs) {
+        return AgedLoad.measure(dir, outputs, seed);
     }
 
     static JsonNode status(NodeClient client) {

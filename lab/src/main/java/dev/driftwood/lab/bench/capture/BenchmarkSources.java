@@ -11,7 +11,7 @@ import java.util.List;
 import java.util.Objects;
 
 /** The functions that are kept beside this class, and a folder to build them in. */
-record BenchmarkSources(Path folder) {
+public record BenchmarkSources(Path folder) {
     static String textOf(String name) {
         try (var text = Objects.requireNonNull(BenchmarkSources.class.getResourceAsStream(name))) {
             return new String(text.readAllBytes(), StandardCharsets.UTF_8);
@@ -20,7 +20,7 @@ record BenchmarkSources(Path folder) {
         }
     }
 
-    Path build(String name) {
+    public Path build(String name) {
         return build(name, textOf(name));
     }
 

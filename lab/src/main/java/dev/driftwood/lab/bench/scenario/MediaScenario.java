@@ -35,7 +35,9 @@ public final class MediaScenario {
         GOODPUT,
         SUSTAINED,
         FIRST,
-        KILL
+        KILL,
+        /** It comes last, because it leaves reuse on. */
+        ONCE
     }
 
     private final BenchmarkCluster rig;
@@ -67,7 +69,9 @@ public final class MediaScenario {
     }
 
     private MediaReport run(Set<Row> rows, OptionalDouble knownCapacity, PlatformCost platform) {
-        rig.warmUp(traffic);
+        if (!rows.equals(Set.of(Row.ONCE))) {
+            rig.warmUp(traffic);
+        }
         for (Row row : rows) {
             findings.addAll(
                     switch (row) {
@@ -83,6 +87,7 @@ public final class MediaScenario {
                                     "goodput", "% of the native limit", 100 * goodput() / nativeLimit, 72));
                         case SUSTAINED -> List.of(sustained());
                         case FIRST -> new FirstCalls(rig).run();
+                        case ONCE -> new DecodeOnce(rig).run();
                         case KILL -> new KilledHolder(rig, knownCapacity.orElseGet(this::goodput)).run();
                     });
         }

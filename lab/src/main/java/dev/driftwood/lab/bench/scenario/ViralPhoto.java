@@ -9,11 +9,11 @@ import dev.driftwood.lab.client.ClusterPopulator;
 import dev.driftwood.lab.load.Call;
 import dev.driftwood.lab.media.Corpus;
 import dev.driftwood.lab.media.Job;
-import dev.driftwood.lab.media.References;
 import dev.driftwood.lab.media.Request;
 import dev.driftwood.lab.media.synthesis.Photos;
 import dev.driftwood.tooling.CommandException;
 import dev.driftwood.tooling.Json;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -79,8 +79,11 @@ final class ViralPhoto {
         Job checked = thumbnailOf(first.name());
         return new Traffic(
                 rig.nodes(),
-                _ -> new OwnOutput(
-                        thumbnailOf(NAME).to(BenchmarkCluster.newOutput(), LIVE_STATE_KIB), checked, rig.references()));
+                _ -> new CallOnACopy(
+                        thumbnailOf(NAME).to(BenchmarkCluster.newOutput(), LIVE_STATE_KIB),
+                        checked,
+                        rig.references(),
+                        Duration.ofMillis(1)));
     }
 
     /** The same call over and over, which may see any of these editions. */
@@ -107,24 +110,6 @@ final class ViralPhoto {
 
     private static Job thumbnailOf(String photo) {
         return new Job("thumbnail", photo, "jpg", Map.of("max_side", 320));
-    }
-
-    /** @param checked the job whose native output this must equal */
-    private record OwnOutput(Request request, Job checked, References references) implements Call {
-        @Override
-        public String function() {
-            return request.function();
-        }
-
-        @Override
-        public String arguments() {
-            return Json.compact(request.arguments());
-        }
-
-        @Override
-        public Optional<String> findFault(InvocationReply reply, NodeClient client) {
-            return Call.checkOutput(reply, client, request.output(), bytes -> references.check(checked, bytes));
-        }
     }
 
     private record Identical(String arguments, String output, List<Edition> allowed, Set<InvocationReply.Write> seen)

@@ -308,9 +308,10 @@ public final class ViralScenario {
         });
     }
 
+    /** It is direct, so that every call needs the photo itself. */
     private static Job crop(String photo, int number) {
         List<Double> cuts = List.of(number % 16 / 100.0, Math.floorDiv(number, 16) / 100.0, 0.05, 0.05);
-        return new Job("thumbnail", photo, "jpg", Map.of("max_side", 320, "crop", cuts));
+        return new Job("thumbnail", photo, "jpg", Map.of("max_side", 320, "crop", cuts, "direct", true));
     }
 
     private static LoadRun unshared(LoadRun run) {

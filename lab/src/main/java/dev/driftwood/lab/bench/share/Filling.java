@@ -8,7 +8,9 @@ import dev.driftwood.invocation.wire.CommitRound;
 import dev.driftwood.invocation.wire.Ending;
 import dev.driftwood.invocation.wire.Request;
 import dev.driftwood.invocation.wire.TracedHop;
+import dev.driftwood.lab.client.Retrying;
 import dev.driftwood.lab.cluster.LabNode;
+import dev.driftwood.lab.cluster.LocalCluster;
 import dev.driftwood.net.identity.Identity;
 import dev.driftwood.replication.NotApplied;
 import dev.driftwood.replication.ReplicatedMachine;
@@ -52,7 +54,7 @@ import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 
 /** Gives a stopped node, which has taken no request yet, its {@link Holdings}, as a day of traffic would have left them. */
-final class Filling implements AutoCloseable {
+public final class Filling implements AutoCloseable {
     /** As a home keeps them. The records of the first expire when the next one begins. */
     static final int PERIODS = 24 * 6 + 2;
 
@@ -67,7 +69,7 @@ final class Filling implements AutoCloseable {
     private final Holdings holdings;
     private final ClusterMap map;
     private final BlobStore blobStore;
-    private final RocksMemoryBudget memory = new RocksMemoryBudget(MEMORY_BYTES);
+    private final RocksMemoryBudget memory = new RocksMemoryBudget(MEMORY_BYTES, System::nanoTime);
     private final MachineRegistry machines = new MachineRegistry();
     private final Map<ShardId, Feed> feeds = new HashMap<>();
 
@@ -115,7 +117,16 @@ final class Filling implements AutoCloseable {
         }
     }
 
-    static void fill(LabNode node, Holdings holdings) {
+    /** For a cluster of one node, which is left stopped. */
+    public static void fillNew(LocalCluster cluster, Holdings holdings) {
+        cluster.start().killAll();
+        fill(cluster.nodes().getFirst(), holdings);
+        cluster.start();
+        Retrying.untilOk(Duration.ofMinutes(5), () -> cluster.client().createBucket(Holdings.BUCKET));
+        cluster.killAll();
+    }
+
+    private static void fill(LabNode node, Holdings holdings) {
         try (var filling = new Filling(node, holdings)) {
             for (int period = 0; period < PERIODS; period++) {
                 filling.fill(period);

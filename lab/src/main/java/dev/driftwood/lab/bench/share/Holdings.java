@@ -10,11 +10,11 @@ public record Holdings(long seed, int objects, int records) {
     /** The entry is what counts here. Real contents would take terabytes. */
     static final int OBJECT_BYTES = 512;
 
-    String name(int object) {
+    public String name(int object) {
         return BUCKET + "/photos/" + uuid(~object) + ".jpg";
     }
 
-    byte[] content(int object) {
+    public byte[] content(int object) {
         var bytes = new byte[OBJECT_BYTES];
         random(~object).nextBytes(bytes);
         return bytes;

@@ -2,7 +2,6 @@ package dev.driftwood.lab.bench.share;
 
 import dev.driftwood.base.Deadline;
 import dev.driftwood.lab.Parallel;
-import dev.driftwood.lab.client.Retrying;
 import dev.driftwood.lab.cluster.ClusterSpec;
 import dev.driftwood.lab.cluster.LabNode;
 import dev.driftwood.lab.cluster.LocalCluster;
@@ -98,10 +97,8 @@ public record ShareBenchmark(ClusterSpec spec, Holdings holdings, Duration soak,
         if (!Files.exists(folder.resolve("filled"))) {
             progress.accept(
                     "filling a node with %,d objects and %,d records".formatted(what.objects(), what.records()));
-            cluster.start().killAll();
-            Filling.fill(cluster.nodes().getFirst(), what);
+            Filling.fillNew(cluster, what);
             cluster.start().deployShippedFunctions("sample");
-            Retrying.untilOk(PATIENCE, () -> cluster.client().createBucket(Holdings.BUCKET));
             cluster.killAll();
             Folders.write(folder.resolve("filled"), new byte[0]);
         }

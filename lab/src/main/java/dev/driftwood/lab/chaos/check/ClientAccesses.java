@@ -38,6 +38,7 @@ final class ClientAccesses {
                     Request.Replicas _,
                     Request.Deploy _,
                     Request.Watch _,
+                    Request.StartJob _,
                     Request.Tally _,
                     Request.Invoke _,
                     Request.Find _ -> Stream.empty();

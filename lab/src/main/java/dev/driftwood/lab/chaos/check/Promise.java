@@ -10,6 +10,8 @@ public enum Promise {
     ONE_OUTCOME("an invocation has one outcome, the same from every node"),
     RIGHT_RESULT("a function's result and writes are what its code and its reads imply"),
     TRIGGERED("a trigger acts on each version under its prefix exactly once"),
+    JOB_ONCE("a job acts exactly once on each object that was there when it started, and on no later one"),
+    NOTIFIED("every outcome's notice arrives, under one id, and none arrives for work that was not done"),
     ALIKE("a group's replicas have the same state, and their logs name the voters that the map names"),
     ANSWER("an accepted invocation ends within 30 s of a majority being reachable"),
     ISOLATED("from 10 s into a fault, and between faults, calls whose shards all have a majority are 99% on time"),

@@ -86,7 +86,7 @@ public record Report(History history, Verdict verdict) {
                         ? found.lines().size()
                         : 0)
                 .sum();
-        return lines == 0 ? "" : "Writes by triggers           %,d%n%n".formatted(lines);
+        return lines == 0 ? "" : "Writes by triggers and jobs  %,d%n%n".formatted(lines);
     }
 
     private String replicas() {

@@ -118,6 +118,7 @@ final class TriggerCheck {
      */
     static List<Violation> lateAmong(List<Call> calls, FaultConditions conditions, List<Saturation> saturations) {
         Map<String, Call> writes = new HashMap<>();
+        Set<String> jobs = new HashSet<>();
         Map<Request.Tally, Long> seenRunning = new HashMap<>();
         Map<String, Violation> late = new TreeMap<>();
         for (Call call : calls) {
@@ -125,7 +126,12 @@ final class TriggerCheck {
             Call write = writes.get(object);
             if (call.request() instanceof Request.Put && call.reply() instanceof Reply.Saved) {
                 writes.put(object, call);
-            } else if (call.request() instanceof Request.Tally tally && write != null && lacksLine(1, call, write)) {
+            } else if (call.request() instanceof Request.StartJob start) {
+                jobs.add(start.job());
+            } else if (call.request() instanceof Request.Tally tally
+                    && !jobs.contains(tally.trigger())
+                    && write != null
+                    && lacksLine(1, call, write)) {
                 if (!lacksLine(0, call, write)) {
                     seenRunning.putIfAbsent(tally, call.span().end());
                 }
@@ -151,7 +157,7 @@ final class TriggerCheck {
         return linesOf(read).filter(lines -> !lines.contains(label)).isPresent();
     }
 
-    private static Optional<List<String>> linesOf(Call read) {
+    static Optional<List<String>> linesOf(Call read) {
         return switch (read.reply()) {
             case Reply.Found found -> Optional.ofNullable(found.lines());
             case Reply.Problem problem when problem.status() == 404 -> Optional.of(List.of());

@@ -80,6 +80,7 @@ public record Verdict(
         violations.addAll(deployments.conflictsWithoutARival());
         violations.addAll(TriggerCheck.of(calls, accesses));
         violations.addAll(TriggerCheck.lateAmong(calls, conditions, history.all(Event.Saturation.class)));
+        violations.addAll(JobCheck.of(calls, history.all(Event.Notice.class)));
         violations.addAll(BucketCheck.of(calls, accesses));
         violations.addAll(LockCheck.of(invocations));
         violations.addAll(ReplicaCheck.of(history.all(Event.Replica.class), audited));

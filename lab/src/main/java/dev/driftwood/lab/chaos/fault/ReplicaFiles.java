@@ -3,12 +3,14 @@ package dev.driftwood.lab.chaos.fault;
 import com.google.protobuf.ByteString;
 import dev.driftwood.cluster.membership.MapMachine;
 import dev.driftwood.invocation.home.v37.V37HomeMachine;
+import dev.driftwood.invocation.notice.NoticeMachine;
 import dev.driftwood.lab.chaos.history.Digest;
 import dev.driftwood.lab.chaos.history.Event;
 import dev.driftwood.lab.chaos.history.Span;
 import dev.driftwood.lab.cluster.LabNode;
 import dev.driftwood.net.identity.NodeId;
 import dev.driftwood.replication.CommittedMembers;
+import dev.driftwood.replication.FormatMachine;
 import dev.driftwood.replication.NotApplied;
 import dev.driftwood.replication.TableView;
 import dev.driftwood.replication.map.ClusterMap;
@@ -21,7 +23,9 @@ import dev.driftwood.replication.state.RocksMemoryBudget;
 import dev.driftwood.replication.wire.Batch;
 import dev.driftwood.store.catalog.CatalogMachine;
 import dev.driftwood.store.heat.ObjectHeat;
+import dev.driftwood.store.index.IndexMachine;
 import dev.driftwood.store.outbox.OutboxMachine;
+import dev.driftwood.store.shard.KeyEvents;
 import dev.driftwood.store.shard.ObjectMachine;
 import dev.driftwood.tooling.CommandException;
 import java.io.IOException;
@@ -66,9 +70,12 @@ final class ReplicaFiles {
         this.memory = memory;
         List.of(
                         new MapMachine(),
+                        new FormatMachine(),
+                        new IndexMachine(),
                         new ObjectMachine(new ObjectHeat(() -> 0)),
                         new CatalogMachine(),
-                        new OutboxMachine(),
+                        new OutboxMachine(KeyEvents::visitHeads),
+                        new NoticeMachine(),
                         new V37HomeMachine())
                 .forEach(machines::register);
     }
@@ -76,7 +83,7 @@ final class ReplicaFiles {
     /** A replica for each voter that the newest map names, or an incident if that cannot be read. */
     static List<Event> of(List<LabNode> nodes) {
         Map<String, Path> folders = nodes.stream().collect(Collectors.toMap(LabNode::name, LabNode::dataDir));
-        try (var memory = new RocksMemoryBudget(STATE_MEMORY_BYTES)) {
+        try (var memory = new RocksMemoryBudget(STATE_MEMORY_BYTES, System::nanoTime)) {
             ClusterMap newest = ClusterMap.NONE;
             for (Path folder : folders.values()) {
                 ClusterMap map = new MapCache(folder).current();

@@ -10,6 +10,7 @@ import java.util.Map;
 @JsonSubTypes({
     @JsonSubTypes.Type(Event.Node.class),
     @JsonSubTypes.Type(Event.Call.class),
+    @JsonSubTypes.Type(Event.Notice.class),
     @JsonSubTypes.Type(Event.Incident.class),
     @JsonSubTypes.Type(Event.Placement.class),
     @JsonSubTypes.Type(Event.Saturation.class),
@@ -23,6 +24,9 @@ public sealed interface Event {
 
     /** One HTTP exchange, from just before it was sent until just after its reply. */
     record Call(Span span, String node, Request request, Reply reply) implements Event {}
+
+    /** A node posted the outcome of a job's invocation for an object, and the receiver took it or refused it. */
+    record Notice(long time, String id, Request.Tally about, String state, boolean taken) implements Event {}
 
     /** Something that a node did by itself and must not, such as dying. */
     record Incident(long time, String node, String what) implements Event {}

@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
     @JsonSubTypes.Type(Request.Replicas.class),
     @JsonSubTypes.Type(Request.Deploy.class),
     @JsonSubTypes.Type(Request.Watch.class),
+    @JsonSubTypes.Type(Request.StartJob.class),
     @JsonSubTypes.Type(Request.Tally.class),
     @JsonSubTypes.Type(Request.Invoke.class),
     @JsonSubTypes.Type(Request.Find.class)
@@ -63,7 +64,9 @@ public sealed interface Request {
     /** Makes a trigger for the prefix. */
     record Watch(String subject, String trigger) implements Request {}
 
-    /** Reads the lines that a trigger has appended for the versions of one object. */
+    record StartJob(String subject, String job) implements Request {}
+
+    /** Reads the lines that a trigger or a job has appended for the versions of one object. */
     record Tally(String subject, String trigger) implements Request {
         public static String bucketBeside(String watchedBucket) {
             return watchedBucket + "-tallies";

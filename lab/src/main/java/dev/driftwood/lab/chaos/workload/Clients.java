@@ -60,6 +60,10 @@ public final class Clients {
         }
     }
 
+    Consumer<Event> history() {
+        return history;
+    }
+
     /** For a node that clients no longer ask. */
     public void remove(String name) {
         targets.removeIf(target -> target.name().equals(name));

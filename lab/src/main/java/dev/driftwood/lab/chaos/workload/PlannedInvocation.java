@@ -22,7 +22,7 @@ public record PlannedInvocation(
         Script script,
         @Nullable String result) {
     /** The same, with an id whose home is in this object's shard. */
-    PlannedInvocation routedTo(String object) {
+    public PlannedInvocation routedTo(String object) {
         String hash = HexFormat.of().toHexDigits(KeyHash.of(object).value());
         return new PlannedInvocation(id + "@" + hash, function, arguments, script, result);
     }

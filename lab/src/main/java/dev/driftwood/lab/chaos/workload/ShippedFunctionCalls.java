@@ -36,7 +36,7 @@ final class ShippedFunctionCalls {
     ShippedFunctionCalls(Corpus corpus) {
         this.corpus = corpus;
         this.mix = new Mix(corpus, MixSpec.REFERENCE);
-        this.references = new References(corpus);
+        this.references = new References(corpus).withReuse();
     }
 
     PlannedInvocation append(String id, String log, RandomGenerator random) {

@@ -18,6 +18,8 @@ public enum Traffic {
     OUTAGE,
     /** Transfers and routed calls, all under a trigger. A few clients make another trigger, and write under it at once. */
     TRIGGERS,
+    /** Most are mixed. A few start a job over objects of their own, whose notices go to a receiver that often refuses them. */
+    JOBS,
     /** Most are mixed. The others race for a lock, to end one multipart upload, or to write to a bucket as it is deleted. */
     RACES,
     /** Half are mixed. The others transfer between accounts while an onlooker reads those, or sum the accounts under a lock. */

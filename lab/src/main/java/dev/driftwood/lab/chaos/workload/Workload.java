@@ -81,6 +81,7 @@ public final class Workload {
     private volatile RetryPolicy retries = RetryPolicy.INSISTENT;
     private volatile @Nullable AdminWorkload administration;
     private volatile @Nullable TriggerWorkload tallies;
+    private volatile @Nullable JobWorkload jobs;
 
     public Workload(Clients clients, Corpus corpus, long seed) {
         this.clients = clients;
@@ -118,6 +119,9 @@ public final class Workload {
             retries = RetryPolicy.BACKING_OFF;
             administration = new AdminWorkload(clients, this::newId, keys.bucket());
         }
+        if (traffic == Traffic.JOBS) {
+            jobs = new JobWorkload(clients, keys.bucket());
+        }
         if (traffic == Traffic.TRIGGERS) {
             tallies = new TriggerWorkload(clients, keys.bucket());
         }
@@ -148,6 +152,7 @@ public final class Workload {
                     case ROUTED -> route(name, current, own);
                     case OUTAGE -> administer(name, current, own);
                     case TRIGGERS -> trigger(name, current, own);
+                    case JOBS -> startJob(name, current, own);
                     case RACES -> race(name, current, own);
                     case ACCOUNTS -> keepAccounts(name, current, own);
                     case VIRAL -> new ViralWorkload(clients, this::newId, name, current, own).run();
@@ -250,6 +255,7 @@ public final class Workload {
         }
         Span audited = new FinalAudit(clients, shipped::inspect).of(ids, keys.used(), prefixes);
         Optional.ofNullable(tallies).ifPresent(kept -> kept.audit(keys.used()));
+        Optional.ofNullable(jobs).ifPresent(JobWorkload::audit);
         return new Span(audited.start(), Span.now());
     }
 
@@ -319,6 +325,14 @@ public final class Workload {
         }
         if (percentile >= 90) {
             Objects.requireNonNull(tallies).writeAndFollow(name + "-timed", keys, random);
+        }
+    }
+
+    private void startJob(String name, Keys keys, SplittableRandom random) {
+        if (random.nextInt(100) < 3) {
+            Objects.requireNonNull(jobs).run("job-" + name, keys, random);
+        } else {
+            runErrand(name, keys, random);
         }
     }
 

@@ -39,6 +39,9 @@ public final class AppenderScheduler extends AwaitForSignal {
         /** Whether it may go on lagging once an entry is committed. */
         boolean mayBatch();
 
+        /** How much longer the entry in flight takes because the node is busy. Calling on the spare would only add to that. */
+        Duration delayOfABusyNode();
+
         /** Whether it is starved, and the other voters are a majority. */
         boolean mayRest();
 
@@ -108,10 +111,14 @@ public final class AppenderScheduler extends AwaitForSignal {
 
     /** Has the follower sent all that is in the log now. */
     public void hurry() {
-        if (!appender.isRunning()) {
-            return;
+        if (appender.isRunning()) {
+            hurryUpTo(lastIndex());
         }
-        owed.accumulateAndGet(lastIndex(), Math::max);
+    }
+
+    /** It takes no lock. */
+    public void hurryUpTo(long index) {
+        owed.accumulateAndGet(index, Math::max);
         LockSupport.unpark(sleeper);
     }
 
@@ -172,7 +179,7 @@ public final class AppenderScheduler extends AwaitForSignal {
         }
         if (committed >= watched) {
             watched = last;
-            overdue = Deadline.after(PATIENCE_WITH_THE_OTHERS);
+            overdue = Deadline.after(PATIENCE_WITH_THE_OTHERS.plus(spare.delayOfABusyNode()));
         } else if (overdue.hasPassed()) {
             spare.passOn();
             return 0;

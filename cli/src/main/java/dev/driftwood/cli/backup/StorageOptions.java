@@ -1,0 +1,69 @@
+package dev.driftwood.cli.backup;
+
+import dev.driftwood.tooling.CommandException;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.URI;
+import java.nio.file.Path;
+import java.util.Optional;
+import picocli.CommandLine.Option;
+import software.amazon.awssdk.auth.credentials.AwsCredentialsProviderChain;
+import software.amazon.awssdk.auth.credentials.EnvironmentVariableCredentialsProvider;
+import software.amazon.awssdk.auth.credentials.ProfileCredentialsProvider;
+import software.amazon.awssdk.core.exception.SdkException;
+import software.amazon.awssdk.regions.Region;
+import software.amazon.awssdk.services.s3.S3Client;
+import software.amazon.awssdk.services.s3.S3ClientBuilder;
+
+final class StorageOptions {
+    private static final String S3 = "s3://";
+
+    @Option(
+            names = "--endpoint",
+            paramLabel = "URL",
+            description =
+                    "The store that s3:// means, if it is not Amazon's. Its keys are read from $AWS_ACCESS_KEY_ID and $AWS_SECRET_ACCESS_KEY, or from an AWS profile.")
+    Optional<URI> endpoint = Optional.empty();
+
+    @Option(
+            names = "--region",
+            defaultValue = "${env:AWS_REGION:-us-east-1}",
+            description = "That store's region. Default: $AWS_REGION, or us-east-1.")
+    String region = "";
+
+    interface Work {
+        void run(Backups backups) throws IOException;
+    }
+
+    /** Puts the storage's failures into words. */
+    void use(String place, Work work) {
+        try {
+            work.run(new Backups(open(place)));
+        } catch (UncheckedIOException e) {
+            throw new CommandException("cannot use " + place + ": " + e.getCause(), e);
+        } catch (IOException | SdkException e) {
+            throw new CommandException("cannot use " + place + ": " + e, e);
+        }
+    }
+
+    private Storage open(String place) {
+        if (!place.startsWith(S3)) {
+            if (endpoint.isPresent() || place.contains("://")) {
+                throw new CommandException(
+                        "'" + place + "' must be a folder, without --endpoint, or else s3://BUCKET/PREFIX");
+            }
+            return new FolderStorage(Path.of(place).toAbsolutePath());
+        }
+        if (endpoint.filter(url -> url.getHost() == null).isPresent() || !place.matches(S3 + "[^/].*")) {
+            throw new CommandException("name a store as in s3://BUCKET/PREFIX --endpoint https://store.example:9000");
+        }
+        S3ClientBuilder s3 = S3Client.builder()
+                .region(Region.of(region))
+                .forcePathStyle(endpoint.isPresent())
+                .credentialsProvider(AwsCredentialsProviderChain.of(
+                        EnvironmentVariableCredentialsProvider.create(), ProfileCredentialsProvider.create()));
+        endpoint.ifPresent(s3::endpointOverride);
+        String[] parts = (place.substring(S3.length()).replaceFirst("/+$", "") + "/").split("/", 2);
+        return new S3Storage(s3.build(), parts[0], parts[1]);
+    }
+}

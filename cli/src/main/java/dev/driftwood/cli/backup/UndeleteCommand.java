@@ -1,0 +1,115 @@
+package dev.driftwood.cli.backup;
+
+import dev.driftwood.cli.Output;
+import dev.driftwood.cli.client.Connection;
+import dev.driftwood.cli.client.Replies;
+import dev.driftwood.client.NodeClient;
+import dev.driftwood.tooling.CommandException;
+import java.time.DateTimeException;
+import java.time.Instant;
+import java.time.OffsetDateTime;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.Collectors;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(
+        name = "undelete",
+        sortOptions = false,
+        header = "Put the objects under a prefix back as they were.",
+        description =
+                "The bucket must have versioning enabled. This only adds versions and delete markers, so it can be undone in the same way. Objects that were made later are hidden.",
+        footer = {"", "Example:", "  ./driftwood undelete photos/2027/ --at 2027-01-31T09:30:00Z --dry-run"})
+public final class UndeleteCommand implements Runnable {
+    @Parameters(paramLabel = "BUCKET/PREFIX")
+    String prefix = "";
+
+    @Option(
+            names = "--at",
+            required = true,
+            paramLabel = "TIME",
+            description = "With its zone, as in 2027-01-31T09:30:00Z.")
+    String at = "";
+
+    /** Shows how much would change. It is off since the command is for changing it: use it first on a large prefix. See journal/1822. */
+    @Option(names = "--dry-run", description = "Only count what would change.")
+    boolean isDryRun;
+
+    @Mixin
+    Output output;
+
+    @Mixin
+    Connection connection;
+
+    private enum Change {
+        RESTORED,
+        HIDDEN,
+        NONE
+    }
+
+    private record Result(long restored, long hidden, long unchanged) {}
+
+    @Override
+    public void run() {
+        long millis = moment().toEpochMilli();
+        String bucket = prefix.split("/", 2)[0];
+        var nodes = new Nodes(connection);
+        if (!Replies.require(nodes.send(node -> node.send("GET", NodeClient.path(bucket) + "?versioning")))
+                .text()
+                .contains("<Status>Enabled<")) {
+            throw new CommandException(
+                    "the bucket " + bucket + " does not have versioning enabled. See docs/backups.md");
+        }
+        Map<Change, Long> counts;
+        try (var progress = new Progress("went through", " so far")) {
+            counts = nodes.versions(bucket, prefix.substring(Math.min(prefix.length(), bucket.length() + 1)))
+                    .peek(progress::add)
+                    .gather(Version.byObject(Version::key))
+                    .gather(nodes.concurrently(versions -> putBack(nodes, bucket, versions, millis)))
+                    .collect(Collectors.groupingBy(change -> change, Collectors.counting()));
+        }
+        var result = new Result(
+                counts.getOrDefault(Change.RESTORED, 0L),
+                counts.getOrDefault(Change.HIDDEN, 0L),
+                counts.getOrDefault(Change.NONE, 0L));
+        output.print(
+                result,
+                (isDryRun ? "Nothing was changed. A real run would give: " : "") + result.restored() + " restored, "
+                        + result.hidden() + " hidden, " + result.unchanged() + " unchanged");
+    }
+
+    private Instant moment() {
+        try {
+            return OffsetDateTime.parse(at.strip().replace(' ', 'T')).toInstant();
+        } catch (DateTimeException _) {
+            throw new CommandException("'" + at
+                    + "' is not a time with its zone, such as 2027-01-31T09:30:00Z or 2027-01-31T10:30:00+01:00");
+        }
+    }
+
+    private Change putBack(Nodes nodes, String bucket, List<Version> newestFirst, long millis) {
+        Version now = newestFirst.getFirst();
+        Optional<Version> then = newestFirst.stream()
+                .filter(version -> version.modifiedMillis() <= millis)
+                .findFirst()
+                .filter(version -> !version.isDeleteMarker());
+        if (then.map(now::looksLike).orElse(now.isDeleteMarker())) {
+            return Change.NONE;
+        }
+        String path = NodeClient.path(bucket + "/" + now.key());
+        if (!isDryRun) {
+            Replies.require(nodes.send(node -> then.map(old -> Nodes.forBytes(node, old.size())
+                            .send(
+                                    "PUT",
+                                    path,
+                                    "x-amz-copy-source",
+                                    path + "?versionId=" + (old.versionId() == 0 ? "null" : old.versionId())))
+                    .orElseGet(() -> node.send("DELETE", path))));
+        }
+        return then.isPresent() ? Change.RESTORED : Change.HIDDEN;
+    }
+}

@@ -1,0 +1,47 @@
+package dev.driftwood.cli.backup;
+
+import dev.driftwood.tooling.Json;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Function;
+import java.util.stream.Gatherer;
+
+/** A version of an object or a delete marker, as a cluster describes it. */
+record Version(
+        String key,
+        long versionId,
+        long number,
+        boolean isDeleteMarker,
+        long size,
+        String etag,
+        long modifiedMillis,
+        String contentType,
+        Map<String, String> metadata) {
+    /** The same in a cluster that was restored from this one. Tags change in place, so the metadata is no part of it. */
+    String identity() {
+        return Json.compact(List.of(key, etag, size, modifiedMillis));
+    }
+
+    boolean looksLike(Version other) {
+        return etag.equals(other.etag) && contentType.equals(other.contentType) && metadata.equals(other.metadata);
+    }
+
+    /** Gathers the neighbours that belong to one object. */
+    static <T> Gatherer<T, ?, List<T>> byObject(Function<T, String> name) {
+        return Gatherer.<T, List<T>, List<T>>ofSequential(
+                ArrayList::new,
+                (group, next, out) -> {
+                    boolean wantsMore = true;
+                    if (!group.isEmpty() && !name.apply(group.getFirst()).equals(name.apply(next))) {
+                        wantsMore = out.push(List.copyOf(group));
+                        group.clear();
+                    }
+                    group.add(next);
+                    return wantsMore;
+                },
+                (group, out) ->
+                        Optional.of(group).filter(last -> !last.isEmpty()).ifPresent(out::push));
+    }
+}

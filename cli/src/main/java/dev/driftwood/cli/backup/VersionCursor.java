@@ -1,0 +1,36 @@
+package dev.driftwood.cli.backup;
+
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.Stream;
+
+/** Looks versions up in a backup's list, which it reads once and does not keep. So they must be asked for in its order. */
+final class VersionCursor {
+    private final Iterator<SavedVersion> rest;
+    private final Map<String, SavedVersion> ofObject = new HashMap<>();
+    private String object = "";
+    private Optional<SavedVersion> next;
+
+    VersionCursor(Stream<SavedVersion> versions) {
+        rest = versions.iterator();
+        next = advance();
+    }
+
+    Optional<SavedVersion> find(SavedVersion wanted) {
+        if (!wanted.object().equals(object)) {
+            object = wanted.object();
+            ofObject.clear();
+            for (; next.isPresent() && SavedVersion.ORDER.compare(next.get(), wanted) <= 0; next = advance()) {
+                next.filter(saved -> saved.object().equals(object))
+                        .ifPresent(saved -> ofObject.put(saved.version().identity(), saved));
+            }
+        }
+        return Optional.ofNullable(ofObject.get(wanted.version().identity()));
+    }
+
+    private Optional<SavedVersion> advance() {
+        return rest.hasNext() ? Optional.of(rest.next()) : Optional.empty();
+    }
+}

@@ -1,0 +1,360 @@
+package dev.driftwood.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.driftwood.client.NodeClient;
+import dev.driftwood.client.Response;
+import dev.driftwood.lab.client.Retrying;
+import dev.driftwood.lab.cluster.ClusterSpec;
+import dev.driftwood.lab.cluster.LocalCluster;
+import dev.driftwood.tooling.Checkout;
+import dev.driftwood.tooling.Folders;
+import dev.driftwood.tooling.Json;
+import java.io.File;
+import java.io.IOException;
+import java.net.http.HttpRequest.BodyPublishers;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.MethodOrderer;
+import org.junit.jupiter.api.Order;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestMethodOrder;
+
+/** One node is backed up, and restored into three, through the command line. */
+@TestMethodOrder(MethodOrderer.OrderAnnotation.class)
+class BackupTest {
+    private static final Terminal OLD = new Terminal();
+    private static final Terminal NEW = new Terminal();
+    private static final Path FOLDER = OLD.dir().resolve("saved");
+    private static final String ODD_KEY = "kept/a b+?%/../é";
+    private static final List<String> BUCKETS = List.of("kept", "plain");
+    private static final byte[] LARGE = new byte[(3 << 20) + 1];
+
+    private static final String VERSIONING = "<VersioningConfiguration><Status>%s</Status></VersioningConfiguration>";
+    private static final String PRESET = """
+            {"prefix": "plain/", "function": "append", "max_age_seconds": %d}""";
+
+    private static NodeClient source;
+    private static NodeClient target;
+
+    @BeforeAll
+    static void fill() {
+        var other = CompletableFuture.supplyAsync(() -> start(NEW, 3).client());
+        source = start(OLD, 1).deployShippedFunctions("append").client();
+        target = other.join();
+        new Random(1).nextBytes(LARGE);
+        BUCKETS.forEach(bucket -> source.createBucket(bucket).orThrow());
+        source.put("kept/log", "before versioning").orThrow();
+        set("kept?versioning", VERSIONING.formatted("Enabled"));
+        set(
+                "plain?lifecycle",
+                "<LifecycleConfiguration><Rule><Prefix>tmp/</Prefix><Status>Enabled</Status><Expiration><Days>1</Days></Expiration></Rule></LifecycleConfiguration>");
+        source.send("PUT", "/v1/buckets/plain/index", BodyPublishers.ofString("{\"mode\": \"off\"}"))
+                .orThrow();
+        // More than a page has.
+        IntStream.range(0, 300).forEach(i -> source.put("kept/log", "line " + i).orThrow());
+        source.put(ODD_KEY, "hidden").orThrow();
+        source.delete(ODD_KEY).orThrow();
+        source.put("plain/in/large", LARGE, "Content-Type", "image/x", "x-amz-meta-by", "Ann", "x-amz-tagging", "a=b")
+                .orThrow();
+        source.put("plain/empty", "").orThrow();
+        set("v1/presets/card", PRESET.formatted(1));
+        OLD.succeeds("key", "create", "site", "--read", "plain");
+        set("v1/triggers/count", """
+                {"prefix": "plain/in/", "function": "append", "arguments": {"key": "plain/fired", "line": "x"}}""");
+        set("v1/jobs/once", """
+                {"prefix": "plain/none/", "function": "append"}""");
+    }
+
+    @AfterAll
+    static void end() {
+        OLD.close();
+        NEW.close();
+    }
+
+    @Test
+    @Order(1)
+    void undeleteGoesBackAndForth() {
+        source.put("kept/u/changed", "old", "x-amz-meta-by", "Ann").orThrow();
+        source.put("kept/u/de leted", "back").orThrow();
+        String before = Instant.now().toString();
+        assertThat(OLD.fails("undelete", "plain", "--at", before)).contains("does not have versioning");
+        source.put("kept/u/changed", "new").orThrow();
+        source.delete("kept/u/de leted").orThrow();
+        source.put("kept/u/later", "later").orThrow();
+        String after = Instant.now().toString();
+
+        assertThat(OLD.succeeds("undelete", "kept/u/", "--at", before).out()).contains("2 restored, 1 hidden");
+        assertThat(source.get("kept/u/changed").header("x-amz-meta-by")).contains("Ann");
+        assertThat(source.get("kept/u/de leted").text()).isEqualTo("back");
+        assertThat(source.get("kept/u/later").header("x-amz-delete-marker")).contains("true");
+        assertThat(OLD.succeeds("undelete", "kept/u/", "--at", before).out()).contains("3 unchanged");
+
+        OLD.succeeds("undelete", "kept/u/", "--at", after);
+        assertThat(source.get("kept/u/changed").text()).isEqualTo("new");
+        assertThat(source.get("kept/u/de leted").status()).isEqualTo(404);
+    }
+
+    @Test
+    @Order(2)
+    void aBackupCopiesOnlyWhatIsNewEvenAfterOneThatDidNotFinish() throws IOException {
+        List<Integer> parts = Stream.of("1/2", "2/2")
+                .map(part -> backUp("--part", part).path("copied_bytes").asInt())
+                .toList();
+        assertThat(NEW.fails("restore", "--verify", "--from", FOLDER.toString()))
+                .contains("did not finish");
+        JsonNode first = backUp();
+        assertThat(parts).doesNotContain(0);
+        assertThat(parts.getFirst() + parts.getLast())
+                .isEqualTo(first.path("bytes").asInt());
+        assertThat(first.path("copied_bytes").asInt()).isZero();
+        Files.delete(fileWhere(file -> file.getName().startsWith("manifest")));
+        assertThat(NEW.fails("restore", "--from", FOLDER.toString()))
+                .contains(first.path("backup").asText() + " did not finish");
+
+        source.put("plain/soon", new byte[777]).orThrow();
+        assertThat(backUp().path("copied_bytes").asInt()).isEqualTo(777);
+        Path soon = fileWhere(file -> file.length() == 777);
+        source.delete("plain/soon").orThrow();
+        assertThat(backUp("--keep", "1").path("copied_bytes").asInt()).isZero();
+        assertThat(soon).doesNotExist();
+    }
+
+    @Test
+    @Order(3)
+    void aDamagedBackupIsRefusedByNameAndMendedByTheNext() throws IOException {
+        Path large = fileWhere(file -> file.length() == LARGE.length);
+        Files.write(large, new byte[LARGE.length]);
+        assertThat(NEW.fails("restore", "--from", FOLDER.toString())).contains("plain/in/large", "is damaged");
+        assertThat(target.head("plain").status()).isEqualTo(404);
+
+        Files.delete(large);
+        assertThat(backUp().path("copied_bytes").asInt()).isEqualTo(LARGE.length);
+        assertThat(NEW.succeeds("restore", "--verify", "--from", FOLDER.toString())
+                        .out())
+                .contains("is whole");
+    }
+
+    @Test
+    @Order(4)
+    void anotherClustersBackupsAndBucketsAreLeftAlone() {
+        assertThat(NEW.fails("backup", "--keep=1", "--to", FOLDER.toString())).contains("another cluster");
+        target.createBucket("plain").orThrow();
+        target.put("plain/tmp/own", "mine").orThrow();
+
+        assertThat(NEW.fails("restore", "--from", FOLDER.toString())).contains("a bucket plain of its own");
+
+        assertThat(target.send("GET", "/plain?lifecycle").status()).isEqualTo(404);
+        target.delete("plain/tmp/own").orThrow();
+    }
+
+    @Test
+    @Order(5)
+    void aBackupInAnotherStoreRestoresEverythingOnceAndFiresNoTrigger() throws IOException {
+        target.createBucket("vault").orThrow();
+        var keys = Map.of(
+                "AWS_ACCESS_KEY_ID",
+                NEW.cluster().accessKey(),
+                "AWS_SECRET_ACCESS_KEY",
+                NEW.cluster().secretKey(),
+                "AWS_EC2_METADATA_DISABLED",
+                "true");
+        String endpoint = "--endpoint=" + target.url();
+        assertThat(OLD.run(Terminal.command("backup", "--to", "s3://vault/site", endpoint), keys))
+                .matches(result -> result.status() == 0);
+        target.deploy("append", Folders.readBytes(Checkout.root().resolve("build/functions/append.wasm")))
+                .orThrow();
+        target.send("PUT", "/v1/presets/card", BodyPublishers.ofString(PRESET.formatted(2)))
+                .orThrow();
+        NEW.succeeds("restore", "--part=1/2", "--from", FOLDER.toString());
+        assertThat(Stream.of("kept/log", "kept/u/changed", "kept/u/later", "plain/empty", "plain/in/large")
+                        .map(key -> target.head(key).status()))
+                .containsOnly(200, 404);
+        assertThat(target.send("GET", "/v1/triggers/count").status()).isEqualTo(404);
+        assertThat(NEW.run(Terminal.command("restore", "--from", "s3://vault/site/", endpoint), keys))
+                .matches(result -> result.err().contains("presets/card of its own"));
+        target.send("DELETE", "/v1/presets/card").orThrow();
+        // What the cluster has already is not read again.
+        Files.delete(fileWhere(file -> file.length() == LARGE.length));
+        // As if the restore had been cut short within a key.
+        target.send(
+                        "DELETE",
+                        "/kept/log?versionId="
+                                + target.head("kept/log")
+                                        .header("x-amz-version-id")
+                                        .orElseThrow())
+                .orThrow();
+        assertThat(NEW.succeeds("restore", "--from", FOLDER.toString()).out()).contains("secret key of the old one");
+        assertThat(NEW.fails("restore", "--from", FOLDER.toString())).contains("restored already");
+
+        BUCKETS.forEach(bucket ->
+                assertThat(everythingIn(target, bucket)).isNotEmpty().isEqualTo(everythingIn(source, bucket)));
+        for (String setting : List.of(
+                "/kept?versioning", "/plain?lifecycle", "/v1/buckets/plain/index", "/kept/log?versionId=null")) {
+            assertThat(target.send("GET", setting).orThrow().text())
+                    .isEqualTo(source.send("GET", setting).text());
+        }
+        assertThat(target.send("GET", "/v1/functions/append").json().path("sha256"))
+                .isEqualTo(source.send("GET", "/v1/functions/append").json().path("sha256"));
+        assertThat(target.send("GET", "/v1/jobs/once").status()).isEqualTo(404);
+        target.put("plain/in/next", "").orThrow();
+        await().atMost(Duration.ofMinutes(2))
+                .until(() -> target.get("plain/fired").ok());
+        assertThat(target.get("plain/fired").text()).containsOnlyOnce("x");
+    }
+
+    @Test
+    @Order(6)
+    void aKeyLearnsNothingOfVersionsOutsideItsPrefix() {
+        String token = OLD.succeeds("key", "create", "part", "--read", "kept/u/", "--read-versions", "--json")
+                .json()
+                .path("token")
+                .asText();
+        var key = new NodeClient(source.url(), token);
+
+        assertThat(key.send("GET", "/v1/backup/versions/kept?prefix=u/").status())
+                .isEqualTo(200);
+        assertThat(List.of(
+                        "/v1/backup/versions/kept?prefix=u/&one_key&after=log&before=999", "/kept/log?versionId=null"))
+                .allMatch(target -> key.send("GET", target).status() == 403);
+    }
+
+    @Test
+    @Order(7)
+    void aKeyWhoseOnlyVersionKeepsBeingReplacedIsAlwaysListed() {
+        Supplier<String> put =
+                () -> source.put("kept/busy", "text").header("x-amz-version-id").orElseThrow();
+        var last = new AtomicReference<>(put.get());
+        var replacing = CompletableFuture.runAsync(() -> IntStream.range(0, 200)
+                .forEach(_ -> source.send("DELETE", "/kept/busy?versionId=" + last.getAndSet(put.get()))
+                        .orThrow()));
+
+        while (!replacing.isDone()) {
+            assertThat(firstPageOf("kept"))
+                    .map(version -> version.path("key").asText())
+                    .contains("busy");
+        }
+        replacing.join();
+    }
+
+    @Test
+    @Order(8)
+    void versionsAreRestoredThoughTheirBucketHadNoneWhenTheBackupBegan() {
+        source.put("kept/late", "").orThrow();
+        source.delete("kept/late").orThrow();
+        source.createBucket("late").orThrow();
+        long follows = 0;
+
+        for (JsonNode version : firstPageOf("kept?prefix=late").reversed()) {
+            String line = Json.compact(Map.of("version", version, "follows", follows));
+            follows = Retrying.untilOk(
+                            Duration.ofMinutes(1),
+                            () -> source.send("POST", "/v1/backup/versions/late", BodyPublishers.ofString(line)))
+                    .json()
+                    .path("number")
+                    .asLong();
+        }
+
+        assertThat(firstPageOf("late"))
+                .map(version -> version.path("is_delete_marker").asBoolean())
+                .containsExactly(true, false);
+    }
+
+    @Test
+    @Order(9)
+    void aNullVersionThatIsReplacedDuringAListingDoesNotTakeTheOldOnesPlace() {
+        source.createBucket("paused").orThrow();
+        Runnable putAll = () -> IntStream.range(0, 100)
+                .forEach(i -> source.put("paused/" + i, "text").orThrow());
+        putAll.run();
+        set("paused?versioning", VERSIONING.formatted("Enabled"));
+        putAll.run();
+        set("paused?versioning", VERSIONING.formatted("Suspended"));
+
+        var replacing = CompletableFuture.runAsync(putAll);
+        do {
+            assertThat(firstPageOf("paused"))
+                    .isNotEmpty()
+                    .isSortedAccordingTo(Comparator.comparing(
+                                    (JsonNode version) -> version.path("key").asText())
+                            .thenComparingLong(
+                                    version -> -version.path("number").asLong()));
+        } while (!replacing.isDone());
+        replacing.join();
+    }
+
+    private static List<JsonNode> firstPageOf(String bucketAndQuery) {
+        return Retrying.untilOk(
+                        Duration.ofMinutes(1), () -> source.send("GET", "/v1/backup/versions/" + bucketAndQuery))
+                .json()
+                .path("versions")
+                .valueStream()
+                .toList();
+    }
+
+    private static List<JsonNode> everythingIn(NodeClient node, String bucket) {
+        var all = new ArrayList<JsonNode>();
+        JsonNode page = Json.parse("{}");
+        do {
+            page = node.send(
+                            "GET",
+                            "/v1/backup/versions/" + bucket + "?after="
+                                    + NodeClient.escape(page.path("after").asText()) + "&before="
+                                    + page.path("before").asLong())
+                    .orThrow()
+                    .json();
+            for (JsonNode version : page.path("versions")) {
+                String id = version.path("version_id").asText().replaceFirst("^0$", "null");
+                Response bytes = node.send(
+                        "GET",
+                        NodeClient.path(bucket + "/" + version.path("key").asText()) + "?versionId=" + id);
+                all.add(((ObjectNode) version)
+                        .put("bytes", bytes.ok() ? Arrays.hashCode(bytes.body()) : bytes.status())
+                        .remove(List.of("version_id", "number")));
+            }
+        } while (page.path("more").asBoolean());
+        return all;
+    }
+
+    private static LocalCluster start(Terminal terminal, int nodes) {
+        return LocalCluster.createDetached(terminal.dir(), ClusterSpec.of(nodes, 0))
+                .start();
+    }
+
+    private static void set(String target, String body) {
+        source.send("PUT", "/" + target, BodyPublishers.ofString(body)).orThrow();
+    }
+
+    private static JsonNode backUp(String... options) {
+        return OLD.succeeds(Stream.concat(Stream.of("backup", "--json", "--to", FOLDER.toString()), Stream.of(options))
+                        .toArray(String[]::new))
+                .json();
+    }
+
+    private static Path fileWhere(Predicate<File> test) throws IOException {
+        try (var files = Files.walk(FOLDER)) {
+            return files.filter(file -> Files.isRegularFile(file) && test.test(file.toFile()))
+                    .findAny()
+                    .orElseThrow();
+        }
+    }
+}

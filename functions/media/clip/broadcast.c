@@ -1,0 +1,175 @@
+#include "clip/broadcast.h"
+
+// At the highest bit rate of a camcorder, this is over half a second, within which every track has begun.
+enum { SEARCHED_BYTES = 2 << 20 };
+
+// A smaller step back may be no more than reordering, unless it leads to a keyframe. A smaller step forward is a pause.
+enum { LEAST_JUMP_BACK_MS = 1000, LEAST_JUMP_FORWARD_MS = 10000, LEAST_JUMP_FRAMES = 16 };
+
+// Every frame may be a keyframe, and a function that moves would carry them all.
+enum { LEAST_MS_BETWEEN_SEEK_POINTS = 250 };
+
+// A search that goes on for long needs larger reads, or it would run out of effects. Camcorders begin a new file by 4 GiB.
+enum { LONG_SEARCH_BYTES = 8 << 20, MAX_SEARCHED_GIB = 4 };
+
+// A part of the stream may begin with the end of a frame, which after a seek would take the time of the next one. So reading
+// begins at `lead_in`, which is the part with a time before that.
+typedef struct {
+  int64_t time, position, lead_in;
+} seek_point;
+
+static int64_t in_track_units(const container *file, int ms) { return av_rescale_q(ms, (AVRational){1, 1000}, file->track->time_base); }
+
+bool is_broadcast(const container *file) { return container_is(file, "mpegts") || container_is(file, "mpeg"); }
+
+static void go_to(container *file, seek_point point) {
+  container_check(file, av_seek_frame(file->demuxer, -1, point.lead_in, AVSEEK_FLAG_BYTE));
+  file->sought_position = point.position;
+  file->latest_dts = AV_NOPTS_VALUE;
+}
+
+void broadcast_rewind(container *file) { go_to(file, (seek_point){0}); }
+
+// FFmpeg would ask a decoder. The parser knows it too, from the first keyframe on.
+static void find_frame_size(container *file, AVStream *track) {
+  AVPacket *packet = av_packet_alloc();
+  broadcast_rewind(file);
+  while (track->codecpar->width <= 0 && av_read_frame(file->demuxer, packet) >= 0) {
+    bool is_of_track = packet->stream_index == track->index;
+    av_packet_unref(packet);
+    if (!is_of_track) continue;
+    const AVCodecParserContext *parser = av_stream_get_parser(track);
+    if (parser == NULL) break;
+    track->codecpar->width = parser->width;
+    track->codecpar->height = parser->height;
+  }
+  av_packet_free(&packet);
+}
+
+// A program stream has times for only some of its frames. To work out the others, FFmpeg must know that MPEG-1 shows a frame
+// only once the next is decoded, which it would learn from a decoder.
+static void fill_in_times(container *file) {
+  AVPacket *packet = av_packet_alloc();
+  while (avio_tell(file->input) < SEARCHED_BYTES && av_read_frame(file->demuxer, packet) >= 0) {
+    AVCodecParameters *codec = file->demuxer->streams[packet->stream_index]->codecpar;
+    av_packet_unref(packet);
+    if (codec->codec_id == AV_CODEC_ID_MPEG1VIDEO || codec->codec_id == AV_CODEC_ID_MPEG2VIDEO) codec->video_delay = 1;
+    if (codec->codec_type == AVMEDIA_TYPE_VIDEO) break;
+  }
+  av_packet_free(&packet);
+  broadcast_rewind(file);
+  file->demuxer->flags |= AVFMT_FLAG_GENPTS;
+}
+
+void broadcast_find_tracks(container *file) {
+  if (container_is(file, "mpeg")) fill_in_times(file);
+  file->demuxer->probesize = SEARCHED_BYTES;
+  file->demuxer->fps_probe_size = 0;
+  file->demuxer->codec_whitelist = av_strdup("none");  // The native build would find decoders, and run them.
+  container_check(file, avformat_find_stream_info(file->demuxer, NULL));
+  AVStream *video = container_find_track(file, AVMEDIA_TYPE_VIDEO, NULL);
+  if (video != NULL) find_frame_size(file, video);
+  broadcast_rewind(file);
+}
+
+bool broadcast_clock_jumps(container *file, const AVPacket *packet) {
+  if (!is_broadcast(file) || packet->dts == AV_NOPTS_VALUE) return false;
+  int64_t step = file->latest_dts == AV_NOPTS_VALUE ? 0 : av_sat_sub64(packet->dts, file->latest_dts);
+  file->latest_dts = packet->dts;
+  if ((packet->flags & AV_PKT_FLAG_KEY) && step < -2 * packet->duration) return true;
+  int64_t least = LEAST_JUMP_FRAMES * packet->duration;
+  return step < -FFMAX(least, in_track_units(file, LEAST_JUMP_BACK_MS)) || step > FFMAX(least, in_track_units(file, LEAST_JUMP_FORWARD_MS));
+}
+
+void broadcast_fail_joined(const container *file) {
+  dw_fail("bad_media", "%s is unsupported from where its clock jumps, as it does where recordings were joined", file->source.key);
+}
+
+static void require_searchable(const container *file, int64_t position) {
+  if (position > (int64_t)MAX_SEARCHED_GIB << 30) {
+    dw_fail("too_large", "%s is too large: an MPEG stream has no index, and only its first %d GiB are searched", file->source.key,
+            MAX_SEARCHED_GIB);
+  }
+}
+
+bool broadcast_read(container *file, AVPacket *packet) {
+  require_searchable(file, file->source.position);
+  if (file->source.position > LONG_SEARCH_BYTES) reader_grow_window(&file->source, STREAMING_WINDOW_BYTES);
+  return container_read(file, packet);
+}
+
+// The start of the file, if no known keyframe is shown by then.
+static seek_point last_point_by(const container *file, int64_t time) {
+  const seek_point *points = (const seek_point *)file->seek_points.bytes;
+  size_t count = file->seek_points.length / sizeof *points;
+  while (count > 0 && points[count - 1].time > time) count--;
+  return count > 0 ? points[count - 1] : (seek_point){.time = INT64_MIN};
+}
+
+static void find_seek_points(container *file, int64_t time) {
+  seek_point last = last_point_by(file, INT64_MAX);
+  if (last.time >= time) return;
+  go_to(file, last);
+  AVPacket *packet = av_packet_alloc();
+  while (broadcast_read(file, packet) && !broadcast_clock_jumps(file, packet) && packet->dts <= time) {
+    // Of the packets that begin in one part of the stream, only the first has a position.
+    if (packet->pos > last.position) last = (seek_point){last.time, packet->pos, last.position};
+    if ((packet->flags & AV_PKT_FLAG_KEY) && packet->pts > last.time + in_track_units(file, LEAST_MS_BETWEEN_SEEK_POINTS)) {
+      last.time = packet->pts;
+      buffer_append(&file->seek_points, &last, sizeof last);
+    }
+  }
+  av_packet_free(&packet);
+}
+
+bool broadcast_seek(container *file, int64_t time) {
+  find_seek_points(file, time);
+  seek_point point = last_point_by(file, time);
+  go_to(file, point);
+  return point.position > 0;
+}
+
+broadcast_length broadcast_measure(container *file) {
+  require_searchable(file, file->source.size);
+  broadcast_rewind(file);
+  AVPacket *packet = av_packet_alloc();
+  int64_t length = 0, end = AV_NOPTS_VALUE;
+  bool is_joined = false;
+  while (broadcast_read(file, packet)) {
+    if (packet->dts == AV_NOPTS_VALUE) continue;
+    bool jumps = broadcast_clock_jumps(file, packet);
+    is_joined |= jumps;
+    length += packet->duration + (jumps || end == AV_NOPTS_VALUE ? 0 : packet->dts - end);
+    end = packet->dts + packet->duration;
+  }
+  av_packet_free(&packet);
+  int64_t measured_ms = av_rescale_q(length, file->track->time_base, (AVRational){1, 1000});
+  return (broadcast_length){is_joined ? measured_ms : container_declared_ms(file) ?: measured_ms, is_joined};
+}
+
+// The demuxer's own parser may be some packets ahead.
+static bool is_field(container *file, const AVPacket *packet) {
+  if (file->field_parser == NULL) {
+    file->field_parser = av_parser_init(AV_CODEC_ID_H264);
+    file->parsed = avcodec_alloc_context3(NULL);
+    if (file->field_parser == NULL || file->parsed == NULL) container_check(file, AVERROR(ENOMEM));
+    file->field_parser->flags |= PARSER_FLAG_COMPLETE_FRAMES;
+    file->parsed->codec_id = AV_CODEC_ID_H264;
+  }
+  uint8_t *frame;
+  int size;
+  av_parser_parse2(file->field_parser, file->parsed, &frame, &size, packet->data, packet->size, packet->pts, packet->dts, packet->pos);
+  enum AVPictureStructure structure = file->field_parser->picture_structure;
+  return structure == AV_PICTURE_STRUCTURE_TOP_FIELD || structure == AV_PICTURE_STRUCTURE_BOTTOM_FIELD;
+}
+
+void broadcast_join_fields(container *file, AVPacket *packet) {
+  if (!is_broadcast(file) || file->track->codecpar->codec_id != AV_CODEC_ID_H264 || !is_field(file, packet)) return;
+  AVPacket *second = av_packet_alloc();
+  if (container_read(file, second)) {
+    container_check(file, av_grow_packet(packet, second->size));
+    memcpy(packet->data + packet->size - second->size, second->data, second->size);
+    packet->duration += second->duration;
+  }
+  av_packet_free(&second);
+}

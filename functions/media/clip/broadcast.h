@@ -1,0 +1,36 @@
+// MPEG's transport and program streams, which camcorders, televisions and DVDs write, have neither a header nor an index.
+// What other containers declare must be found among their packets.
+#pragma once
+
+#include "clip/container.h"
+
+bool is_broadcast(const container *file);
+
+// Fills in the tracks, their lengths and the size of their frames.
+void broadcast_find_tracks(container *file);
+
+void broadcast_rewind(container *file);
+
+// As container_read, for a caller that may go on for gigabytes.
+bool broadcast_read(container *file, AVPacket *packet);
+
+// Whether this packet begins a recording that was joined on, with a clock of its own. It must see every packet that is read.
+bool broadcast_clock_jumps(container *file, const AVPacket *packet);
+
+// As container_seek, but never beyond the first join. Joined recordings may have the same times, and no sample of places
+// can rule a join out. So this reads, once, every packet up to `time`.
+bool broadcast_seek(container *file, int64_t time);
+
+_Noreturn void broadcast_fail_joined(const container *file);
+
+typedef struct {
+  int64_t ms;  // Of all the recordings in the file.
+  bool is_joined;
+} broadcast_length;
+
+// The first and last times say nothing of a joined file. So whoever states a length calls this, which reads all of it.
+broadcast_length broadcast_measure(container *file);
+
+// Interlaced H.264 may have a packet for each of a frame's two fields. If this packet is a field, it is taken to be the
+// first, and the next one is added to it.
+void broadcast_join_fields(container *file, AVPacket *packet);

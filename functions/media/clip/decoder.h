@@ -1,0 +1,33 @@
+// Decodes one excerpt's packets, and gives the frames that are wanted of it.
+#pragma once
+
+#include "clip/timeline.h"
+
+enum { MAX_FRAME_PIXELS = 8192 * 4352 };
+
+decoder_finder find_video_decoder;
+
+// Until 2017, x264 wrote 4:4:4 slightly wrongly. FFmpeg allows for that if it knows x264's version, which only the
+// clip's first frame names. Returns -1 for any other clip.
+int find_x264_build(container *file);
+
+// The caller sets the first four, and leaves the others zero.
+typedef struct {
+  container *file;
+  excerpt *excerpt;
+  bool has_decoding_times;
+  int x264_build;
+
+  AVCodecContext *decoder;
+  AVCodecContext *alpha_decoder;  // NULL until a frame has transparency.
+  AVFrame *alpha;                 // The latest that it gave.
+  int packets_sent;
+  int frame_place;  // Of the latest frame that was decoded, among those of the excerpt as they are shown.
+  int top_layer;    // The highest temporal layer in the excerpt.
+} excerpt_decoder;
+
+// The caller frees the frame. `framing` says how much of its detail will show.
+AVFrame *decode_until(excerpt_decoder *self, int64_t time, const framing *framing);
+
+// It may then be given another excerpt.
+void stop_decoding(excerpt_decoder *self);

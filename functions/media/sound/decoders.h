@@ -1,0 +1,6 @@
+// The codecs of sound that the functions read.
+#pragma once
+
+#include "clip/container.h"
+
+decoder_finder find_sound_decoder;

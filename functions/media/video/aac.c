@@ -1,0 +1,111 @@
+// Each packet of AAC overlaps the next by half. So all segments divide the sound into packets at the same samples, and each
+// encodes a few packets on both sides of its own, which it drops. Two encoders then agree on the shape of the overlap
+// between them (journal 1964).
+
+#include "video/aac.h"
+
+#include <libavutil/opt.h>
+#include <libswresample/swresample.h>
+
+#include "io/ffmpeg.h"
+#include "sound/sound.h"
+
+enum { PACKET_FRAMES = 1024, LEAD_FRAMES = 6 * PACKET_FRAMES, TAIL_FRAMES = 3 * PACKET_FRAMES };
+enum { CD_RATE = 44100, VIDEO_RATE = 48000, STEREO = 2 };
+
+// Every usual rate has a whole number of samples in this time.
+enum { EXACT_STEP_MS = 40 };
+
+static AVFrame *new_samples(const AVCodecContext *encoder, int frames) {
+  AVFrame *samples = av_frame_alloc();
+  samples->format = encoder->sample_fmt;
+  samples->ch_layout = encoder->ch_layout;
+  samples->nb_samples = frames;
+  check_encoding(av_frame_get_buffer(samples, 0));
+  av_samples_set_silence(samples->data, 0, frames, encoder->ch_layout.nb_channels, samples->format);
+  return samples;
+}
+
+static AVCodecContext *new_encoder(const sound *source) {
+  if (IS_LEFT_OUT(aac)) dw_fail("bad_arguments", "this build leaves out AAC, which that format needs");
+  AVCodecContext *encoder = avcodec_alloc_context3(FFMPEG_ENCODER(aac));
+  encoder->sample_fmt = AV_SAMPLE_FMT_FLTP;
+  encoder->sample_rate = sound_rate(source) == CD_RATE ? CD_RATE : VIDEO_RATE;
+  encoder->bit_rate = (int64_t)AAC_BITS_PER_CHANNEL_SECOND * sound_channels(source);
+  encoder->flags |= AV_CODEC_FLAG_BITEXACT;
+  av_channel_layout_default(&encoder->ch_layout, sound_channels(source));
+  check_encoding(av_opt_set(encoder->priv_data, "aac_coder", "fast", 0));
+  check_encoding(avcodec_open2(encoder, NULL, NULL));
+  return encoder;
+}
+
+// The frames from `first` to just before `end`, which are at the encoder's rate, and count from the sound's own first one.
+static AVFrame *decode_range(sound *source, AVCodecContext *encoder, int64_t first, int64_t end) {
+  AVFrame *range = new_samples(encoder, end - first);
+  if (end <= 0) return range;
+  int rate = encoder->sample_rate;
+  int64_t start_ms = FFMAX(0, first) * 1000 / rate / EXACT_STEP_MS * EXACT_STEP_MS;
+  sound_choose_what_exists(source, start_ms, end * 1000 / rate + EXACT_STEP_MS - start_ms);
+  SwrContext *converter = NULL;
+  check_encoding(swr_alloc_set_opts2(&converter, &encoder->ch_layout, encoder->sample_fmt, rate, &encoder->ch_layout,
+                                     AV_SAMPLE_FMT_S16, sound_rate(source), 0, NULL));
+  check_encoding(swr_init(converter));
+  int64_t position = start_ms * rate / 1000;
+  for (sound_block block; (block = sound_next(source)).frames > 0;) {
+    AVFrame *part = new_samples(encoder, swr_get_out_samples(converter, block.frames));
+    int count = swr_convert(converter, part->data, part->nb_samples, (const uint8_t *[]){(const uint8_t *)block.samples}, block.frames);
+    check_encoding(count);
+    int64_t from = FFMAX(position, first), to = FFMIN(position + count, end);
+    if (from < to) av_samples_copy(range->data, part->data, from - first, from - position, to - from, sound_channels(source), range->format);
+    position += count;
+    av_frame_free(&part);
+  }
+  swr_free(&converter);
+  return range;
+}
+
+static int64_t next_packet_start(int64_t frame) { return (frame + PACKET_FRAMES - 1) / PACKET_FRAMES * PACKET_FRAMES; }
+
+// A packet begins at `origin`, which is the result's time zero. A decoder needs the packet before it too.
+static coded_track encode(const timeline *video, int64_t origin, int64_t start, int64_t end) {
+  if (container_find_track(video->file, AVMEDIA_TYPE_AUDIO, NULL) == NULL) return (coded_track){0};
+  sound *source = sound_open(reader_share(&video->file->source));
+  AVCodecContext *encoder = new_encoder(source);
+  int rate = encoder->sample_rate;
+  int64_t kept_start = start == origin ? -PACKET_FRAMES : next_packet_start(av_rescale(start - origin, rate, TICKS_PER_SECOND));
+  int64_t kept_end = next_packet_start(av_rescale(end - origin, rate, TICKS_PER_SECOND)), first = kept_start - LEAD_FRAMES;
+  int64_t shift = av_rescale(origin, rate, TICKS_PER_SECOND) + av_rescale(av_sat_sub64(video->start_us, sound_start_us(source)), rate, AV_TIME_BASE);
+  AVFrame *range = decode_range(source, encoder, first + shift, kept_end + TAIL_FRAMES + shift);
+  sound_close(source);
+
+  coded_track track = track_new(rate);
+  check_encoding(avcodec_parameters_from_context(track.codec, encoder));
+  for (int at = 0; at < range->nb_samples; at += PACKET_FRAMES) {
+    AVFrame *samples = new_samples(encoder, PACKET_FRAMES);
+    av_samples_copy(samples->data, range->data, 0, at, PACKET_FRAMES, encoder->ch_layout.nb_channels, range->format);
+    samples->pts = first + at;
+    check_encoding(avcodec_send_frame(encoder, samples));
+    av_frame_free(&samples);
+    AVPacket *packet = av_packet_alloc();
+    int status = avcodec_receive_packet(encoder, packet);
+    if (status != AVERROR(EAGAIN)) check_encoding(status);
+    if (status >= 0 && packet->pts >= kept_start && packet->pts < kept_end) {
+      track_add(&track, packet);
+    } else {
+      av_packet_free(&packet);
+    }
+  }
+  av_frame_free(&range);
+  avcodec_free_context(&encoder);
+  return track;
+}
+
+coded_track aac_of_excerpt(const timeline *video, int64_t start, int64_t end) {
+  coded_track track = encode(video, start, start, end);
+  if (track.codec == NULL) return track;
+  AVPacket *last = ((AVPacket **)track.packets.bytes)[track_count(&track) - 1];
+  last->duration = av_rescale(end - start, track.units_per_second, TICKS_PER_SECOND) - last->pts;
+  return track;
+}
+
+coded_track aac_of_segment(const timeline *video, int64_t start, int64_t end) { return encode(video, 0, start, end); }

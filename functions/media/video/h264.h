@@ -1,0 +1,18 @@
+// OpenH264's encoder.
+#pragma once
+
+#include "picture/picture.h"
+#include "video/track.h"
+
+typedef struct h264_encoder h264_encoder;
+
+// It aims to stay below this, and needs less for calm scenes.
+int h264_bits_per_second(int width, int height);
+
+h264_encoder *h264_new(int width, int height, double frames_per_second);
+
+// Takes a frame as clip_next_planes gives it. Times are in ticks.
+void h264_add(h264_encoder *self, const picture planes[RGB], int64_t time, int64_t duration);
+
+// Frees the encoder.
+coded_track h264_finish(h264_encoder *self);

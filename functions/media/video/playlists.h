@@ -1,0 +1,13 @@
+// The texts that lead a player to the parts of a stream. A line that begins with "?" has the options of another rendition of
+// the same clip, and the gateway turns it into a signed URL.
+#pragma once
+
+#include "video/segments.h"
+
+// The variant whose video is not encoded again. Any other is named by its longer side.
+enum { COPIED_VARIANT = 0 };
+
+// HLS's list of the variants that are at most `max_side` large. If it is 0, they are the usual ones.
+buffer list_variants(timeline *clip, segments keyframes, int max_side, int64_t version);
+
+buffer list_segments(segments parts, int variant, int64_t version);

@@ -1,0 +1,38 @@
+// Where a clip is cut into the segments of a stream. That follows from its index alone, so a playlist costs little, and every
+// segment finds the same cuts by itself. Cuts fall on keyframes where they can, since a segment must decode from the one before it.
+#pragma once
+
+#include "clip/timeline.h"
+
+enum { NO_KEYFRAME = -1 };
+
+typedef struct {
+  int64_t at_ms;         // At a keyframe it may be off by a few frames, since the index says only when that is decoded.
+  int64_t position;      // Of its keyframe in the file, or NO_KEYFRAME.
+  int64_t seek_time;     // A time from which the demuxer goes back to that keyframe.
+  int64_t bytes_before;  // Of all the frames before that keyframe.
+} cut;
+
+typedef struct {
+  cut *cuts;  // There is one more than there are segments. The last is the clip's end.
+  int count;
+} segments;
+
+// These must come before anything else is read from the timeline.
+
+// A segment for each keyframe, or only one if the index does not tell where they are.
+segments segments_between_keyframes(timeline *clip);
+
+// Of about two seconds each.
+segments segments_to_encode(segments keyframes);
+
+// The same, but longer where keyframes are further apart. There are none unless browsers can play the clip's video as it is.
+segments segments_to_copy(timeline *clip, segments keyframes);
+
+int64_t longest_segment_ms(segments self);
+
+// In ticks.
+int64_t exact_time_of_cut(timeline *clip, cut cut);
+
+// The container goes on from there.
+AVPacket *read_keyframe_of_cut(container *file, cut cut);

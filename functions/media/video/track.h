@@ -1,0 +1,27 @@
+// A track that is ready to be written, and the files that hold such tracks.
+#pragma once
+
+#include <libavcodec/avcodec.h>
+
+#include "io/memory.h"
+
+// {0} is a track that does not exist.
+typedef struct {
+  AVCodecParameters *codec;
+  int units_per_second;
+  buffer packets;  // Pointers to them, in the order of decoding.
+} coded_track;
+
+coded_track track_new(int units_per_second);
+
+// Takes over the packet.
+void track_add(coded_track *self, AVPacket *packet);
+
+static inline int track_count(const coded_track *self) { return self->packets.length / sizeof(AVPacket *); }
+
+// These free the tracks. The MP4 has its index first.
+buffer write_mp4(coded_track *video, coded_track *sound);
+buffer write_transport_stream(coded_track *video, coded_track *sound);
+
+// Fails the function if `status` is one of FFmpeg's errors.
+void check_encoding(int status);

@@ -1,0 +1,50 @@
+package dev.driftwood.gateway.backup;
+
+import dev.driftwood.store.object.Condition;
+import dev.driftwood.store.object.Metadata;
+import dev.driftwood.store.object.ObjectName;
+import dev.driftwood.store.object.ObjectVersion;
+import dev.driftwood.store.object.Original;
+import dev.driftwood.store.object.PutRequest;
+import java.time.Instant;
+import java.util.Map;
+import java.util.Optional;
+
+/**
+ * All of a version but its bytes.
+ *
+ * @param versionId 0 if it was written without versioning
+ * @param number by which its bytes can be read
+ */
+record VersionDescription(
+        String key,
+        long versionId,
+        long number,
+        boolean isDeleteMarker,
+        long size,
+        String etag,
+        long modifiedMillis,
+        String contentType,
+        Map<String, String> metadata) {
+    static VersionDescription of(ObjectVersion version) {
+        return new VersionDescription(
+                version.name().key(),
+                version.place().id(),
+                version.version(),
+                version.place().isDeleteMarker(),
+                version.size(),
+                version.etag(),
+                version.modified().toEpochMilli(),
+                version.metadata().contentType(),
+                version.metadata().user());
+    }
+
+    PutRequest toPut(String bucket, Condition condition) {
+        return new PutRequest(
+                ObjectName.of(bucket, key),
+                new Metadata(contentType, metadata),
+                condition,
+                Map::of,
+                Optional.of(new Original(etag, Instant.ofEpochMilli(modifiedMillis), versionId != 0, isDeleteMarker)));
+    }
+}

@@ -1,0 +1,135 @@
+package dev.driftwood.invocation.attempt;
+
+import dev.driftwood.continuation.Continuation;
+import dev.driftwood.continuation.Effect;
+import dev.driftwood.continuation.EffectAnswer;
+import dev.driftwood.invocation.function.Grants;
+import dev.driftwood.invocation.placement.RenditionKey;
+import dev.driftwood.invocation.wire.CaptureProgress;
+import dev.driftwood.invocation.wire.Code;
+import dev.driftwood.invocation.wire.Dependency;
+import dev.driftwood.invocation.wire.Fault;
+import dev.driftwood.invocation.wire.OutputCapture;
+import dev.driftwood.invocation.wire.RenditionOrder;
+import dev.driftwood.invocation.wire.Request;
+import java.lang.foreign.MemorySegment;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * Lets a function open and read what another function, or it itself, makes of an object.
+ *
+ * <p><b>Why it is fresh, and gains no rights.</b> The source is looked up as the opener's own effect, and its version is part of
+ * the rendition's id. The other function runs within the opener's grants. What else it has read, and which module it is, become
+ * the opener's dependencies.
+ *
+ * <p><b>Why no answer depends on what is kept.</b> A rendition is declined only for what the request, the settings or a
+ * repeatable failure decide. Anything else that goes wrong stops the attempt.
+ *
+ * <p><b>Why it cannot deadlock.</b> An opener waits without a core. Depth is part of the id, so a computation waits only for deeper
+ * ones, even if a function opens the very rendition that it is making.
+ */
+record RenditionOpeningEffects(Attempt attempt, RenditionSource renditions, EffectAnswerer inner)
+        implements EffectAnswerer {
+    @Override
+    public EffectAnswer perform(Effect effect, Continuation rest, ReadBuffer buffer)
+            throws PermanentFailureException, SupersededException {
+        return switch (effect) {
+            case Effect.OpenRendition open ->
+                switch (lookUp(open.key(), rest, buffer)) {
+                    case EffectAnswer.Found source -> open(open, source);
+                    case EffectAnswer.Missing _ -> EffectAnswer.Declined.forLackOf(open.key());
+                    case EffectAnswer rejected -> rejected;
+                };
+            case Effect.Read read when RenditionKey.isOne(read.key()) -> read(read, buffer);
+            case Effect.Refetch(var read) when RenditionKey.isOne(read.key()) -> read(read, buffer);
+            default -> inner.perform(effect, rest, buffer);
+        };
+    }
+
+    @Override
+    public boolean isPlaced(Effect effect) {
+        return inner.isPlaced(effect);
+    }
+
+    /** A source that the function has looked up already stays as it was found, so it matches what the function has open. */
+    private EffectAnswer lookUp(String source, Continuation rest, ReadBuffer buffer)
+            throws PermanentFailureException, SupersededException {
+        Optional<EffectAnswer> known = attempt.overlay()
+                .lastFound(source)
+                .filter(_ -> Grants.of(attempt.request().getCode()).mayRead(source));
+        return known.isPresent() ? known.get() : inner.perform(new Effect.Stat(source), rest, buffer);
+    }
+
+    private EffectAnswer open(Effect.OpenRendition open, EffectAnswer.Found source)
+            throws PermanentFailureException, SupersededException {
+        Request request = attempt.request();
+        Optional<EffectAnswer> obstacle = open.obstacle(
+                request.getCapture().getDepth(),
+                attempt.overlay().hasWritten(open.key())
+                        || open.key().equals(request.getCapture().getOutput()));
+        if (obstacle.isPresent()) {
+            return obstacle.get();
+        }
+        Grants own = Grants.of(request.getCode());
+        Optional<Code> code = Optional.of(request.getCode());
+        if (!open.function().isEmpty()) {
+            code = renditions.functionNamed(open.function()).filter(_ -> own.mayInvoke(open.function()));
+            dependOn(List.of(RenditionDependencies.onFunction(open.function(), code)));
+        }
+        if (code.isEmpty()) {
+            return EffectAnswer.Declined.because("no function that its caller may invoke is named " + open.function());
+        }
+        Grants grants = Grants.of(code.get()).within(own).withoutWriting();
+        if (!grants.mayRead(open.key())) {
+            return EffectAnswer.Declined.because("the function " + open.function() + " may not read " + open.key());
+        }
+        return await(RenditionOrder.newBuilder()
+                .setCode(grants.applyTo(code.get()))
+                .setArguments(open.arguments().json())
+                .setCapture(OutputCapture.newBuilder()
+                        .setOutput(open.arguments().output())
+                        .setSource(open.key())
+                        .setSourceVersion(source.version())
+                        .setSourceSize(source.size())
+                        .setSourceModifiedMillis(source.modifiedMillis())
+                        .setDepth(request.getCapture().getDepth() + 1)
+                        .setMayReuse(renditions.mayReuse(request))
+                        .setOnlyForSend(renditions.mayReuse(request) ? 0 : request.getSeed()))
+                .build());
+    }
+
+    private EffectAnswer await(RenditionOrder order) throws PermanentFailureException, SupersededException {
+        return switch (renditions.open(order, attempt.request())) {
+            case RenditionSource.Opened(var key, var dependencies) -> {
+                dependOn(dependencies);
+                yield new EffectAnswer.Rendition(
+                        key.toString(), order.getCapture().getSourceVersion(), key.size());
+            }
+            case RenditionSource.Failed(var failure) -> {
+                Fault fault = failure.getFault();
+                if (PermanentFailureException.isForLackOfCpu(fault)
+                        || failure.getProgress().getHasTooManyDependencies()) {
+                    throw new PermanentFailureException(fault);
+                }
+                dependOn(failure.getProgress().getDependenciesList());
+                yield new EffectAnswer.Declined(fault.getCode(), fault.getMessage());
+            }
+            case RenditionSource.Unavailable(var why) -> throw new SupersededException(why);
+        };
+    }
+
+    private EffectAnswer read(Effect.Read read, ReadBuffer buffer) throws SupersededException {
+        ByteBuffer bytes = buffer.take(read.length(), StoreEffects.patience(read.length()));
+        if (!renditions.read(RenditionKey.parse(read.key()).orElseThrow(), attempt.request(), read.offset(), bytes)) {
+            throw new SupersededException("a rendition that it has opened cannot be read");
+        }
+        return new EffectAnswer.Bytes(MemorySegment.ofBuffer(bytes.flip()));
+    }
+
+    private void dependOn(List<Dependency> dependencies) {
+        attempt.dependOn(
+                CaptureProgress.newBuilder().addAllDependencies(dependencies).build());
+    }
+}

@@ -1,0 +1,145 @@
+package dev.driftwood.invocation.notice;
+
+import com.google.protobuf.ByteString;
+import dev.driftwood.invocation.failure.FailureIndex;
+import dev.driftwood.invocation.home.LedgerTable;
+import dev.driftwood.invocation.wire.Entry;
+import dev.driftwood.invocation.wire.IndexedFailure;
+import dev.driftwood.invocation.wire.Notice;
+import dev.driftwood.invocation.wire.NoticeChanges;
+import dev.driftwood.invocation.wire.NoticeLane;
+import dev.driftwood.invocation.wire.Request;
+import dev.driftwood.replication.ApplyContext;
+import dev.driftwood.replication.MachineId;
+import dev.driftwood.replication.ReplicatedMachine;
+import dev.driftwood.replication.Table;
+import dev.driftwood.replication.TableView;
+import dev.driftwood.replication.map.KeyHash;
+import java.util.Arrays;
+import java.util.Optional;
+
+/**
+ * Keeps the notices of a shard's invocations.
+ *
+ * <p><b>Why each is posted at least once.</b> It is queued by the command that ends its invocation, with a copy of the record, so it
+ * depends on no node and outlives the record. It is removed only after its receiver has answered, or by a person. A change names the
+ * notice as its sender saw it, so a late or repeated one does nothing. After a split both halves have it, and the one that is not its home drops it.
+ */
+public final class NoticeMachine implements ReplicatedMachine {
+    static final MachineId ID = new MachineId(12);
+
+    /** Paths are told apart, as one may hang while another works. But a path may hold an id, so a server has only so many lanes. */
+    private static final int LANES_OF_A_SERVER = 16;
+
+    /** Does nothing unless the invocation names a receiver. It takes the table of the machine that has just ended it. */
+    public static void queue(Table callers, Entry ended) {
+        Request request = ended.getRequest();
+        if (!request.getNotify().isEmpty()) {
+            Notice notice = Notice.newBuilder()
+                    .setPosition(FailureIndex.positionOf(request))
+                    .setLane(laneOf(request))
+                    .setInvocation(request.getId())
+                    .setAccount(request.getAccount())
+                    .setUrl(request.getNotify())
+                    .setDueMillis(request.getTimeMillis())
+                    .build();
+            callers.of(ID).put(NoticeTable.recordKey(notice), ended.toByteString());
+            add(callers.of(ID), notice);
+        }
+    }
+
+    private static long laneOf(Request request) {
+        String[] parts = request.getNotify().replaceFirst("\\?.*", "").split("/", 4);
+        String server = String.join("/", Arrays.copyOf(parts, 3));
+        long path = parts.length < 4 ? 0 : Math.floorMod(KeyHash.of(parts[3]).value(), LANES_OF_A_SERVER);
+        return KeyHash.of(request.getAccount() + " " + server + " " + path).value();
+    }
+
+    @Override
+    public MachineId id() {
+        return ID;
+    }
+
+    @Override
+    public ByteString apply(ByteString command, Table table, ApplyContext context) {
+        for (var change : LedgerTable.parse(NoticeChanges.parser(), command).getChangesList()) {
+            Notice before = change.getBefore();
+            if (standsSo(table, before)) {
+                remove(table, before);
+                if (change.hasAfter()) {
+                    add(table, change.getAfter());
+                } else {
+                    table.delete(NoticeTable.recordKey(before));
+                }
+            }
+        }
+        return ByteString.EMPTY;
+    }
+
+    @Override
+    public ByteString query(ByteString query, TableView table, ApplyContext context) {
+        return FailureIndex.search(table, query, context.range()).toByteString();
+    }
+
+    private static boolean standsSo(Table table, Notice notice) {
+        return notice.hasDueMillis()
+                ? table.get(NoticeTable.waitingKey(notice)).equals(Optional.of(notice.toByteString()))
+                : FailureIndex.has(table, indexed(notice));
+    }
+
+    private static void add(Table table, Notice notice) {
+        if (notice.getAttempts() > 0) {
+            FailureIndex.put(table, indexed(notice));
+        }
+        if (notice.hasDueMillis()) {
+            table.put(NoticeTable.waitingKey(notice), notice.toByteString());
+            NoticeLane lane = new NoticeTable(table)
+                    .lane(notice.getLane())
+                    .orElse(NoticeLane.newBuilder()
+                            .setId(notice.getLane())
+                            .setFirstDueMillis(Long.MAX_VALUE)
+                            .build());
+            save(
+                    table,
+                    lane.toBuilder()
+                            .setCount(lane.getCount() + 1)
+                            .setFirstDueMillis(Math.min(lane.getFirstDueMillis(), notice.getDueMillis())));
+        }
+    }
+
+    private static void remove(Table table, Notice notice) {
+        if (notice.getAttempts() > 0) {
+            FailureIndex.remove(table, notice.getPosition());
+        }
+        if (notice.hasDueMillis()) {
+            table.delete(NoticeTable.waitingKey(notice));
+            var notices = new NoticeTable(table);
+            NoticeLane lane = notices.lane(notice.getLane()).orElseThrow();
+            if (lane.getCount() == 1) {
+                table.delete(NoticeTable.laneKey(lane.getId()));
+            } else {
+                long first = lane.getFirstDueMillis();
+                if (first == notice.getDueMillis()) {
+                    first = notices.due(lane.getId(), first, Long.MAX_VALUE)
+                            .findFirst()
+                            .orElseThrow()
+                            .getDueMillis();
+                }
+                save(table, lane.toBuilder().setCount(lane.getCount() - 1).setFirstDueMillis(first));
+            }
+        }
+    }
+
+    private static void save(Table table, NoticeLane.Builder lane) {
+        table.put(NoticeTable.laneKey(lane.getId()), lane.build().toByteString());
+    }
+
+    private static IndexedFailure indexed(Notice notice) {
+        return IndexedFailure.newBuilder()
+                .setPosition(notice.getPosition())
+                .setInvocation(notice.getInvocation())
+                .setAccount(notice.getAccount())
+                .setNotice(notice)
+                .build();
+    }
+}

@@ -1,0 +1,84 @@
+package dev.driftwood.invocation.trigger;
+
+import dev.driftwood.invocation.trigger.TriggerCatalog.Draft;
+import dev.driftwood.invocation.trigger.TriggerCatalog.PutResult;
+import dev.driftwood.invocation.wire.TriggerDefinition;
+import dev.driftwood.replication.map.MapCache;
+import dev.driftwood.store.object.StoreException;
+import dev.driftwood.store.outbox.Outboxes;
+import dev.driftwood.store.outbox.Outboxes.Survey;
+import dev.driftwood.store.outbox.Walks;
+import dev.driftwood.store.wire.EventFilter;
+import dev.driftwood.store.wire.OutboxCommand;
+import dev.driftwood.store.wire.OutboxQuery;
+import java.util.OptionalLong;
+import java.util.function.Predicate;
+
+/**
+ * Makes triggers and jobs, in the order of steps that {@link Walks} relies on. Methods throw a {@code StoreException} if too little of
+ * the cluster can be reached, and may then be repeated.
+ */
+public final class TriggerStarter {
+    private final TriggerCatalog catalog;
+    private final Outboxes outboxes;
+    private final MapCache maps;
+
+    TriggerStarter(TriggerCatalog catalog, Outboxes outboxes, MapCache maps) {
+        this.catalog = catalog;
+        this.outboxes = outboxes;
+        this.maps = maps;
+    }
+
+    /** If it saves the trigger, it returns once every write that begins on any node is covered. */
+    public PutResult putTrigger(
+            String name,
+            EventFilter filter,
+            TriggerDefinition definition,
+            boolean coversExisting,
+            Predicate<Trigger> mayReplace) {
+        var draft = new Draft(filter, definition, coversExisting ? OptionalLong.of(0) : OptionalLong.empty());
+        PutResult result = catalog.save(name, draft, mayReplace);
+        if (result instanceof PutResult.Saved(Trigger trigger)) {
+            if (trigger.subscription().getIsStarting()) {
+                if (!applyEverywhere(OutboxCommand.newBuilder()
+                        .setWalk(trigger.subscription().getWalk()))) {
+                    throw new StoreException.OutcomeUnknown(
+                            "the trigger is saved, but some shards have yet to hear of it", null);
+                }
+                var _ = catalog.markStarted(trigger);
+            }
+            catalog.awaitOldLeases();
+        }
+        return result;
+    }
+
+    /** @param names only its prefix and its suffixes count */
+    public PutResult startJob(String name, EventFilter names, TriggerDefinition definition, Predicate<Trigger> isOwn) {
+        Survey<Long> generations = outboxes.survey(
+                maps.current(), OutboxQuery.getDefaultInstance(), (_, report) -> report.getGeneration());
+        long next = generations.answers().stream().reduce(0L, Math::max) + 1;
+        if (generations.unreachableShards() > 0
+                || !applyEverywhere(OutboxCommand.newBuilder().setRaiseGeneration(next))) {
+            throw new StoreException.Unavailable("a job can start only while every shard answers", null);
+        }
+        EventFilter filter =
+                names.toBuilder().setSkipsWrites(true).clearTakesDeletes().build();
+        PutResult result = catalog.save(
+                Trigger.Kind.JOB.qualify(name), new Draft(filter, definition, OptionalLong.of(next)), isOwn);
+        if (result instanceof PutResult.Saved(Trigger job)) {
+            // This only tells the leaders sooner than their copies of the catalog would.
+            var _ = applyEverywhere(
+                    OutboxCommand.newBuilder().setWalk(job.subscription().getWalk()));
+        }
+        return result;
+    }
+
+    private boolean applyEverywhere(OutboxCommand.Builder command) {
+        OutboxCommand shared = command.build();
+        Survey<Integer> applied = outboxes.survey(
+                maps.current(),
+                OutboxQuery.getDefaultInstance(),
+                (hashes, _) -> outboxes.applyThroughout(hashes, shared.toBuilder()));
+        return applied.unreachableShards() == 0;
+    }
+}

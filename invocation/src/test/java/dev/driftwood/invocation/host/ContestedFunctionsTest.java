@@ -1,0 +1,44 @@
+package dev.driftwood.invocation.host;
+
+import static dev.driftwood.invocation.attempt.AttemptsAtKeys.fresh;
+import static dev.driftwood.invocation.attempt.AttemptsAtKeys.holding;
+import static dev.driftwood.invocation.attempt.AttemptsAtKeys.waiting;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.driftwood.invocation.attempt.Attempt;
+import java.time.Duration;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+
+class ContestedFunctionsTest {
+    private final ContestedFunctions contested = new ContestedFunctions();
+
+    @Test
+    void aCallInAQueueIsHeldBackAndOneInItsTurnAwaitsItsCommit() {
+        assertThat(contested.holdsBack(waiting())).isTrue();
+        assertThat(contested.holdsBack(holding())).isFalse();
+        assertThat(contested.awaitsCommit(holding())).isTrue();
+        assertThat(contested.awaitsCommit(fresh())).isFalse();
+    }
+
+    @Test
+    @SuppressWarnings("NullAway")
+    void onceOneCallIsLateAtAKeyTheOthersAwaitTheirCommitsForAWhileAndNoneIsRefusedForIt() {
+        Attempt late = waiting();
+        Set<LocalAttempt> here = Set.of(new LocalAttempt(late, null));
+
+        contested.review(here, whenAged(late, 1));
+        assertThat(contested.awaitsCommit(fresh())).isFalse();
+
+        contested.review(here, whenAged(late, 2));
+        assertThat(contested.awaitsCommit(fresh())).isTrue();
+        assertThat(contested.holdsBack(fresh())).isFalse();
+
+        contested.review(Set.of(), whenAged(late, 13));
+        assertThat(contested.awaitsCommit(fresh())).isFalse();
+    }
+
+    private static long whenAged(Attempt attempt, int seconds) {
+        return attempt.journey().beganAtNanos() + Duration.ofSeconds(seconds).toNanos();
+    }
+}

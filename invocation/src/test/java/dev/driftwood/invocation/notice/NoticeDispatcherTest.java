@@ -1,0 +1,195 @@
+package dev.driftwood.invocation.notice;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.Empty;
+import dev.driftwood.base.Deadline;
+import dev.driftwood.invocation.failure.FailureIndex;
+import dev.driftwood.invocation.home.LedgerTable;
+import dev.driftwood.invocation.trigger.SimulatedShards;
+import dev.driftwood.invocation.wire.Command;
+import dev.driftwood.invocation.wire.Entry;
+import dev.driftwood.invocation.wire.FailureQuery;
+import dev.driftwood.invocation.wire.FailureReport;
+import dev.driftwood.invocation.wire.IndexedFailure;
+import dev.driftwood.invocation.wire.Notice;
+import dev.driftwood.invocation.wire.NoticeChanges;
+import dev.driftwood.invocation.wire.Verdict;
+import dev.driftwood.replication.GroupCalls;
+import dev.driftwood.replication.MachineId;
+import dev.driftwood.replication.OutcomeUnknown;
+import dev.driftwood.replication.map.GroupRecipient;
+import dev.driftwood.replication.map.KeyHash;
+import java.io.IOException;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** The real machines and the dispatcher, in virtual time. */
+class NoticeDispatcherTest {
+    private static final NoticeMachine NOTICES = new NoticeMachine();
+
+    private final SimulatedShards shards = new SimulatedShards();
+    private final Queue<Runnable> tasks = new ArrayDeque<>();
+    private final List<String> taken = new ArrayList<>();
+    private final List<Instant> refusedAt = new ArrayList<>();
+    private Instant now = Instant.parse("2027-01-01T00:00:00Z");
+    private boolean isDown;
+    private boolean losesCommands;
+
+    private final GroupCalls groups = new GroupCalls() {
+        @Override
+        public ByteString propose(GroupRecipient to, MachineId machine, ByteString bytes, Deadline deadline)
+                throws OutcomeUnknown {
+            if (losesCommands) {
+                throw new OutcomeUnknown("no reply came");
+            }
+            for (int repeat = 0; repeat < 2; repeat++) {
+                shards.of(to).apply(NOTICES, LedgerTable.parse(NoticeChanges.parser(), bytes), Empty.parser());
+            }
+            return ByteString.EMPTY;
+        }
+
+        @Override
+        public ByteString query(GroupRecipient to, MachineId machine, ByteString query, Deadline deadline) {
+            throw new AssertionError("the dispatcher reads its own replica");
+        }
+    };
+
+    private final NoticeDispatcher dispatcher =
+            new NoticeDispatcher(this::receive, groups, () -> now, () -> Deadline.after(Duration.ZERO), tasks::add);
+
+    @Test
+    void noticesOutliveTheirRecordsASplitAndAnOutageAndAreThenPostedOnce() {
+        isDown = true;
+        List<String> ids = end(50, "http://app/hook");
+        runFor(Duration.ofMinutes(1), Duration.ofSeconds(1));
+        shards.all()
+                .getFirst()
+                .apply(
+                        SimulatedShards.HOMES,
+                        Command.newBuilder()
+                                .setExpire(Command.Expire.newBuilder().setPeriod(9))
+                                .build(),
+                        Verdict.parser());
+        shards.split(shards.all().getFirst());
+        assertThat(listed()).hasSize(50);
+
+        isDown = false;
+        runFor(Duration.ofSeconds(20), Duration.ofMillis(100));
+
+        assertThat(taken).containsExactlyInAnyOrderElementsOf(ids);
+        assertThat(shards.all())
+                .noneMatch(shard -> shard.read(
+                        NoticeMachine.ID,
+                        (table, _) ->
+                                table.scanPrefix(ByteString.EMPTY).iterator().hasNext()));
+    }
+
+    @Test
+    void aNoticeWhoseResultIsLostIsPostedAgain() {
+        end(1, "http://app/hook");
+        losesCommands = true;
+        runFor(Duration.ofSeconds(2), Duration.ofSeconds(1));
+        losesCommands = false;
+        runFor(Duration.ofSeconds(9), Duration.ofSeconds(1));
+
+        assertThat(taken).hasSize(2);
+    }
+
+    @Test
+    void aNoticeIsGivenUpAfterADayAndStaysListedUntilSomebodyRetriesIt() throws Exception {
+        isDown = true;
+        end(1, "http://app/hook");
+        runFor(Duration.ofHours(30), Duration.ofSeconds(20));
+
+        assertThat(refusedAt).hasSizeBetween(30, 70);
+        assertThat(Duration.between(refusedAt.getFirst(), refusedAt.getLast()))
+                .isBetween(Duration.ofHours(24), Duration.ofHours(26));
+        Notice notice = listed().getFirst();
+        assertThat(notice.hasDueMillis()).isFalse();
+        assertThat(notice.getAttempts()).isEqualTo(refusedAt.size());
+
+        isDown = false;
+        var retry = NoticeChanges.newBuilder()
+                .addChanges(NoticeChanges.Change.newBuilder()
+                        .setBefore(notice)
+                        .setAfter(NoticeBackoff.afresh(notice, now.toEpochMilli())));
+        groups.propose(new KeyHash(0), NoticeMachine.ID, retry.build().toByteString(), Deadline.after(Duration.ZERO));
+        runFor(Duration.ofSeconds(5), Duration.ofSeconds(1));
+        assertThat(taken).hasSize(1);
+        assertThat(listed()).isEmpty();
+    }
+
+    @Test
+    void aReceiverThatNeverAnswersHoldsOnePostAndNoOtherReceiversNotices() {
+        end(1000, "http://silent/hook");
+        IntStream.range(0, 5).forEach(_ -> dispatcher.dispatch(List.copyOf(shards.all())));
+        assertThat(tasks).hasSize(1);
+        tasks.clear();
+
+        List<String> ids = end(300, "http://app/hook");
+        runFor(Duration.ofSeconds(1), Duration.ofMillis(20));
+
+        assertThat(taken).containsExactlyInAnyOrderElementsOf(ids);
+    }
+
+    @Test
+    void aClockThatWasAYearAheadDoesNotPutANoticeOff() {
+        end(1, "http://app");
+        now = now.minus(Duration.ofDays(365));
+        runFor(Duration.ofSeconds(3), Duration.ofSeconds(1));
+
+        assertThat(taken).hasSize(1);
+    }
+
+    private void receive(Notice notice, Entry record) throws IOException {
+        if (isDown) {
+            refusedAt.add(now);
+            throw new IOException("down");
+        }
+        assertThat(record.getRequest().getArguments()).isEqualTo("{}");
+        taken.add(notice.getInvocation());
+    }
+
+    private List<String> end(int count, String url) {
+        List<String> ids = IntStream.range(0, count).mapToObj(i -> url + i).toList();
+        for (String id : ids) {
+            Command.Builder command = Command.newBuilder();
+            command.getAcceptBuilder()
+                    .getRequestBuilder()
+                    .setId(id)
+                    .setArguments("{}")
+                    .setSeed(KeyHash.of(id).value())
+                    .setTimeMillis(now.toEpochMilli())
+                    .setNotify(url + "?for=" + id);
+            command.getAcceptBuilder().getFirstBuilder().setEnd(Command.End.getDefaultInstance());
+            shards.of(KeyHash.of(id)).apply(SimulatedShards.HOMES, command.build(), Verdict.parser());
+        }
+        return ids;
+    }
+
+    private void runFor(Duration time, Duration step) {
+        for (Instant end = now.plus(time); now.isBefore(end); now = now.plus(step)) {
+            dispatcher.dispatch(List.copyOf(shards.all()));
+            while (!tasks.isEmpty()) {
+                tasks.remove().run();
+            }
+        }
+    }
+
+    private List<Notice> listed() {
+        ByteString query = FailureIndex.QUERY.concat(
+                FailureQuery.newBuilder().setLimit(1000).build().toByteString());
+        return shards.all().stream()
+                .flatMap(shard -> shard.query(NOTICES, query, FailureReport.parser()).getFailuresList().stream())
+                .map(IndexedFailure::getNotice)
+                .toList();
+    }
+}

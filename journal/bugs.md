@@ -1,0 +1,477 @@
+# The bugs
+
+Each entry says how a bug showed, its cause, its fix, its test and its cost. The [known issues](../docs/known-issues.md) say which are open, and [the main index](README.md) has the decisions.
+
+## Since 0.2.0
+
+| | The bug |
+|---|---|
+| [1502](1502-a-file-that-never-came-back.md) | A file that never came back |
+| [1531](1531-random-bytes-were-predictable.md) | Random bytes were predictable |
+| [1572](1572-a-copy-in-parts-onto-itself.md) | A copy in parts onto itself |
+| [1580](1580-one-tone-mapping-for-pictures-and-clips.md) | Bright colours in HDR photos changed their hue |
+| [1582](1582-transparency-and-animation-were-dropped.md) | Transparency and animation were dropped without a word |
+| [1583](1583-recorders-were-silent-or-clipped.md) | A recorder's WAV came out silent, or clipped |
+| [1584](1584-a-join-is-searched-for-up-to-the-excerpt.md) | A join in a large FLAC or Ogg file passed unnoticed |
+| [1620](1620-two-more-misreadings.md) | Two more misreadings of an operator's files |
+| [1623](1623-a-clock-that-is-behind-got-new-objects-deleted.md) | A clock that is behind could get new objects deleted |
+| [1700](1700-a-restored-parent-split-away-its-childs-keys.md) | A restored parent split away its child's keys |
+| [1820](1820-the-last-two-corners-that-lost-data.md) | Two corners that still lost data |
+| [1966](1966-a-broadcast-is-searched-from-its-start.md) | A broadcast is searched from its start |
+| [2010](2010-a-disk-that-died-in-a-sync-never-returned.md) | A disk that died in a sync never returned |
+| [2011](2011-what-a-check-of-the-newest-features-found.md) | Six faults in the newest features |
+| [2171](2171-a-sweep-between-two-counts.md) | A sweep between two counts |
+
+## Saved data: consensus, old disks and full disks
+
+| | The bug |
+|---|---|
+| [137](137-certs-overwrote-the-key.md) | `certs` overwrote the only `ca.key` |
+| [138](138-a-partial-revival-said-nothing-changed.md) | A revival that was partly done said that nothing had changed |
+| [140](140-a-cut-tail-forgot-a-move.md) | A replica whose tail was cut forgot a finished move |
+| [141](141-a-late-append-forgot-a-move.md) | A late copy of an append made a replica forget a move |
+| [142](142-a-late-append-lowered-a-promise.md) | A late append lowered what a replica told its witnesses |
+| [143](143-a-late-snapshot-lowered-a-promise.md) | A late snapshot could set a discarded replica's promise too low |
+| [144](144-a-promotion-deadlocked.md) | A restarted newcomer deadlocked as it was promoted |
+| [145](145-a-newcomer-with-a-later-term.md) | A newcomer that remembered a later term never joined |
+| [146](146-a-change-of-members-never-ended.md) | A change of members whose newcomer took nothing never ended |
+| [147](147-a-fork-went-unnoticed.md) | Replicas that had forked went unnoticed |
+| [150](150-a-recent-copy-passed-without-a-reboot.md) | A recent copy of a disk passed on a machine that had not rebooted |
+| [151](151-a-recent-copy-passed-across-a-reboot.md) | A recent copy of a disk passed across a reboot |
+| [152](152-a-restart-erased-what-witnesses-knew.md) | A restart erased what the witnesses knew |
+| [153](153-a-backup-of-a-cluster-of-one.md) | A backup from when the cluster had one node passed at any age |
+| [154](154-a-whole-shard-waited-for-strangers.md) | After a power cut, a shard with all its replicas up waited for other nodes |
+| [155](155-witnesses-that-returned-did-not-count.md) | Witnesses that had returned did not count |
+| [156](156-trust-blocked-revive.md) | After `trust`, `revive` failed for ever |
+| [157](157-revivals-reused-versions.md) | A revival used versions again, and a short log could force one |
+| [158](158-what-cannot-be-told-apart.md) | Histories that cannot be told apart from their opposites |
+| [170](170-an-election-on-a-full-disk-erased-the-vote.md) | An election on a full disk erased the vote |
+| [171](171-a-candidate-on-a-full-disk-never-stood-again.md) | A candidate on a full disk never stood again, and other refused writes stopped the node |
+| [172](172-no-space-was-taken-for-damage.md) | A disk without space was taken for a damaged one |
+| [173](173-uploads-took-the-last-inode.md) | Uploads took the last inode |
+| [174](174-a-stray-file-discarded-an-identity.md) | A stray file made a node discard its identity |
+| [175](175-shards-were-given-to-a-node-without-room.md) | A lost node's shards were given to a node without room |
+| [176](176-a-full-holder-served-no-reads.md) | One full disk and one stopped node failed every read |
+| [177](177-a-read-at-a-stalled-disk-had-no-deadline.md) | A read at a stalled disk had no deadline |
+| [178](178-a-block-damaged-everywhere-blocked-repair.md) | A block that was damaged everywhere blocked its shard's repair |
+| [179](179-damage-in-one-chunk-was-never-mended.md) | Damage in different blocks of one chunk was never mended |
+| [180](180-deletes-of-absent-keys-used-up-the-reserve.md) | Deletes of absent keys used up the reserve |
+| [181](181-cold-downloads-were-broken-off.md) | Short downloads from slow disks got 200 and were broken off |
+| [345](345-a-replaced-voter-deleted-the-last-sound-copy.md) | A replaced voter returned with the last sound copy of a block, and deleted it |
+| [346](346-a-revival-was-taken-for-a-fork.md) | A revival was taken for a fork, and stopped the last copy's node |
+| [347](347-a-configuration-was-missed-while-it-was-put-back.md) | A node could stop for a configuration that was just being put back |
+| [380](380-a-returning-voter-did-not-wait-to-be-asked.md) | A returning voter deleted the last sound block before it was asked for it |
+| [381](381-a-backup-of-a-cluster-of-one-with-its-old-settings.md) | A backup of a cluster of one was not caught if its settings were restored too |
+| [382](382-a-sole-voter-showed-an-unwitnessed-write.md) | A sole voter acted on an entry before it was witnessed |
+| [383](383-a-file-with-a-lost-block-is-not-mended.md) | A file that has lost a block for good is not mended elsewhere |
+| [384](384-a-revived-shard-loses-its-fence.md) | A revived shard can take a write to a deleted bucket |
+| [385](385-a-reply-escapes-the-budget-for-clients.md) | A reply could escape the budget for clients |
+| [386](386-a-replica-that-lacks-entries-speaks-as-a-sound-peer.md) | A replica that lacked entries spoke as a sound peer |
+| [387](387-a-read-only-disk-stops-its-node.md) | A read-only disk stops its node |
+| [400](400-a-restored-witness-cleared-a-restored-node.md) | A witness that was restored too cleared a restored node |
+| [401](401-a-resumed-machine-counted-past-the-evidence.md) | A machine that was resumed from a snapshot could count past the evidence |
+| [402](402-two-restored-holders-need-a-revival.md) | A shard needs a revival after two of its holders are restored |
+| [403](403-a-boot-record-outlives-its-disk.md) | A boot record outlives its disk |
+| [404](404-a-copied-voter-still-confirmed-reads.md) | A voter still confirmed reads after a copy of its disk had been started |
+| [415](415-a-newcomer-overwrote-the-last-sound-block.md) | A newcomer overwrote the last sound copy of a block |
+| [416](416-a-disk-without-a-free-byte-elected-no-leader-that-served.md) | A disk without a free byte elected no leader that could serve |
+| [417](417-opening-a-file-at-a-stalled-disk-had-no-deadline.md) | Opening a file at a stalled disk had no deadline |
+| [418](418-a-retired-member-lost-its-files.md) | A retired member's tables were kept, and its files deleted |
+| [520](520-a-revival-put-an-object-into-the-next-bucket.md) | A revival put a deleted bucket's object into the next bucket of that name |
+| [521](521-a-revived-replica-confirmed-a-stale-read.md) | A revived replica confirmed a stale read |
+| [522](522-a-leader-refused-writes-by-old-news-of-disks.md) | A leader refused writes by old news of its followers' disks |
+| [560](560-a-copied-voter-read-on-with-a-peer-that-heard-nothing.md) | A voter whose disk ran elsewhere confirmed reads with a peer that had heard nothing |
+| [600](600-a-lost-block-set-off-repairs-without-end.md) | A lost block set off repairs without end, and kept its shard at two replicas |
+| [620](620-a-revival-destroyed-the-objects-of-a-lost-bucket.md) | A revival destroyed the objects of a bucket whose creation was lost |
+| [700](700-two-revivals-shared-an-era.md) | Two revivals of one group shared an era. Its fix is superseded by [1546](1546-one-procedure-for-a-revival.md) |
+| [701](701-a-deleted-object-showed-after-two-revivals.md) | After two revivals, a deleted object showed in the next bucket of that name |
+| [702](702-a-shard-whose-holders-had-all-retired-was-lost.md) | A shard whose holders had all retired could not be revived |
+| [780](780-a-voter-that-came-back-refused-to-vote.md) | A voter that had left and come back refused to vote after a restart |
+| [781](781-a-lost-newcomer-stopped-its-shard-for-good.md) | A newcomer that was lost during its promotion stopped its shard for good |
+| [782](782-a-dead-newcomer-stopped-a-small-clusters-uploads.md) | A dead newcomer stopped the uploads of a cluster of one or two |
+| [783](783-a-former-voter-kept-rebooted-nodes-waiting.md) | A former voter that was asked back kept rebooted nodes waiting for ever |
+| [900](900-function-versions-were-not-exact-in-javascript.md) | After a revival, functions' versions were not exact in JavaScript |
+| [901](901-a-full-set-of-notes-hid-saved-objects.md) | A full set of deletion notes hid saved objects |
+| [902](902-a-revival-passed-over-newer-copies.md) | A revival from retired copies passed over newer ones |
+| [940](940-a-former-sole-voter-led-an-empty-shard.md) | A former sole voter that was asked back led an empty shard |
+| [941](941-an-emptied-replica-waited-for-a-state-that-nobody-had.md) | An emptied replica waited for a state that nobody could send |
+| [942](942-a-shard-that-stopped-in-a-move-could-not-be-revived.md) | A shard that stopped in the middle of a move could not be revived |
+| [943](943-a-stall-put-off-the-collection-of-garbage.md) | A stall put off the collection of garbage for fifty times as long |
+| [944](944-a-short-segment-closed-its-replica-again-and-again.md) | A segment that was shorter than its name closed its replica again and again |
+| [945](945-a-replica-could-hang-as-it-closed.md) | A replica could hang as it closed, and its node then stopped itself |
+| [630](630-a-node-waited-for-witnesses-that-were-given-up.md) | A node waited for witnesses that an operator had given up |
+| [631](631-a-revived-replica-could-be-deleted.md) | A revived replica could be deleted at the word of those that it had outlived |
+| [632](632-two-more-hangs-of-a-closing-replica.md) | Two more ways for a replica to hang as it closed |
+| [634](634-half-received-states-filled-a-disk-for-good.md) | Half-received states filled a disk for good |
+| [675](675-a-replica-was-sent-snapshots-for-ever.md) | A replica of a large shard was sent snapshots for ever |
+| [676](676-settled-while-a-voter-was-of-no-use.md) | The status said "settled" while a voter was of no use |
+| [685](685-a-moved-node-was-never-reached-as-a-witness.md) | A node at a new address was never reached as a witness |
+| [688](688-a-later-map-founded-shards-empty.md) | After a restore, a later map had shards founded empty (partly mended) |
+| [1030](1030-a-revival-chose-its-survivor-by-name.md) | A revival chose its survivor by name |
+| [1031](1031-a-failed-seal-could-delete-the-next-ones-chunks.md) | A failed seal could delete the next one's chunks |
+| [1032](1032-a-drain-counted-the-voters-of-one-shard.md) | A drain counted the voters of one shard |
+| [1033](1033-settled-while-a-compute-node-held-replicas.md) | The status said "settled" while a compute node held replicas |
+| [1034](1034-a-former-storage-node-waited-for-old-witnesses.md) | A former storage node waited for its old witnesses |
+| [1060](1060-revive-cleared-a-restored-disk.md) | `revive` cleared a restored disk, and said that it had revived nothing |
+| [1061](1061-a-moved-node-whose-address-was-taken.md) | A moved node was never reached if another had taken its address |
+| [1100](1100-a-revival-took-a-neighbour-for-a-child.md) | A revival took a shard's neighbour for its child |
+| [1125](1125-reviving-one-shard-cleared-an-old-copy-of-another.md) | Reviving one shard cleared an old copy of another |
+| [1126](1126-a-log-that-failed-during-a-long-append-hung.md) | A log that failed during a long append hung |
+| [1127](1127-a-nearly-full-disk-took-no-small-state.md) | A nearly full disk took no small state |
+| [1140](1140-a-revived-node-waits-after-a-restart.md) | A revived node waits after a restart, and `trust` does not end that |
+| [692](692-a-revival-took-a-neighbour-for-a-child.md) | A revival took a neighbour for a child, and stranded half a shard |
+| [1200](1200-a-revival-kept-only-one-half-of-a-split.md) | A revival kept the newest writes of only one half of a split |
+| [1201](1201-revive-succeeded-and-left-a-group-down.md) | `revive` succeeded and left a group down |
+| [1202](1202-trust-did-not-help-a-sole-survivor.md) | `trust` did not help a revived node that had restarted alone |
+| [1203](1203-a-restore-undid-a-split.md) | After a restore, a shard that was split off later stayed down (mended for splits, open for moves) |
+| [1204](1204-a-survivor-that-had-missed-a-move-was-not-revived.md) | A survivor that had missed a move was not revived, and a restored one used versions twice |
+| [1205](1205-a-shard-was-revived-empty-beside-a-former-holder.md) | A shard was revived empty, and a former holder then deleted its last copy |
+| [1206](1206-a-child-was-revived-empty.md) | A child was revived empty, on the node that had its keys |
+| [1261](1261-a-witness-was-called-at-a-newcomer.md) | Calls to a moved witness reached the newcomer at its old address |
+| [1262](1262-a-kill-hid-that-a-node-had-been-a-compute-node.md) | A kill hid that a node had been a compute node |
+| [1264](1264-a-shard-without-a-leader-was-not-an-outage.md) | A shard without a leader did not count as an outage |
+| [1265](1265-the-status-gave-no-reason.md) | The status was "not settled" and gave no reason |
+| [1266](1266-an-empty-disk-cleared-a-restored-folder.md) | An empty disk at its peer cleared a restored folder |
+| [1340](1340-a-compute-node-kept-its-old-replicas-and-waited.md) | A compute node that had kept its old replicas waited for ever |
+| [1350](1350-a-child-was-revived-empty-after-its-parent-had-moved.md) | A child was revived empty, because its parent carried on elsewhere |
+| [1370](1370-a-revival-passed-over-a-former-holder.md) | A revival passed over a former holder that had more. Its fix is superseded by [1546](1546-one-procedure-for-a-revival.md) |
+| [1371](1371-a-parent-overwrote-the-last-copy-of-its-child.md) | A parent overwrote the last copy of its child (mended if the sleeper has the map). Its fix is superseded by [1546](1546-one-procedure-for-a-revival.md) |
+| [1400](1400-damage-to-cold-rows-went-unnoticed.md) | Damage to rows that nobody reads goes unnoticed (open) |
+
+## Continuations, files and the sandbox
+
+| | The bug |
+|---|---|
+| [190](190-a-spill-swapped-two-views.md) | A spill gave one view the bytes of another |
+| [191](191-an-upload-could-hide-edits.md) | A crafted upload could hide a function's edits to a view |
+| [192](192-an-empty-write-was-restored-elsewhere.md) | An empty write from inside a view was restored at another effect |
+| [193](193-forks-repeated-random-numbers.md) | Every fork of an invocation gave its tasks the same random numbers |
+| [194](194-forks-deadlocked-on-memory.md) | Forks that each fit in memory deadlocked |
+| [195](195-a-move-turned-a-success-into-a-trap.md) | A move turned a success into a trap |
+| [196](196-stacks-and-histories-were-in-no-budget.md) | Call stacks and histories were in no budget |
+| [205](205-one-entry-killed-every-replica.md) | One log entry killed every replica, at every restart |
+| [206](206-updates-were-lost-behind-locks.md) | Updates were lost behind a lock, and inside a file that was changed in place |
+| [207](207-a-program-emptied-a-file-that-it-never-wrote.md) | A program that never wrote emptied what another client had saved |
+| [208](208-writes-after-a-rename-were-dropped.md) | Writes after a rename were dropped |
+| [209](209-a-closed-file-was-lost.md) | A file whose close had succeeded was lost |
+| [210](210-a-failed-invocation-kept-its-lock.md) | A failed invocation left a SQLite database locked for ever |
+| [211](211-a-listing-cut-keys-at-a-nul.md) | A listing cut keys at a NUL, and so named other objects |
+| [212](212-large-integer-arguments-were-rounded.md) | Large integer arguments were rounded |
+| [235](235-an-invalid-module-left-its-sandbox.md) | An invalid module left the native sandbox |
+| [236](236-a-guest-overflowed-the-stack-in-the-nodes-code.md) | A function made the stack overflow inside the node's own code |
+| [237](237-a-small-module-kept-the-compiler-busy.md) | A small module could keep the compiler busy for an hour |
+| [238](238-the-engines-gave-different-nans.md) | The engines gave different NaNs, so a replay could fail half way |
+| [239](239-a-branch-to-the-functions-label.md) | The JVM engine miscompiled a branch to a function's own label, and refused some valid modules |
+| [240](240-large-modules-exhausted-the-heap.md) | Large modules exhausted the heap, when deployed and when called |
+| [310](310-a-lock-was-deleted-after-its-failure.md) | A failed invocation's folders were deleted after its failure, which did not list that |
+| [311](311-a-stale-look-under-a-lock-lost-an-update.md) | A look at an older version under a lock still lost an update |
+| [312](312-another-locks-release-saved-half-a-transaction.md) | Releasing one lock saved half a transaction that was under another |
+| [356](356-a-newer-clang-dropped-the-canonical-nan.md) | A newer clang dropped the step that makes a NaN canonical |
+| [358](358-large-frames-nest-deeper-on-one-engine.md) | Very large frames nest deeper on one engine than on the other |
+| [430](430-sqlite-stayed-locked-after-its-commit.md) | SQLite stayed locked for ever if its invocation failed just after a commit |
+| [431](431-half-of-a-new-file-was-saved.md) | Half of a file that was created with `O_EXCL` was saved |
+| [432](432-two-programs-unlinked-one-file.md) | Two programs both unlinked one file |
+| [433](433-valid-scripts-failed-on-the-jvm-engine.md) | Valid scripts failed with `cpu_limit` on the JVM engine |
+| [530](530-a-journal-that-was-left-spoilt-a-rollback.md) | A journal that a failure had left spoilt the next rollback |
+| [531](531-an-output-folder-made-a-program-fail.md) | A program with an output folder or a temporary file failed if its input was overwritten |
+| [611](611-sqlite-could-not-write-under-a-scoped-key.md) | SQLite could not write under a key that reached only its bucket |
+| [740](740-a-removed-folders-descriptor-grew-without-bound.md) | The descriptor of a removed folder grew without bound |
+| [741](741-element-segments-filled-the-heap.md) | Element segments took the JVM engine's heap outside every budget |
+| [742](742-classes-of-repetitive-code-were-in-no-budget.md) | The classes of repetitive code were in no budget |
+| [743](743-a-small-function-made-the-jit-take-a-gigabyte.md) | A small function made the JIT take a gigabyte |
+| [960](960-one-name-stood-for-two-kinds-of-native-code.md) | One name stood for two kinds of native code |
+| [961](961-declarations-took-the-heap-before-they-were-paid-for.md) | Declarations took the heap before they were paid for |
+| [962](962-a-call-that-was-too-large-blamed-an-object.md) | A call that was too large for its node blamed an object |
+| [963](963-a-warning-of-the-jvm-was-given-as-a-reason.md) | A warning of the JVM was given as the reason for the slower engine |
+| [964](964-the-limit-on-the-jit-left-scripts-uncompiled.md) | The limit on the JIT left scripts uncompiled |
+| [654](654-declarations-were-parsed-before-they-were-paid-for.md) | Declarations were still parsed before they were paid for |
+| [658](658-reads-of-tasks-and-of-the-sdk-lost-updates.md) | What a task or the SDK had read was unknown to the checks against lost updates |
+| [659](659-a-failures-last-write-kept-a-database-locked.md) | A failure whose last write shared its commit kept a database locked |
+| [660](660-a-journal-that-stays-failed-sqlite.md) | A journal that stays made SQLite fail between two transactions |
+| [661](661-text-that-tasks-printed-was-garbled.md) | Text that tasks printed was garbled |
+| [662](662-a-file-took-the-name-of-a-folder.md) | A file took the name of a folder |
+| [665](665-a-new-database-stays-locked.md) | A failure in a new database's first transaction can leave it locked (mended in entry 1223) |
+| [1020](1020-the-sdk-could-not-create-objects-from-the-version-it-opened.md) | The SDK could not create objects from the version that it had opened |
+| [1021](1021-an-object-beside-a-folder-could-not-be-replaced.md) | An object beside a folder of its name could not be replaced by a rename |
+| [1045](1045-a-locked-out-reader-failed-the-holder.md) | A reader that was locked out of a new database failed the lock's holder |
+| [1120](1120-what-tasks-read-again-did-not-count.md) | What tasks read again did not count |
+| [1121](1121-a-conditional-write-failed-the-run-instead-of-returning-false.md) | A conditional write failed the run instead of returning false |
+| [1135](1135-a-refusal-hid-an-outdated-read-of-another-object.md) | A refusal hid an outdated read of another object |
+| [1222](1222-a-file-and-a-folder-raced-for-one-name.md) | A file and a folder raced for one name, and both got it |
+| [1223](1223-a-new-database-is-known-by-its-program.md) | A new database stayed locked after a failure |
+| [1224](1224-two-remainders-of-refused-writes.md) | Two remainders of refused writes had no test (open) |
+| [1332](1332-a-program-conflicted-with-its-own-exclusive-file.md) | A program conflicted with a file that it had created itself |
+
+## Buckets, the gateway and the clients
+
+| | The bug |
+|---|---|
+| [133](133-a-resend-was-another-request.md) | A client called a resend "refused" although it had run |
+| [134](134-two-ids-became-one.md) | The Java client turned two ids into one |
+| [135](135-the-command-line-mangled-names.md) | Without a UTF-8 locale the command line mangled names |
+| [136](136-commands-succeeded-without-their-bytes.md) | `put` saved nothing of some files, and output that was lost counted as success |
+| [220](220-a-write-left-in-a-deleted-bucket.md) | A confirmed write was left in a deleted bucket |
+| [221](221-a-deleted-policy-came-back.md) | A deleted policy came back |
+| [222](222-a-refused-deletion-erased-settings.md) | A refused deletion erased a bucket's settings |
+| [223](223-a-repeated-creation-was-not-published.md) | A repeated CreateBucket succeeded without being published |
+| [224](224-a-multipart-upload-ended-twice.md) | A multipart upload could end twice |
+| [225](225-one-clock-swept-every-upload.md) | One node's clock swept every multipart upload |
+| [226](226-last-modified-went-backwards.md) | Last-Modified went backwards |
+| [250](250-repeated-signed-headers-killed-a-node.md) | Repeated names in SignedHeaders killed a node |
+| [251](251-silent-heads-filled-the-heap.md) | Strangers' silent requests filled the heap |
+| [252](252-a-node-outlived-its-heap.md) | A node that had run out of memory stayed alive and silent |
+| [253](253-unread-replies-filled-the-heap.md) | Listings and records that were never read killed a node |
+| [254](254-listings-carried-all-metadata.md) | Four listings of objects with much metadata killed a node |
+| [255](255-one-form-shut-out-the-owner.md) | One upload form or one presigned URL shut out the owner |
+| [256](256-small-wrong-answers-of-the-gateway.md) | Small wrong answers of the gateway |
+| [257](257-the-least-memory-did-not-start.md) | A node with the least memory did not start |
+| [320](320-a-revival-let-a-write-into-a-deleted-bucket.md) | After a revival, a confirmed write could be left in a deleted bucket |
+| [321](321-an-idle-delete-skipped-the-fence.md) | On full disks, a delete in a deleted bucket got 204 |
+| [322](322-downloads-that-kept-up-were-cut.md) | Downloads that kept up were cut |
+| [323](323-refusals-for-memory-lacked-their-id.md) | Replies for want of memory lacked the id, or the time to retry |
+| [324](324-the-node-client-rounded-raw-numbers.md) | The Node.js client rounded integers that were given as raw JSON |
+| [325](325-the-least-memory-prepared-no-function.md) | A node with the least memory could prepare no function |
+| [449](449-listings-of-a-large-catalog-killed-a-node.md) | Listings of a large catalog killed a node |
+| [542](542-a-small-policy-killed-a-node.md) | A small bucket policy killed a node |
+| [543](543-a-completion-kept-text-in-no-budget.md) | A multipart completion kept its text in no budget |
+| [590](590-a-forms-key-killed-a-node.md) | A form that repeats its file's name killed a node |
+| [591](591-a-triggers-arguments-killed-a-node.md) | A trigger that repeats its placeholder killed a node |
+| [592](592-a-writer-could-guess-at-a-completed-upload.md) | A key that may only write could test guesses at another's completed upload |
+| [593](593-waiting-requests-kept-what-they-had-parsed.md) | Waiting requests kept what they had parsed in no budget |
+| [594](594-strangers-kept-parsed-headers.md) | Strangers kept parsed headers in no budget |
+| [800](800-key-updates-filled-the-heap.md) | One stranger's TLS key updates filled the heap |
+| [801](801-unfinished-tls-handshakes-were-in-no-budget.md) | Unfinished TLS handshakes were in no budget |
+| [802](802-a-timer-kept-strangers-closed-connections.md) | A timer kept strangers' closed connections in memory |
+| [803](803-evictions-lent-out-memory-that-was-still-held.md) | Evictions lent out memory that was still held |
+| [804](804-batch-deletes-killed-a-node.md) | Batches of deletes killed a node |
+| [805](805-a-form-that-was-not-utf-8-overwrote-another-object.md) | A form that was not UTF-8 overwrote another object |
+| [806](806-strangers-who-kept-asking-shut-out-the-owner.md) | Strangers who kept asking shut out the owner |
+| [860](860-writes-to-a-dead-shard-took-all-buffers.md) | Writes to a shard that was down took every buffer |
+| [861](861-escaped-file-names-became-one-key.md) | Escaped file names in forms became one key |
+| [862](862-half-a-surrogate-pair-became-a-question-mark.md) | Half of a surrogate pair became a question mark |
+| [863](863-a-few-long-hellos-closed-honest-handshakes.md) | A few long hellos closed honest TLS handshakes |
+| [864](864-a-local-run-made-two-files-one-object.md) | A local run made two files one object |
+| [995](995-a-contested-change-was-left-in-doubt.md) | A contested change of the catalog was left in doubt |
+| [633](633-what-a-revival-had-lost-came-back-after-its-removal.md) | A trigger or a key that a revival had lost came back after its removal |
+| [652](652-a-name-with-the-replacement-character-was-refused.md) | A name that really had U+FFFD in it was refused |
+| [653](653-replies-about-odd-keys-were-not-xml.md) | Replies about keys that XML forbids could not be parsed |
+| [655](655-changes-that-had-lost-slowed-the-winner.md) | Changes of the catalog that had lost slowed the winner down |
+| [664](664-resent-completions-slowed-each-other.md) | Resent completions of an upload slowed each other down (partly mended) |
+| [686](686-an-ended-key-kept-its-triggers.md) | A key that a new secret had ended kept its triggers |
+| [687](687-a-cut-off-node-used-deleted-cors-rules.md) | A node that was cut off used CORS rules that had been deleted |
+| [689](689-a-node-that-outlived-a-restore-accepted-revoked-keys.md) | A node that outlived a restore accepted keys that were revoked later |
+| [1035](1035-a-missing-revocation-list-was-made-anew.md) | A missing list of revocations was made anew, and empty |
+| [1036](1036-a-revoked-intermediate-still-counted.md) | A revoked intermediate certificate still counted |
+| [1047](1047-uploads-starve-on-a-thin-link.md) | Uploads that share a thin link starve one another (open) |
+| [1048](1048-a-copy-reported-another-time.md) | A copy reported another time than its object had |
+| [1049](1049-resent-copies-slowed-each-other.md) | Resent copies slowed each other down (partly mended) |
+| [1050](1050-urls-with-dot-segments-got-403.md) | A rendition's URL got 403 if its key had a dot segment |
+| [1070](1070-resent-completions-got-their-errors-in-turn.md) | Resent completions of an upload got their errors in turn |
+| [1090](1090-a-lease-from-mirrors-did-not-notice-a-restore.md) | A lease from mirrors did not notice a restore |
+| [1101](1101-an-authority-without-its-serials-made-an-empty-list.md) | An authority without its serials made an empty list of revocations. Its fix is superseded by [1574](1574-one-list-of-issued-certificates.md) |
+| [1110](1110-resent-copies-got-their-errors-in-turn.md) | Resent copies got their errors in turn |
+| [691](691-a-download-asked-silent-holders-twice.md) | A download asked its silent holders twice |
+| [1240](1240-a-copy-onto-itself-undid-writes.md) | A copy onto itself undid confirmed writes |
+| [1243](1243-listings-repeated-what-xml-cannot-hold.md) | Listings repeated parameters that XML cannot hold |
+| [1244](1244-a-crash-left-an-authority-unusable.md) | A crash in `driftwood certs` left a folder that it refused |
+| [1245](1245-long-copies-outlasted-their-clients.md) | Long copies and completions outlasted their clients (mended for the AWS SDKs) |
+| [1246](1246-a-move-onto-itself-deleted-the-object.md) | A move to where an object already was deleted it |
+| [1248](1248-revoked-certificates-stayed-valid.md) | `certs --revoke` reported certificates as revoked that were not. Its fix is superseded by [1574](1574-one-list-of-issued-certificates.md) |
+| [1260](1260-a-download-waited-too-long-for-silent-holders.md) | A download waited too long for silent holders |
+| [1300](1300-an-append-kept-a-stale-digest.md) | After an append, s3cmd and rclone believed a stale digest |
+| [1301](1301-an-upload-was-sent-again-for-ever.md) | A slow upload was sent again for ever |
+| [1302](1302-each-step-of-a-write-had-its-own-time.md) | A put or a copy got its error after 14 s |
+| [1362](1362-a-completion-drew-a-deadline-for-each-step.md) | A completion had a new deadline for each step (partly mended) |
+| [1364](1364-a-new-member-closes-its-clients-connections.md) | A node that becomes a new member closes its clients' connections (open) |
+| [1390](1390-a-revocation-of-several-nodes-stopped-at-the-first.md) | A revocation of several nodes stopped at the first |
+
+## Invocations, triggers and admission
+
+| | The bug |
+|---|---|
+| [290](290-a-late-command-ran-an-id-again.md) | A command that arrived after its id's record had expired ran the call again |
+| [291](291-a-closed-connection-delivered-its-requests-much-later.md) | A closed connection delivered its requests much later |
+| [292](292-a-call-began-to-write-with-too-little-time-left.md) | After an outage, a call began to write with too little time left |
+| [293](293-retries-after-an-outage-made-other-calls-late.md) | Retries after an outage made other calls late |
+| [294](294-a-node-took-11-s-to-notice-a-silent-shard.md) | A node took 11 s to notice a silent shard, and stranded calls between two writes |
+| [295](295-a-silent-home-failed-what-had-written.md) | A silent home failed invocations that had written |
+| [296](296-the-test-of-an-idle-cluster-counted-expiry.md) | The test of an idle cluster took the expiry of records for waiting |
+| [297](297-two-slow-disks-keep-invocations-pending.md) | Two slow disks kept accepted invocations pending (partly mended) |
+| [298](298-a-resend-was-refused-without-the-catalog.md) | A healthy home's outcome was refused while the catalog was out of reach |
+| [330](330-a-failure-listed-eight-writes.md) | A trigger's failure listed only eight writes |
+| [331](331-a-triggered-invocation-ran-for-minutes.md) | A triggered invocation could run for four minutes |
+| [332](332-a-trigger-stopped-at-128-waiting-events.md) | A trigger stopped once 128 events waited |
+| [333](333-triggers-multiplied.md) | Triggers that write under one another's prefix multiplied |
+| [334](334-a-burst-of-long-calls-all-timed-out.md) | A burst of long calls of a cheap function all timed out |
+| [335](335-deep-stacks-starved-one-another.md) | A flood of calls with deep stacks made no progress |
+| [336](336-a-flood-of-many-writes-all-timed-out.md) | A flood of a function with many writes all timed out |
+| [337](337-arca-undercounted-pull.md) | `bench placement --rows arca` printed a wrong ratio |
+| [338](338-an-early-run-is-not-counted.md) | A run that kills its node before it is accepted is not counted |
+| [475](475-a-resend-at-the-end-of-a-short-retention-ran-again.md) | A resend at the end of a short retention ran again |
+| [476](476-a-revived-home-runs-a-lost-invocation-again.md) | A revived home runs a lost invocation again (open) |
+| [477](477-an-invocation-lost-the-time-that-an-outage-had-given-it.md) | An invocation lost the time that an outage had given it |
+| [478](478-a-half-done-invocation-queued-behind-new-work.md) | A half-done invocation queued behind new work |
+| [479](479-five-power-cuts-failed-an-invocation.md) | Five power cuts failed an invocation |
+| [480](480-sixteen-half-done-invocations-stopped-a-trigger.md) | Sixteen half-done invocations stopped a trigger |
+| [481](481-calls-that-were-held-back-were-accepted.md) | Calls that were held back were accepted, and timed out |
+| [550](550-a-function-that-rebooted-machines-was-retried-for-ever.md) | A function that rebooted its machines was retried for ever |
+| [551](551-a-late-purge-let-two-invocations-of-an-object-overlap.md) | A late purge let two invocations of an object overlap |
+| [552](552-a-burst-of-async-calls-was-accepted.md) | A burst of async calls was accepted, and timed out |
+| [553](553-a-burst-of-many-writes-was-accepted.md) | A burst of unexpectedly many writes was accepted, and timed out |
+| [554](554-calls-that-would-soon-have-started-were-refused.md) | Calls that would soon have started were refused |
+| [760](760-triggers-filled-a-segment-of-the-catalog.md) | A key's triggers could fill a segment of the catalog |
+| [761](761-a-resumed-invocation-was-charged-for-its-homes-election.md) | A resumed invocation was charged for its home's election |
+| [762](762-the-end-of-an-outage-throttled-a-warm-node.md) | The end of an outage throttled a warm node |
+| [763](763-a-failed-condition-counted-as-a-write.md) | A write whose condition had failed counted as a write |
+| [764](764-signing-a-url-rounded-its-numbers.md) | Signing a URL rounded its numbers |
+| [765](765-a-long-outage-outlasts-what-an-invocation-read.md) | A long outage outlasted the versions that a suspended invocation read (mostly mended) |
+| [840](840-a-splits-half-did-not-inherit-its-parents-time.md) | A split's half did not inherit its parent's time |
+| [841](841-staggered-restarts-charged-an-invocation-for-a-shards-outage.md) | Staggered restarts charged an invocation for a shard's outage |
+| [842](842-a-gateways-slow-clock-failed-new-calls-after-a-restart.md) | A gateway's slow clock failed new calls after a restart |
+| [843](843-a-revival-could-leave-two-triggers-of-one-name.md) | A revival could leave two triggers of one name |
+| [844](844-one-call-with-many-writes-got-cheap-calls-refused.md) | One call with many writes got its function's cheap calls refused |
+| [880](880-thirty-long-writers-all-timed-out.md) | Thirty calls of 200 writes were all accepted, and all timed out half done |
+| [990](990-an-outage-could-stop-collection-for-ever.md) | An outage, or what looked like one, could stop collection for ever |
+| [1046](1046-a-changed-prefix-lost-events.md) | Changing a trigger's prefix during a cut lost events. Its fix is superseded by [1571](1571-triggers-without-clocks-or-a-cap.md) |
+| [1220](1220-one-wrong-clock-lost-a-triggers-events.md) | One wrong clock lost a trigger's events (mostly mended). Its fix is superseded by [1571](1571-triggers-without-clocks-or-a-cap.md) |
+| [1221](1221-former-prefixes-were-dropped-silently.md) | A trigger's former prefixes were dropped silently. Its fix is superseded by [1571](1571-triggers-without-clocks-or-a-cap.md) |
+| [1310](1310-corrected-clocks-lost-a-triggers-events.md) | Clocks that were corrected during a cut lost a trigger's events. Its fix is superseded by [1571](1571-triggers-without-clocks-or-a-cap.md) |
+| [1360](1360-a-retry-missed-half-of-a-split-shard.md) | Retrying a trigger's failures missed the half of a shard that split meanwhile |
+| [1361](1361-the-largest-ending-did-not-fit-beside-its-request.md) | The largest ending did not fit in one command with its request |
+| [1363](1363-successors-outlast-the-hold-on-versions.md) | Many successors could outlast the hold on replaced versions (open, and not seen on real nodes) |
+
+## Slow disks, slow nodes and restarts
+
+| | The bug |
+|---|---|
+| [505](505-a-leader-with-a-slow-disk-held-up-its-shards.md) | A leader with a slow disk held up shards that had a quick majority |
+| [506](506-a-slow-commit-was-never-confirmed.md) | A commit that took over 2.5 s was never confirmed |
+| [507](507-a-slow-shard-earned-new-time.md) | A shard that was only slow earned its invocations new time |
+| [508](508-one-slow-shard-held-back-a-whole-function.md) | One slow shard held back all calls of a function |
+| [509](509-cold-nodes-end-invocations-late.md) | Outcomes were late after many nodes restarted into load (partly mended) |
+| [510](510-starved-nodes-end-invocations-late.md) | Starved nodes end invocations late (partly mended) |
+| [511](511-calls-wait-while-a-lead-moves.md) | Calls wait while a shard's lead moves (partly mended) |
+| [523](523-a-spill-at-a-stalled-disk-had-no-deadline.md) | A spill at a stalled disk had no deadline |
+| [524](524-a-stalled-temporary-folder-failed-calls.md) | A stalled temporary folder failed the calls that needed code |
+| [570](570-long-uploads-failed-on-busy-disks.md) | Long uploads failed on disks that were busy with them |
+| [571](571-a-saturated-shard-took-new-calls.md) | A shard on saturated disks took new calls, and ended them late (partly mended) |
+| [572](572-a-waiting-call-was-answered-late.md) | A call that waited was answered after more than 30 s |
+| [580](580-new-calls-competed-with-those-from-before-a-restart.md) | New calls competed with those from before a restart (partly mended) |
+| [581](581-cold-nodes-handed-over-leads-at-the-worst-time.md) | Cold nodes handed over leads at the worst time |
+| [583](583-elections-among-cold-nodes-timed-out.md) | Elections among cold nodes timed out |
+| [820](820-refusals-kept-cold-nodes-from-electing.md) | Refusals kept cold nodes from electing their leaders |
+| [821](821-slow-disks-lost-their-leaders.md) | Shards that needed a slow disk lost their leaders, and elected none (partly mended) |
+| [822](822-cold-nodes-accepted-more-than-they-could-finish.md) | Cold nodes accepted far more than they could finish (partly mended) |
+| [980](980-a-swamped-leader-kept-its-leads.md) | A swamped leader could keep its leads for good |
+| [981](981-a-slow-disk-made-a-starved-follower-impatient.md) | A slow disk made a starved follower impatient |
+| [982](982-recovered-disks-still-failed-invocations.md) | Invocations that had written were failed for disks that had recovered (partly mended) |
+| [656](656-stalled-disks-did-not-count-as-an-outage.md) | Stalled disks did not count as an outage at distant nodes |
+| [1081](1081-a-slow-candidate-was-never-elected.md) | A shard with one sound and two slow disks elected no leader (partly mended) |
+| [1263](1263-a-sound-candidate-never-waited-for-a-slow-vote.md) | A sound candidate never waited for a slow disk's vote |
+| [1402](1402-the-last-campaigns.md) | Campaigns with new seeds still break promises of time (open) |
+
+## Memory and disk space
+
+| | The bug |
+|---|---|
+| [445](445-slow-loads-held-up-all-code.md) | Eight slow loads held up all other loads of code |
+| [446](446-replies-to-resends-were-in-no-budget.md) | Replies to resends and look-ups were in no budget |
+| [447](447-results-of-tasks-were-in-no-budget.md) | The results of a fork's tasks waited in no budget |
+| [448](448-one-key-filled-the-disks-with-records.md) | A key that may only invoke could fill the disks |
+| [450](450-each-election-left-a-configuration-in-memory.md) | Each election left a configuration in memory |
+| [451](451-what-grew-in-the-soak.md) | A node's memory had never been seen to level off |
+| [540](540-a-keys-share-refused-work-on-disks-with-room.md) | A key's share refused work on disks that had room |
+| [1037](1037-a-split-doubled-the-room-of-its-table.md) | A split doubled the room that its table took |
+| [1401](1401-resends-carried-their-large-results.md) | Resends of one id filled a node's heap with their results |
+
+## Media
+
+| | The bug |
+|---|---|
+| [265](265-a-jpeg-whose-tail-is-zeros.md) | A JPEG whose tail is zeros got an invented lower part |
+| [266](266-harmless-damage-in-a-rare-jpeg.md) | Harmless damage was refused in CMYK, RGB and arithmetic JPEGs |
+| [267](267-a-cropped-webp-lost-its-picture.md) | A cropped WebP lost its picture, and a narrow one turned green |
+| [268](268-an-edit-list-gave-a-later-frame.md) | With an edit list, a preview gave a later frame |
+| [269](269-valid-clips-were-called-corrupt.md) | Open groups of H.264, and clips that were trimmed into Matroska, were called corrupt |
+| [270](270-tiffs-lost-their-transparency.md) | TIFFs lost their transparency, or were refused for their depth |
+| [271](271-a-garbled-tiff-passed-its-checksum.md) | A garbled TIFF succeeded although its checksum was wrong |
+| [272](272-deep-pictures-lost-their-shadows.md) | Deep pictures were cut to 8 bits before their curve was applied |
+| [273](273-adobe-rgb-in-exif-was-taken-for-srgb.md) | Adobe RGB that only EXIF names was taken for sRGB |
+| [274](274-valid-recordings-were-called-corrupt.md) | Trimmed, tagged and very short recordings were called corrupt |
+| [275](275-an-ogg-excerpt-was-misplaced-or-cut-short.md) | An excerpt of Ogg FLAC started early, and a cut-off Ogg succeeded |
+| [276](276-a-failed-thumbnail-had-written.md) | A failed thumbnail had replaced an output |
+| [355](355-sound-was-joined-across-a-hole.md) | Sound was joined across a hole, and cut frames passed for an ending |
+| [357](357-deep-pictures-with-tables-lost-their-shadows.md) | Deep pictures whose profile is a look-up table lost their shadows |
+| [460](460-long-filler-got-jpegs-refused.md) | Long filler that is not zeros got some JPEGs refused |
+| [461](461-garbled-jpegs-passed-for-ones-with-filler.md) | Garbled JPEGs passed for ones with a little filler |
+| [462](462-joined-mp3s-were-refused.md) | Two joined MP3s were refused |
+| [463](463-an-mp3-passed-with-a-tail-of-zeros.md) | An MP3 passed with a short tail of zeros |
+| [464](464-edited-sound-was-cut-at-whole-packets.md) | The sound of an MP4 with several edits was misplaced |
+| [465](465-one-edit-left-no-frame-to-show.md) | A clip with one edit had "no frame to show" |
+| [466](466-two-small-differences-from-ffmpeg.md) | Opus in WebM ended late, and `probe` called mono MP3 in an MP4 stereo |
+| [532](532-frames-within-a-tag-were-played.md) | Frames within a tag were played |
+| [720](720-too-long-a-key-was-a-trap.md) | Too long a key was a trap |
+| [721](721-a-limit-on-output-failed-a-call-that-had-written.md) | A limit on output failed a call that had written |
+| [722](722-a-webp-or-avif-whose-tail-is-zeros.md) | A WebP or AVIF whose tail is zeros got an invented part |
+| [723](723-a-pngs-last-checksum-was-not-read.md) | A PNG's last checksum was not read |
+| [724](724-a-png-with-much-text-was-called-corrupt.md) | A PNG with much text was called corrupt |
+| [725](725-a-webp-with-long-exif-was-not-turned.md) | A WebP with long EXIF was not turned upright |
+| [726](726-a-gif-that-was-cut-before-a-frame.md) | A GIF that was cut just before a frame gave a shorter animation |
+| [727](727-transparent-heif-pictures-had-grey-edges.md) | Transparent AVIF and HEIC pictures had grey edges |
+| [728](728-a-fragmented-mp4-that-was-cut-short-passed.md) | A fragmented MP4 that was cut short passed |
+| [729](729-keyframe-gave-another-than-the-nearest.md) | `keyframe` gave another than the nearest |
+| [730](730-one-edit-showed-what-was-cut.md) | One edit showed and played what was cut |
+| [731](731-a-clip-trimmed-into-fragments-began-before-its-cut.md) | A clip that was trimmed into fragments began before its cut |
+| [732](732-some-wavs-that-were-cut-short-passed.md) | Some WAVs that were cut short passed |
+| [733](733-sound-for-unusual-speakers-was-called-corrupt.md) | Sound for unusual speakers was called corrupt |
+| [734](734-a-webm-with-bytes-after-it-was-called-corrupt.md) | A WebM with bytes after it was called corrupt |
+| [920](920-a-clip-that-ends-in-a-list-of-packets-was-refused.md) | A whole clip that ends in a list of packets was called truncated |
+| [921](921-one-edit-of-vorbis-began-late.md) | One edit of Vorbis began late |
+| [922](922-an-rf64-of-unknown-size-was-refused.md) | An RF64 file of unknown size was called truncated |
+| [923](923-plain-filler-got-jpegs-refused.md) | A little plain filler got JPEGs refused |
+| [924](924-what-looked-like-bugs-in-media.md) | What looked like bugs in media, and is not |
+| [983](983-an-mp4-passed-with-a-tail-of-zeros.md) | Vorbis or Opus in an MP4 passed with a tail of zeros |
+| [650](650-a-cut-wav-of-three-gibibytes-passed.md) | A WAV of 2 to 4 GiB that was cut short passed (mostly mended) |
+| [651](651-an-mp4-passed-with-a-hole-of-zeros.md) | Vorbis or Opus in an MP4 passed with a hole of zeros (mostly mended) |
+| [657](657-slow-changes-froze-in-an-animated-webp.md) | What changed slowly was frozen in an animated WebP |
+| [663](663-recordings-that-were-joined-were-misread.md) | Recordings that were joined gave a wrong excerpt (partly mended) |
+| [1051](1051-frames-was-not-the-webps-count.md) | `frames` was not the count that the WebP had |
+| [1052](1052-a-preview-outlasted-its-clip.md) | A moving preview outlasted its clip |
+| [1053](1053-a-pngs-gamma-was-ignored.md) | A PNG's gamma was ignored |
+| [1071](1071-the-largest-animations-ran-out-of-memory.md) | The largest animations ran out of memory |
+| [1080](1080-joined-flacs-and-chained-oggs.md) | Joined FLACs gave the wrong sound, and a chained Ogg the wrong length (mended but for a rare case) |
+| [1111](1111-a-seek-near-a-chains-join-gave-the-wrong-sound.md) | A seek near a chained Ogg's join gave the wrong sound |
+| [1241](1241-a-join-in-silence-passed-unnoticed.md) | A join in long silence passed unnoticed (mended but for large files). Its fix is superseded by [1584](1584-a-join-is-searched-for-up-to-the-excerpt.md) |
+| [1242](1242-a-pngs-code-points-were-ignored.md) | A PNG's `cICP` chunk was ignored |
+| [1247](1247-a-false-list-of-fragments-got-a-clip-refused.md) | A whole MP4 whose sound begins late was called truncated |
+| [1330](1330-chained-opus-was-decoded-with-the-first-header.md) | Every Opus stream of a chain was decoded with the first one's header |
+| [1331](1331-an-animation-did-not-declare-its-alpha.md) | An animated WebP did not say that it is transparent |
+
+## The checks themselves
+
+| | The bug |
+|---|---|
+| [490](490-the-checker-took-a-nodes-word.md) | The checker took a node's word for when it owed an answer |
+| [491](491-campaigns-lacked-the-faults-behind-the-bugs.md) | Campaigns lacked the faults and requests behind the bugs |
+| [541](541-a-labs-log-hid-running-out-of-memory.md) | A lab's log hid that its node had run out of memory |
+| [610](610-a-test-never-heard-that-a-move-was-called-off.md) | A test's map never heard that a move was called off |
+| [612](612-what-the-fixes-cost-invocations.md) | What the fixes cost invocations |
+| [823](823-a-mended-log-was-logged-as-an-error.md) | A damaged log that was mended was logged as an error |
+| [824](824-campaigns-on-eight-shared-cores.md) | Campaigns still break promises of time on eight shared cores (open) |
+| [996](996-a-sabotage-was-left-to-chance.md) | A sabotage was left to chance |
+| [997](997-two-more-ways-for-file-names-to-become-one-key.md) | Two more ways for file names in forms to become one key |
+
+## Other bugs
+
+| | The bug |
+|---|---|
+| [365](365-a-replay-near-the-cpu-limit-diverged.md) | A replay near the CPU limit failed as `replay_diverged` |
+| [366](366-a-stale-read-under-a-lock-is-saved-elsewhere.md) | A stale read under a lock can be saved in another file |
+| [367](367-removing-a-folder-saves-half-written-files.md) | Removing a lock or a folder saves half-written files |
+| [368](368-a-url-signed-for-too-long-works-later.md) | A URL that was signed for too long starts to work later |
+| [369](369-empty-seeds-found-a-second-cluster.md) | Seeds that were all empty founded a second cluster |
+| [370](370-a-call-is-accepted-without-its-code.md) | A call that was held up for long could be accepted without its code |
+| [635](635-a-time-of-centuries-failed-every-write.md) | A time of centuries failed every write |
+| [690](690-the-new-release-unpacked-over-the-old.md) | The new release unpacked over the old one |
+
+There is no entry 34. It was merged into 32. Other numbers were never used.

@@ -1,0 +1,168 @@
+package dev.driftwood.store;
+
+import com.google.protobuf.ByteString;
+import dev.driftwood.base.Deadline;
+import dev.driftwood.store.catalog.Catalog;
+import dev.driftwood.store.catalog.CatalogSnapshot;
+import dev.driftwood.store.commit.KeyState;
+import dev.driftwood.store.commit.StagedRowResolver;
+import dev.driftwood.store.object.Listing;
+import dev.driftwood.store.object.ObjectName;
+import dev.driftwood.store.object.ObjectVersion;
+import dev.driftwood.store.peer.ShardClient;
+import dev.driftwood.store.shard.ShardView;
+import dev.driftwood.store.shard.VersionCodec;
+import dev.driftwood.store.shard.WriteCommands;
+import dev.driftwood.store.wire.BucketRecord;
+import dev.driftwood.store.wire.Locate;
+import dev.driftwood.store.wire.Located;
+import dev.driftwood.store.wire.Versioning;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.stream.Gatherers;
+import java.util.stream.Stream;
+
+/** Turns a bucket's versioning on, and finds the versions that it keeps. A delete for good is a write. */
+public final class BucketVersioning {
+    private static final String SETTING = "versioning";
+    private static final int LOOK_UPS_AT_ONCE = 16;
+
+    /** A page asks for no more of a key at first, so that many keys with long histories take little memory. */
+    private static final int FIRST_OF_A_KEY = 64;
+
+    private final ObjectCalls store;
+    private final Catalog catalog;
+    private final ShardClient shards;
+    private final StagedRowResolver rows;
+
+    /** A version, or else the common prefix that {@code key} is. */
+    public record Entry(String key, Optional<ObjectVersion> version) {}
+
+    BucketVersioning(ObjectCalls store, Catalog catalog, ShardClient shards, StagedRowResolver rows) {
+        this.store = store;
+        this.catalog = catalog;
+        this.shards = shards;
+        this.rows = rows;
+    }
+
+    /** Returns false if there is no such bucket, and otherwise once every write obeys it. Versioning can be suspended, but not ended. */
+    public boolean set(String bucket, boolean isEnabled, Deadline deadline) {
+        String state = (isEnabled ? Versioning.ENABLED : Versioning.SUSPENDED).name();
+        return new BucketSettings(catalog)
+                .setAndFence(bucket, SETTING, Optional.of(ByteString.copyFromUtf8(state)), shards, deadline);
+    }
+
+    public Versioning get(String bucket, Deadline deadline) {
+        return catalog.get(BucketEntries.BUCKETS, bucket, deadline)
+                .map(entry -> of(entry.value()))
+                .orElse(Versioning.UNVERSIONED);
+    }
+
+    /** It may be of any age, and never blocks. */
+    public Versioning lastKnown(String bucket) {
+        return in(catalog.lastKnown(), bucket);
+    }
+
+    static Versioning in(CatalogSnapshot snapshot, String bucket) {
+        return BucketEntries.liveIn(snapshot, bucket)
+                .map(entry -> of(entry.value()))
+                .orElse(Versioning.UNVERSIONED);
+    }
+
+    public static Versioning of(BucketRecord bucket) {
+        return bucket.containsSettings(SETTING)
+                ? Versioning.valueOf(bucket.getSettingsOrThrow(SETTING).toStringUtf8())
+                : Versioning.UNVERSIONED;
+    }
+
+    /** The version or the delete marker that has this id. */
+    public Optional<ObjectVersion> open(ObjectName name, long id, Deadline deadline) {
+        return KeyState.of(
+                        name,
+                        locate(
+                                name,
+                                WriteCommands.locateHead(name).toBuilder()
+                                        .setVersionId(id)
+                                        .build(),
+                                deadline))
+                .current();
+    }
+
+    /** Some of a key's versions and delete markers whose first numbers are lower, the newest first, as a listing has them. */
+    public List<ObjectVersion> before(ObjectName name, long firstNumber, int limit, Deadline deadline) {
+        Locate request = WriteCommands.locateHead(name).toBuilder()
+                .setHistoryBefore(firstNumber)
+                .setHistoryLimit(limit)
+                .build();
+        return locate(name, request, deadline).getHistoryList().stream()
+                .map(version -> VersionCodec.decode(name, version))
+                .toList();
+    }
+
+    /**
+     * A page of all versions, by key and then the newest first. It has one more than the limit if another page follows.
+     *
+     * @param before if given, the page begins with the versions of the key {@code after} that have lower first numbers
+     */
+    public List<Entry> list(Listing.Request keys, OptionalLong before, Deadline deadline) {
+        int wanted = keys.limit() + 1;
+        var page = new ArrayList<Entry>();
+        if (before.isPresent() && keys.after().startsWith(keys.prefix())) {
+            addOlder(ObjectName.of(keys.bucket(), keys.after()), before.getAsLong(), page, wanted, deadline);
+        }
+        Optional<String> after = Optional.of(keys.after());
+        while (after.isPresent() && page.size() < wanted) {
+            Listing listing = store.list(
+                    new Listing.Request(
+                            keys.bucket(),
+                            keys.prefix(),
+                            keys.delimiter(),
+                            after.get(),
+                            wanted - page.size(),
+                            keys.withHistory()),
+                    deadline);
+            Stream.concat(
+                            listing.objects().stream().map(BucketVersioning::entryOf),
+                            listing.commonPrefixes().stream().map(prefix -> new Entry(prefix, Optional.empty())))
+                    .sorted(Comparator.comparing(entry -> ByteString.copyFromUtf8(entry.key()), ShardView.ORDER))
+                    .gather(Gatherers.mapConcurrent(LOOK_UPS_AT_ONCE, entry -> withItsHistory(entry, deadline)))
+                    .takeWhile(_ -> page.size() < wanted)
+                    .forEachOrdered(ofKey -> {
+                        page.addAll(ofKey);
+                        ofKey.stream()
+                                .skip(FIRST_OF_A_KEY - 1L)
+                                .findAny()
+                                .flatMap(Entry::version)
+                                .filter(_ -> page.size() < wanted)
+                                .ifPresent(last ->
+                                        addOlder(last.name(), last.place().firstNumber(), page, wanted, deadline));
+                    });
+            after = listing.next();
+        }
+        return page.subList(0, Math.min(page.size(), wanted));
+    }
+
+    private List<Entry> withItsHistory(Entry listed, Deadline deadline) {
+        return listed.version()
+                .filter(newest -> newest.place().hasHistory())
+                .map(newest -> before(newest.name(), Long.MAX_VALUE, FIRST_OF_A_KEY, deadline).stream()
+                        .map(BucketVersioning::entryOf)
+                        .toList())
+                .orElse(List.of(listed));
+    }
+
+    private void addOlder(ObjectName name, long before, List<Entry> page, int wanted, Deadline deadline) {
+        before(name, before, wanted - page.size(), deadline).forEach(version -> page.add(entryOf(version)));
+    }
+
+    private static Entry entryOf(ObjectVersion version) {
+        return new Entry(version.name().key(), Optional.of(version));
+    }
+
+    private Located locate(ObjectName name, Locate request, Deadline deadline) {
+        return rows.locate(() -> shards.locate(name.hash(), request, deadline), deadline);
+    }
+}

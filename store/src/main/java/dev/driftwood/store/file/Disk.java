@@ -1,0 +1,48 @@
+package dev.driftwood.store.file;
+
+import dev.driftwood.base.MonotonicClock;
+import dev.driftwood.store.wire.Ticket;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.SplittableRandom;
+
+/** One of a node's disks. It has its own queues and threads, so that a slow one holds up no other. Thread-safe. */
+final class Disk {
+    /** The largest file that an upload can make. */
+    private static final long LARGEST_MARGIN_BYTES = 5L << 30;
+
+    private static final int MARGINS_IN_A_DISK = 16;
+
+    final BlobFolders folders;
+    final DiskSpace space;
+    final FileSyncs syncs;
+    final DiskScheduler reads;
+    final DiskWriters writers = new DiskWriters();
+    final SkippableCacheWrites copyWrites = new SkippableCacheWrites(writers);
+
+    private final long id;
+    private final long capacityBytes;
+
+    Disk(Path root, long id, long reserveBytes, FileSyncs syncs, MonotonicClock clock) throws IOException {
+        this.reads = new DiskScheduler(new DiskThreads(), clock::nanos);
+        this.id = id;
+        this.syncs = syncs;
+        this.folders = new BlobFolders(root, syncs);
+        this.space = new DiskSpace(root, reserveBytes);
+        this.capacityBytes = Math.max(1, root.toFile().getTotalSpace());
+    }
+
+    long id() {
+        return id;
+    }
+
+    /** Weighted rendezvous hashing: each disk draws the least for a share of all files that matches its size. */
+    double drawFor(Ticket file) {
+        return new SplittableRandom(id ^ file.getNonce()).nextExponential() / (double) capacityBytes;
+    }
+
+    /** A file's size is not known when its disk is chosen, so a disk is preferred only while it has a margin above its reserve. */
+    boolean hasMargins(int count) {
+        return space.spareBytes() >= count * Math.min(LARGEST_MARGIN_BYTES, capacityBytes / MARGINS_IN_A_DISK);
+    }
+}

@@ -1,0 +1,55 @@
+package dev.driftwood.store.listing;
+
+import dev.driftwood.base.Concurrently;
+import dev.driftwood.base.Deadline;
+import dev.driftwood.replication.map.HashRange;
+import dev.driftwood.store.object.StoreException;
+import dev.driftwood.store.wire.Scan;
+import dev.driftwood.store.wire.SegmentRevision;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicBoolean;
+
+/** Looks for any object of a bucket. Each shard answers for itself, so one that is down takes nothing from what the others have shown. */
+public record EmptinessCheck(Listings.Node node) {
+    /** @param unchecked the shards that did not answer. It means nothing once an object has been found */
+    public record Result(boolean foundAnObject, List<HashRange> unchecked) {}
+
+    public List<HashRange> allShards() {
+        return node.shards().ranges();
+    }
+
+    /** Holds up no writer, and so cannot show that the bucket stays empty. */
+    public boolean findsAnObject(String bucket, Deadline deadline) {
+        return search(node.scanner(), bucket, allShards(), deadline).foundAnObject();
+    }
+
+    /** Each shard first refuses the writes that an earlier revision admitted, and waits for the rows that could still become objects. */
+    public Result behindFence(String bucket, SegmentRevision fence, List<HashRange> shards, Deadline deadline) {
+        return search(node.scannerBehind(fence), bucket, shards, deadline);
+    }
+
+    private static Result search(ShardScanner scanner, String bucket, List<HashRange> shards, Deadline deadline) {
+        Scan any = Scan.newBuilder()
+                .setPrefix(bucket + "/")
+                .setLimit(1)
+                .setWithHistory(true)
+                .build();
+        var found = new AtomicBoolean();
+        Queue<HashRange> unchecked = new ConcurrentLinkedQueue<>();
+        Concurrently.forEach(shards, ShardScanner.SHARDS_AT_ONCE, shard -> {
+            try {
+                if (!found.get()
+                        && ScatterScan.run(scanner, List.of(shard), any, deadline)
+                                        .getEntriesCount()
+                                > 0) {
+                    found.set(true);
+                }
+            } catch (StoreException.Unavailable _) {
+                unchecked.add(shard);
+            }
+        });
+        return new Result(found.get(), List.copyOf(unchecked));
+    }
+}

@@ -1,0 +1,111 @@
+package dev.driftwood.store.listing;
+
+import static dev.driftwood.store.shard.ShardView.ORDER;
+
+import com.google.protobuf.ByteString;
+import dev.driftwood.base.Concurrently;
+import dev.driftwood.base.Deadline;
+import dev.driftwood.replication.map.HashRange;
+import dev.driftwood.replication.map.KeyHash;
+import dev.driftwood.store.object.Listing;
+import dev.driftwood.store.wire.Scan;
+import dev.driftwood.store.wire.Scanned;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+
+/**
+ * Scans without an index. Keys hash to shards, so it asks every shard, but only for a little more than its fair share of the entries.
+ * Those that may have more to add are asked once more, for all that can still fit. So it costs two queries a shard, or a few more if
+ * names are long, and the memory of its result and a few replies, however many shards there are.
+ */
+public final class ScatterScan {
+    private static final int SPARE_ENTRIES = 4;
+
+    /** A shard's share is a Poisson variable, and hardly ever exceeds its mean by so many standard deviations. */
+    private static final int SPARE_DEVIATIONS = 3;
+
+    private final ShardScanner scanner;
+    private final Scan request;
+
+    /** The least entries seen so far. One more than the limit tells that there are more. */
+    private final NavigableMap<ByteString, Scanned.Entry> least = new TreeMap<>(ORDER);
+
+    private final List<Cursor> unfinished = new ArrayList<>();
+
+    private record Cursor(HashRange range, ByteString after) {}
+
+    private ScatterScan(ShardScanner scanner, Scan request) {
+        this.scanner = scanner;
+        this.request = request;
+    }
+
+    public static Listing list(
+            ShardScanner scanner, List<HashRange> shards, Listing.Request request, Deadline deadline) {
+        return ListingCodec.listingOf(request.bucket(), run(scanner, shards, ListingCodec.scanFor(request), deadline));
+    }
+
+    static Scanned run(ShardScanner scanner, List<HashRange> shards, Scan request, Deadline deadline) {
+        return new ScatterScan(scanner, request).gather(shards, deadline);
+    }
+
+    private Scanned gather(List<HashRange> shards, Deadline deadline) {
+        shards.forEach(shard -> unfinished.add(new Cursor(shard, request.getAfterBytes())));
+        int whole = request.getLimit() + 1;
+        double mean = (double) request.getLimit() / Math.max(1, shards.size());
+        // There is a third round only for long names, or for a shard that this node's map does not know of.
+        for (int share = (int) (mean + SPARE_DEVIATIONS * Math.sqrt(mean)) + SPARE_ENTRIES;
+                !unfinished.isEmpty();
+                share = whole) {
+            askUnfinished(Math.min(share, whole), deadline);
+        }
+        boolean more = isFull();
+        if (more) {
+            least.pollLastEntry();
+        }
+        return Scanned.newBuilder().addAllEntries(least.values()).setMore(more).build();
+    }
+
+    private void askUnfinished(int limit, Deadline deadline) {
+        Scan scan = request.toBuilder()
+                .setBefore(isFull() ? least.lastKey() : ByteString.EMPTY)
+                .setLimit(limit)
+                .build();
+        List<Cursor> cursors = List.copyOf(unfinished);
+        unfinished.clear();
+        Concurrently.forEach(
+                cursors,
+                ShardScanner.SHARDS_AT_ONCE,
+                cursor -> merge(
+                        cursor,
+                        scanner.scan(
+                                new KeyHash(cursor.range().first()),
+                                scan.toBuilder().setAfterBytes(cursor.after()).build(),
+                                deadline)));
+        unfinished.removeIf(cursor -> isFull() && ORDER.compare(cursor.after(), least.lastKey()) >= 0);
+    }
+
+    private synchronized void merge(Cursor asked, Scanned reply) {
+        for (Scanned.Entry entry : reply.getEntriesList()) {
+            least.put(entry.getName(), entry);
+            if (least.size() > request.getLimit() + 1) {
+                least.pollLastEntry();
+            }
+        }
+        long last = Math.min(asked.range().last(), reply.getLastHash());
+        if (reply.getMore()) {
+            unfinished.add(new Cursor(
+                    new HashRange(asked.range().first(), last),
+                    reply.getEntriesList().getLast().getName()));
+        }
+        // The shard has split since this node's map was made.
+        if (last < asked.range().last()) {
+            unfinished.add(new Cursor(new HashRange(last + 1, asked.range().last()), asked.after()));
+        }
+    }
+
+    private boolean isFull() {
+        return least.size() > request.getLimit();
+    }
+}

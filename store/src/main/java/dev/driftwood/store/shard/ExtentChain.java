@@ -1,0 +1,108 @@
+package dev.driftwood.store.shard;
+
+import static dev.driftwood.store.shard.ObjectMachine.MAX_INLINE_EXTENT_BYTES;
+
+import com.google.protobuf.ByteString;
+import dev.driftwood.replication.Table;
+import dev.driftwood.replication.TableView;
+import dev.driftwood.store.wire.Content;
+import dev.driftwood.store.wire.Extent;
+import dev.driftwood.store.wire.ShardState;
+import java.util.List;
+
+/**
+ * The content of a put and of the appends that follow it.
+ *
+ * <p>A put starts a chain of extents, and an append adds to it. Bytes in a chain never change, so each version is a
+ * prefix of its chain, and an append writes a few small rows whatever the object's size.
+ *
+ * <pre>
+ * chain 4:  [ file, 9 MiB ][ inline ][ inline ]
+ *           |-- version 4 -|
+ *           |----- version 5 ----|
+ *           |-------- version 6 -------------|
+ * </pre>
+ */
+record ExtentChain(Table table, ShardState.Builder state, ByteString name, long chain) {
+    /** Small appends are joined up to this size, so that reading a long log of lines visits few rows. */
+    private static final int MAX_JOINED_EXTENT_BYTES = 4 << 10;
+
+    /** Returns the chain's new size. */
+    long extend(long from, List<Content> pieces, boolean isContentRetained) {
+        long size = from;
+        for (Content piece : pieces) {
+            if (!join(size, piece)) {
+                addExtent(size, piece, isContentRetained);
+            }
+            size += ContentReferences.sizeOf(piece);
+        }
+        return size;
+    }
+
+    private boolean join(long size, Content content) {
+        if (size == 0 || !content.hasInline()) {
+            return false;
+        }
+        var row = table.floor(RowKeys.extent(name, chain, size - 1)).orElseThrow();
+        Extent tail = RowDecoder.parse(row.value(), Extent.parser());
+        ByteString joined = tail.getInline().concat(content.getInline());
+        if (!tail.hasInline() || joined.size() > MAX_JOINED_EXTENT_BYTES) {
+            return false;
+        }
+        table.put(row.key(), tail.toBuilder().setInline(joined).build().toByteString());
+        return true;
+    }
+
+    private void addExtent(long offset, Content piece, boolean isContentRetained) {
+        if (ContentReferences.sizeOf(piece) == 0) {
+            return;
+        }
+        Content content = isContentRetained ? piece : ContentReferences.retain(table, state, piece);
+        if (content.hasFile()) {
+            putExtent(offset, Extent.newBuilder().setFile(content.getFile()));
+        } else if (content.hasShared()) {
+            putExtent(offset, Extent.newBuilder().setShared(content.getShared()));
+        } else {
+            ByteString bytes = content.getInline();
+            for (int at = 0; at < bytes.size(); at += MAX_INLINE_EXTENT_BYTES) {
+                ByteString part = bytes.substring(at, Math.min(bytes.size(), at + MAX_INLINE_EXTENT_BYTES));
+                putExtent(offset + at, Extent.newBuilder().setInline(part));
+            }
+        }
+    }
+
+    private void putExtent(long offset, Extent.Builder extent) {
+        table.put(
+                RowKeys.extent(name, chain, offset),
+                extent.setOffset(offset).build().toByteString());
+    }
+
+    /** Removes what deleted versions have left where the next append goes. */
+    void clear(long from, long to) {
+        for (var row : table.scan(RowKeys.extent(name, chain, from), RowKeys.extent(name, chain, to))) {
+            drop(table, row);
+        }
+        if (from > 0) {
+            Extent tail = RowDecoder.parse(
+                    table.floor(RowKeys.extent(name, chain, from - 1))
+                            .orElseThrow()
+                            .value(),
+                    Extent.parser());
+            if (tail.getOffset() + tail.getInline().size() > from) {
+                putExtent(
+                        tail.getOffset(),
+                        tail.toBuilder().setInline(tail.getInline().substring(0, (int) (from - tail.getOffset()))));
+            }
+        }
+    }
+
+    static void drop(Table table, TableView.Entry row) {
+        table.delete(row.key());
+        Extent extent = RowDecoder.parse(row.value(), Extent.parser());
+        if (extent.hasFile()) {
+            ContentReferences.release(table, extent.getFile());
+        } else if (extent.hasShared()) {
+            DeduplicatedContent.release(table, extent.getShared());
+        }
+    }
+}

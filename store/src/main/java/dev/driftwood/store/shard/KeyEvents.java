@@ -1,0 +1,81 @@
+package dev.driftwood.store.shard;
+
+import com.google.protobuf.ByteString;
+import dev.driftwood.replication.Table;
+import dev.driftwood.store.outbox.EventFilters;
+import dev.driftwood.store.outbox.Outbox;
+import dev.driftwood.store.outbox.Walks;
+import dev.driftwood.store.wire.Event;
+import dev.driftwood.store.wire.Notify;
+import dev.driftwood.store.wire.Version;
+import dev.driftwood.store.wire.Walk;
+import dev.driftwood.store.wire.WalkState;
+import dev.driftwood.store.wire.Write;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.BiPredicate;
+import java.util.stream.Stream;
+
+/** Where a shard's keys meet its {@link Outbox}: their changes are queued there, and its {@link Walks} go through them. */
+public final class KeyEvents {
+    private final Write write;
+    private final Outbox outbox;
+    private final WalkState walks;
+
+    KeyEvents(Table table, Write write) {
+        this.write = write;
+        outbox = Outbox.beside(table);
+        walks = outbox.walkState();
+    }
+
+    /** As {@link Walks.Heads#visit}. */
+    public static boolean visitHeads(
+            Table callers, String prefix, ByteString after, BiPredicate<ByteString, Version> visitor) {
+        ByteString first = RowKeys.head(ByteString.copyFromUtf8(prefix));
+        ByteString from = after.isEmpty() ? first : RowKeys.head(after.concat(RowKeys.LOWEST));
+        for (var row : callers.of(ObjectMachine.ID).scan(from, first.concat(RowKeys.AFTER_TEXT))) {
+            if (!visitor.test(
+                    row.key().substring(RowKeys.HEADS.size()), RowDecoder.parse(row.value(), Version.parser()))) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    /** Queues the events of a version that is about to become the current one, and returns it with its generations. */
+    Version written(Version next, Optional<Version> replaced) {
+        publish(next.getNumber(), false);
+        return next.toBuilder()
+                .setWrittenIn(walks.getGeneration())
+                .setCreatedIn(replaced.map(Version::getCreatedIn).orElse(walks.getGeneration()))
+                .build();
+    }
+
+    /** Only for a key that had a current version. */
+    void deleted(long version) {
+        publish(version, true);
+    }
+
+    private void publish(long version, boolean isDelete) {
+        Notify notify = write.getNotify();
+        List<Long> subscriptions =
+                write.hasDelete() && !isDelete ? notify.getIfReinstatedList() : notify.getSubscriptionsList();
+        if (walks.getWatchingCount() > 0 && !subscriptions.contains(Outbox.UNMATCHED)) {
+            Stream<Long> watching = walks.getWatchingList().stream()
+                    .filter(walk -> EventFilters.passes(walk.getFilter(), write.getName(), isDelete))
+                    .map(Walk::getSubscription);
+            subscriptions =
+                    Stream.concat(subscriptions.stream(), watching).distinct().toList();
+        }
+        if (!subscriptions.isEmpty()) {
+            Event event = Event.newBuilder()
+                    .setObjectBytes(write.getNameBytes())
+                    .setVersion(version)
+                    .setIsDelete(isDelete)
+                    .setWrittenMillis(notify.hasWrittenMillis() ? notify.getWrittenMillis() : write.getModifiedMillis())
+                    .addAllCauses(notify.getCausesList())
+                    .build();
+            outbox.publish(event, subscriptions);
+        }
+    }
+}

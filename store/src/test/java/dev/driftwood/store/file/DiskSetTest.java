@@ -1,0 +1,228 @@
+package dev.driftwood.store.file;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.driftwood.base.VirtualClock;
+import dev.driftwood.store.wire.StoredFile;
+import dev.driftwood.store.wire.Ticket;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class DiskSetTest {
+    private static final int FILES = 120;
+
+    @TempDir
+    Path folder;
+
+    private Path second;
+    private Path third;
+
+    @BeforeEach
+    void mountDisks() throws IOException {
+        second = Files.createDirectory(folder.resolve("second"));
+        third = Files.createDirectory(folder.resolve("third"));
+    }
+
+    @Test
+    void filesAreSpreadOverTheDisks() throws IOException {
+        BlobStore store = open(second, third);
+        List<StoredFile> files = fill(store);
+
+        assertEachDiskHasAShare();
+        assertReadable(store, files);
+    }
+
+    @Test
+    void aFolderThatGainsDisksKeepsItsFilesAndThenSharesThemOut() throws IOException {
+        List<StoredFile> files = fill(open());
+
+        BlobStore store = open(second, third);
+        assertReadable(store, files);
+        for (StoredFile file : files) {
+            store.rebalance(file);
+        }
+
+        assertEachDiskHasAShare();
+        assertReadable(store, files);
+        assertReadable(open(third, second), files);
+    }
+
+    @Test
+    void aDiskThatGoesTakesOnlyItsOwnFilesAndLeavesNoSpareCopyWhenItReturns() throws IOException {
+        BlobStore store = open(second, third);
+        List<StoredFile> files = fill(store);
+        int held = filesIn(third).size();
+
+        Path away = Files.move(third, folder.resolve("away"));
+        store.disks().check().join();
+        assertThat(store.disks().outOfService()).isEqualTo(1);
+        assertThat(files).filteredOn(store::isAbsent).hasSize(held);
+        assertReadable(store, fill(store));
+        assertThat(third).doesNotExist();
+
+        Files.move(away, third);
+        store.disks().check().join();
+        assertThat(store.disks().outOfService()).isZero();
+        for (StoredFile file : files) {
+            store.rebalance(file);
+        }
+        assertEachDiskHasAShare();
+        assertReadable(store, files);
+    }
+
+    @Test
+    void aDiskThatFailsASyncReturnsAfterARestThatDoubles() throws IOException {
+        var clock = new VirtualClock(0);
+        var disk = new ExtraDisk(second, 0, () -> {}, clock);
+        disk.check().join();
+
+        for (int restSeconds : List.of(10, 20, 40)) {
+            FileSyncs syncs = disk.inService().orElseThrow().syncs;
+            // Linux refuses to sync this device.
+            assertThatThrownBy(() -> syncs.sync(Path.of("/dev/null"))).hasMessageContaining("could not sync");
+
+            clock.sleep(Duration.ofSeconds(restSeconds - 1));
+            disk.check().join();
+            assertThat(disk.inService()).isEmpty();
+
+            clock.sleep(Duration.ofSeconds(1));
+            disk.check().join();
+            assertThat(disk.inService()).isPresent();
+            assertThatThrownBy(() -> syncs.sync(second)).hasMessageContaining("an earlier sync has failed");
+        }
+    }
+
+    @Test
+    void aSpareCopyStaysWhileTheOneThatIsReadIsDamaged() throws IOException {
+        List<StoredFile> files = fill(open(second));
+        fill(open());
+        for (Path copy : filesIn(second)) {
+            Files.write(copy, new byte[(int) Files.size(copy)]);
+        }
+
+        BlobStore store = open(second);
+        for (StoredFile file : files) {
+            store.rebalance(file);
+        }
+
+        assertReadable(open(), files);
+    }
+
+    @Test
+    void damageIsBlamedOnTheDiskThatHasTheFile() throws IOException {
+        List<StoredFile> files = fill(open());
+        for (Path copy : filesIn(folder)) {
+            Files.write(copy, new byte[(int) Files.size(copy)]);
+        }
+
+        BlobStore store = open(second);
+        for (StoredFile file : files) {
+            assertThatThrownBy(() -> store.open(file).read(0, ByteBuffer.allocate(1)))
+                    .hasMessageContaining(folder.resolve("main").toString());
+        }
+    }
+
+    @Test
+    void oneDiskUnderTwoNamesCountsOnce() throws IOException {
+        List<StoredFile> files = fill(open(second));
+
+        BlobStore store = open(second, Files.createSymbolicLink(folder.resolve("alias"), second));
+        for (StoredFile file : files) {
+            store.rebalance(file);
+        }
+
+        assertThat(store.disks().outOfService()).isEqualTo(1);
+        assertReadable(store, files);
+    }
+
+    @Test
+    void anotherDataFolderOnTheSameDiskSeesNoneOfItsFiles() throws Exception {
+        fill(open(second));
+        var other = new BlobStore(
+                new DiskFolders(folder.resolve("other"), List.of(second)), 0, new BufferPool(0, 0, () -> 0));
+
+        List<Ticket> seen = new ArrayList<>();
+        other.visit(seen::addAll);
+
+        assertThat(seen).isEmpty();
+    }
+
+    @Test
+    void aRetiredMembersFilesAreKeptOnEveryDiskForAsLongAsItsTables() throws IOException {
+        BlobStore store = open(second);
+        List<StoredFile> files = fill(store);
+        var folders = new DiskFolders(folder.resolve("main"), List.of(second));
+        Path retired = folder.resolve("retired");
+        Files.createDirectories(retired.resolve("groups"));
+
+        RetiredFiles.keep(folders, retired);
+        for (StoredFile file : files) {
+            store.delete(file.getTicket());
+        }
+        RetiredFiles.keepOnly(folders, List.of(retired));
+        assertThat(filesIn(folder)).hasSize(FILES);
+
+        RetiredFiles.keepOnly(folders, List.of());
+        assertThat(filesIn(second)).isEmpty();
+    }
+
+    private BlobStore open(Path... extra) throws IOException {
+        return new BlobStore(
+                new DiskFolders(folder.resolve("main"), List.of(extra)),
+                0,
+                new BufferPool(0, 0, 1 + extra.length, () -> 0));
+    }
+
+    private void assertEachDiskHasAShare() throws IOException {
+        assertThat(filesIn(folder)).hasSize(FILES);
+        for (Path disk : List.of(folder.resolve("main"), second, third)) {
+            assertThat(filesIn(disk)).hasSizeGreaterThan(FILES / 12);
+        }
+    }
+
+    private static void assertReadable(BlobStore store, List<StoredFile> files) throws IOException {
+        for (StoredFile file : files) {
+            ByteBuffer content = ByteBuffer.allocate(Long.BYTES);
+            store.open(file).read(0, content);
+            assertThat(content.getLong(0)).isEqualTo(file.getTicket().getNonce());
+            assertThat(store.confirm(file)).isTrue();
+        }
+    }
+
+    private static List<Path> filesIn(Path disk) throws IOException {
+        try (Stream<Path> paths = Files.walk(disk)) {
+            return paths.filter(
+                            path -> Files.isRegularFile(path) && path.toString().contains("/hash-"))
+                    .toList();
+        }
+    }
+
+    /** Each file holds its own nonce, and arrives in two chunks. */
+    private static List<StoredFile> fill(BlobStore store) throws IOException {
+        List<StoredFile> files = new ArrayList<>();
+        for (long nonce = 1; nonce <= FILES; nonce++) {
+            Ticket ticket = Ticket.newBuilder().setNonce(nonce).build();
+            ByteBuffer content = ByteBuffer.allocate(Long.BYTES).putLong(0, nonce);
+            var sums = new BlockChecksums(ticket);
+            sums.add(content);
+            store.receive(ticket, 0, content);
+            store.receive(ticket, Long.BYTES, sums.trailer());
+            files.add(StoredFile.newBuilder()
+                    .setTicket(ticket)
+                    .setSize(Long.BYTES)
+                    .build());
+            store.seal(files.getLast());
+        }
+        return files;
+    }
+}
