@@ -31,7 +31,7 @@ flags=(-std=gnu2x --target=wasm32-wasi -msimd128 -mrelaxed-simd -D_WASI_EMULATED
   '-DMEMBERS=EACH(probe)' -DCHOSEN=probe -Ifunctions/{media,sdk} -isystem functions/sdk/include -isystem /usr/include/stb)
 left_out='^$'
 if [ "${1:-}" = --without-codecs ]; then
-  left_out='^./functions/(media|shipped|javascript|codecs)/|/sql\.c$'
+  left_out='^./functions/(media|shipped|javascript|codecs|checks)/|/sql\.c$'
 else
   for prefix in $(make --silent --no-print-directory -C functions prefixes); do flags+=(-isystem "$prefix/include"); done
 fi
