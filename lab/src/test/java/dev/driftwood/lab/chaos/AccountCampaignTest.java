@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.driftwood.lab.chaos.check.Promise;
 import dev.driftwood.lab.chaos.check.Report;
-import dev.driftwood.lab.chaos.check.Violation;
 import dev.driftwood.lab.chaos.fault.FaultKind;
 import dev.driftwood.lab.chaos.history.Reply;
 import dev.driftwood.lab.chaos.workload.Traffic;
@@ -31,13 +30,9 @@ class AccountCampaignTest {
                 Campaign.cluster(4, 0).withJvmOptions("-XX:TieredStopAtLevel=1", "-XX:ActiveProcessorCount=2");
         var recording = new Recording(dir, SEED, LENGTH, Traffic.ACCOUNTS, CLIENTS_PER_SECOND, System.out::println);
 
-        Report report = new Campaign(recording, spec, KINDS).run();
+        new Campaign(recording, spec, KINDS).run();
 
-        System.out.println(report.summary());
-        assertThat(report.verdict().violations())
-                .as("%s%nSee %s", report.summary(), dir.resolve(Report.TIMELINE_FILE))
-                .extracting(Violation::promise)
-                .doesNotContainAnyElementsOf(EnumSet.range(Promise.SAVED, Promise.ALIKE));
+        Report report = CampaignAssertions.assertKept(recording, EnumSet.range(Promise.SAVED, Promise.ALIKE));
         assertThat(report.history().calls())
                 .as("some transfer succeeded")
                 .anyMatch(call -> call.reply() instanceof Reply.Standing outcome

@@ -2,21 +2,20 @@ package dev.driftwood.lab.chaos;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.driftwood.lab.chaos.check.Promise;
 import dev.driftwood.lab.chaos.check.Report;
 import dev.driftwood.lab.chaos.fault.FaultKind;
 import dev.driftwood.lab.chaos.workload.Traffic;
 import dev.driftwood.lab.cluster.ClusterSpec;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.EnumSet;
 import java.util.Set;
 import java.util.UUID;
 import org.junit.jupiter.api.Test;
 
 /** A short campaign, light enough for two cores. {@code ./driftwood chaos} runs long ones, with every kind of fault. */
 class CampaignTest {
-    /** For ISOLATED. A test shares its host, so it tells a call that is held up by a fault only from one that is not. */
-    static final Duration ON_TIME = Duration.ofSeconds(5);
-
     private static final long SEED = 1;
     private static final Duration LENGTH = Duration.ofSeconds(90);
     private static final double CLIENTS_PER_SECOND = 12;
@@ -38,12 +37,9 @@ class CampaignTest {
                 Campaign.cluster(4, 1).withJvmOptions("-XX:TieredStopAtLevel=1", "-XX:ActiveProcessorCount=2");
         var recording = new Recording(dir, SEED, LENGTH, Traffic.MIXED, CLIENTS_PER_SECOND, System.out::println);
 
-        Report report = new Campaign(recording, spec, KINDS).run().withOnTimeMeaning(ON_TIME);
+        new Campaign(recording, spec, KINDS).run();
 
-        System.out.println(report.summary());
-        assertThat(report.verdict().passed())
-                .withFailMessage("%s%nSee %s", report.summary(), dir.resolve(Report.TIMELINE_FILE))
-                .isTrue();
+        Report report = CampaignAssertions.assertKept(recording, EnumSet.allOf(Promise.class));
         assertThat(report.history().faults()).isNotEmpty();
     }
 }

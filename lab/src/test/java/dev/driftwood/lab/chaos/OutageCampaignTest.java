@@ -2,6 +2,7 @@ package dev.driftwood.lab.chaos;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.driftwood.lab.chaos.check.Promise;
 import dev.driftwood.lab.chaos.check.Report;
 import dev.driftwood.lab.chaos.fault.Outages;
 import dev.driftwood.lab.chaos.fault.Outages.Failure;
@@ -10,6 +11,7 @@ import dev.driftwood.lab.chaos.workload.Traffic;
 import dev.driftwood.lab.cluster.ClusterSpec;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
 import java.util.UUID;
@@ -31,12 +33,9 @@ class OutageCampaignTest {
         var plan = new Outages.Plan(
                 List.of(Target.SHARD, Target.RACK), List.of(Failure.KILL), 1, false, CALM, LENGTH, SEED);
 
-        Report report = new Campaign(recording, spec, Set.of()).run(plan).withOnTimeMeaning(CampaignTest.ON_TIME);
+        new Campaign(recording, spec, Set.of()).run(plan);
 
-        System.out.println(report.summary());
-        assertThat(report.verdict().passed())
-                .withFailMessage("%s%nSee %s", report.summary(), dir.resolve(Report.TIMELINE_FILE))
-                .isTrue();
+        Report report = CampaignAssertions.assertKept(recording, EnumSet.allOf(Promise.class));
         assertThat(report.history().faults()).extracting("kind").contains("kill_shard", "kill_rack");
         assertThat(report.summary())
                 .as("ISOLATED has judged some calls in each outage")

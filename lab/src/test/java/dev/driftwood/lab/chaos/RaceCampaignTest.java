@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.driftwood.lab.chaos.check.Promise;
 import dev.driftwood.lab.chaos.check.Report;
-import dev.driftwood.lab.chaos.check.Violation;
 import dev.driftwood.lab.chaos.fault.FaultKind;
 import dev.driftwood.lab.chaos.history.Request;
 import dev.driftwood.lab.chaos.workload.Traffic;
@@ -31,13 +30,11 @@ class RaceCampaignTest {
                 Campaign.cluster(4, 0).withJvmOptions("-XX:TieredStopAtLevel=1", "-XX:ActiveProcessorCount=2");
         var recording = new Recording(dir, SEED, LENGTH, Traffic.RACES, CLIENTS_PER_SECOND, System.out::println);
 
-        Report report = new Campaign(recording, spec, KINDS).run();
+        new Campaign(recording, spec, KINDS).run();
 
-        assertThat(report.verdict().violations())
-                .as("%s%nSee %s", report.summary(), dir.resolve(Report.TIMELINE_FILE))
-                .extracting(Violation::promise)
-                .doesNotContainAnyElementsOf(EnumSet.range(Promise.SAVED, Promise.ALIKE))
-                .doesNotContain(Promise.REPLICATED, Promise.BOUNDED);
+        Set<Promise> promises = EnumSet.range(Promise.SAVED, Promise.ALIKE);
+        promises.addAll(Set.of(Promise.REPLICATED, Promise.BOUNDED));
+        Report report = CampaignAssertions.assertKept(recording, promises);
         assertThat(report.history().calls()).anyMatch(call -> call.request() instanceof Request.Complete);
         assertThat(report.summary()).containsPattern("Replicas compared at the end [1-9]");
     }

@@ -2,12 +2,13 @@ package dev.driftwood.lab.chaos;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.driftwood.lab.chaos.check.Report;
+import dev.driftwood.lab.chaos.check.Promise;
 import dev.driftwood.lab.chaos.fault.FaultKind;
 import dev.driftwood.lab.chaos.workload.Traffic;
 import dev.driftwood.lab.cluster.ClusterSpec;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
 import java.util.UUID;
@@ -28,13 +29,9 @@ class SplitCampaignTest {
         var recording =
                 new Recording(dir, SEED, Duration.ofSeconds(1), Traffic.MIXED, CLIENTS_PER_SECOND, progress::add);
 
-        Report report =
-                new Campaign(recording, spec, Set.of(FaultKind.SPLIT)).run().withOnTimeMeaning(CampaignTest.ON_TIME);
+        new Campaign(recording, spec, Set.of(FaultKind.SPLIT)).run();
 
-        System.out.println(report.summary());
-        assertThat(report.verdict().passed())
-                .withFailMessage("%s%nSee %s", report.summary(), dir.resolve(Report.TIMELINE_FILE))
-                .isTrue();
+        CampaignAssertions.assertKept(recording, EnumSet.allOf(Promise.class));
         assertThat(progress).filteredOn(line -> line.contains("\"splitting\"")).isNotEmpty();
     }
 }

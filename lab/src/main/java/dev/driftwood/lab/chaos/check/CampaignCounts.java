@@ -58,12 +58,6 @@ public record CampaignCounts(
         List<Invocation> accepted = offered.stream()
                 .filter(invocation -> invocation.acceptance().isPresent())
                 .toList();
-        var inFlight = new CommitsInFlight(invocations, conditions);
-        List<Invocation> withMajority = accepted.stream()
-                .filter(invocation -> conditions.healthy().heldThroughout(invocation.life(), invocation.keys()))
-                .filter(invocation -> succeeded(invocation)
-                        || !inFlight.mayBlock(invocation.keys(), invocation.life(), conditions.reachable()))
-                .toList();
         List<Invocation> followed =
                 invocations.stream().filter(CampaignCounts::wasFollowed).toList();
         return new CampaignCounts(
@@ -72,7 +66,7 @@ public record CampaignCounts(
                 Share.of(objectRequests, CampaignCounts::isDefinite),
                 Share.of(offered, CampaignCounts::succeeded),
                 Share.of(accepted, CampaignCounts::succeeded),
-                Share.of(withMajority, CampaignCounts::succeeded),
+                Share.of(acceptedWithMajority(invocations, conditions), CampaignCounts::succeeded),
                 followed.stream()
                         .map(invocation -> invocation.life().length())
                         .max(Comparator.naturalOrder())
@@ -81,6 +75,18 @@ public record CampaignCounts(
                         .map(invocation -> OutcomeCheck.waited(invocation, conditions))
                         .max(Comparator.naturalOrder())
                         .orElse(Duration.ZERO));
+    }
+
+    /** The valid, accepted invocations that no fault gives a reason to fail. */
+    static List<Invocation> acceptedWithMajority(List<Invocation> invocations, FaultConditions conditions) {
+        var inFlight = new CommitsInFlight(invocations, conditions);
+        return invocations.stream()
+                .filter(invocation ->
+                        invocation.isValid() && invocation.acceptance().isPresent())
+                .filter(invocation -> conditions.healthy().heldThroughout(invocation.life(), invocation.keys()))
+                .filter(invocation -> succeeded(invocation)
+                        || !inFlight.mayBlock(invocation.keys(), invocation.life(), conditions.reachable()))
+                .toList();
     }
 
     /** Some clients walk away on purpose, and their outcomes are learned only much later. */
@@ -98,7 +104,7 @@ public record CampaignCounts(
         return invocation.ending().isPresent();
     }
 
-    private static boolean succeeded(Invocation invocation) {
+    static boolean succeeded(Invocation invocation) {
         return invocation.outcome().filter(Standing::succeeded).isPresent();
     }
 

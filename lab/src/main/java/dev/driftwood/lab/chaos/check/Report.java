@@ -15,7 +15,9 @@ import dev.driftwood.lab.chaos.history.Request;
 import dev.driftwood.tooling.Folders;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.EnumSet;
 import java.util.List;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 
@@ -27,15 +29,15 @@ public record Report(History history, Verdict verdict) {
 
     /** Checks the history in a folder, and leaves the timeline beside it. */
     public static Report on(Path dir) {
-        History history = History.readFrom(dir);
-        var report = new Report(history, Verdict.on(history));
-        Folders.replace(dir.resolve(TIMELINE_FILE), report.summary() + report.timeline());
-        return report;
+        return on(dir, IsolationCheck.ON_TIME);
     }
 
-    /** The same history, judged with another limit on time. A test shares its host, and must not measure speed. */
-    public Report withOnTimeMeaning(Duration limit) {
-        return new Report(history, Verdict.on(history, limit));
+    /** With another limit on time. A test shares its host, and must not measure speed. */
+    public static Report on(Path dir, Duration onTime) {
+        History history = History.readFrom(dir);
+        var report = new Report(history, Verdict.on(history, onTime));
+        Folders.replace(dir.resolve(TIMELINE_FILE), report.summary() + report.timeline());
+        return report;
     }
 
     public String summary() {
@@ -126,18 +128,24 @@ public record Report(History history, Verdict verdict) {
     }
 
     String timeline() {
+        return "\nThe campaign, second by second\n" + new Timeline(history).overview()
+                + stories(EnumSet.allOf(Promise.class), TOLD_FOR_EACH_PROMISE);
+    }
+
+    /** The calls and faults around the first violations of each of those promises. */
+    public String stories(Set<Promise> promises, int violationsOfEach) {
         var timeline = new Timeline(history);
-        var text = new StringBuilder("\nThe campaign, second by second\n").append(timeline.overview());
-        for (Promise promise : Promise.values()) {
+        var text = new StringBuilder();
+        for (Promise promise : promises) {
             broken(promise).stream()
-                    .limit(TOLD_FOR_EACH_PROMISE)
+                    .limit(violationsOfEach)
                     .forEach(violation -> text.append("%n%s, %s: %s%n%s"
                             .formatted(promise, violation.subject(), violation.what(), timeline.storyOf(violation))));
         }
         return text.toString();
     }
 
-    private List<Violation> broken(Promise promise) {
+    public List<Violation> broken(Promise promise) {
         return verdict.violations().stream()
                 .filter(violation -> violation.promise() == promise)
                 .toList();

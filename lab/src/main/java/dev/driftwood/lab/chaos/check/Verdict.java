@@ -91,6 +91,10 @@ public record Verdict(
 
         List<Call> load = calls.stream().filter(call -> !audit.covers(call)).toList();
         CampaignCounts figures = CampaignCounts.of(load, history.faults().size(), invocations, conditions);
+        if (!figures.withMajority().reaches(LEAST_SUCCESS_WITH_MAJORITY)) {
+            violations.addAll(
+                    failuresAmong(CampaignCounts.acceptedWithMajority(invocations, conditions), figures, audited));
+        }
         violations.addAll(checkProgress(figures, audited));
         var isolation = new IsolationCheck(history, load, invocations, onTime);
         violations.addAll(isolation.violations());
@@ -113,11 +117,26 @@ public record Verdict(
                 .collect(toCollection(TreeSet::new));
     }
 
+    /** Never empty, since a campaign in which nothing was accepted has made no progress either. */
+    private static List<Violation> failuresAmong(List<Invocation> withMajority, CampaignCounts figures, Span audit) {
+        String shortfall = "with a majority, only " + figures.withMajority() + " accepted invocations succeeded";
+        if (withMajority.isEmpty()) {
+            return List.of(new Violation(Promise.PROGRESS, "the campaign", audit, shortfall));
+        }
+        return withMajority.stream()
+                .filter(invocation -> !CampaignCounts.succeeded(invocation))
+                .map(invocation -> invocation.breaks(
+                        Promise.PROGRESS,
+                        shortfall + ". This one "
+                                + invocation
+                                        .outcome()
+                                        .map(outcome -> "failed as " + outcome.error())
+                                        .orElse("never ended")))
+                .toList();
+    }
+
     private static List<Violation> checkProgress(CampaignCounts figures, Span audit) {
         var shortfalls = new ArrayList<String>();
-        if (!figures.withMajority().reaches(LEAST_SUCCESS_WITH_MAJORITY)) {
-            shortfalls.add("with a majority, only " + figures.withMajority() + " accepted invocations succeeded");
-        }
         if (!figures.offered().reaches(LEAST_SUCCESS)) {
             shortfalls.add("only " + figures.offered() + " valid invocations succeeded");
         }

@@ -281,6 +281,8 @@ class InvocationChecksTest {
     void failingValidWorkDoesNotPass() {
         story.call(APPENDER, standing(500, "failed")).audit().find(ID, standing(200, "failed"));
         assertThat(story.broken()).containsExactly(Promise.PROGRESS);
+        assertThat(new Report(story.history(), Verdict.on(story.history())).timeline())
+                .containsSubsequence("PROGRESS, " + ID, "This one failed as", "status=500");
     }
 
     @Test

@@ -7,10 +7,9 @@ import dev.driftwood.base.FormatVersion;
 import dev.driftwood.client.NodeClient;
 import dev.driftwood.lab.ChildJvm;
 import dev.driftwood.lab.chaos.Campaign;
+import dev.driftwood.lab.chaos.CampaignAssertions;
 import dev.driftwood.lab.chaos.Recording;
 import dev.driftwood.lab.chaos.check.Promise;
-import dev.driftwood.lab.chaos.check.Report;
-import dev.driftwood.lab.chaos.check.Violation;
 import dev.driftwood.lab.chaos.workload.Traffic;
 import dev.driftwood.lab.client.Retrying;
 import dev.driftwood.lab.cluster.ClusterSpec;
@@ -62,12 +61,9 @@ class RollingUpgradeCampaignTest {
                 .withJvmOptions("-XX:TieredStopAtLevel=1", "-XX:ActiveProcessorCount=2", "-cp", arguments[0]);
         var recording = new Recording(dir, SEED, PATIENCE, Traffic.MIXED, CLIENTS_PER_SECOND, System.out::println);
 
-        Report report = new Campaign(recording, spec, Set.of()).run(false, (stage, _) -> roll(stage));
+        new Campaign(recording, spec, Set.of()).run(false, (stage, _) -> roll(stage));
 
-        assertThat(report.verdict().violations())
-                .as(report.summary())
-                .extracting(Violation::promise)
-                .doesNotContainAnyElementsOf(EnumSet.range(Promise.SAVED, Promise.ALIKE));
+        CampaignAssertions.assertKept(recording, EnumSet.range(Promise.SAVED, Promise.ALIKE));
         System.out.println(DONE);
     }
 
