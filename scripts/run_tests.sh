@@ -20,6 +20,7 @@ readonly CORES_FOR_PROCESSES=3
 # The other queue runs beside that one, and most of its time goes to waiting for elections and leases.
 readonly CORES_FOR_OTHERS=5
 readonly CLASSES_IN_A_JVM=6
+readonly LINES_OF_A_FAILURE=6
 
 # Prints KIND MODULE CLASS. The last modules have the slowest tests, so they go first.
 list_classes() {
@@ -75,6 +76,18 @@ queue() { xargs -r -L 1 -P "$((($(nproc) + $1 - 1) / $1))" bash -c 'run_jvm "$@"
 
 total() { sed -nE "s/^\[ +([0-9]+) $1 +\]$/\1/p" "$reports"/*.log | awk '{ sum += $1 } END { print sum + 0 }'; }
 
+# digest LOG: each failed test with the start of its message. It comes last, since CI may keep only the end of the output.
+digest() {
+  if grep -q '^Failures (' "$1"; then
+    sed -n '/^Failures (/,/^Test run finished/p' "$1" | awk -v most="$LINES_OF_A_FAILURE" '
+      /^  [^ ]/ { test = $0 }
+      /^    => / { print "\nFAILED" test; left = most }
+      NF && left-- > 0'
+  else
+    printf '\nFAILED  %s\n' "$(basename "$1" .log)" && tail -n "$LINES_OF_A_FAILURE" "$1"
+  fi | cut -c -300
+}
+
 pattern=${1:-.}
 [ "$pattern" != --quick ] || pattern=.
 classes=$(list_classes "$pattern")
@@ -103,6 +116,7 @@ sed -nE 's/.* Failed as expected: //p' "$reports"/*.log | sort >"$reports/known-
 expected=$(wc -l <"$reports/known-issues")
 printf '\n%d failed as expected, each for an entry of docs/known-issues.md\n' "$expected"
 uniq -c "$reports/known-issues"
+while read -r log; do digest "$log"; done <"$reports/failed"
 printf '%d passed, %d failed, %d skipped\n' "$(total 'tests successful')" \
   "$(($(total 'tests failed') + unexplained))" "$(($(total '(tests|containers) (skipped|aborted)') - expected))"
 [ ! -s "$reports/failed" ]
