@@ -16,11 +16,19 @@ public interface Table extends TableView {
     boolean isEntryFull();
 
     /**
-     * Whether a node of format V37 put this command in the log. Another replica may have applied it with V37's code, so it
-     * must have exactly the effect that it had there.
+     * The format of the node that put this command in the log. Another replica may have applied it with that release's code,
+     * so it must have exactly the effect that it had there.
      */
+    default FormatVersion commandFormat() {
+        return FormatVersion.current();
+    }
+
     default boolean isCommandFromV37() {
-        return false;
+        return commandFormat() == FormatVersion.V37;
+    }
+
+    default boolean isCommandFromV40OrEarlier() {
+        return commandFormat().compareTo(FormatVersion.V40) <= 0;
     }
 
     /** A machine may do what is new in a format only once its group has reached that format. */

@@ -1,6 +1,7 @@
 package dev.driftwood.replication;
 
 import com.google.protobuf.ByteString;
+import dev.driftwood.base.FormatVersion;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -15,16 +16,16 @@ public final class MemoryTable implements Table {
     private final Map<MachineId, MemoryTable> others = new HashMap<>();
 
     private boolean isEntryFull;
-    private boolean isCommandFromV37;
+    private FormatVersion commandFormat = FormatVersion.current();
 
     /** It holds from now on, also for the tables that are reached through {@link #of}. */
-    public void setCommandsFromV37(boolean areFromV37) {
-        isCommandFromV37 = areFromV37;
+    public void takeCommandsFrom(FormatVersion format) {
+        commandFormat = format;
     }
 
     @Override
-    public boolean isCommandFromV37() {
-        return isCommandFromV37;
+    public FormatVersion commandFormat() {
+        return commandFormat;
     }
 
     /** From now on each command finds its entry full, and so takes the smallest step that it can. */
@@ -77,7 +78,7 @@ public final class MemoryTable implements Table {
     @Override
     public MemoryTable of(MachineId machine) {
         MemoryTable other = others.computeIfAbsent(machine, _ -> new MemoryTable());
-        other.isCommandFromV37 = isCommandFromV37;
+        other.commandFormat = commandFormat;
         return other;
     }
 

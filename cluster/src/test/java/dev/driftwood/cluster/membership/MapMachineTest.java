@@ -2,6 +2,7 @@ package dev.driftwood.cluster.membership;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.driftwood.base.FormatVersion;
 import dev.driftwood.cluster.balance.PlacementExclusions;
 import dev.driftwood.cluster.membership.wire.Drain;
 import dev.driftwood.cluster.membership.wire.MapCommand;
@@ -137,7 +138,7 @@ class MapMachineTest {
         var grown = new SimulatedCluster(first, 0).withSplits().settle();
         assertThat(grown.status().settled()).isTrue();
 
-        grown.state.setCommandsFromV37(true);
+        grown.state.takeCommandsFrom(FormatVersion.V37);
         grown.join(new Member(s0.id(), Role.COMPUTE, s0.rack(), s0.address()));
         assertThat(grown.settle().status().settled()).as("settled").isFalse();
 

@@ -149,7 +149,7 @@ public class LedgerTable {
         /** Replaces an unfinished entry with its ended form. */
         public Entry end(Entry unfinished, Ending ending, List<AppliedWrite> writes) {
             Request request = unfinished.getRequest();
-            boolean isIndexed = ending.hasFault() && !table.isCommandFromV37();
+            boolean isIndexed = ending.hasFault() && !table.isCommandFromV40OrEarlier();
             if (isIndexed) {
                 FailureIndex.put(
                         table,
@@ -288,7 +288,7 @@ public class LedgerTable {
                     table.delete(key(ENDED, entry.get().getSequence()));
                     table.delete(nameKey(entry.get().getRequest().getId()));
                     count(entry.get(), -1);
-                    if (entry.get().getEnding().hasFault() && !table.isCommandFromV37()) {
+                    if (entry.get().getEnding().hasFault() && !table.isCommandFromV40OrEarlier()) {
                         FailureIndex.remove(
                                 table, FailureIndex.positionOf(entry.get().getRequest()));
                     }

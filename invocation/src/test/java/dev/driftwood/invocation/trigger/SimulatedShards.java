@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.MessageLite;
 import com.google.protobuf.Parser;
+import dev.driftwood.base.FormatVersion;
 import dev.driftwood.invocation.home.v37.V37HomeMachine;
 import dev.driftwood.invocation.wire.Entry;
 import dev.driftwood.net.identity.NodeId;
@@ -56,7 +57,7 @@ public final class SimulatedShards {
 
         /** From now on its commands are those that a node of format V37 logged. */
         public Shard fromV37() {
-            tables.setCommandsFromV37(true);
+            tables.takeCommandsFrom(FormatVersion.V37);
             return this;
         }
 
@@ -114,8 +115,8 @@ public final class SimulatedShards {
         }
 
         @Override
-        public boolean isCommandFromV37() {
-            return all.isCommandFromV37();
+        public FormatVersion commandFormat() {
+            return all.commandFormat();
         }
 
         @Override

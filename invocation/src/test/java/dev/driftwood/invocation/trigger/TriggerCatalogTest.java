@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThatCode;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.BytesValue;
 import dev.driftwood.base.Deadline;
+import dev.driftwood.base.FormatVersion;
 import dev.driftwood.invocation.MemoryCatalog;
 import dev.driftwood.invocation.trigger.TriggerCatalog.PutResult;
 import dev.driftwood.replication.MemoryTable;
@@ -138,7 +139,7 @@ class TriggerCatalogTest {
 
     private static Event unmatched(String object, boolean isFromV37) {
         var table = new MemoryTable();
-        table.setCommandsFromV37(isFromV37);
+        table.takeCommandsFrom(isFromV37 ? FormatVersion.V37 : FormatVersion.current());
         Outbox outbox = Outbox.beside(table);
         outbox.publish(Event.newBuilder().setObject(object).build(), List.of(Outbox.UNMATCHED));
         return outbox.events(Outbox.UNMATCHED, Stage.WAITING, 0).findFirst().orElseThrow();

@@ -3,6 +3,7 @@ package dev.driftwood.replication.state;
 import static com.google.protobuf.UnsafeByteOperations.unsafeWrap;
 
 import com.google.protobuf.ByteString;
+import dev.driftwood.base.FormatVersion;
 import dev.driftwood.replication.MachineId;
 import dev.driftwood.replication.Table;
 import java.util.ArrayList;
@@ -31,18 +32,26 @@ final class RocksTable implements Table, AutoCloseable {
     private final ReadOptions reading;
     private final @Nullable PendingWrites pending;
     private final int machine;
-    private final boolean isCommandFromV37;
+    private final FormatVersion commandFormat;
     private final List<Cursor> cursors = new ArrayList<>();
     private final List<RocksTable> others = new ArrayList<>();
     private boolean closed;
 
     RocksTable(RocksDB db, ReadOptions reading, @Nullable PendingWrites pending, int machine) {
-        this(db, reading, pending, machine, false);
+        this(db, reading, pending, machine, FormatVersion.current());
+    }
+
+    RocksTable(RocksDB db, ReadOptions reading, @Nullable PendingWrites pending, int machine, boolean isFromV37) {
+        this(db, reading, pending, machine, isFromV37 ? FormatVersion.V37 : FormatVersion.current());
     }
 
     RocksTable(
-            RocksDB db, ReadOptions reading, @Nullable PendingWrites pending, int machine, boolean isCommandFromV37) {
-        this.isCommandFromV37 = isCommandFromV37;
+            RocksDB db,
+            ReadOptions reading,
+            @Nullable PendingWrites pending,
+            int machine,
+            FormatVersion commandFormat) {
+        this.commandFormat = commandFormat;
         this.db = db;
         this.reading = reading;
         this.pending = pending;
@@ -98,14 +107,14 @@ final class RocksTable implements Table, AutoCloseable {
     }
 
     @Override
-    public boolean isCommandFromV37() {
-        return isCommandFromV37;
+    public FormatVersion commandFormat() {
+        return commandFormat;
     }
 
     @Override
     public Table of(MachineId other) {
         checkOpen();
-        others.add(new RocksTable(db, reading, pending, other.value(), isCommandFromV37));
+        others.add(new RocksTable(db, reading, pending, other.value(), commandFormat));
         return others.getLast();
     }
 

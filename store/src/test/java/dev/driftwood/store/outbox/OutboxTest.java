@@ -2,6 +2,7 @@ package dev.driftwood.store.outbox;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.driftwood.base.FormatVersion;
 import dev.driftwood.replication.MemoryTable;
 import dev.driftwood.store.wire.Event;
 import dev.driftwood.store.wire.Notify;
@@ -18,9 +19,9 @@ class OutboxTest {
         var outbox = new Outbox(table);
         Event looping = Event.newBuilder().setObject("bucket/key").addCauses(7).build();
 
-        table.setCommandsFromV37(true);
+        table.takeCommandsFrom(FormatVersion.V37);
         IntStream.range(0, 1002).forEach(_ -> outbox.publish(looping, List.of(7L)));
-        table.setCommandsFromV37(false);
+        table.takeCommandsFrom(FormatVersion.current());
         IntStream.range(0, 5).forEach(_ -> outbox.publish(looping, List.of(7L)));
 
         assertThat(outbox.events(7, Stage.FAILED, 0))
