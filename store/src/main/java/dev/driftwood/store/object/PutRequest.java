@@ -1,5 +1,6 @@
 package dev.driftwood.store.object;
 
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Supplier;
@@ -9,14 +10,25 @@ import java.util.function.Supplier;
  *
  * @param trailer further entries of the metadata, which are asked for once the body has ended
  * @param original present if it is restored from a backup. It then fires no trigger
+ * @param keptAttributes taken from the version that it replaces, in the same step. They change in place, so no condition guards a copy of them
  */
 public record PutRequest(
         ObjectName name,
         Metadata metadata,
         Condition condition,
         Supplier<Map<String, String>> trailer,
-        Optional<Original> original) {
+        Optional<Original> original,
+        List<String> keptAttributes) {
     private static final Supplier<Map<String, String>> NO_TRAILER = Map::of;
+
+    public PutRequest(
+            ObjectName name,
+            Metadata metadata,
+            Condition condition,
+            Supplier<Map<String, String>> trailer,
+            Optional<Original> original) {
+        this(name, metadata, condition, trailer, original, List.of());
+    }
 
     public PutRequest(ObjectName name, Metadata metadata, Condition condition, Supplier<Map<String, String>> trailer) {
         this(name, metadata, condition, trailer, Optional.empty());
@@ -24,5 +36,9 @@ public record PutRequest(
 
     public PutRequest(ObjectName name, Metadata metadata, Condition condition) {
         this(name, metadata, condition, NO_TRAILER);
+    }
+
+    public PutRequest keeping(String attribute) {
+        return new PutRequest(name, metadata, condition, trailer, original, List.of(attribute));
     }
 }

@@ -145,6 +145,11 @@ final class KeyChange {
                 .setEtag(pieces.size() == 1 ? pieces.getFirst().getEtag() : etagOf("", pieces, pieces.size()))
                 .setContentType(write.hasAppend() ? Metadata.NONE.contentType() : write.getContentType())
                 .putAllUserMetadata(write.getUserMetadataMap());
+        for (String attribute : write.getKeptAttributesList()) {
+            next.removeUserMetadata(attribute);
+            current.map(replaced -> replaced.getUserMetadataMap().get(attribute))
+                    .ifPresent(value -> next.putUserMetadata(attribute, value));
+        }
         return publish(withInputs(next));
     }
 

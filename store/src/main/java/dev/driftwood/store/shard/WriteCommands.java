@@ -70,7 +70,8 @@ public final class WriteCommands {
                 .setPut(content)
                 .setContentType(request.metadata().contentType())
                 .putAllUserMetadata(request.metadata().user())
-                .putAllUserMetadata(request.trailer().get());
+                .putAllUserMetadata(request.trailer().get())
+                .addAllKeptAttributes(request.keptAttributes());
         request.original()
                 .ifPresent(original -> write.setIsRestored(true)
                         .setModifiedMillis(original.modified().toEpochMilli())

@@ -17,6 +17,7 @@ import dev.driftwood.store.wire.Cramped;
 import dev.driftwood.store.wire.Refusal;
 import dev.driftwood.store.wire.Write;
 import java.time.Duration;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 class ObjectMachineTest {
@@ -216,6 +217,25 @@ class ObjectMachineTest {
         shard.age(Duration.ofMinutes(6).toMillis());
 
         assertThat(shard.put("key", "text")).isInstanceOf(Written.class);
+    }
+
+    @Test
+    void aPutTakesAKeptAttributeFromTheVersionThatItReplacesEvenIfThatLacksIt() {
+        shard.result(MemoryShard.putting("k", "old", Condition.ALWAYS)
+                .putUserMetadata("@changed", "since")
+                .setTicket(shard.ticket()));
+        var rewrite = MemoryShard.putting("k", "new", Condition.ALWAYS)
+                .putAllUserMetadata(Map.of("@changed", "stale", "@removed", "stale", "own", "new"))
+                .addKeptAttributes("@changed")
+                .addKeptAttributes("@removed");
+
+        shard.result(rewrite.setTicket(shard.ticket()));
+
+        assertThat(shard.view()
+                        .locate(WriteCommands.locateTargetOf(rewrite))
+                        .getVersion()
+                        .getUserMetadataMap())
+                .isEqualTo(Map.of("@changed", "since", "own", "new"));
     }
 
     private WriteResult putIf(Condition condition) {
