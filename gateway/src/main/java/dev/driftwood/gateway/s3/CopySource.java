@@ -22,9 +22,6 @@ final class CopySource {
 
     private static final Pattern FIRST_AND_LAST = Pattern.compile("bytes=(\\d{1,18})-(\\d{1,18})");
 
-    /** How version 2 of the AWS CLI names its command, in its later and its earlier releases. */
-    private static final Pattern MOVE_COMMAND = Pattern.compile("\\bcommand[#/]s3\\.mv\\b");
-
     private CopySource() {}
 
     static ObjectName nameIn(Request request) throws RequestFailure {
@@ -39,14 +36,6 @@ final class CopySource {
             throw ErrorCode.NOT_IMPLEMENTED.because("The only parameter of a copy's source is versionId.");
         }
         return VersionIds.parse(Stream.of(source).skip(1).findAny());
-    }
-
-    /** Nothing else tells a move's copy from a change of metadata, and the delete that follows it would lose the object. */
-    static void refuseAMoveOntoItself(Request request) throws RequestFailure {
-        if (MOVE_COMMAND.matcher(request.header("User-Agent").orElse("")).find()) {
-            throw ErrorCode.INVALID_REQUEST.because(
-                    "A move onto itself would delete the object. To change its metadata, use `aws s3 cp`.");
-        }
     }
 
     /** The bytes that the request's headers select, pinned. */

@@ -50,8 +50,12 @@ final class DeleteOperations {
 
     Response one(ObjectName name, Request request, Caller caller) throws RequestFailure {
         OptionalLong id = VersionIds.in(request);
-        WriteResult.Written written =
-                delete(name, Preconditions.forWrite(request, name, caller), id, caller, Api.deadline());
+        Condition condition = Preconditions.forWrite(request, name, caller);
+        Deadline deadline = Api.deadline();
+        if (id.isEmpty() && condition.equals(Condition.ALWAYS)) {
+            new SelfMoveGuard(storage.store()).admitDelete(name, request, deadline);
+        }
+        WriteResult.Written written = delete(name, condition, id, caller, deadline);
         Response response = Response.empty(204);
         if (written.isDeleteMarker()) {
             response.with(VersionIds.DELETE_MARKER, "true");

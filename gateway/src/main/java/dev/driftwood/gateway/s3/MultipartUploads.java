@@ -93,7 +93,11 @@ final class MultipartUploads {
         ObjectName part = partName(name, request, caller);
         ObjectSlice source = CopySource.open(storage, request, caller, deadline);
         var put = new PutRequest(part, SelfCopyInParts.notesOn(source, name), Condition.ALWAYS);
-        return CopySource.result("CopyPartResult", copies.copy(request, put, source, deadline));
+        CopyOperations.Copied copied = copies.copy(request, put, source, deadline);
+        if (!source.object().name().equals(name)) {
+            new SelfMoveGuard(storage.store()).release(source.object(), request, Api.deadline());
+        }
+        return CopySource.result("CopyPartResult", copied);
     }
 
     Response complete(ObjectName name, Request request, Caller caller) throws IOException {
@@ -140,14 +144,19 @@ final class MultipartUploads {
             return completed(request, name, etag, S3StoreAdapter.written(name, end));
         }
         requireAnnouncedSize(request, parts);
-        Condition guarded = SelfCopyInParts.guard(
+        SelfCopyInParts.Guard guard = SelfCopyInParts.guard(
                 request, upload, parts, condition, () -> storage.store().open(name, Api.deadline()));
         request.hold(DeleteOperations.bytesWhileDeleting(parts.size()));
         Map<String, String> checksums = new MultipartChecksums(
                         parts, (kind, slices) -> storage.digest(kind, slices, Api.deadline()))
                 .verify(request, named.stream().map(NamedPart::elements).toList());
         var put = new PutRequest(
-                name, upload.metadata().with(ObjectParts.attributeOf(parts)).with(checksums), guarded);
+                name,
+                upload.metadata()
+                        .with(ObjectParts.attributeOf(parts))
+                        .with(checksums)
+                        .with(guard.attributes()),
+                guard.condition());
         List<ObjectVersion> linked = new ArrayList<>();
         for (ObjectSlice part : parts) {
             linked.add(besideTheTarget(upload, part));

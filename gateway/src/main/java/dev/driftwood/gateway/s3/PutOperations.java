@@ -51,21 +51,24 @@ final class PutOperations {
         // Copying an old version onto its key is how it is restored.
         ObjectSlice named = CopySource.open(storage, request, caller, deadline);
         if (!named.object().name().equals(name) || !named.object().place().isLatest()) {
-            return copy(name, request, condition, named, deadline);
+            Response copied = copy(request, putFor(name, request, condition, named, Map.of()), named, deadline);
+            new SelfMoveGuard(storage.store()).release(named.object(), request, Api.deadline());
+            return copied;
         }
         // Tools move by a copy and a delete. As in S3, only this keeps an object that is moved to where it is.
         if (!request.header(DIRECTIVE).orElse("").equals("REPLACE")) {
             throw ErrorCode.INVALID_REQUEST.because(
                     "A copy onto itself needs " + DIRECTIVE + ": REPLACE, or it would change nothing.");
         }
-        CopySource.refuseAMoveOntoItself(request);
+        Map<String, String> mark = SelfMoveGuard.admitCopy(request);
         // That is how tools change metadata. It may replace only the version that it copies, or it would undo a write.
         for (int tries = 0; tries < MAX_SELF_COPIES && (tries == 0 || !deadline.hasPassed()); tries++) {
             ObjectSlice source = tries == 0 ? named : CopySource.open(storage, request, caller, deadline);
             Preconditions.require(condition, source.object());
+            PutRequest put = putFor(
+                    name, request, new Condition.VersionIs(source.object().version()), source, mark);
             try {
-                return copy(
-                        name, request, new Condition.VersionIs(source.object().version()), source, deadline);
+                return copy(request, replacesTags(request) ? put : put.keeping(Tags.ATTRIBUTE), source, deadline);
             } catch (RequestFailure failure) {
                 if (failure.code() != ErrorCode.PRECONDITION_FAILED) {
                     throw failure;
@@ -76,21 +79,27 @@ final class PutOperations {
                 "The object changed while it was copied onto itself. The copy was not applied: send it again.");
     }
 
-    private Response copy(ObjectName name, Request request, Condition condition, ObjectSlice source, Deadline deadline)
-            throws IOException {
+    private static PutRequest putFor(
+            ObjectName name, Request request, Condition condition, ObjectSlice source, Map<String, String> mark)
+            throws RequestFailure {
         Metadata metadata = switch (request.header(DIRECTIVE).orElse("COPY")) {
             case "COPY" -> source.object().metadata();
             case "REPLACE" -> ObjectHeaders.toMetadata(request);
             default -> throw ErrorCode.INVALID_ARGUMENT.because("The metadata directive is COPY or REPLACE.");
         };
-        CopyOperations.Copied copied = copies.copy(
-                request,
-                new PutRequest(
-                        name,
-                        metadata.with(attributesOfCopy(request, source.object().metadata())),
-                        condition),
-                source,
-                deadline);
+        return new PutRequest(
+                name,
+                metadata.with(attributesOfCopy(request, source.object().metadata()))
+                        .with(mark),
+                condition);
+    }
+
+    private static boolean replacesTags(Request request) {
+        return request.headers().contains("x-amz-tagging-directive", "REPLACE", false);
+    }
+
+    private Response copy(Request request, PutRequest put, ObjectSlice source, Deadline deadline) throws IOException {
+        CopyOperations.Copied copied = copies.copy(request, put, source, deadline);
         Response response = ObjectHeaders.describe(CopySource.result("CopyObjectResult", copied), copied.written());
         long sourceId = source.object().place().id();
         return sourceId == 0 ? response : response.with(CopySource.HEADER + "-version-id", sourceId);
@@ -98,7 +107,7 @@ final class PutOperations {
 
     /** A copy is one part with the same bytes, and its tags have a directive of their own. */
     private static Map<String, String> attributesOfCopy(Request request, Metadata source) throws RequestFailure {
-        boolean replacesTags = request.headers().contains("x-amz-tagging-directive", "REPLACE", false);
+        boolean replacesTags = replacesTags(request);
         Tags sent = Tags.inHeaderOf(request);
         if (!replacesTags && !sent.pairs().isEmpty()) {
             throw ErrorCode.INVALID_REQUEST.because(
@@ -110,6 +119,8 @@ final class PutOperations {
                 Tags.ATTRIBUTE,
                 (replacesTags ? sent : Tags.of(source)).encode(),
                 ObjectParts.ATTRIBUTE,
+                "",
+                SelfMoveGuard.ATTRIBUTE,
                 "",
                 ObjectParts.CHECKSUMS,
                 "",

@@ -35,8 +35,10 @@ final class SelfCopyInParts {
                 : Metadata.NONE;
     }
 
-    /** The condition for the write that completes the upload, in place of the one that was {@code asked} for. */
-    static Condition guard(
+    /** What the write that completes the upload takes: a condition in place of the one that was asked for, and further attributes. */
+    record Guard(Condition condition, Map<String, String> attributes) {}
+
+    static Guard guard(
             Request completion,
             MultipartUpload upload,
             List<ObjectSlice> parts,
@@ -48,7 +50,7 @@ final class SelfCopyInParts {
                 .distinct()
                 .toList();
         if (versions.isEmpty()) {
-            return asked;
+            return new Guard(asked, Map.of());
         }
         if (versions.size() > 1) {
             throw ErrorCode.PRECONDITION_FAILED.because("The object changed while it was copied onto itself.");
@@ -60,10 +62,10 @@ final class SelfCopyInParts {
             Preconditions.require(asked, source.get());
             if (areAllOf(source.get(), parts)) {
                 requireNewMetadata(completion, upload.metadata(), source.get());
-                CopySource.refuseAMoveOntoItself(completion);
+                return new Guard(new Condition.VersionIs(version), SelfMoveGuard.admitCopy(completion));
             }
         }
-        return new Condition.VersionIs(version);
+        return new Guard(new Condition.VersionIs(version), Map.of());
     }
 
     private static boolean areAllOf(ObjectVersion source, List<ObjectSlice> parts) {

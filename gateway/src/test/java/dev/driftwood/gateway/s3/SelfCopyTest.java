@@ -14,6 +14,7 @@ import dev.driftwood.invocation.function.Grants;
 import dev.driftwood.store.ObjectStore;
 import dev.driftwood.store.object.Condition;
 import dev.driftwood.store.object.Metadata;
+import dev.driftwood.store.object.Mutation;
 import dev.driftwood.store.object.ObjectName;
 import dev.driftwood.store.object.ObjectVersion;
 import dev.driftwood.store.object.PutRequest;
@@ -26,6 +27,7 @@ import java.lang.reflect.Proxy;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -40,6 +42,8 @@ class SelfCopyTest {
     private int overtakings;
     private boolean deletes;
     private boolean replaces = true;
+    private Runnable whileCopying = () -> {};
+    private Instant dateOfCopy = Instant.EPOCH;
 
     @Test
     void itDoesNotUndoAPut() throws IOException {
@@ -100,10 +104,53 @@ class SelfCopyTest {
         assertThat(copy("User-Agent", "aws-cli/2.9.19 " + command)).isEqualTo(status);
     }
 
-    private int copy(String header, String value) throws IOException {
+    @ParameterizedTest
+    @CsvSource({"COPY, a=new, a=new", "COPY, '', ''", "REPLACE, a=new, ''"})
+    void itUndoesAChangeOfTagsOnlyIfItIsToldToReplaceThem(String directive, String changed, String left)
+            throws IOException {
+        set(Tags.ATTRIBUTE, "a=old");
+        whileCopying = () -> set(Tags.ATTRIBUTE, changed);
+
+        assertThat(copy("x-amz-tagging-directive", directive)).isEqualTo(200);
+
+        assertThat(Tags.of(current.orElseThrow().metadata()).encode()).isEqualTo(left);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"User-Agent, aws-cli/1.45.11, 400", "Authorization, AWS4-HMAC-SHA256, 400", "User-Agent, s3fs/1.90, 204"
+    })
+    void aToolThatDoesNotSayWhenItMovesIsRefusedTheDeleteThatFollows(String header, String value, int status)
+            throws IOException {
+        dateOfCopy = Instant.now();
+        assertThat(copy(header, value)).isEqualTo(200);
+
+        assertThat(delete(header, value)).isEqualTo(status);
+        assertThat(current.isPresent()).isEqualTo(status == 400);
+    }
+
+    @Test
+    void butNotAfterACopyToAnotherName() throws IOException {
+        dateOfCopy = Instant.now();
+        assertThat(copy("User-Agent", "aws-cli/1.45")).isEqualTo(200);
+        assertThat(copyTo(ObjectName.parse("box/moved"), "User-Agent", "aws-cli/1.45"))
+                .isEqualTo(200);
+
+        assertThat(delete("User-Agent", "aws-cli/1.45")).isEqualTo(204);
+    }
+
+    @Test
+    void norLater() throws IOException {
+        dateOfCopy = Instant.now().minus(SelfMoveGuard.WINDOW).minusSeconds(60);
+        assertThat(copy("User-Agent", "aws-cli/1.45")).isEqualTo(200);
+
+        assertThat(delete("User-Agent", "aws-cli/1.45")).isEqualTo(204);
+    }
+
+    private S3StoreAdapter storage() {
         InvocationHandler calls = (_, method, arguments) -> switch (method.getName()) {
             case "open" -> current;
             case "bucketExists" -> true;
+            case "write" -> write((Mutation) arguments[0]);
             case "put" -> put((PutRequest) arguments[0]);
             default -> throw new UnsupportedOperationException(method.getName());
         };
@@ -111,6 +158,48 @@ class SelfCopyTest {
                 Proxy.newProxyInstance(getClass().getClassLoader(), new Class<?>[] {ObjectStore.class}, calls);
         var admission = new RequestAdmission(
                 new Budget("objects", 64 << 20), new AdmissionController(1, () -> Duration.ZERO, System::nanoTime));
+        return new S3StoreAdapter(store, admission, _ -> true);
+    }
+
+    private WriteResult write(Mutation mutation) {
+        if (mutation instanceof Mutation.SetAttribute change) {
+            set(change.attribute(), change.value());
+        } else {
+            current = Optional.empty();
+        }
+        return new WriteResult.Written(1, 0, "");
+    }
+
+    private void set(String attribute, String value) {
+        current = current.map(old -> new ObjectVersion(
+                NAME,
+                old.version(),
+                0,
+                old.etag(),
+                old.modified(),
+                old.metadata().with(Map.of(attribute, value))));
+    }
+
+    private int delete(String header, String value) throws IOException {
+        var request = new Request(
+                "DELETE",
+                RequestTarget.parse("/" + NAME),
+                new DefaultHttpHeaders().add(header, value),
+                0,
+                InputStream.nullInputStream(),
+                () -> 0);
+        try {
+            return new DeleteOperations(storage()).one(NAME, request, OWNER).status();
+        } catch (RequestFailure failure) {
+            return failure.code().status();
+        }
+    }
+
+    private int copy(String header, String value) throws IOException {
+        return copyTo(NAME, header, value);
+    }
+
+    private int copyTo(ObjectName target, String header, String value) throws IOException {
         var headers =
                 new DefaultHttpHeaders().add(CopySource.HEADER, NAME.toString()).add(header, value);
         if (replaces) {
@@ -119,15 +208,17 @@ class SelfCopyTest {
         var request =
                 new Request("PUT", RequestTarget.parse("/" + NAME), headers, 0, InputStream.nullInputStream(), () -> 0);
         try {
-            return new PutOperations(new S3StoreAdapter(store, admission, _ -> true))
-                    .copy(NAME, request, OWNER)
-                    .status();
+            return new PutOperations(storage()).copy(target, request, OWNER).status();
         } catch (RequestFailure failure) {
             return failure.code().status();
         }
     }
 
     private WriteResult put(PutRequest put) {
+        if (!put.name().equals(NAME)) {
+            return new WriteResult.Written(1, 0, "");
+        }
+        whileCopying.run();
         ObjectVersion copied = current.orElseThrow();
         long latest = copied.version();
         if (overtakings-- > 0) {
@@ -137,7 +228,8 @@ class SelfCopyTest {
                 && (current.isEmpty() || expected != latest)) {
             return new WriteResult.ConditionFailed(current.isPresent());
         }
-        current = Optional.of(version(latest + 1, copied.etag()));
+        current = Optional.of(new ObjectVersion(NAME, latest + 1, 0, copied.etag(), dateOfCopy, put.metadata()));
+        put.keptAttributes().forEach(kept -> set(kept, copied.metadata().user().getOrDefault(kept, "")));
         return new WriteResult.Written(latest + 1, 0, "");
     }
 
