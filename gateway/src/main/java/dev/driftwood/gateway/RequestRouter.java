@@ -148,8 +148,8 @@ final class RequestRouter implements HttpHandler {
             RequestTarget target = request.target().inBucket(ObjectName.checkBucket(bucketInHost.get()));
             return request.withHead(target, request.headers());
         }
-        if (api instanceof S3Api) {
-            addressing.requirePathStyle(exchange.host());
+        if (api instanceof S3Api objects) {
+            addressing.requirePathStyle(exchange.host(), objects::hasBucket);
         }
         return request;
     }

@@ -32,6 +32,11 @@ public record BucketSettings(Catalog catalog) {
         return valueIn(catalog.lastKnown().get(BucketEntries.BUCKETS, bucket), name);
     }
 
+    /** Whether this node's copy of the catalog has the bucket. It never blocks. */
+    public boolean isKnown(String bucket) {
+        return BucketEntries.liveIn(catalog.lastKnown(), bucket).isPresent();
+    }
+
     /** Every value as it is now. */
     public Map<String, ByteString> all(String bucket, Deadline deadline) {
         return BucketEntries.liveIn(catalog.latest(deadline), bucket)

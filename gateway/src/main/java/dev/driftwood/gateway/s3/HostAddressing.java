@@ -7,6 +7,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
+import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
@@ -25,12 +26,16 @@ public final class HostAddressing {
 
     private final List<String> domains;
     private final List<String> ownNames;
+    private final List<String> certifiedNames;
 
     /**
      * @param domains each is path-style itself, and has a name under it for every bucket
      * @param ownNames further names of this node, which are path-style and have no buckets under them
+     * @param certifiedNames those in its certificate, which may be its own, wildcards, or buckets'
      */
-    public HostAddressing(Collection<String> domains, Collection<String> ownNames) {
+    public HostAddressing(Collection<String> domains, Collection<String> ownNames, Collection<String> certifiedNames) {
+        this.certifiedNames =
+                certifiedNames.stream().map(HostAddressing::nameIn).toList();
         this.domains = Stream.concat(domains.stream(), LOCAL_DOMAINS.stream())
                 .map(HostAddressing::nameIn)
                 .sorted(Comparator.comparingInt(String::length).reversed())
@@ -39,23 +44,45 @@ public final class HostAddressing {
                 .toList();
     }
 
+    public HostAddressing(Collection<String> domains, Collection<String> ownNames) {
+        this(domains, ownNames, List.of());
+    }
+
     /** The bucket that a {@code Host} header names. The longest domain that fits decides. */
     public Optional<String> bucketIn(String host) {
         String name = nameIn(host);
-        if (!ownNames.contains(name)) {
-            for (String domain : domains) {
-                if (name.endsWith("." + domain)) {
-                    return Optional.of(name.substring(0, name.length() - domain.length() - 1));
-                }
-            }
-        }
-        return Optional.empty();
+        return ownNames.contains(name) || certifiedNames.contains(name)
+                ? Optional.empty()
+                : labelsBefore(domains.stream(), name);
+    }
+
+    private static Optional<String> labelsBefore(Stream<String> domains, String name) {
+        return domains.filter(domain -> name.endsWith("." + domain))
+                .findFirst()
+                .map(domain -> name.substring(0, name.length() - domain.length() - 1));
     }
 
     /** For a host that names no bucket: refuses it unless it is certain that the path does. */
-    public void requirePathStyle(String host) throws RequestFailure {
+    public void requirePathStyle(String host, Predicate<String> isBucket) throws RequestFailure {
         String name = nameIn(host);
-        if (!ownNames.contains(name) && !WITHOUT_DOMAIN.matcher(name).matches()) {
+        if (domains.contains(name) || WITHOUT_DOMAIN.matcher(name).matches()) {
+            return;
+        }
+        Optional<String> bucket = ownNames.contains(name)
+                ? labelsBefore(domains.stream(), name).filter(isBucket)
+                : labelsBefore(
+                                Stream.concat(
+                                        ownNames.stream(),
+                                        certifiedNames.stream().map(each -> each.replace("*.", ""))),
+                                name)
+                        .filter(_ -> certifiedNames.contains(name));
+        if (bucket.isPresent()) {
+            throw ErrorCode.INVALID_REQUEST.because(
+                    "The host name " + name + " may mean this node or the bucket " + bucket.get()
+                            + ". Nothing was done. If it is an endpoint, add it to the setting http.domains."
+                            + " If it is a bucket's, give the node and its certificate only a wildcard for it.");
+        }
+        if (!ownNames.contains(name) && !certifiedNames.contains(name)) {
             throw ErrorCode.INVALID_REQUEST.because("This node does not know the host name " + name
                     + ", so it cannot tell whether that names a bucket. Nothing was done. Add the host name of your"
                     + " endpoint to the setting http.domains, or use an IP address.");

@@ -12,6 +12,7 @@ import dev.driftwood.gateway.http.Response;
 import dev.driftwood.gateway.route.Api;
 import dev.driftwood.gateway.route.RequestAdmission;
 import dev.driftwood.replication.map.KeyHash;
+import dev.driftwood.store.BucketSettings;
 import dev.driftwood.store.ObjectStore;
 import dev.driftwood.store.object.InvalidNameException;
 import dev.driftwood.store.object.ObjectVersion;
@@ -60,6 +61,12 @@ public final class S3Api implements Api {
         this.versions = new VersioningOperations(storage);
         this.tags = new TagOperations(storage);
         this.forms = new FormUploads(storage, authenticator);
+    }
+
+    /** It asks nobody while this node has a lease on the catalog. */
+    public boolean hasBucket(String name) {
+        storage.store().catalog().renewIfQuick(Api.deadline());
+        return new BucketSettings(storage.store().catalog()).isKnown(name);
     }
 
     public CorsRules cors() {

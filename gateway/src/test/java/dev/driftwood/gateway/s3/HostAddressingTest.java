@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.driftwood.gateway.http.RequestFailure;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -39,13 +40,31 @@ class HostAddressingTest {
             })
     void anAddressADomainItselfAndTheNodesOwnNamesArePathStyle(String host) throws RequestFailure {
         assertThat(addressing.bucketIn(host)).isEmpty();
-        addressing.requirePathStyle(host);
+        addressing.requirePathStyle(host, "photos"::equals);
     }
 
     @ParameterizedTest
     @ValueSource(strings = {"photos.s3.example.org", "photos.node:7400", "photos.s0.internal", "photos.notexample.com"})
     void anyOtherNameIsRefused(String host) {
         assertThat(addressing.bucketIn(host)).isEmpty();
-        assertThatThrownBy(() -> addressing.requirePathStyle(host)).hasMessageContaining("http.domains");
+        assertThatThrownBy(() -> addressing.requirePathStyle(host, _ -> false)).hasMessageContaining("http.domains");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"s3.site.test, other.test", "other.test, s3.site.test", "other.test, *.s3.site.test"})
+    void aNameInTheCertificateThatMayBeABucketsIsRefused(String domain, String certified) throws RequestFailure {
+        var node =
+                new HostAddressing(List.of(domain), List.of(), List.of(certified, "thumbs.s3.site.test", "lone.test"));
+
+        assertThat(node.bucketIn("thumbs.s3.site.test")).isEmpty();
+        assertThatThrownBy(() -> node.requirePathStyle("thumbs.s3.site.test", _ -> false))
+                .hasMessageContaining("or the bucket thumbs");
+        node.requirePathStyle("lone.test", _ -> true);
+    }
+
+    @Test
+    void soIsTheNodesOwnNameOnceABucketHasItToo() {
+        assertThatThrownBy(() -> addressing.requirePathStyle("s0.example.com", "s0"::equals))
+                .hasMessageContaining("or the bucket s0");
     }
 }

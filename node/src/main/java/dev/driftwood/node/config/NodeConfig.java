@@ -91,7 +91,7 @@ public record NodeConfig(
                 membership(file, name, disks),
                 store(file, disks, memory),
                 functions(file, dataDir, memory),
-                gateway(file, encryption, peerAddress, memory));
+                gateway(file, name, encryption, peerAddress, memory));
     }
 
     private static Membership.Settings membership(ConfigFile file, String name, DiskFolders disks)
@@ -153,7 +153,8 @@ public record NodeConfig(
     }
 
     private static Gateway.Settings gateway(
-            ConfigFile file, TlsPorts encryption, Address peerAddress, MemoryPlan memory) throws BadConfiguration {
+            ConfigFile file, String name, TlsPorts encryption, Address peerAddress, MemoryPlan memory)
+            throws BadConfiguration {
         Address listen = file.optional(Setting.HTTP_LISTEN, Address::parse)
                 .orElse(new Address(peerAddress.host(), DEFAULT_HTTP_PORT));
         var credentials = new Credentials(
@@ -164,11 +165,13 @@ public record NodeConfig(
         List<String> domains = file.optional(Setting.HTTP_DOMAINS, SettingParsers.listOf(SettingParsers::domain))
                 .orElse(List.of());
         var ownNames = new ArrayList<>(List.of(peerAddress.host(), listen.host()));
-        encryption.tls().ifPresent(tls -> ownNames.addAll(tls.hostNames()));
+        var certifiedNames = new ArrayList<String>();
+        encryption.tls().ifPresent(tls -> certifiedNames.addAll(tls.hostNames()));
+        certifiedNames.stream().filter(host -> host.startsWith(name + ".")).forEach(ownNames::add);
         return new Gateway.Settings(
                 listen.resolve(),
                 encryption.at(TlsPorts.Port.CLIENTS, listen),
-                new HostAddressing(domains, ownNames),
+                new HostAddressing(domains, ownNames, certifiedNames),
                 credentials,
                 new UrlLifetime(file.valueOr("7d", Setting.MAX_URL_LIFE, SettingParsers::duration)),
                 file.valueOr(
