@@ -26,6 +26,10 @@ final class LifecycleDocument {
     private static final String NEWER = "NewerNoncurrentVersions";
     private static final String LONE_MARKERS = "ExpiredObjectDeleteMarker";
     private static final int MAX_NEWER_VERSIONS = 100;
+
+    /** Earlier ones are numbers that were taken for seconds, or a program's unset times. */
+    private static final Instant EARLIEST_DATE = Instant.parse("1972-01-01T00:00:00Z");
+
     private static final int MAX_ID_LENGTH = 255;
     private static final Map<String, Set<String>> SCHEMA = Map.of(
             ROOT,
@@ -138,13 +142,13 @@ final class LifecycleDocument {
     private static long millisOf(XmlElement date) throws RequestFailure {
         try {
             Instant when = OffsetDateTime.parse(date.text().strip()).toInstant();
-            if (when.equals(when.truncatedTo(ChronoUnit.DAYS))) {
+            if (when.equals(when.truncatedTo(ChronoUnit.DAYS)) && !when.isBefore(EARLIEST_DATE)) {
                 return when.toEpochMilli();
             }
         } catch (DateTimeException | ArithmeticException _) {
             // As below.
         }
-        throw ErrorCode.INVALID_ARGUMENT.because("A Date is a midnight in UTC, as in 2030-01-31T00:00:00Z.");
+        throw ErrorCode.INVALID_ARGUMENT.because("A Date is a midnight in UTC after 1971, as in 2030-01-31T00:00:00Z.");
     }
 
     static Response describe(LifecycleRules rules) {
