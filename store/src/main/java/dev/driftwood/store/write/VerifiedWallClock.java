@@ -13,8 +13,8 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.LongPredicate;
 
 /**
- * Dates this node's writes. Objects expire by their dates, so a clock that is far behind would get new ones deleted. The clock is
- * therefore compared with other nodes' before its first use and whenever it has jumped back, and their time is used if it is behind.
+ * Dates this node's writes. Tools that synchronise go by those dates. So the clock is compared with other nodes' before its first use,
+ * whenever it has jumped, and once a minute, and their time is used if it is behind.
  */
 public final class VerifiedWallClock {
     /** As S3 allows its clients. Expiry counts in days. */
@@ -33,10 +33,9 @@ public final class VerifiedWallClock {
     public record Readings(List<Long> millis, boolean lackAnotherNode, boolean areOfAMajority) {}
 
     /** @param origin the wall clock less the monotonic one, which changes only when the former jumps */
-    private record Verdict(long origin, long behindMillis, Optional<Deadline> end) {
+    private record Verdict(long origin, long behindMillis, boolean isConfirmed, Deadline end) {
         boolean holdsAt(long presentOrigin) {
-            return Math.abs(presentOrigin - origin) <= TOLERANCE_MILLIS
-                    && end.filter(Deadline::hasPassed).isEmpty();
+            return Math.abs(presentOrigin - origin) <= TOLERANCE_MILLIS;
         }
     }
 
@@ -51,17 +50,30 @@ public final class VerifiedWallClock {
         this.others = others;
     }
 
-    Instant now(KeyHash key, Deadline deadline) {
+    public Instant now(KeyHash key, Deadline deadline) {
         long own = wallClock.millis();
         long origin = own - TimeUnit.NANOSECONDS.toMillis(clock.nanos());
-        long behind = verdict.filter(last -> last.holdsAt(origin))
+        Optional<Verdict> last = verdict.filter(known -> known.holdsAt(origin));
+        long behind = last.filter(known -> !known.end().hasPassed())
                 .map(Verdict::behindMillis)
-                .orElseGet(() -> compare(own, origin, key, deadline));
+                .orElseGet(() -> last.filter(Verdict::isConfirmed).isPresent()
+                        ? recheck(own, origin, key, deadline)
+                        : compare(own, origin, key, deadline));
         return Instant.ofEpochMilli(own + behind);
     }
 
+    /** A clock that a majority has confirmed stays in use meanwhile, and also if nobody answers. */
+    private long recheck(long own, long origin, KeyHash key, Deadline deadline) {
+        verdict = Optional.of(new Verdict(origin, 0, true, Deadline.after(clock, RECHECK_INTERVAL)));
+        return judge(others.read(key, acceptableTo(own), deadline.atMost(PATIENCE)), own, origin);
+    }
+
+    private static LongPredicate acceptableTo(long own) {
+        return other -> other - own <= TOLERANCE_MILLIS;
+    }
+
     private long compare(long own, long origin, KeyHash key, Deadline deadline) {
-        LongPredicate acceptable = other -> other - own <= TOLERANCE_MILLIS;
+        LongPredicate acceptable = acceptableTo(own);
         Duration patience = PATIENCE;
         Readings readings = others.read(key, acceptable, deadline.atMost(patience));
         while (readings.lackAnotherNode()) {
@@ -71,20 +83,21 @@ public final class VerifiedWallClock {
             patience = patience.plus(PATIENCE);
             readings = others.read(key, acceptable, deadline.atMost(patience));
         }
+        return judge(readings, own, origin);
+    }
+
+    private long judge(Readings readings, long own, long origin) {
         // Of two in the middle it takes the later, which can only keep an object for longer.
         long median = readings.millis().stream()
                 .sorted()
                 .skip(readings.millis().size() / 2)
                 .findFirst()
                 .orElse(own);
-        long behind = acceptable.test(median) ? 0 : median - own;
+        long behind = acceptableTo(own).test(median) ? 0 : median - own;
         if (readings.areOfAMajority()) {
-            // A cluster of one may grow, and the newcomers' clocks then decide what expires.
+            // A cluster of one may grow, and the newcomers' clocks then count.
             boolean isConfirmed = behind == 0 && readings.millis().size() > 1;
-            verdict = Optional.of(new Verdict(
-                    origin,
-                    behind,
-                    isConfirmed ? Optional.empty() : Optional.of(Deadline.after(clock, RECHECK_INTERVAL))));
+            verdict = Optional.of(new Verdict(origin, behind, isConfirmed, Deadline.after(clock, RECHECK_INTERVAL)));
         }
         return behind;
     }

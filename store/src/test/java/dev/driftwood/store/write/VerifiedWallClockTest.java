@@ -88,6 +88,25 @@ class VerifiedWallClockTest {
         assertThat(date()).isEqualTo(NOW);
     }
 
+    @Test
+    void aClockThatWasWrongWithTheOthersFollowsThemOnceTheyAreRight() {
+        assertThat(date()).isEqualTo(NOW);
+        others = List.of(NOW, NOW + YEAR, NOW + YEAR);
+        clock.sleep(Duration.ofMinutes(1));
+
+        assertThat(List.of(date(), date())).containsOnly(NOW + YEAR);
+    }
+
+    @Test
+    void aConfirmedClockStaysInUseWhileNobodyAnswers() {
+        assertThat(date()).isEqualTo(NOW);
+        others = List.of(NOW);
+        clock.sleep(Duration.ofMinutes(1));
+
+        assertThat(List.of(date(), date())).containsOnly(NOW);
+        assertThat(questions).isEqualTo(2);
+    }
+
     private long date() {
         return verified.now(KeyHash.of("b/k"), Deadline.after(clock, Duration.ofSeconds(5)))
                 .toEpochMilli();
