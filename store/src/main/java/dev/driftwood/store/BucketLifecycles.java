@@ -8,20 +8,53 @@ import dev.driftwood.store.catalog.CatalogSnapshot;
 import dev.driftwood.store.lifecycle.BucketLifecycle;
 import dev.driftwood.store.lifecycle.LifecycleSource;
 import dev.driftwood.store.peer.ShardClient;
+import dev.driftwood.store.shard.VersionAges;
 import dev.driftwood.store.wire.LifecycleRule;
 import dev.driftwood.store.wire.LifecycleRules;
 import dev.driftwood.store.wire.SegmentRevision;
+import java.time.InstantSource;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Optional;
 
 /** Keeps each bucket's lifecycle rules as one of its {@link BucketSettings}. */
-public record BucketLifecycles(Catalog catalog, ShardClient shards) implements LifecycleSource {
+public record BucketLifecycles(Catalog catalog, ShardClient shards, InstantSource wallClock)
+        implements LifecycleSource {
     public static final String SETTING = "lifecycle";
+
+    BucketLifecycles(Catalog catalog, ShardClient shards) {
+        this(catalog, shards, InstantSource.system());
+    }
 
     /** Returns false if there is no such bucket, and otherwise once no shard would apply a delete that the old rules ordered. */
     boolean set(String bucket, Optional<LifecycleRules> rules, Deadline deadline) {
-        return new BucketSettings(catalog)
-                .setAndFence(bucket, SETTING, rules.map(LifecycleRules::toByteString), shards, deadline);
+        Optional<ByteString> value =
+                rules.map(given -> withCountdowns(bucket, given, deadline).toByteString());
+        return new BucketSettings(catalog).setAndFence(bucket, SETTING, value, shards, deadline);
+    }
+
+    /** A date that the bucket has already keeps its countdown, so that a repeat stores the same bytes. */
+    private LifecycleRules withCountdowns(String bucket, LifecycleRules given, Deadline deadline) {
+        var countdowns = new HashMap<Long, Long>();
+        current(bucket, deadline).rules().stream()
+                .filter(rule -> rule.getDateOnShardsClock() > 0)
+                .forEach(rule -> countdowns.put(rule.getExpireAtMillis(), rule.getDateOnShardsClock()));
+        LifecycleRules.Builder rules = given.toBuilder();
+        for (LifecycleRule.Builder rule : rules.getRulesBuilderList()) {
+            if (rule.getIsEnabled() && rule.hasExpireAtMillis()) {
+                rule.setDateOnShardsClock(countdowns.computeIfAbsent(
+                        rule.getExpireAtMillis(), date -> onShardsClock(bucket, date, deadline)));
+            }
+        }
+        return rules.build();
+    }
+
+    private long onShardsClock(String bucket, long dateMillis, Deadline deadline) {
+        var key = BucketLifecycle.clockOf(bucket);
+        long leftMillis = dateMillis - wallClock.millis();
+        return leftMillis <= 0
+                ? 0
+                : shards.status(key, deadline).clock() + leftMillis + VersionAges.LONGEST_TICK.toMillis();
     }
 
     @Override

@@ -10,12 +10,16 @@ import dev.driftwood.store.object.Metadata;
 import dev.driftwood.store.object.MultipartId;
 import dev.driftwood.store.object.Mutation;
 import dev.driftwood.store.object.ObjectName;
+import dev.driftwood.store.peer.ShardClient;
 import dev.driftwood.store.shard.WriteCommands;
 import dev.driftwood.store.wire.Command;
 import dev.driftwood.store.wire.LifecycleRule;
 import dev.driftwood.store.wire.LifecycleRules;
+import dev.driftwood.store.wire.Tick;
 import dev.driftwood.store.wire.Ticket;
+import java.time.Duration;
 import java.time.Instant;
+import java.time.InstantSource;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -27,6 +31,7 @@ import org.junit.jupiter.api.Test;
 
 class LifecycleTest extends StoreScenario {
     private static final ObjectName OLD = ObjectName.parse("box/tmp/old");
+    private static final Duration TWO_DAYS = Duration.ofDays(2);
     private static final LifecycleRule RULE = LifecycleRule.newBuilder()
             .setIsEnabled(true)
             .setPrefix("tmp/")
@@ -35,13 +40,16 @@ class LifecycleTest extends StoreScenario {
             .build();
 
     private long bucketId;
+    private long shardsClock;
 
     @BeforeEach
     void createBucket() {
         a.groups().lead();
         a.store().createBucket("box", deadline());
         bucketId = a.store().bucket("box", deadline()).orElseThrow().id();
+        letPass(Duration.ZERO);
         writeLongAgo(OLD, Map.of());
+        letPass(TWO_DAYS);
     }
 
     @Test
@@ -49,6 +57,7 @@ class LifecycleTest extends StoreScenario {
         IntStream.range(0, 150).forEach(i -> writeLongAgo(ObjectName.of("box", "tmp/" + i), Map.of()));
         writeLongAgo(ObjectName.of("box", "tmq"), Map.of());
         writeNow(ObjectName.of("box", "tmp/young"));
+        letPass(TWO_DAYS);
         set(RULE, RULE.toBuilder().setPrefix("").setIsEnabled(false).build());
         rig.log.leaveAReplicaOfTheShardBehind().run();
 
@@ -84,6 +93,7 @@ class LifecycleTest extends StoreScenario {
             parts.put(upload, ObjectName.system(key + "/00001"));
         }
         parts.values().forEach(this::writeNow);
+        letPass(TWO_DAYS);
         set(RULE);
 
         enforce();
@@ -95,6 +105,73 @@ class LifecycleTest extends StoreScenario {
         assertThat(parts.values())
                 .extracting(part -> a.store().open(part, deadline()).isPresent())
                 .containsExactly(false, true);
+    }
+
+    @Test
+    void anAbortThatIsHeldUpDoesNotOutliveItsRule() {
+        MultipartId upload = beginUploadDatedLongAgo();
+        letPass(TWO_DAYS);
+        set(RULE.toBuilder().clearExpiration().build());
+
+        enforceWithTheDeleteHeldUpWhile(() -> outsider.store().setLifecycle("box", Optional.empty(), deadline()));
+
+        assertThat(a.store().endOfMultipart(upload, deadline())).isEmpty();
+    }
+
+    @Test
+    void whatAWrongClockHasDatedLongAgoStaysUntilItsShardHasCountedTheDays() {
+        writeLongAgo(ObjectName.of("box", "tmp/misdated"), Map.of());
+        MultipartId upload = beginUploadDatedLongAgo();
+        letPass(Duration.ofDays(1));
+        set(RULE);
+
+        enforce();
+
+        assertThat(keys()).containsExactly("tmp/misdated");
+        assertThat(a.store().endOfMultipart(upload, deadline())).isEmpty();
+    }
+
+    @Test
+    void aDateThatWallClocksHaveReachedWaitsUntilAShardHasCountedDownToIt() {
+        Instant date = Instant.now().minus(TWO_DAYS);
+        var threeDaysBefore = InstantSource.fixed(date.minus(Duration.ofDays(3)));
+        var shards = new ShardClient(
+                outsider.groups(),
+                outsider.maps(),
+                new BucketEntries(outsider.store().catalog()));
+        var rules = LifecycleRules.newBuilder()
+                .addRules(RULE.toBuilder().setExpireAtMillis(date.toEpochMilli()))
+                .build();
+        new BucketLifecycles(outsider.store().catalog(), shards, threeDaysBefore)
+                .set("box", Optional.of(rules), deadline());
+        set(rules.getRules(0));
+
+        letPass(TWO_DAYS);
+        enforce();
+        assertThat(keys()).containsExactly(OLD.key());
+
+        letPass(TWO_DAYS);
+        enforce();
+        assertThat(keys()).isEmpty();
+    }
+
+    private MultipartId beginUploadDatedLongAgo() {
+        MultipartId upload = a.store().beginMultipart(OLD, deadline());
+        writeLongAgo(
+                ObjectName.system(MultipartId.KEY_PREFIX + upload.format(Instant.EPOCH)),
+                Map.of(MultipartId.TARGET_NOTE, OLD.toString()));
+        return upload;
+    }
+
+    /** On the shard's clock. It retires no ticket. */
+    private void letPass(Duration time) {
+        rig.log.apply(Command.newBuilder()
+                .setTick(Tick.newBuilder()
+                        .setFrom(shardsClock)
+                        .setElapsedMillis(time.toMillis())
+                        .setTicketLifeMillis(Long.MAX_VALUE)
+                        .setStampsVersions(true)));
+        shardsClock += time.toMillis();
     }
 
     private void enforceWithTheDeleteHeldUpWhile(Runnable interlude) {

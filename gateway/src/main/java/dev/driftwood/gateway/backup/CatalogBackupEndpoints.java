@@ -17,6 +17,7 @@ import dev.driftwood.invocation.function.FunctionBackups;
 import dev.driftwood.invocation.function.Functions;
 import dev.driftwood.invocation.function.GrantsExceededException;
 import dev.driftwood.replication.map.MapCache;
+import dev.driftwood.store.BucketLifecycles;
 import dev.driftwood.store.BucketSettings;
 import dev.driftwood.store.BucketVersioning;
 import dev.driftwood.store.ObjectStore;
@@ -25,6 +26,7 @@ import dev.driftwood.store.catalog.CatalogSnapshot;
 import dev.driftwood.store.object.Listing;
 import dev.driftwood.store.outbox.Subscriptions;
 import dev.driftwood.store.wire.BucketRecord;
+import dev.driftwood.store.wire.LifecycleRules;
 import dev.driftwood.store.wire.Versioning;
 import dev.driftwood.wasm.InvalidModuleException;
 import dev.driftwood.wasm.mapped.MappedBytes;
@@ -165,7 +167,8 @@ public record CatalogBackupEndpoints(ObjectStore store, FunctionBackups function
     }
 
     /** Until its objects are in, a bucket has no policy that would show a part of them, and no rule that would delete some. */
-    private void restoreBucket(String name, BucketRecord saved, boolean isBeginning) throws RequestFailure {
+    private void restoreBucket(String name, BucketRecord saved, boolean isBeginning)
+            throws RequestFailure, InvalidProtocolBufferException {
         var settings = new BucketSettings(store.catalog());
         Optional<ByteString> source = Optional.of(ByteString.copyFromUtf8(Long.toString(saved.getId())));
         var _ = store.createBucket(name, Api.transferDeadline());
@@ -189,9 +192,15 @@ public record CatalogBackupEndpoints(ObjectStore store, FunctionBackups function
             var _ = store.listings().indexes().setMode(name, saved.getIndexMode(), Api.transferDeadline());
             saved.toBuilder()
                     .removeSettings(RESTORED_FROM)
+                    .removeSettings(BucketLifecycles.SETTING)
                     .getSettingsMap()
                     .forEach((setting, value) ->
                             settings.set(name, setting, Optional.of(value), Api.transferDeadline()));
+            // Their dates are counted down on a clock of this cluster.
+            ByteString rules = saved.getSettingsMap().get(BucketLifecycles.SETTING);
+            if (rules != null) {
+                var _ = store.setLifecycle(name, Optional.of(LifecycleRules.parseFrom(rules)), Api.transferDeadline());
+            }
         }
     }
 

@@ -1,13 +1,12 @@
 package dev.driftwood.store.lifecycle;
 
+import dev.driftwood.replication.map.KeyHash;
 import dev.driftwood.store.shard.OrphanedObjects;
 import dev.driftwood.store.wire.BucketSighting;
 import dev.driftwood.store.wire.LifecycleRule;
 import dev.driftwood.store.wire.Version;
 import dev.driftwood.store.wire.Versioning;
-import java.time.Duration;
 import java.time.Instant;
-import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -18,13 +17,18 @@ import java.util.stream.Stream;
  */
 public record BucketLifecycle(
         String bucket, BucketSighting sighting, Versioning versioning, List<LifecycleRule> rules) {
-    boolean expires(String name, Version version, Instant now) {
+    /** The shard with this hash counts down to the dates in the bucket's rules. */
+    public static KeyHash clockOf(String bucket) {
+        return KeyHash.of(bucket);
+    }
+
+    boolean expires(String name, Version version, ExpiryTime now) {
         return !OrphanedObjects.isHidden(version, sighting)
                 && rulesFor(name).anyMatch(rule -> fits(rule, version.getSize()) && isDue(rule, version, now));
     }
 
     /** @param history the newest versions of its key's history, as many as {@link #deepestLook} says */
-    boolean expiresFromHistory(String name, Version version, List<Version> history, Instant now) {
+    boolean expiresFromHistory(String name, Version version, List<Version> history, ExpiryTime now) {
         if (OrphanedObjects.isHidden(version, sighting)) {
             return false;
         }
@@ -43,7 +47,7 @@ public record BucketLifecycle(
                 .anyMatch(rule -> rule.hasExpireNoncurrentAfterDays()
                         && fits(rule, version.getSize())
                         && newer >= rule.getNewerNoncurrentVersions()
-                        && havePassed(rule.getExpireNoncurrentAfterDays(), version.getNoncurrentMillis(), now));
+                        && now.isNoncurrentFor(rule.getExpireNoncurrentAfterDays(), version));
     }
 
     /** Enough for a delete marker above each spared version. If more lie between them, more versions are spared. */
@@ -56,9 +60,9 @@ public record BucketLifecycle(
                                 .orElse(0);
     }
 
-    boolean aborts(String target, long begunMillis, Instant now) {
+    boolean aborts(String target, Version upload, ExpiryTime now) {
         return rulesFor(target)
-                .anyMatch(rule -> rule.hasAbortAfterDays() && havePassed(rule.getAbortAfterDays(), begunMillis, now));
+                .anyMatch(rule -> rule.hasAbortAfterDays() && now.isWrittenFor(rule.getAbortAfterDays(), upload));
     }
 
     String prefixOf(LifecycleRule rule) {
@@ -78,15 +82,8 @@ public record BucketLifecycle(
                 && (!rule.hasSmallerThan() || size < rule.getSmallerThan());
     }
 
-    private static boolean isDue(LifecycleRule rule, Version version, Instant now) {
-        return hasDatePassed(rule, now)
-                || (rule.hasExpireAfterDays()
-                        && havePassed(rule.getExpireAfterDays(), version.getModifiedMillis(), now));
-    }
-
-    /** As in S3, the days count from the next midnight in UTC. */
-    private static boolean havePassed(int days, long sinceMillis, Instant now) {
-        return !now.isBefore(
-                Instant.ofEpochMilli(sinceMillis).truncatedTo(ChronoUnit.DAYS).plus(Duration.ofDays(days + 1L)));
+    private static boolean isDue(LifecycleRule rule, Version version, ExpiryTime now) {
+        return now.hasReachedDateOf(rule)
+                || (rule.hasExpireAfterDays() && now.isWrittenFor(rule.getExpireAfterDays(), version));
     }
 }

@@ -12,12 +12,15 @@ import dev.driftwood.store.outbox.Outbox;
 import dev.driftwood.store.peer.BucketIds;
 import dev.driftwood.store.peer.ShardClient;
 import dev.driftwood.store.shard.ShardView;
+import dev.driftwood.store.shard.VersionAges;
 import dev.driftwood.store.shard.WriteCommands;
 import dev.driftwood.store.wire.Applied;
 import dev.driftwood.store.wire.Command;
+import dev.driftwood.store.wire.ExpireMultipart;
 import dev.driftwood.store.wire.LifecycleRule;
 import dev.driftwood.store.wire.Notify;
 import dev.driftwood.store.wire.RestoreFences;
+import dev.driftwood.store.wire.ShardState;
 import dev.driftwood.store.wire.Version;
 import dev.driftwood.store.wire.Write;
 import java.time.Duration;
@@ -35,8 +38,8 @@ import org.slf4j.LoggerFactory;
 /**
  * Has the leader of each shard apply the rules to the keys in its own table.
  *
- * <p><b>Why it deletes nothing wrongly.</b> The time is a {@link MajorityClock}'s. A delete names the version that was judged, so it hits no later one.
- * It also names the state of the catalog that had the rule, and a change of rules returns only when every shard refuses earlier states. So however
+ * <p><b>Why it deletes nothing wrongly.</b> No wall clock can hasten an {@link ExpiryTime}. A delete names the version that was judged, so it hits no later one.
+ * Like an abort, it also names the state of the catalog that had the rule, and a change of rules returns only when every shard refuses earlier states. So however
  * long a delete is held up, it does not outlive its rule. Nothing depends on there being only one leader.
  */
 public final class LifecycleEnforcer implements PeriodicTask.Round {
@@ -55,10 +58,14 @@ public final class LifecycleEnforcer implements PeriodicTask.Round {
     /** The last row that each pass has dealt with, or nothing once it has ended. */
     private final Map<Pass, Optional<ByteString>> cursors = new HashMap<>();
 
-    /** Objects come of age at midnight, so one pass a day finds them all. Other rules make another pass. */
+    /** Objects come of age at midnight, or are left to the next if the shard's clock is behind. Other rules make another pass. */
     private record Pass(ShardId shard, String prefix, List<?> rules, Instant period) {}
 
-    private record Batch(ShardId shard, ShardView.Versions rows, long shardsClock) {}
+    private record Batch(ShardId shard, ShardView.Versions rows, ShardState state) {
+        long shardsClock() {
+            return state.getClock();
+        }
+    }
 
     private interface Action {
         /** Returns whether nothing is left to do in the batch. */
@@ -128,10 +135,8 @@ public final class LifecycleEnforcer implements PeriodicTask.Round {
                 ByteString after = cursor.get();
                 Optional<Batch> batch = shards.readHere(
                         pass.shard(),
-                        (view, _) -> new Batch(
-                                pass.shard(),
-                                view.versionsAfter(pass.prefix(), after, BATCH),
-                                view.state().getClock()));
+                        (view, _) ->
+                                new Batch(pass.shard(), view.versionsAfter(pass.prefix(), after, BATCH), view.state()));
                 if (batch.isEmpty() || !action.applyTo(batch.get())) {
                     return;
                 }
@@ -143,8 +148,9 @@ public final class LifecycleEnforcer implements PeriodicTask.Round {
         }
     }
 
-    private boolean expire(Batch batch, String bucket, Instant now) throws GroupFailure {
+    private boolean expire(Batch batch, String bucket, Instant wall) throws GroupFailure {
         BucketLifecycle rules = source.current(bucket, deadline());
+        var now = new ExpiryTime(wall, new VersionAges(batch.state()), readClockIfNeeded(rules, wall));
         var deletes = new ArrayList<Write.Builder>();
         for (ShardView.Kept kept : batch.rows().kept()) {
             String name = kept.name();
@@ -164,26 +170,48 @@ public final class LifecycleEnforcer implements PeriodicTask.Round {
                 .setAdmittedBy(rules.sighting().getSeenIn())
                 .setVersioning(rules.versioning())
                 .setNotify(Notify.newBuilder().addSubscriptions(Outbox.UNMATCHED))
-                .setModifiedMillis(now.toEpochMilli()));
+                .setModifiedMillis(wall.toEpochMilli()));
         return send(batch.shard(), deletes);
     }
 
-    private boolean abort(Batch batch, Instant now) throws GroupFailure {
+    private long readClockIfNeeded(BucketLifecycle bucket, Instant wall) {
+        return bucket.rules().stream()
+                        .anyMatch(rule -> rule.getDateOnShardsClock() > 0 && BucketLifecycle.hasDatePassed(rule, wall))
+                ? shards.status(BucketLifecycle.clockOf(bucket.bucket()), deadline())
+                        .clock()
+                : 0;
+    }
+
+    private boolean abort(Batch batch, Instant wall) throws GroupFailure {
+        var now = new ExpiryTime(wall, new VersionAges(batch.state()), 0);
         var deletes = new ArrayList<Write.Builder>();
         for (var stored : batch.rows().kept()) {
             MultipartId upload = MultipartId.parse(stored.name().substring(MultipartId.STORED_UNDER.length()));
             Version version = stored.version();
             String target = version.getUserMetadataMap().get(MultipartId.TARGET_NOTE);
-            if (target != null
-                    && source.current(BucketIds.bucketOf(target), deadline())
-                            .aborts(target, version.getModifiedMillis(), now)) {
-                var _ = shards.propose(upload.key(), WriteCommands.abort(upload), deadline());
+            if (target != null) {
+                BucketLifecycle rules = source.current(BucketIds.bucketOf(target), deadline());
+                if (rules.aborts(target, version, now) && !sendAbort(upload, rules)) {
+                    return false;
+                }
             }
             if (shards.endOf(upload, deadline()).isPresent()) {
                 deletes.add(WriteCommands.deletionOf(stored.name(), version, batch.shardsClock()));
             }
         }
         return send(batch.shard(), deletes);
+    }
+
+    private boolean sendAbort(MultipartId upload, BucketLifecycle rules) throws GroupFailure {
+        var expiry = ExpireMultipart.newBuilder()
+                .setUpload(WriteCommands.ticketOf(upload))
+                .setAdmittedBy(rules.sighting().getSeenIn());
+        Applied answer = shards.propose(
+                upload.key(), Command.newBuilder().setExpireMultipart(expiry).build(), deadline());
+        if (answer.hasUnfencedEra()) {
+            var _ = shards.propose(upload.key(), fencesFor(answer.getUnfencedEra()), deadline());
+        }
+        return answer.hasResult();
     }
 
     private boolean send(ShardId shard, List<Write.Builder> deletes) throws GroupFailure {
@@ -195,13 +223,14 @@ public final class LifecycleEnforcer implements PeriodicTask.Round {
                 all.getSeveralBuilder().addCommands(Command.newBuilder().setWrite(delete)));
         List<Applied> results = shards.propose(shard, all.build(), deadline()).getEachList();
         if (results.getFirst().hasUnfencedEra()) {
-            var fences = RestoreFences.newBuilder()
-                    .setEra(results.getFirst().getUnfencedEra())
-                    .addAllLeast(source.latestFences(deadline()));
-            var _ = shards.propose(
-                    shard, Command.newBuilder().setRestoreFences(fences).build(), deadline());
+            var _ = shards.propose(shard, fencesFor(results.getFirst().getUnfencedEra()), deadline());
         }
         return results.stream().filter(Applied::hasResult).count() == deletes.size();
+    }
+
+    private Command fencesFor(int era) {
+        var fences = RestoreFences.newBuilder().setEra(era).addAllLeast(source.latestFences(deadline()));
+        return Command.newBuilder().setRestoreFences(fences).build();
     }
 
     private Deadline deadline() {

@@ -41,6 +41,9 @@ final class ExpiredRowCollector {
             state.setClock(tick.getFrom() + tick.getElapsedMillis());
         }
         long now = state.getClock();
+        if (tick.getStampsVersions() && !state.hasStampingSince()) {
+            state.setStampingSince(now);
+        }
         state.setTicketsRetiredBefore(Math.max(state.getTicketsRetiredBefore(), now - tick.getTicketLifeMillis()));
         Map.copyOf(state.getCrampedMap()).forEach((holder, since) -> {
             if (now - since > CRAMPED_NOTICE_LIFE.toMillis()) {

@@ -292,7 +292,8 @@ final class KeyChange {
     private Version stamp(Version.Builder next) {
         next.setBucketId(write.getBucketId())
                 .setIsVersioned(write.getVersioning() == Versioning.ENABLED)
-                .setAdmittedAt(write.getAdmittedBy().getRevision());
+                .setAdmittedAt(write.getAdmittedBy().getRevision())
+                .setWrittenAt(new VersionAges(shard.state()).stamp());
         if (write.getIsRestored()) {
             return next.setModifiedMillis(write.getModifiedMillis())
                     .setEarlierModifiedMillis(last.lastNumber() == 0 ? 0 : VersionTimes.latestOf(last.previous()))

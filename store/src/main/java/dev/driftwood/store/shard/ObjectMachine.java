@@ -14,6 +14,7 @@ import dev.driftwood.store.object.WriteResult;
 import dev.driftwood.store.wire.Applied;
 import dev.driftwood.store.wire.Command;
 import dev.driftwood.store.wire.Cramped;
+import dev.driftwood.store.wire.ExpireMultipart;
 import dev.driftwood.store.wire.Locate;
 import dev.driftwood.store.wire.Located;
 import dev.driftwood.store.wire.Numbered;
@@ -116,6 +117,7 @@ public final class ObjectMachine implements ReplicatedMachine {
             case RESTORE_FENCES -> restoreFences(command.getRestoreFences(), table, state, context);
             case ABORT_MULTIPART ->
                 WriteResultCodec.answer(MultipartEndGuard.abort(table, state.getClock(), command.getAbortMultipart()));
+            case EXPIRE_MULTIPART -> expire(command.getExpireMultipart(), shard);
             case SEVERAL -> {
                 Applied.Builder all = Applied.newBuilder();
                 for (Command each : command.getSeveral().getCommandsList()) {
@@ -215,6 +217,12 @@ public final class ObjectMachine implements ReplicatedMachine {
             table.put(ticketKey(write), WriteResultCodec.encode(result).toByteString());
         }
         return WriteResultCodec.answer(result);
+    }
+
+    private static Applied.Builder expire(ExpireMultipart expiry, ShardUpdate shard) {
+        return WriteGuard.fenceAgainst(expiry.getAdmittedBy(), shard)
+                .orElseGet(() -> WriteResultCodec.answer(
+                        MultipartEndGuard.abort(shard.table(), shard.state().getClock(), expiry.getUpload())));
     }
 
     private static Optional<WriteResult> recall(Write write, Table table) {

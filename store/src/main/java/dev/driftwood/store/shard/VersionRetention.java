@@ -57,7 +57,10 @@ record VersionRetention(ShardUpdate shard, Write write) {
     void displace(Version replaced, long nextChain) {
         if (isVisible(replaced) && (replaced.getIsVersioned() || write.getVersioning() == Versioning.ENABLED)) {
             long since = Math.max(write.getModifiedMillis(), Math.max(replaced.getModifiedMillis(), 1));
-            keep(replaced.toBuilder().setNoncurrentMillis(since).build());
+            keep(replaced.toBuilder()
+                    .setNoncurrentMillis(since)
+                    .setNoncurrentAt(new VersionAges(shard.state()).stamp())
+                    .build());
         } else if (!isVisible(replaced)
                 && !OrphanedObjects.isOfADeletedBucket(replaced, bucket())
                 && !shard.table().isCommandFromV37()) {

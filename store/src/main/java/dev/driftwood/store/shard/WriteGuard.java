@@ -19,8 +19,8 @@ final class WriteGuard {
 
     static Optional<Applied.Builder> obstacleTo(KeyChange change, ShardUpdate shard) {
         Write write = change.write();
-        if (write.hasAdmittedBy() && shard.state().getFencedEra() < shard.era().number()) {
-            return Optional.of(Applied.newBuilder().setUnfencedEra(shard.era().number()));
+        if (write.hasAdmittedBy() && lostFences(shard).isPresent()) {
+            return lostFences(shard);
         }
         Optional<Refusal> refusal = refusal(write, shard);
         if (refusal.isPresent()) {
@@ -34,6 +34,19 @@ final class WriteGuard {
                 .map(rows -> Applied.newBuilder().setBlockedBy(rows))
                 .or(() ->
                         change.newerOutput().map(number -> Applied.newBuilder().setMayBeOlderThan(number)));
+    }
+
+    /** For a command other than a write that was decided from this state of the catalog. */
+    static Optional<Applied.Builder> fenceAgainst(SegmentRevision seen, ShardUpdate shard) {
+        return lostFences(shard)
+                .or(() -> Optional.of(Applied.newBuilder().setRefusal(Refusal.FENCED))
+                        .filter(_ -> isFencedOff(seen, shard.table())));
+    }
+
+    private static Optional<Applied.Builder> lostFences(ShardUpdate shard) {
+        return shard.state().getFencedEra() < shard.era().number()
+                ? Optional.of(Applied.newBuilder().setUnfencedEra(shard.era().number()))
+                : Optional.empty();
     }
 
     static void raiseFence(SegmentRevision least, Table table) {

@@ -7,6 +7,7 @@ import dev.driftwood.replication.OutcomeUnknown;
 import dev.driftwood.replication.map.ShardId;
 import dev.driftwood.store.StoreSettings;
 import dev.driftwood.store.peer.ShardClient;
+import dev.driftwood.store.shard.VersionAges;
 import dev.driftwood.store.wire.Command;
 import dev.driftwood.store.wire.Cramped;
 import dev.driftwood.store.wire.ShardState;
@@ -21,7 +22,7 @@ import java.util.Optional;
  * on its monotonic clock. So the shard's clock may fall behind real time, but never runs ahead of it.
  */
 final class ShardClockTicker implements PeriodicTask.Round {
-    private static final Duration LONGEST_PERIOD = Duration.ofMinutes(1);
+
     private static final int PERIODS_PER_LIFE = 4;
     private static final Duration PROPOSAL_PATIENCE = Duration.ofSeconds(5);
 
@@ -42,7 +43,7 @@ final class ShardClockTicker implements PeriodicTask.Round {
     static Duration periodFor(StoreSettings settings) {
         long shortestLife = Math.min(
                 settings.keepReplaced().toMillis(), settings.uploadLife().toMillis());
-        return Duration.ofMillis(Math.clamp(shortestLife / PERIODS_PER_LIFE, 1, LONGEST_PERIOD.toMillis()));
+        return Duration.ofMillis(Math.clamp(shortestLife / PERIODS_PER_LIFE, 1, VersionAges.LONGEST_TICK.toMillis()));
     }
 
     @Override
@@ -54,15 +55,21 @@ final class ShardClockTicker implements PeriodicTask.Round {
         }
     }
 
-    private void tickIfDue(ShardState state) throws NotApplied, OutcomeUnknown {
+    private void watch(ShardState state) {
         if (state.getClock() != reading) {
             reading = state.getClock();
             nextTick = Deadline.after(period);
         }
+    }
+
+    private void tickIfDue(ShardState state) throws NotApplied, OutcomeUnknown {
+        watch(state);
         // After a split, the other half's rows should be gone before this one is copied or rewritten.
         boolean isDue = nextTick.hasPassed();
         if ((isDue || !state.getStraysFrom().isEmpty()) && shards.isLedHere(shard)) {
             tick(isDue ? period : Duration.ZERO);
+            // Waiting for the next look would lose that time from every period.
+            shards.readHere(shard, (view, _) -> view.state()).ifPresent(this::watch);
         }
     }
 
@@ -70,6 +77,7 @@ final class ShardClockTicker implements PeriodicTask.Round {
         // Something stamped with a reading may be up to a period younger than that reading.
         Tick.Builder tick = Tick.newBuilder()
                 .setFrom(reading)
+                .setStampsVersions(true)
                 .setElapsedMillis(elapsed.toMillis())
                 .setKeepReplacedMillis(
                         node.settings().keepReplaced().plus(period).toMillis())

@@ -2,8 +2,10 @@ package dev.driftwood.store.lifecycle;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.driftwood.store.shard.VersionAges;
 import dev.driftwood.store.wire.BucketSighting;
 import dev.driftwood.store.wire.LifecycleRule;
+import dev.driftwood.store.wire.ShardState;
 import dev.driftwood.store.wire.Version;
 import dev.driftwood.store.wire.Versioning;
 import java.time.Instant;
@@ -32,9 +34,9 @@ class ExpiryTimesTest {
                 Version.newBuilder().setNumber(1).setNoncurrentMillis(replaced).build());
         Instant due = Instant.parse("2027-01-17T00:00:00Z");
 
-        assertThat(history).noneMatch(each -> rules.expiresFromHistory("box/a", each, history, due.minusMillis(1)));
+        assertThat(history).noneMatch(each -> rules.expiresFromHistory("box/a", each, history, at(due.minusMillis(1))));
         assertThat(history)
-                .filteredOn(each -> rules.expiresFromHistory("box/a", each, history, due))
+                .filteredOn(each -> rules.expiresFromHistory("box/a", each, history, at(due)))
                 .containsExactly(history.getLast());
     }
 
@@ -44,10 +46,18 @@ class ExpiryTimesTest {
         Version hidden =
                 Version.newBuilder().setNumber(1).setNoncurrentMillis(1).build();
 
-        assertThat(rules.expiresFromHistory("box/a", MARKER, List.of(MARKER, hidden), Instant.EPOCH))
+        assertThat(rules.expiresFromHistory("box/a", MARKER, List.of(MARKER, hidden), at(Instant.EPOCH)))
                 .isFalse();
-        assertThat(rules.expiresFromHistory("box/a", MARKER, List.of(MARKER), Instant.EPOCH))
+        assertThat(rules.expiresFromHistory("box/a", MARKER, List.of(MARKER), at(Instant.EPOCH)))
                 .isTrue();
+    }
+
+    /** The shard has counted enough for any rule. */
+    private static ExpiryTime at(Instant wall) {
+        return new ExpiryTime(
+                wall,
+                new VersionAges(ShardState.newBuilder().setStampingSince(0).setClock(Long.MAX_VALUE)),
+                0);
     }
 
     private static BucketLifecycle rulesOf(LifecycleRule.Builder rule) {
@@ -63,8 +73,8 @@ class ExpiryTimesTest {
                 .build();
         Instant due = Instant.parse("2027-01-19T00:00:00Z");
 
-        assertThat(rules.expires("box/a", version, due.minusMillis(1))).isFalse();
-        assertThat(rules.expires("box/a", version, due)).isTrue();
-        assertThat(rules.expires("boxes/a", version, due)).isFalse();
+        assertThat(rules.expires("box/a", version, at(due.minusMillis(1)))).isFalse();
+        assertThat(rules.expires("box/a", version, at(due))).isTrue();
+        assertThat(rules.expires("boxes/a", version, at(due))).isFalse();
     }
 }
