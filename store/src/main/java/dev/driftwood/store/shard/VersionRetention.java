@@ -63,7 +63,7 @@ record VersionRetention(ShardUpdate shard, Write write) {
                     .build());
         } else if (!isVisible(replaced)
                 && !OrphanedObjects.isOfADeletedBucket(replaced, bucket())
-                && !shard.table().isCommandFromV37()) {
+                && !shard.table().isCommandFromV40OrEarlier()) {
             keep(replaced);
         } else {
             discard(replaced, nextChain);
