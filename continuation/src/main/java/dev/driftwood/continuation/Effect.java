@@ -90,6 +90,16 @@ public sealed interface Effect {
             return new List(folder, "", 1, true);
         }
 
+        /** Asks for a folder's marker, and whether it has anything else. */
+        public static List startOf(String folder) {
+            return new List(folder, "", 2, true);
+        }
+
+        /** Whether the function is shown no name from it. */
+        public boolean isProbe() {
+            return takesAnyEntry() || equals(startOf(prefix));
+        }
+
         public boolean takesAnyEntry() {
             return equals(anyIn(prefix));
         }
@@ -157,6 +167,14 @@ public sealed interface Effect {
     /** Creates the object if it is missing. */
     record Append(String key, ByteString bytes, boolean isBlind) implements Mutation {}
 
-    /** Deleting what is missing succeeds, as it does in S3. */
-    record Delete(String key, Condition condition, boolean keepsReplaced) implements Mutation {}
+    /**
+     * Deleting what is missing succeeds, as it does in S3.
+     *
+     * @param isOfUnsavedFile whether the function had made a file of that name, which it has not saved
+     */
+    record Delete(String key, Condition condition, boolean keepsReplaced, boolean isOfUnsavedFile) implements Mutation {
+        public Delete(String key, Condition condition, boolean keepsReplaced) {
+            this(key, condition, keepsReplaced, false);
+        }
+    }
 }

@@ -8,6 +8,7 @@ import dev.driftwood.continuation.host.NameLookUps.FolderStatus;
 import dev.driftwood.continuation.host.NameLookUps.ObjectStatus;
 import dev.driftwood.continuation.wire.InodeState;
 import dev.driftwood.continuation.wire.InodeState.Change;
+import dev.driftwood.continuation.wire.WriteBehindState.OldName;
 import java.lang.foreign.MemorySegment;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -104,6 +105,8 @@ final class BucketFileSystem implements FileSystem {
         } else if (unsaved == null) {
             // The C library's remove() goes on to rmdir only after this error, so it is worth a listing.
             throw new Errno.Raised(isFolder(name) ? Errno.IS_DIRECTORY : Errno.NO_ENTRY);
+        } else {
+            environment.writeBehind.deleteUnsaved(name);
         }
         unlinkFilesAt(name, object.ifPermitted());
         keepParentOf(name);
@@ -169,7 +172,7 @@ final class BucketFileSystem implements FileSystem {
         environment.writeBehind.beforeEffect(null);
         pinFilesAt(key);
         environment.inodes.requireRoomInStore(scratchFile.draftBytes());
-        place(scratchFile, key, null);
+        place(scratchFile, key, null, OldName.UNSAVED);
     }
 
     /** The names in a folder that the store may not know of. Those of folders end with a slash. */
@@ -198,7 +201,8 @@ final class BucketFileSystem implements FileSystem {
     private void move(String name, @Nullable Inode unsaved, EffectAnswer.@Nullable Found old, String newKey) {
         pinFilesAt(newKey);
         Inode moved = unsaved != null ? unsaved : load(name, Objects.requireNonNull(old));
-        place(moved, newKey, old == null ? null : name);
+        OldName ifUnsaved = old == null ? OldName.UNSAVED : OldName.REPLACING;
+        place(moved, newKey, name, unsaved == null ? OldName.STORED : ifUnsaved);
         // They were opened on versions that others have replaced. What they write from now on must still be saved.
         environment.descriptors.files().stream()
                 .filter(file ->
@@ -226,10 +230,10 @@ final class BucketFileSystem implements FileSystem {
         return inode;
     }
 
-    private void place(Inode inode, String key, @Nullable String oldKey) {
+    private void place(Inode inode, String key, @Nullable String oldKey, OldName stoodFor) {
         unlinkFilesAt(key, null);
         environment.inodes.renameIntoStore(inode, key);
-        environment.writeBehind.makeDueAfterRename(inode, oldKey);
+        environment.writeBehind.makeDueAfterRename(inode, oldKey, stoodFor);
     }
 
     /** Modes "w" and "a" do not depend on what is there, so opening in them is no effect. */

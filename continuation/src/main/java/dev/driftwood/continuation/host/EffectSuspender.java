@@ -100,9 +100,15 @@ final class EffectSuspender {
 
     /** The effect is built only once it is paid for, because that copies its bytes. */
     EffectAnswer mutate(long bytes, Supplier<Effect.Mutation> mutation) {
+        requireWritable(0);
+        return save(bytes, mutation);
+    }
+
+    /** As {@link #mutate}, for bytes that have been written to a file already, perhaps by a task's parent. */
+    EffectAnswer save(long bytes, Supplier<Effect.Mutation> mutation) {
         if (arrived == null) {
             requireMore(1);
-            requireWritable(bytes);
+            requireWithinWriteLimit(bytes);
             reservation.takeOnHeap(bytes);
         }
         EffectAnswer answer = answerTo(mutation.get());
@@ -117,6 +123,10 @@ final class EffectSuspender {
             throw new Failure(
                     Failed.REJECTED, "a task may only read; let it return its bytes, and write them afterwards");
         }
+        requireWithinWriteLimit(bytes);
+    }
+
+    private void requireWithinWriteLimit(long bytes) {
         if (bytes < 0 || bytes > limits.writtenBytes() - writtenBytes) {
             throw new Failure(Failed.WRITE_LIMIT, "it writes more than " + limits.writtenBytes() + " bytes");
         }

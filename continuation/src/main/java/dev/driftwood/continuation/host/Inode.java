@@ -42,6 +42,8 @@ final class Inode {
     /** The object's size when this file was first pinned, not counting what had been appended here by then. */
     private long firstSize;
 
+    private boolean growsByAppends;
+
     Inode(InodeState state, MemoryReservation reservation) {
         scratchNumber = state.getScratchNumber();
         name = state.getName();
@@ -51,6 +53,7 @@ final class Inode {
         accessed = state.getAccessed();
         change = state.getChange();
         firstSize = state.getFirstSize();
+        growsByAppends = state.getGrowsByAppends();
         pin = state.getPinned() ? new PinnedVersion(name, state.getVersion(), state.getSize()) : null;
         HostState.requireSound(
                 state.getSize() >= 0
@@ -73,6 +76,7 @@ final class Inode {
                 .setAccessed(accessed)
                 .setChange(change)
                 .setFirstSize(firstSize)
+                .setGrowsByAppends(growsByAppends)
                 .setDraft(draft.copy());
         if (pin != null) {
             state.setPinned(true).setVersion(pin.version()).setSize(pin.size());
@@ -106,6 +110,11 @@ final class Inode {
     /** Whether it was opened for appending, and nobody has needed to know what it is appended to. */
     boolean isAppendingBlindly() {
         return pin == null && change == Change.APPENDED;
+    }
+
+    /** For a file that is saved without being asked, which would otherwise cost its whole size each time. */
+    void growByAppendsFromNowOn() {
+        growsByAppends = true;
     }
 
     long firstSize() {
@@ -148,6 +157,10 @@ final class Inode {
     }
 
     void write(HostState environment, long offset, List<MemorySegment> pieces, long length) {
+        if (growsByAppends && !isWhole() && offset == size(environment)) {
+            append(environment, pieces, length);
+            return;
+        }
         long end = offset + length;
         beginEditing(environment, Long.MAX_VALUE, end < 0 ? Long.MAX_VALUE : end);
         put(environment, offset, pieces);

@@ -83,7 +83,7 @@ final class NameLookUps {
     /** A folder that the function may not see does not exist. */
     FolderStatus folder(String name) {
         environment.writeBehind.beforeEffect(null);
-        LookUp answer = ask(Kind.FOLDER, new Effect.List(name + "/", "", 2, true));
+        LookUp answer = ask(Kind.FOLDER, Effect.List.startOf(name + "/"));
         return new FolderStatus(answer.getFound(), answer.getSize() > 0, answer.getVersion());
     }
 

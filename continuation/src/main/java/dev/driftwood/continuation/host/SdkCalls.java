@@ -172,7 +172,8 @@ final class SdkCalls {
         if (call.u32(5) == 0 || call.u32(5) > MAX_LIST) {
             throw GuestMemory.misuse("a limit for a listing that is not 1 to " + MAX_LIST);
         }
-        var list = new Effect.List(key(environment, call, 0), key(environment, call, 2), call.i32(5));
+        var list = new Effect.List(name(environment, call, 0), name(environment, call, 2), call.i32(5));
+        environment.writeBehind.beforeSdkCall(key -> key.startsWith(list.prefix()));
         Struct entries = environment.memory.struct(call.u32(4), call.u32(5) * ENTRY_BYTES);
         var listing = (EffectAnswer.Listing) environment.effects.perform(list);
         long at = 0;
@@ -257,13 +258,18 @@ final class SdkCalls {
         return CONDITION_FAILED;
     }
 
-    /** Every call that takes a key goes on to an effect, so files that are waiting to be saved go first. */
+    /** Every call that takes a key goes on to an effect, so files that are waiting to be saved go first, and so does the key's. */
     static String key(HostState environment, Arguments call, int index) {
+        String key = name(environment, call, index);
+        environment.writeBehind.beforeSdkCall(key::equals);
+        return key;
+    }
+
+    private static String name(HostState environment, Arguments call, int index) {
         MemorySegment spelling = environment.memory.bytes(call.u32(index), call.u32(index + 1));
         if (call.u32(index + 1) > MAX_KEY_BYTES) {
             throw GuestMemory.misuse("a name longer than " + MAX_KEY_BYTES + " bytes");
         }
-        environment.writeBehind.beforeEffect(null);
         byte[] bytes = new String(spelling.toArray(JAVA_BYTE), ISO_8859_1)
                 .replace(SPELT_NUL, "\0")
                 .getBytes(ISO_8859_1);
@@ -283,7 +289,8 @@ final class SdkCalls {
     }
 
     private static OpenObject toRead(HostState environment, Arguments call) {
-        environment.writeBehind.beforeRead();
+        environment.writeBehind.beforeSdkCall(
+                requireOpen(environment, call).pin().key()::equals);
         return requireOpen(environment, call);
     }
 

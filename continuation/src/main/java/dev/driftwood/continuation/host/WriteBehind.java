@@ -1,10 +1,13 @@
 package dev.driftwood.continuation.host;
 
 import dev.driftwood.continuation.Condition;
+import dev.driftwood.continuation.Effect;
 import dev.driftwood.continuation.EffectAnswer;
 import dev.driftwood.continuation.Outcome.Failed;
 import dev.driftwood.continuation.host.HostCallInterruption.Failure;
 import dev.driftwood.continuation.wire.WriteBehindState;
+import dev.driftwood.continuation.wire.WriteBehindState.OldName;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,6 +17,9 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>The function cannot observe the delay, since the save comes before its next effect. At most one file is due, and it cannot
  * change while it is, so saves keep their order.
+ *
+ * <p>The SDK knows only the overlay. So each of its calls first {@linkplain #beforeSdkCall saves} the open files that it could see or
+ * overtake, and a key's writes reach the overlay in the order in which the function made them, whichever way it made them.
  *
  * <p>A flush suspends the host call that needed it before that call has changed anything. When the call is repeated, the
  * flush is {@linkplain #continueFlush continued} first, and the call then starts afresh.
@@ -26,18 +32,21 @@ final class WriteBehind {
     /** The object that the due file was renamed from. It is deleted once the file has been saved. */
     private @Nullable String renamedFrom;
 
+    private OldName oldName;
     private boolean flushing;
 
     WriteBehind(HostState environment, WriteBehindState state) {
         this.environment = environment;
         due = state.hasDue() ? environment.inodes.atIndex(state.getDue()) : null;
         renamedFrom = state.hasRenamedFrom() ? state.getRenamedFrom() : null;
+        oldName = state.getOldName();
         flushing = state.getFlushing();
+        HostState.requireSound(oldName != OldName.UNRECOGNIZED, "the old name of a renamed file");
         HostState.requireSound(due == null || due.hasUnsavedChanges(), "the file that is due");
     }
 
     WriteBehindState toWire() {
-        var state = WriteBehindState.newBuilder().setFlushing(flushing);
+        var state = WriteBehindState.newBuilder().setFlushing(flushing).setOldName(oldName);
         if (due != null) {
             state.setDue(environment.inodes.indexOf(due));
         }
@@ -60,11 +69,12 @@ final class WriteBehind {
     }
 
     /** The caller has flushed everything else. */
-    void makeDueAfterRename(Inode inode, @Nullable String oldKey) {
+    void makeDueAfterRename(Inode inode, @Nullable String oldKey, OldName stoodFor) {
         assert (due == null || isDue(inode)) && renamedFrom == null : "a rename overtook another file's save";
         requireMayWrite();
         due = inode;
         renamedFrom = oldKey;
+        oldName = stoodFor;
     }
 
     /** Always suspends the call, like any flush. */
@@ -100,6 +110,18 @@ final class WriteBehind {
         }
     }
 
+    /** A task saves its parent's files too, but only to its own copy of the overlay. */
+    void beforeSdkCall(Predicate<String> concerns) {
+        beforeRead();
+        for (Inode inode : environment.inodes.stored()) {
+            if (inode.hasUnsavedChanges() && concerns.test(inode.name)) {
+                inode.growByAppendsFromNowOn();
+                due = inode;
+                flush();
+            }
+        }
+    }
+
     /** Every host call begins with this. */
     void continueFlush() {
         if (!flushing) {
@@ -118,7 +140,7 @@ final class WriteBehind {
         environment.inodes.stored().stream().filter(Inode::hasUnsavedChanges).forEach(inode -> save(inode, true));
     }
 
-    /** A task of a fork never saves anything, so it must fail at once and not go on as if it had. */
+    /** Nothing that a task of a fork saves is committed, so it must fail at once and not go on as if it had. */
     void requireMayWrite() {
         environment.effects.requireWritable(0);
     }
@@ -133,7 +155,7 @@ final class WriteBehind {
         boolean isBlind = isItsLastUse
                 && environment.inodes.storedAt(inode.name).size() == 1
                 && !environment.descriptors.hasObjectOpen(inode.name);
-        EffectAnswer answer = environment.effects.mutate(
+        EffectAnswer answer = environment.effects.save(
                 inode.draftBytes(), () -> inode.mutation(isBlind, environment.keepsVersionOf(inode.name)));
         if (answer instanceof EffectAnswer.ConditionFailed && !inode.onlyNeedsToExist()) {
             throw new Failure(
@@ -150,9 +172,16 @@ final class WriteBehind {
     }
 
     private void deleteRenamed() {
-        if (renamedFrom != null) {
+        if (renamedFrom != null && oldName == OldName.UNSAVED) {
+            deleteUnsaved(renamedFrom);
+        } else if (renamedFrom != null) {
             environment.effects.perform(environment.deletion(renamedFrom, new Condition.Always()));
-            renamedFrom = null;
         }
+        renamedFrom = null;
+    }
+
+    /** The overlay must know that the name is gone, in case another writer makes it. Such a name needs no grant to write. */
+    void deleteUnsaved(String key) {
+        var _ = environment.effects.attempt(new Effect.Delete(key, new Condition.Always(), false, true));
     }
 }

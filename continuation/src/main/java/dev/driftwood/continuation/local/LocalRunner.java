@@ -148,7 +148,8 @@ public final class LocalRunner {
             while (ended.size() < fork.tasks()
                     && (ended.isEmpty() || ended.getLast().outcome() instanceof Outcome.Returned)) {
                 var task = new EffectAnswer.Task(ended.size(), cpuLeft.isNegative() ? Duration.ZERO : cpuLeft);
-                ended.add(handle(restore(encoded).requireAt(fork).rest().resume(task)));
+                ended.add(transaction.inTask(
+                        () -> handle(restore(encoded).requireAt(fork).rest().resume(task))));
                 cpuLeft = cpuLeft.minus(ended.getLast().usage().cpu());
             }
             return new EffectAnswer.Joined(ended);

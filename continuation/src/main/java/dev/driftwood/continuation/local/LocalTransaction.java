@@ -10,6 +10,7 @@ import java.lang.foreign.MemorySegment;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Supplier;
 
 /** Answers the effects of one run from {@link LocalObjects}, which see none of its writes until it commits. For one thread. */
 public final class LocalTransaction {
@@ -36,7 +37,20 @@ public final class LocalTransaction {
 
     /** Returns false, having written nothing, if the function has to be run again. */
     public boolean commit(Outcome outcome) {
-        return objects.commit(overlay.commits(outcome));
+        synchronized (objects) {
+            return !(overlay.checksListings() && overlay.reads().hasAPageChanged(objects::list))
+                    && objects.commit(overlay.commits(outcome));
+        }
+    }
+
+    /** While the task runs, effects are answered from a branch of the overlay, of which only the reads are kept. */
+    public <T> T inTask(Supplier<T> task) {
+        Overlay parent = overlay;
+        overlay = new Overlay(parent.branch(), 0);
+        T ended = task.get();
+        parent.reads().join(overlay.reads().pack());
+        overlay = parent;
+        return ended;
     }
 
     /** Goes on from its packed form, as it would on another node. */

@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.Function;
+import java.util.function.Predicate;
 
 /**
  * A listing of the committed objects, with a run's own writes in their places.
@@ -18,18 +19,22 @@ import java.util.function.Function;
  * @param bases what the run's writes to a key build on
  */
 record MergedListing(
-        Map<String, PendingKeyWrite> drafts, CommittedObjects committed, Function<String, StoredKey> bases) {
+        Map<String, PendingKeyWrite> drafts,
+        Function<Effect.List, EffectAnswer> committed,
+        Predicate<String> isVisible,
+        Function<String, StoredKey> bases) {
     EffectAnswer answer(Effect.List list) {
         String prefix = prefixOf(list);
         List<PendingKeyWrite> within = drafts.values().stream()
                 .filter(draft -> draft.key().startsWith(prefix)
                         && BY_UTF8.compare(draft.key(), list.after()) > 0
-                        && committed.isVisible(draft.key()))
+                        && isVisible.test(draft.key()))
                 .toList();
         int deleted = (int) within.stream().filter(PendingKeyWrite::isDeleted).count();
         EffectAnswer stored = list.takesAnyEntry() && deleted < within.size()
                 ? new EffectAnswer.Listing(List.of())
-                : committed.list(new Effect.List(list.prefix(), list.after(), list.limit() + deleted, list.asFolder()));
+                : committed.apply(
+                        new Effect.List(list.prefix(), list.after(), list.limit() + deleted, list.asFolder()));
         if (!(stored instanceof EffectAnswer.Listing(var entries))) {
             return stored;
         }

@@ -38,7 +38,10 @@ record PendingKeyWrite(DraftState state) {
     }
 
     PendingKeyWrite after(Effect.Mutation mutation) {
-        DraftState.Builder next = state.toBuilder().setWrites(state.getWrites() + 1);
+        DraftState.Builder next = state.toBuilder()
+                .setWrites(state.getWrites() + 1)
+                .setWasMade(
+                        state.getWasMade() || !(mutation instanceof Effect.Delete delete) || delete.isOfUnsavedFile());
         Content.Builder begun = Content.newBuilder().setFirstWrite(state.getWrites());
         Content.Builder content = switch (mutation) {
             case Effect.Write write -> {

@@ -95,6 +95,36 @@ class OverlayTest {
     }
 
     @Test
+    void aLaterListingDoesNotReplaceWhatTheRunHadReadInItsCheck() {
+        var overlay = new Overlay(OverlayState.getDefaultInstance(), 0);
+        objects.put("b/index", new byte[1]);
+        StoredKey read = objects.lookUp("b/index");
+        var _ = overlay.lookUp("b/index", objects);
+        objects.put("b/index", new byte[2]);
+
+        var _ = overlay.list(new Effect.List("b/", "", 10), objects);
+        var _ = overlay.write(put("b/index", ALWAYS), objects);
+
+        assertThat(overlay.commits(SUCCESS).getFirst().expected()).contains(read);
+    }
+
+    /** Pages come in the order of a fork's tasks, which need not be that of time. */
+    @Test
+    void everyPageThatCoversAWrittenKeyIsChecked() {
+        var earlier = new LocalObjects();
+        earlier.put("b/a", new byte[1]);
+        objects.put("b/a", new byte[1]);
+        objects.put("b/a", new byte[10]);
+        var overlay = new Overlay(OverlayState.getDefaultInstance(), 0);
+
+        var _ = overlay.list(new Effect.List("b/", "", 10), objects);
+        var _ = overlay.list(new Effect.List("b/", "", 10), earlier);
+        var _ = overlay.write(put("b/a", ALWAYS), objects);
+
+        assertThat(objects.commit(overlay.commits(SUCCESS))).isFalse();
+    }
+
+    @Test
     void whatIsOnlyReadIsNotCheckedWithoutALock() {
         var _ = run.answer(new Effect.Open("b/source"));
         var _ = run.answer(put("b/out", ALWAYS));

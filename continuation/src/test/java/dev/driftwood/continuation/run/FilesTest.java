@@ -158,7 +158,7 @@ class FilesTest {
         Result result = run("replace_an_object_that_hides_a_folder");
 
         assertThat(Runs.stdout(result)).isEmpty();
-        assertThat(writtenKeys(result)).containsExactly("b/photo", "b/photo/small", "b/photo");
+        assertThat(writtenKeys(result)).containsExactly("b/photo", "b/photo/small", "b/photo/draft", "b/photo");
     }
 
     @Test

@@ -86,7 +86,7 @@ final class SteppedCall {
             case Step.Yielded(var effect, var here) -> {
                 before.accept(effect);
                 Continuation rest = moves ? move(here) : here;
-                step = Optional.of(rest.resume(answer(effect, rest)));
+                step = Optional.of(rest.resume(answer(effect, rest, before)));
             }
             case Step.Finished(var ended, var _) -> {
                 outcome = Optional.of(ended).filter(transaction::commit);
@@ -96,17 +96,18 @@ final class SteppedCall {
         }
     }
 
-    private EffectAnswer answer(Effect effect, Continuation rest) {
+    private EffectAnswer answer(Effect effect, Continuation rest, Consumer<Effect> before) {
         return effect instanceof Effect.Fork(var tasks)
                 ? new EffectAnswer.Joined(IntStream.range(0, tasks)
-                        .mapToObj(index -> runTask(rest, index))
+                        .mapToObj(index -> transaction.inTask(() -> runTask(rest, index, before)))
                         .toList())
                 : transaction.answer(effect);
     }
 
-    private Step.Finished runTask(Continuation parent, int index) {
+    private Step.Finished runTask(Continuation parent, int index, Consumer<Effect> before) {
         Step task = copyOf(parent).resume(new EffectAnswer.Task(index, Limits.DEFAULT.cpu()));
         while (task instanceof Step.Yielded(var effect, var rest)) {
+            before.accept(effect);
             task = rest.resume(transaction.answer(effect));
         }
         return (Step.Finished) task;

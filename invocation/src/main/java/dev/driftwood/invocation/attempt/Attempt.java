@@ -9,6 +9,7 @@ import dev.driftwood.continuation.RunSupervisor;
 import dev.driftwood.continuation.Step;
 import dev.driftwood.continuation.overlay.Overlay;
 import dev.driftwood.continuation.wire.OverlayState;
+import dev.driftwood.continuation.wire.Reads;
 import dev.driftwood.invocation.commit.CommittingAttempt;
 import dev.driftwood.invocation.home.InvocationNumber;
 import dev.driftwood.invocation.memory.GuestMemoryLease;
@@ -52,7 +53,6 @@ public final class Attempt implements CommittingAttempt {
     private volatile @Nullable InvocationNumber number;
     private Overlay overlay;
     private volatile AttemptKeyTurns turns = new AttemptKeyTurns(this, PackedTurns.getDefaultInstance());
-    private boolean hasListed;
     private CaptureProgress capture = CaptureProgress.getDefaultInstance();
     private Prefix.@Nullable Builder leading;
     private boolean reused;
@@ -104,7 +104,6 @@ public final class Attempt implements CommittingAttempt {
         }
         attempt.reused = luggage.getReused();
         attempt.turns = new AttemptKeyTurns(attempt, luggage.getTurns());
-        attempt.hasListed = luggage.getHasListed();
         attempt.capture = luggage.getCapture();
         attempt.isRetry = luggage.getIsRetry();
         attempt.task = luggage.hasTask() ? luggage.getTask() : null;
@@ -117,7 +116,6 @@ public final class Attempt implements CommittingAttempt {
                         leading == null ? request.toBuilder().clearArguments().build() : request)
                 .setOverlay(overlay.pack())
                 .setTurns(turns.pack())
-                .setHasListed(hasListed)
                 .setIsRetry(isRetry)
                 .setElapsedMicros(journey.elapsedMicros())
                 .setReused(reused);
@@ -146,7 +144,6 @@ public final class Attempt implements CommittingAttempt {
         journey.restart();
         capture = CaptureProgress.getDefaultInstance();
         reused = false;
-        hasListed = false;
     }
 
     /** The seed is drawn anew for each run, and is kept nowhere but in the run. */
@@ -227,10 +224,8 @@ public final class Attempt implements CommittingAttempt {
 
     /** Call it for each task in turn. */
     void join(int index, TaskEnding ended) {
-        overlay.join(ended.getFoundList());
-        overlay.joinListed(ended.getListedList());
+        overlay.reads().join(ended.getReads());
         dependOn(ended.getCapture());
-        hasListed |= ended.getHasListed();
         journey.join(index, ended.getTraceList(), ended.getCpuNanos());
     }
 
@@ -259,7 +254,8 @@ public final class Attempt implements CommittingAttempt {
 
     /** Takes what a prefix has found for its own. Call it in place of running the function, before any write. */
     public void follow(Prefix prefix) {
-        overlay.join(prefix.getFoundList());
+        overlay.reads()
+                .join(Reads.newBuilder().addAllSightings(prefix.getFoundList()).build());
         dependOn(prefix.getOpened());
         journey.skipTo(prefix.getCpuNanos());
         reused = true;
@@ -273,13 +269,9 @@ public final class Attempt implements CommittingAttempt {
         return Optional.ofNullable(leading).map(Prefix.Builder::getWork);
     }
 
-    void noteListing() {
-        hasListed = true;
-    }
-
-    /** If so, its overlay does not show all that it has learnt from the store. */
+    /** If so, its look-ups are not all that it has learnt from the store. */
     public boolean hasListed() {
-        return hasListed;
+        return overlay.reads().hasListed();
     }
 
     /** Hands over the prefix, if it leads and this step ends it. */
@@ -296,7 +288,8 @@ public final class Attempt implements CommittingAttempt {
             case Step.Abandoned _ -> false;
         };
         if (endsPrefix) {
-            listener.prefixEnded(this, leading.addAllFound(overlay.sightings()).setOpened(capture), step);
+            listener.prefixEnded(
+                    this, leading.addAllFound(overlay.reads().sightings()).setOpened(capture), step);
             leading = null;
         }
     }

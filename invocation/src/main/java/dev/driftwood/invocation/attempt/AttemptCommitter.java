@@ -9,6 +9,7 @@ import dev.driftwood.invocation.wire.Request;
 import dev.driftwood.store.commit.ChangeSet;
 import dev.driftwood.store.object.ObjectName;
 import java.util.List;
+import java.util.Optional;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -21,6 +22,7 @@ public record AttemptCommitter(CommitCoordinator coordinator, StoreEffects store
         attempt.turns().takeForCommit(commits, store);
         CommitOutcome decision =
                 commits.stream().anyMatch(commit -> commit.content().isPresent())
+                                && commits.stream().noneMatch(KeyCommit::wasListedOtherwise)
                         ? coordinator.commit(attempt, attempt.ending(outcome), ChangeSetBuilder.of(attempt, commits))
                         : endWithoutWriting(attempt, outcome, commits);
         if (decision instanceof CommitOutcome.Conflict(var name)) {
@@ -49,10 +51,14 @@ public record AttemptCommitter(CommitCoordinator coordinator, StoreEffects store
     private CommitOutcome endWithoutWriting(Attempt attempt, Outcome outcome, List<KeyCommit> checks)
             throws HomeUnreachable {
         attempt.turns().requireNoPredictionAtTheEnd();
-        for (KeyCommit check : checks) {
-            if (check.isOutdatedBy(store.lookUp(check.key()))) {
-                return new CommitOutcome.Conflict(ObjectName.parse(check.key()));
-            }
+        Optional<KeyCommit> outdated = checks.stream()
+                .filter(KeyCommit::wasListedOtherwise)
+                .findFirst()
+                .or(() -> checks.stream()
+                        .filter(check -> check.isOutdatedBy(store.lookUp(check.key())))
+                        .findFirst());
+        if (outdated.isPresent()) {
+            return new CommitOutcome.Conflict(ObjectName.parse(outdated.get().key()));
         }
         if (outcome instanceof Outcome.Failed failed) {
             // The function chose its code, and must not be able to forge a line of the log with it.

@@ -23,7 +23,7 @@ final class ChangeSetBuilder {
 
     static ChangeSet of(Attempt attempt, List<KeyCommit> commits) {
         Map<ObjectName, KeyStamp> inputs = new HashMap<>();
-        for (Sighting seen : attempt.overlay().sightings()) {
+        for (Sighting seen : attempt.overlay().reads().sightings()) {
             StoreEffects.nameOf(seen.getKey()).ifPresent(name -> inputs.put(name, stampOf(seen.getFirst())));
         }
         return new ChangeSet(

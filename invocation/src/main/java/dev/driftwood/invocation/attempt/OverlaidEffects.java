@@ -29,10 +29,7 @@ record OverlaidEffects(Attempt attempt, Grants grants, StoreEffects store) imple
             case Effect.Open _, Effect.Stat _ -> overlay.lookUp(effect.key(), new Beneath(this, effect));
             case Effect.Read read -> read(read, buffer);
             case Effect.Refetch(var read) -> read(read, buffer);
-            case Effect.List list -> {
-                attempt.noteListing();
-                yield overlay.list(list, new Beneath(this, effect));
-            }
+            case Effect.List list -> overlay.list(list, new Beneath(this, effect));
             case Effect.Mutation mutation -> write(mutation);
 
             case Effect.Fork _, Effect.Look _, Effect.OpenRendition _ ->
@@ -97,6 +94,10 @@ record OverlaidEffects(Attempt attempt, Grants grants, StoreEffects store) imple
     private record Beneath(OverlaidEffects of, Effect effect) implements CommittedObjects {
         @Override
         public StoredKey lookUp(String key) {
+            // A task commits nothing, and its parent may hold the key's turn.
+            if (of.attempt.task().isPresent()) {
+                return of.store.lookUp(key);
+            }
             AttemptKeyTurns turns = of.attempt.turns();
             Optional<StoredKey> inLine = effect instanceof Effect.Append append && !append.isBlind() && turns.isFree()
                     ? of.joinLine(append)
@@ -106,7 +107,7 @@ record OverlaidEffects(Attempt attempt, Grants grants, StoreEffects store) imple
 
         @Override
         public EffectAnswer list(Effect.List list) {
-            if (!list.asFolder()) {
+            if (!(effect instanceof Effect.List asked && asked.isProbe())) {
                 of.attempt.turns().beforeListing(list.prefix(), of.store);
             }
             return of.store.list(list, of.grants);

@@ -20,9 +20,7 @@ final class TaskOutcomeCodec {
                 .addAllLooks(end.usage().looks().stream()
                         .map(OwnInputQuery::toString)
                         .toList())
-                .addAllFound(task.overlay().sightings())
-                .addAllListed(task.overlay().listedPages())
-                .setHasListed(task.hasListed())
+                .setReads(task.overlay().reads().pack())
                 .setCapture(task.capture())
                 .addAllTrace(task.journey().trace());
         switch (end.outcome()) {

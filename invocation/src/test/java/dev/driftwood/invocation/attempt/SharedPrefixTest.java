@@ -12,6 +12,7 @@ import dev.driftwood.continuation.OwnInputQuery;
 import dev.driftwood.continuation.ResourceUsage;
 import dev.driftwood.continuation.RunSupervisor;
 import dev.driftwood.continuation.Step;
+import dev.driftwood.continuation.wire.Reads;
 import dev.driftwood.continuation.wire.Sighting;
 import dev.driftwood.continuation.wire.StoredKey;
 import dev.driftwood.invocation.LoneTransport;
@@ -110,7 +111,7 @@ class SharedPrefixTest {
     @Test
     void aRunThatListedIsNotShared() throws Exception {
         Attempt leader = leader();
-        leader.noteListing();
+        leader.overlay().reads().join(Reads.newBuilder().setHasListed(true).build());
         leader.share(finished(), sharing);
 
         assertThat(follows(attempt())).isFalse();
@@ -134,9 +135,9 @@ class SharedPrefixTest {
 
         Attempt follower = attempt();
         assertThat(follows(follower)).isTrue();
-        assertThat(follower.overlay().sightings())
+        assertThat(follower.overlay().reads().sightings())
                 .hasSize(1)
-                .isEqualTo(leader.overlay().sightings());
+                .isEqualTo(leader.overlay().reads().sightings());
     }
 
     /** The store finds nothing, so a run that found the object is stale whenever its look-up is repeated. */
@@ -238,10 +239,11 @@ class SharedPrefixTest {
                 .setExists(version > 0)
                 .setNextVersion(version + 1);
         attempt.overlay()
-                .join(List.of(Sighting.newBuilder()
-                        .setKey("test/source")
-                        .setFirst(found)
-                        .build()));
+                .reads()
+                .join(Reads.newBuilder()
+                        .addSightings(
+                                Sighting.newBuilder().setKey("test/source").setFirst(found))
+                        .build());
     }
 
     private static Step finished(OwnInputQuery... looks) {

@@ -26,7 +26,7 @@ record SimulatedTasks(Simulation world, BiConsumer<Attempt, Step> run) implement
     public boolean report(Attempt task, TaskReport.Builder report) {
         long number = task.task().orElseThrow().getRun();
         if (world.sabotage == Sabotage.FORGET_WHAT_TASKS_SAW && report.hasEnding()) {
-            report.getEndingBuilder().clearFound();
+            report.getEndingBuilder().clearReads();
         }
         Queue<TaskReport> inbox = world.inboxesByRun.get(number);
         if (inbox != null && !world.network.loses()) {

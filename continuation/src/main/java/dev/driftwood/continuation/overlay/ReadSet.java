@@ -1,0 +1,142 @@
+package dev.driftwood.continuation.overlay;
+
+import dev.driftwood.continuation.Effect;
+import dev.driftwood.continuation.EffectAnswer;
+import dev.driftwood.continuation.wire.Reads;
+import dev.driftwood.continuation.wire.Sighting;
+import dev.driftwood.continuation.wire.StoredKey;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.BinaryOperator;
+import java.util.function.Function;
+
+/**
+ * All that a run and its tasks have learnt of the committed objects. It only grows, and in whatever order it is told, it keeps the
+ * oldest state of a key, on which the run depends, and the newest, which the run sees. For one thread.
+ */
+public final class ReadSet {
+    private static final int HEAP_BYTES_OF_A_KEY = 96;
+    private static final Comparator<StoredKey> BY_AGE =
+            Comparator.comparingLong(StoredKey::getNextVersion).thenComparingLong(StoredKey::getVersion);
+
+    private final Map<String, Sighting> sightings = new LinkedHashMap<>();
+    private final Set<ShownPage> pages = new LinkedHashSet<>();
+    private boolean hasListed;
+    private long heapBytes;
+
+    public Reads pack() {
+        return Reads.newBuilder()
+                .addAllSightings(sightings.values())
+                .addAllListed(pages.stream().map(ShownPage::page).toList())
+                .setHasListed(hasListed)
+                .build();
+    }
+
+    /** Takes what another run has found as found by this one. */
+    public void join(Reads more) {
+        more.getSightingsList().forEach(this::add);
+        more.getListedList().forEach(page -> add(new ShownPage(page)));
+        hasListed |= more.getHasListed();
+    }
+
+    /** In the order of their first look-ups. */
+    public List<Sighting> sightings() {
+        return List.copyOf(sightings.values());
+    }
+
+    /** If so, the sightings are not all that it has learnt. */
+    public boolean hasListed() {
+        return hasListed;
+    }
+
+    /** Whether a listing has shown it names, or that there are none. */
+    public boolean hasPages() {
+        return !pages.isEmpty();
+    }
+
+    /** Repeats its listings, and compares. */
+    public boolean hasAPageChanged(Function<Effect.List, EffectAnswer> committed) {
+        return pages.stream().anyMatch(page -> page.isOutdatedBy(committed.apply(page.question())));
+    }
+
+    public static StoredKey latestOf(Sighting sighting) {
+        return sighting.hasLatest() ? sighting.getLatest() : sighting.getFirst();
+    }
+
+    Optional<Sighting> of(String key) {
+        return Optional.ofNullable(sightings.get(key));
+    }
+
+    Optional<StoredKey> first(String key) {
+        return of(key).map(Sighting::getFirst);
+    }
+
+    Optional<StoredKey> latest(String key) {
+        return of(key).map(ReadSet::latestOf);
+    }
+
+    StoredKey lookUp(String key, CommittedObjects committed) {
+        StoredKey found = committed.lookUp(key);
+        add(Sighting.newBuilder().setKey(key).setFirst(found).build());
+        return found;
+    }
+
+    /** @param isShown whether the function will be shown the names */
+    EffectAnswer list(Effect.List list, boolean isShown, CommittedObjects committed) {
+        hasListed = true;
+        EffectAnswer answer = committed.list(list);
+        if (isShown && answer instanceof EffectAnswer.Listing listing) {
+            add(ShownPage.of(list, listing));
+        }
+        return answer;
+    }
+
+    /**
+     * Makes a check of the key stand for what listings have shown of it too. They show no deletions, so the state to check comes
+     * from a look-up, with which every page has to agree.
+     */
+    void includeListingsOf(String key, CommittedObjects committed) {
+        List<ShownPage> covering =
+                pages.stream().filter(page -> page.covers(key)).toList();
+        if (covering.isEmpty() || !committed.isVisible(key)) {
+            return;
+        }
+        StoredKey checked = first(key).orElseGet(() -> lookUp(key, committed));
+        if (!covering.stream().allMatch(page -> page.agreesWith(key, checked))) {
+            add(Sighting.newBuilder()
+                    .setKey(key)
+                    .setFirst(checked)
+                    .setWasListedOtherwise(true)
+                    .build());
+        }
+    }
+
+    long heapBytes() {
+        return heapBytes;
+    }
+
+    private void add(ShownPage page) {
+        heapBytes += pages.add(page) ? page.heapBytes() : 0;
+    }
+
+    private void add(Sighting more) {
+        heapBytes += sightings.containsKey(more.getKey())
+                ? 0
+                : HEAP_BYTES_OF_A_KEY + (long) more.getKey().length();
+        sightings.merge(more.getKey(), more, ReadSet::merged);
+    }
+
+    private static Sighting merged(Sighting known, Sighting more) {
+        StoredKey first = BinaryOperator.minBy(BY_AGE).apply(known.getFirst(), more.getFirst());
+        StoredKey latest = BinaryOperator.maxBy(BY_AGE).apply(latestOf(known), latestOf(more));
+        Sighting.Builder both = known.toBuilder()
+                .setFirst(first)
+                .setWasListedOtherwise(known.getWasListedOtherwise() || more.getWasListedOtherwise());
+        return (BY_AGE.compare(first, latest) == 0 ? both : both.setLatest(latest)).build();
+    }
+}

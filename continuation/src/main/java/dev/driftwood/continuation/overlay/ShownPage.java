@@ -1,0 +1,79 @@
+package dev.driftwood.continuation.overlay;
+
+import static dev.driftwood.continuation.overlay.KeyOrder.BY_UTF8;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.driftwood.continuation.Effect;
+import dev.driftwood.continuation.EffectAnswer;
+import dev.driftwood.continuation.wire.ListedPage;
+import dev.driftwood.continuation.wire.StoredKey;
+import java.util.UUID;
+
+/** What one listing showed of the committed objects. A run may list very many, so each key is kept only as a hash. */
+record ShownPage(ListedPage page) {
+    static ShownPage of(Effect.List list, EffectAnswer.Listing listing) {
+        var page = ListedPage.newBuilder()
+                .setPrefix(list.prefix())
+                .setAfter(list.after())
+                .setLimit(list.limit())
+                .setAsFolder(list.asFolder());
+        if (list.asFolder()) {
+            listing.entries().stream()
+                    .map(entry -> nameIn(list.prefix(), entry.key()))
+                    .distinct()
+                    .forEach(name -> page.addKeyHashes(hashOf(name)));
+        } else {
+            listing.entries()
+                    .forEach(entry -> page.addKeyHashes(hashOf(entry.key())).addVersions(entry.version()));
+        }
+        if (listing.entries().size() == list.limit()) {
+            page.setLast(listing.entries().getLast().key());
+        }
+        return new ShownPage(page.build());
+    }
+
+    Effect.List question() {
+        return new Effect.List(page.getPrefix(), page.getAfter(), page.getLimit(), page.getAsFolder());
+    }
+
+    /** Whether it tells if there is such an object. */
+    boolean covers(String key) {
+        return key.startsWith(MergedListing.prefixOf(question()))
+                && BY_UTF8.compare(key, page.getAfter()) > 0
+                && (!page.hasLast() || BY_UTF8.compare(key, page.getLast()) <= 0)
+                && (!page.getAsFolder()
+                        || key.lastIndexOf('/') < page.getPrefix().length())
+                && !(page.getAsFolder() && key.equals(page.getPrefix()));
+    }
+
+    /** For a key that it covers. */
+    boolean agreesWith(String key, StoredKey found) {
+        int at = page.getKeyHashesList().indexOf(hashOf(key));
+        return at < 0
+                ? !found.getExists()
+                : found.getExists() && (page.getAsFolder() || page.getVersions(at) == found.getVersion());
+    }
+
+    /** @param now a later answer to its question */
+    boolean isOutdatedBy(EffectAnswer now) {
+        return !(now instanceof EffectAnswer.Listing listing && showsTheSameAs(of(question(), listing).page));
+    }
+
+    private boolean showsTheSameAs(ListedPage other) {
+        return page.getKeyHashesList().equals(other.getKeyHashesList())
+                && page.getVersionsList().equals(other.getVersionsList());
+    }
+
+    long heapBytes() {
+        return page.getSerializedSize() + (long) Long.BYTES * page.getVersionsCount();
+    }
+
+    private static String nameIn(String folder, String key) {
+        int slash = key.indexOf('/', folder.length());
+        return slash < 0 ? key : key.substring(0, slash + 1);
+    }
+
+    private static long hashOf(String key) {
+        return UUID.nameUUIDFromBytes(key.getBytes(UTF_8)).getLeastSignificantBits();
+    }
+}
