@@ -155,6 +155,9 @@ final class RequestRouter implements HttpHandler {
     }
 
     private Api.Route route(HttpExchange exchange, Request request, Api api) throws IOException {
+        if (api instanceof JsonApi && !api.isOpenToAll(request)) {
+            Authenticator.refuseVersion2(request);
+        }
         Authenticated known =
                 api.isOpenToAll(request) ? Authenticator.anonymous(request) : authenticator.authenticate(request);
         if (!known.caller().equals(Caller.NOBODY) && Authenticator.isSignedBySender(request)) {

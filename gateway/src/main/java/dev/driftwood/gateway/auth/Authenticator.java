@@ -93,6 +93,14 @@ public final class Authenticator {
         return new Authenticated(request.withHead(url.target(), request.headers()), callerFor(url.signer()));
     }
 
+    /** For a request that is not S3's. That version signs only S3's parameters, so a URL's holder could add any other. */
+    public static void refuseVersion2(Request request) throws RequestFailure {
+        if (request.target().has("AWSAccessKeyId") && !request.target().path().startsWith(RenditionUrl.PREFIX)) {
+            throw ErrorCode.ACCESS_DENIED.because(
+                    "Signature Version 2 works only for S3's operations. Sign with Version 4.");
+        }
+    }
+
     public static boolean offersCredentials(Request request) {
         return request.headers().contains("Authorization")
                 || request.target().has("X-Amz-Signature")
