@@ -66,6 +66,10 @@ final class Node implements AutoCloseable {
         own(new SpareCarriers());
         var meters = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
         var maps = new MapCache(config.dataDir());
+        config.transport()
+                .tls()
+                .flatMap(Tls::revocations)
+                .ifPresent(lists -> lists.rememberIn(config.dataDir().resolve("revocations-seen.pem")));
         var transport = new Transport(identity.id(), config.transport(), maps, meters);
         var liveness = new PeerSuspicion(transport, maps);
         groups = own(new RatisGroups(

@@ -21,6 +21,7 @@ import java.security.KeyPair;
 import java.security.KeyPairGenerator;
 import java.security.PrivateKey;
 import java.security.SecureRandom;
+import java.security.cert.X509CRL;
 import java.security.spec.ECGenParameterSpec;
 import java.time.Duration;
 import java.time.Instant;
@@ -28,6 +29,7 @@ import java.util.Date;
 import java.util.List;
 import java.util.TreeMap;
 import java.util.stream.Stream;
+import javax.security.auth.x500.X500Principal;
 import org.bouncycastle.asn1.pkcs.PrivateKeyInfo;
 import org.bouncycastle.asn1.x500.X500Name;
 import org.bouncycastle.asn1.x509.BasicConstraints;
@@ -42,6 +44,7 @@ import org.bouncycastle.cert.X509CRLHolder;
 import org.bouncycastle.cert.X509CertificateHolder;
 import org.bouncycastle.cert.X509v2CRLBuilder;
 import org.bouncycastle.cert.X509v3CertificateBuilder;
+import org.bouncycastle.cert.jcajce.JcaX509CRLHolder;
 import org.bouncycastle.cert.jcajce.JcaX509ExtensionUtils;
 import org.bouncycastle.cert.jcajce.JcaX509v3CertificateBuilder;
 import org.bouncycastle.openssl.PEMParser;
@@ -73,9 +76,8 @@ public final class CertificateAuthority {
     /** Certificates start this long ago, for machines whose clocks are behind. */
     private static final Duration BACKDATING = Duration.ofDays(1);
 
-    private static final int SERIAL_BITS = 127;
     private static final String OWNER_ONLY = "rw-------";
-    private static final String FOR_ALL = "rw-r--r--";
+    static final String FOR_ALL = "rw-r--r--";
 
     private final Path certificateFile;
     private final Path keyFile;
@@ -103,7 +105,7 @@ public final class CertificateAuthority {
         }
         // Nothing is signed for a node before the key has its name, so until then an empty list is true.
         if (!hasKey && Files.exists(newKey)) {
-            addToRevocations(List.of(), newKey);
+            addToRevocations(List.of(), List.of(), newKey);
             write(folder.resolve(IssuedCertificates.FILE), new IssuedCertificates().text(), FOR_ALL);
             Files.move(newKey, keyFile, ATOMIC_MOVE);
             ChecksummedFile.syncFolder(folder);
@@ -125,19 +127,13 @@ public final class CertificateAuthority {
             IssuedCertificates issued = readIssued();
             save(issued);
             addToRevocations(
+                    List.of(nodes),
                     Stream.of(nodes)
                             .flatMap(node -> issued.serialsOf(node).stream())
                             .distinct()
                             .toList(),
                     keyFile);
-            List<String> uncertain =
-                    Stream.of(nodes).filter(issued::mayLackSomeOf).toList();
-            if (!uncertain.isEmpty()) {
-                throw new IOException("some serial numbers of " + String.join(", ", uncertain)
-                        + " were once lost. Those"
-                        + " that are known are now in " + revocations() + ", and any other is still valid. Add them to "
-                        + IssuedCertificates.FILE + " in place of its lines that say 'lost', or change the authority");
-            }
+
             for (String node : nodes) {
                 if (issued.serialsOf(node).isEmpty()) {
                     throw new IOException("this authority has made no certificate for " + node);
@@ -155,7 +151,12 @@ public final class CertificateAuthority {
         var purposes = new KeyPurposeId[] {KeyPurposeId.id_kp_serverAuth, KeyPurposeId.id_kp_clientAuth};
         try {
             KeyPair keys = newKeys();
-            var draft = draft(issuer.getSubject(), new X500Name("CN=" + node), keys, expiry)
+            var draft = draft(
+                            issuer.getSubject(),
+                            new X500Name("CN=" + node),
+                            keys,
+                            expiry,
+                            RevokedNames.in(ownList()).newSerialFor(node))
                     .addExtension(Extension.basicConstraints, true, new BasicConstraints(false))
                     .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.digitalSignature))
                     .addExtension(Extension.extendedKeyUsage, false, new ExtendedKeyUsage(purposes))
@@ -185,17 +186,46 @@ public final class CertificateAuthority {
     private void found(Path newKey) throws IOException, GeneralSecurityException, OperatorCreationException {
         KeyPair keys = newKeys();
         var name = new X500Name("CN=Driftwood authority " + Integer.toHexString(new SecureRandom().nextInt()));
-        var draft = draft(name, name, keys, Instant.now().plus(OWN_LIFE))
+        var draft = draft(
+                        name,
+                        name,
+                        keys,
+                        Instant.now().plus(OWN_LIFE),
+                        new RevokedNames().newSerialFor(name.toString()))
                 .addExtension(Extension.basicConstraints, true, new BasicConstraints(0))
                 .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.keyCertSign | KeyUsage.cRLSign));
         save(draft.build(signer(keys.getPrivate())), keys, certificateFile, newKey);
     }
 
-    private void addToRevocations(List<BigInteger> serials, Path key) throws IOException {
+    private X509CRL ownList() throws IOException {
+        var own = new X500Principal(
+                read(certificateFile, X509CertificateHolder.class).getSubject().getEncoded());
+        return RevocationLists.parse(revocations(), Files.readAllBytes(revocations())).stream()
+                .filter(list -> list.getIssuerX500Principal().equals(own))
+                .findFirst()
+                .orElseThrow(() ->
+                        new IOException(revocations() + " is another authority's. Copy this one's from any node"));
+    }
+
+    private static X509CRLHolder holderOf(X509CRL list) throws IOException {
+        try {
+            return new JcaX509CRLHolder(list);
+        } catch (GeneralSecurityException e) {
+            throw new IOException("cannot encode the revocations: " + e.getMessage(), e);
+        }
+    }
+
+    /** The serial numbers are for programs that know nothing of {@link RevokedNames}. */
+    private void addToRevocations(List<String> nodes, List<BigInteger> serials, Path key) throws IOException {
         var issuer = read(certificateFile, X509CertificateHolder.class);
         Date since = Date.from(Instant.now().minus(BACKDATING));
         var draft = new X509v2CRLBuilder(issuer.getSubject(), since).setNextUpdate(issuer.getNotAfter());
-        X509CRLHolder earlier = Files.exists(revocations()) ? read(revocations(), X509CRLHolder.class) : null;
+        X509CRLHolder earlier = Files.exists(revocations()) ? holderOf(ownList()) : null;
+        RevokedNames names = earlier == null ? new RevokedNames() : RevokedNames.in(ownList());
+        nodes.forEach(node -> names.revoke(node, Instant.now()));
+        if (!names.isEmpty()) {
+            draft.addExtension(names.toExtension());
+        }
         if (earlier != null) {
             draft.addCRL(earlier);
         }
@@ -262,9 +292,10 @@ public final class CertificateAuthority {
         return new JcaContentSignerBuilder("SHA256withECDSA").build(key);
     }
 
-    private static X509v3CertificateBuilder draft(X500Name issuer, X500Name subject, KeyPair keys, Instant expiry)
+    private static X509v3CertificateBuilder draft(
+            X500Name issuer, X500Name subject, KeyPair keys, Instant expiry, BigInteger serial)
             throws IOException, GeneralSecurityException {
-        var serial = new BigInteger(SERIAL_BITS, new SecureRandom());
+
         return new JcaX509v3CertificateBuilder(
                         issuer,
                         serial,
@@ -303,7 +334,7 @@ public final class CertificateAuthority {
         write(file, text.toString(), permissions);
     }
 
-    private static void write(Path file, String text, String permissions) throws IOException {
+    static void write(Path file, String text, String permissions) throws IOException {
         var attribute = PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString(permissions));
         Path draft = Files.createTempFile(file.toAbsolutePath().resolveSibling(""), "draft", null, attribute);
         Files.writeString(draft, text, WRITE, SYNC);

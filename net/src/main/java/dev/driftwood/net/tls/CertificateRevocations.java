@@ -1,21 +1,16 @@
 package dev.driftwood.net.tls;
 
 import io.netty.channel.Channel;
-import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.security.GeneralSecurityException;
-import java.security.cert.Certificate;
-import java.security.cert.CertificateFactory;
-import java.security.cert.X509CRL;
 import java.security.cert.X509Certificate;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -25,6 +20,7 @@ import org.slf4j.LoggerFactory;
  *
  * <p>A connection is recorded before it is checked, and a new list is published before the connections are gone through,
  * so one of the two always sees the other. A list counts however old it is: a forgotten periodic task must not stop a cluster.
+ * A revocation is never taken back, since the file that lacks it is most likely an old copy, or another authority's.
  */
 public final class CertificateRevocations {
     public static final Duration REREAD_INTERVAL = Duration.ofSeconds(2);
@@ -34,32 +30,30 @@ public final class CertificateRevocations {
     private final Path file;
     private final Path authority;
     private final Map<Channel, List<X509Certificate>> connections = new ConcurrentHashMap<>();
-    private volatile Lists lists;
+    private volatile RevocationLists lists;
+    private Optional<Path> ownCopy = Optional.empty();
     private byte[] lastRead;
 
-    private record Lists(List<X509CRL> all, List<X509Certificate> authorities) {
-        /** A peer need not show an intermediate that is among the authorities, so those are looked at too. */
-        boolean revokeAnyOf(List<X509Certificate> shown) {
-            var chain = new ArrayList<>(shown);
-            for (int i = 0; i < chain.size(); i++) {
-                X509Certificate link = chain.get(i);
-                if (all.stream().anyMatch(list -> list.isRevoked(link))) {
-                    return true;
-                }
-                chain.addAll(authorities.stream()
-                        .filter(signer -> !chain.contains(signer) && signed(signer, link))
-                        .toList());
-            }
-            return false;
-        }
-    }
-
-    /** @throws IOException unless the file holds lists that the authority signed */
+    /** @throws IOException unless the file holds lists that the authorities signed, and one for each */
     public CertificateRevocations(Path file, Path authority) throws IOException {
         this.file = file;
         this.authority = authority;
         this.lastRead = readOrNothing();
-        this.lists = verified(lastRead);
+        this.lists = RevocationLists.verified(file, lastRead, authority);
+        requireOneForEachAuthority(lists);
+    }
+
+    /** Takes up the revocations that this node has seen before, and keeps all later ones there too. Call it before any peer is admitted. */
+    public synchronized void rememberIn(Path copy) {
+        ownCopy = Optional.of(copy);
+        try {
+            if (Files.exists(copy)) {
+                lists = lists.keeping(RevocationLists.parse(copy, Files.readAllBytes(copy)));
+            }
+            remember();
+        } catch (IOException e) {
+            log.warn("Earlier revocations are not known: {}", e.getMessage());
+        }
     }
 
     /** Hangs up on the peers that a changed file names. A file that is missing or damaged forgives nobody. */
@@ -70,12 +64,14 @@ public final class CertificateRevocations {
         }
         lastRead = contents;
         try {
-            lists = verified(contents);
+            var found = RevocationLists.verified(file, contents, authority);
+            lists = found.keeping(lists.all());
+            remember();
+            log.info("Read {} again", file);
+            requireOneForEachAuthority(found);
         } catch (IOException e) {
             log.warn("The earlier revocations stay in force: {}", e.getMessage());
-            return;
         }
-        log.info("Read {} again", file);
         var revoked = new HashSet<X509Certificate>();
         connections.forEach((connection, chain) -> {
             if (lists.revokeAnyOf(chain)) {
@@ -104,42 +100,22 @@ public final class CertificateRevocations {
         }
     }
 
-    private Lists verified(byte[] contents) throws IOException {
-        try (var signers = Files.newInputStream(authority)) {
-            var x509 = CertificateFactory.getInstance("X.509");
-            List<X509Certificate> trusted = x509.generateCertificates(signers).stream()
-                    .map(X509Certificate.class::cast)
-                    .toList();
-            List<X509CRL> found = x509.generateCRLs(new ByteArrayInputStream(contents)).stream()
-                    .map(X509CRL.class::cast)
-                    .toList();
-            if (found.isEmpty()) {
-                throw new IOException(file + " is missing or empty, or cannot be read");
-            }
-            if (!found.stream().allMatch(list -> trusted.stream().anyMatch(signer -> signed(signer, list)))) {
-                throw new IOException(file + " was not signed by an authority in " + authority);
-            }
-            return new Lists(found, trusted);
-        } catch (GeneralSecurityException e) {
-            throw new IOException(file + " is not a revocation list: " + e.getMessage(), e);
+    private void requireOneForEachAuthority(RevocationLists found) throws IOException {
+        Optional<X509Certificate> unlisted = found.authorityWithoutAList();
+        if (unlisted.isPresent()) {
+            throw new IOException(file + " has no list of " + unlisted.get().getSubjectX500Principal()
+                    + ", so it would admit the nodes which that has revoked. Join the lists of all the authorities in "
+                    + authority);
         }
     }
 
-    private static boolean signed(Certificate signer, X509Certificate certificate) {
+    private void remember() {
         try {
-            certificate.verify(signer.getPublicKey());
-            return true;
-        } catch (GeneralSecurityException _) {
-            return false;
-        }
-    }
-
-    private static boolean signed(Certificate signer, X509CRL list) {
-        try {
-            list.verify(signer.getPublicKey());
-            return true;
-        } catch (GeneralSecurityException _) {
-            return false;
+            if (ownCopy.isPresent()) {
+                CertificateAuthority.write(ownCopy.get(), lists.toPem(), CertificateAuthority.FOR_ALL);
+            }
+        } catch (IOException e) {
+            log.warn("The revocations cannot be saved for the next start: {}", e.toString());
         }
     }
 }

@@ -12,49 +12,35 @@ import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 
 /**
- * The serial number of every certificate that an authority has signed. They are all in one file, so a loss cannot pass for a
- * node that has never had a certificate. Its authority's lock guards it.
- *
- * <pre>
- * NAME SERIAL    in decimal
- * NAME lost      that node may have certificates that are not listed
- * * lost         so may any node
- * end            a list without this line has been cut short or emptied
- * </pre>
+ * The serial numbers of the certificates that an authority has signed, each on a line as {@code NAME SERIAL}, in decimal. One that is
+ * missing is still revoked with its node's name. Its authority's lock guards it.
  */
 final class IssuedCertificates {
     static final String FILE = "issued.txt";
 
-    private static final String LOST = "lost";
-    private static final String ANY_NODE = "*";
-    private static final String END = "end";
-    private static final Pattern LINE = Pattern.compile("\\S+ ([0-9]+|" + LOST + ")|" + END);
+    private static final Pattern LINE = Pattern.compile("\\S+ [0-9]+");
+
+    /** Format V40 noted whether the list was whole. */
+    private static final Pattern REMARK = Pattern.compile("\\S+ lost|end");
 
     private final SequencedSet<String> lines = new LinkedHashSet<>();
 
-    /** @param newest each node's last certificate. A list that lacks one has been cut short, or is an old copy */
+    /** @param newest each node's last certificate */
     static IssuedCertificates read(Path folder, Map<String, BigInteger> newest) throws IOException {
         var issued = new IssuedCertificates();
         if (Files.exists(folder.resolve(FILE))) {
             issued.addLinesOf(folder.resolve(FILE), "");
         }
-        boolean isWhole = issued.lines.remove(END);
+
         List<Path> earlier = filesOfV37(folder);
         for (Path file : earlier) {
             issued.addLinesOf(file, file.getFileName() + " ");
         }
-        if ((!isWhole && !Files.exists(folder.resolve("serials"))) || Files.exists(folder.resolve("serials.lost"))) {
-            issued.lines.add(ANY_NODE + " " + LOST);
-        }
-        newest.forEach((node, serial) -> {
-            if (issued.lines.add(node + " " + serial)) {
-                issued.lines.add(node + " " + LOST);
-            }
-        });
+        newest.forEach(issued::add);
         return issued;
     }
 
-    /** Call it once the list is saved. They would otherwise pass for the whole list if that were lost. */
+    /** Call it once the list is saved.  */
     static void deleteFilesOfV37(Path folder) throws IOException {
         for (Path file : filesOfV37(folder)) {
             Files.delete(file);
@@ -69,17 +55,13 @@ final class IssuedCertificates {
 
     List<BigInteger> serialsOf(String node) {
         return lines.stream()
-                .filter(line -> line.startsWith(node + " ") && !line.endsWith(LOST))
+                .filter(line -> line.startsWith(node + " "))
                 .map(line -> new BigInteger(line.substring(node.length() + 1)))
                 .toList();
     }
 
-    boolean mayLackSomeOf(String node) {
-        return lines.contains(node + " " + LOST) || lines.contains(ANY_NODE + " " + LOST);
-    }
-
     String text() {
-        return lines.stream().map(line -> line + "\n").collect(Collectors.joining()) + END + "\n";
+        return lines.stream().map(line -> line + "\n").collect(Collectors.joining());
     }
 
     /** V37 kept each node's numbers in {@code serials/NAME}, one a line. */
@@ -98,7 +80,7 @@ final class IssuedCertificates {
             String line = prefix + read.get(i).replace("\uFEFF", "").strip();
             if (LINE.matcher(line).matches()) {
                 lines.add(line);
-            } else if (!read.get(i).isBlank()) {
+            } else if (!read.get(i).isBlank() && !REMARK.matcher(line).matches()) {
                 throw new IOException("line " + (i + 1) + " of " + file + " has no serial number in decimal");
             }
         }

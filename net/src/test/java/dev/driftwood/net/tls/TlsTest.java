@@ -216,48 +216,87 @@ class TlsTest {
         }
     }
 
-    @Test
-    void anAuthorityThatHasLostItsSerialsDoesNotClaimToHaveRevokedThemAll() throws IOException {
-        issue("ours", "s1");
-        Files.move(dir.resolve("ours/issued.txt"), dir.resolve("lost"));
+    @ParameterizedTest
+    @ValueSource(strings = {"", "* lost\nend\n", "s0 1\nend\n"})
+    void anAuthorityThatHasLostASerialRevokesItsCertificateAllTheSame(String left) throws IOException {
+        NodeCertificate stolen = moveAway(issue("ours", "s1"));
+        Files.writeString(dir.resolve("ours/issued.txt"), left);
         issue("ours", "s1");
 
-        assertThatIOException()
-                .isThrownBy(() -> new CertificateAuthority(dir.resolve("ours")).revoke("s1"))
-                .withMessageContaining("still valid");
+        new CertificateAuthority(dir.resolve("ours")).revoke("s1");
+
+        assertRevoked(stolen, new CertificateRevocations(dir.resolve("ours/revoked.pem"), stolen.authority()));
     }
 
     @Test
-    void norDoesOneWhoseListIsAnOldCopy() throws IOException {
-        issue("ours", "s0");
-        String old = Files.readString(dir.resolve("ours/issued.txt"));
+    void soDoesAnOldCopyOfItsWholeFolder() throws IOException {
         issue("ours", "s1");
-        issue("ours", "s1");
-        Files.writeString(dir.resolve("ours/issued.txt"), old);
-        issue("ours", "s1");
+        Files.createDirectories(dir.resolve("copy/nodes"));
+        for (String file : List.of("ca.pem", "ca.key", "revoked.pem", "issued.txt", "nodes/s1.pem")) {
+            Files.copy(dir.resolve("ours").resolve(file), dir.resolve("copy").resolve(file));
+        }
+        NodeCertificate stolen = issue("ours", "s1");
 
-        assertThatIOException()
-                .isThrownBy(() -> new CertificateAuthority(dir.resolve("ours")).revoke("s1"))
-                .withMessageContaining("still valid");
+        new CertificateAuthority(dir.resolve("copy")).revoke("s1");
+
+        assertRevoked(stolen, new CertificateRevocations(dir.resolve("copy/revoked.pem"), stolen.authority()));
     }
 
     @Test
-    void norDoesOneWhoseListWasEmptiedAfterItsCertificatesWereMovedAway() throws IOException {
-        issue("ours", "s1");
-        Files.delete(dir.resolve("ours/nodes/s1.pem"));
-        Files.writeString(dir.resolve("ours/issued.txt"), "");
-        issue("ours", "s1");
+    void aNodeThatTrustsTwoAuthoritiesNeedsTheListsOfBoth() throws IOException {
+        NodeCertificate stolen = issue("old", "s1");
+        new CertificateAuthority(dir.resolve("old")).revoke("s1");
+        issue("new", "s0");
+        for (String file : List.of("ca.pem", "revoked.pem")) {
+            Files.writeString(
+                    dir.resolve(file),
+                    Files.readString(dir.resolve("old/" + file)) + Files.readString(dir.resolve("new/" + file)));
+        }
 
         assertThatIOException()
-                .isThrownBy(() -> new CertificateAuthority(dir.resolve("ours")).revoke("s1"))
-                .withMessageContaining("still valid");
+                .isThrownBy(() -> new CertificateRevocations(dir.resolve("new/revoked.pem"), dir.resolve("ca.pem")))
+                .withMessageContaining("Join the lists");
+        assertRevoked(stolen, new CertificateRevocations(dir.resolve("revoked.pem"), dir.resolve("ca.pem")));
     }
 
     @Test
-    void aFolderOfV37KeepsItsSerialsAndIsSeenToHaveLostOneNodes() throws Exception {
-        for (String node : List.of("s0", "s0", "s1")) {
+    void anOlderListForgivesNobodyEvenAfterARestart() throws IOException {
+        NodeCertificate stolen = issue("ours", "s1");
+        var authority = new CertificateAuthority(dir.resolve("ours"));
+        String older = Files.readString(authority.revocations());
+        var running = new CertificateRevocations(authority.revocations(), stolen.authority());
+        running.rememberIn(dir.resolve("seen.pem"));
+        authority.revoke("s1");
+        running.reread();
+
+        Files.writeString(authority.revocations(), older);
+        running.reread();
+        var restarted = new CertificateRevocations(authority.revocations(), stolen.authority());
+        restarted.rememberIn(dir.resolve("seen.pem"));
+
+        assertRevoked(stolen, running);
+        assertRevoked(stolen, restarted);
+    }
+
+    private NodeCertificate moveAway(NodeCertificate files) throws IOException {
+        return new NodeCertificate(
+                files.authority(),
+                Files.move(files.certificate(), dir.resolve("stolen.pem")),
+                Files.move(files.key(), dir.resolve("stolen.key")));
+    }
+
+    private static void assertRevoked(NodeCertificate files, CertificateRevocations lists) {
+        assertThatIOException()
+                .isThrownBy(() -> new Tls("s1", files, Optional.of(lists)))
+                .withMessageContaining("is revoked");
+    }
+
+    @Test
+    void aFolderOfV37KeepsItsSerialsAndRevokesThoseThatItHasLost() throws Exception {
+        for (String node : List.of("s0", "s0")) {
             issue("ours", node);
         }
+        NodeCertificate stolen = moveAway(issue("ours", "s1"));
         Path list = dir.resolve("ours/issued.txt");
         List<String> serials = Files.readAllLines(list).stream()
                 .filter(line -> line.startsWith("s0 "))
@@ -276,7 +315,8 @@ class TlsTest {
                     .map(entry -> entry.getSerialNumber().toString())
                     .containsExactlyInAnyOrderElementsOf(serials);
         }
-        assertThatIOException().isThrownBy(() -> authority.revoke("s1")).withMessageContaining("still valid");
+        authority.revoke("s1");
+        assertRevoked(stolen, new CertificateRevocations(authority.revocations(), stolen.authority()));
     }
 
     @Test
