@@ -11,12 +11,18 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.regex.Pattern;
 
 /**
  * A file in Java's properties format, whose every key is a {@link Setting}. A variable of the environment, such as
  * {@code DRIFTWOOD_PEER_ADDRESS} for {@code peer.address}, takes the place of what the file says of that setting.
  */
 final class ConfigFile {
+    /** As {@code openssl rand -base64} writes a long secret. Only nodes read the cluster's, and they all read it alike. */
+    private static final Pattern WRAPPED_BASE64 = Pattern.compile("[A-Za-z0-9+/=\\n]+");
+
+    private static final Pattern COMMENT = Pattern.compile("^#\\s|\\s#");
+
     private final Optional<Path> path;
     private final Map<String, String> variables = new HashMap<>();
     private final Map<String, SettingLine> lines = new HashMap<>();
@@ -27,6 +33,11 @@ final class ConfigFile {
             Optional.ofNullable(environment.get(variableOf(key)))
                     .filter(text -> !text.isBlank())
                     .ifPresent(text -> variables.put(key, text.strip()));
+            if (Placeholders.patternFor(key)
+                    .matcher(variables.getOrDefault(key, ""))
+                    .find()) {
+                throw mistakeIn(key, Placeholders.ADVICE);
+            }
         }
         try {
             for (SettingLine line : SettingLine.allIn(path.isPresent() ? Files.readString(path.get()) : "")) {
@@ -101,10 +112,11 @@ final class ConfigFile {
         if (inline.isPresent()) {
             throw mistake("set '%s' or '%s', not both".formatted(setting.key, setting.fileKey()));
         }
-        return Optional.of(secretIn(setting.fileKey(), resolve(file.get()))).filter(text -> !text.isEmpty());
+        return Optional.of(secretIn(setting, resolve(file.get()))).filter(text -> !text.isEmpty());
     }
 
-    private String secretIn(String key, Path file) throws BadConfiguration {
+    private String secretIn(Setting setting, Path file) throws BadConfiguration {
+        String key = setting.fileKey();
         String subject = "the file that '" + key + "' names";
         try {
             String secret = Files.readString(file)
@@ -112,6 +124,19 @@ final class ConfigFile {
                     .strip();
             if (secret.matches("(?s)[" + SettingLine.QUOTES + "].*[" + SettingLine.QUOTES + "]")) {
                 throw mistakeIn(key, subject + " has quotes, which would be part of the secret");
+            }
+            if (Placeholders.patternFor(setting.key).matcher(secret).find()) {
+                throw mistakeIn(key, subject + " holds a variable, which is not expanded");
+            }
+            if (SettingLine.INVISIBLE.matcher(secret).find()
+                    && !(setting == Setting.SECRET
+                            && WRAPPED_BASE64.matcher(secret).matches())) {
+                throw mistakeIn(
+                        key,
+                        subject + " has several lines or an invisible character, which would be part of the secret");
+            }
+            if (COMMENT.matcher(secret).find()) {
+                throw mistakeIn(key, subject + " has a comment, which would be part of the secret");
             }
             return secret;
         } catch (CharacterCodingException _) {

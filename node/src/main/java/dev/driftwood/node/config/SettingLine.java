@@ -19,6 +19,8 @@ record SettingLine(int number, String key, String value) {
     static final String BYTE_ORDER_MARK = "\uFEFF";
     static final String QUOTES = "\"'`‘’“”„";
 
+    static final Pattern INVISIBLE = Pattern.compile("[\\p{Cc}\\p{Cf}\\p{Z}&&[^ \\t]]");
+
     private static final Pattern KEY_AND_SEPARATOR = Pattern.compile("^[^=:\\s]*\\s*[=:]?\\s*");
     private static final Pattern ESCAPE = Pattern.compile("\\\\(u\\p{XDigit}{4}|[^\\p{L}\\p{N}])");
     private static final Pattern SETTING = Pattern.compile("\\s*[a-z_.]+\\s*=.*");
@@ -44,8 +46,6 @@ record SettingLine(int number, String key, String value) {
             new Doubt("(^|\\s)(#|;|//)", COMMENT),
             new Doubt("[;,]$", "the last character would be part of the value"),
             new Doubt("^[=>]", "the sign after the first '=' would be part of the value"),
-            new Doubt(
-                    "\\$[{(]|(^|/)\\$([A-Z_][A-Z_0-9]*$|[A-Za-z_]\\w*/)|^~(/|$)", "variables and '~' are not expanded"),
             new Doubt("\\\\", "a single backslash would be dropped"));
 
     /** Thrown for a line that cannot be taken as it is. */
@@ -79,7 +79,7 @@ record SettingLine(int number, String key, String value) {
     }
 
     private static SettingLine parse(int number, String line) throws Unclear {
-        var invisible = Pattern.compile("[\\p{Cc}\\p{Cf}\\p{Z}&&[^ \\t]]").matcher(line.strip());
+        var invisible = INVISIBLE.matcher(line.strip());
         if (invisible.find()) {
             throw new Unclear(
                     number,
@@ -106,6 +106,7 @@ record SettingLine(int number, String key, String value) {
                 .replaceAll("x")
                 .strip();
         var doubts = new ArrayList<>(DOUBTS);
+        doubts.add(new Doubt(Placeholders.patternFor(key), Placeholders.ADVICE));
         if (!Setting.isSecret(key)) {
             doubts.add(UNLESS_SECRET);
         }

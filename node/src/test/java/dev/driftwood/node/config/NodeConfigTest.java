@@ -172,6 +172,11 @@ class NodeConfigTest {
                 "/hush/$DISK1",
                 "$home/hush",
                 "~/hush",
+                "~hush/data",
+                "hush-$HOSTNAME",
+                "hush-$host.d",
+                "{{ hush }}",
+                "%HUSH%/data",
                 "C:\\hush",
                 "C:\\users",
                 "hush\\",
@@ -183,6 +188,39 @@ class NodeConfigTest {
         assertThatThrownBy(() -> readAsIs(LEAST.replace("= data", "= " + value)))
                 .isInstanceOf(BadConfiguration.class)
                 .hasMessageContaining("line 2: ")
+                .hasMessageNotContaining("hush");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"$hush_token", "${HUSH}", "$(cat hush)", "{{ hush }}", "%HUSH%", "<%= hush %>", "<hush>"})
+    void aVariableIsNoSecretWhereverItIsGiven(String variable) throws Exception {
+        Files.writeString(dir.resolve("token"), variable);
+        for (String line : List.of("auth.token = " + variable, "auth.token_file = token")) {
+            assertThatThrownBy(() -> readAsIs(LEAST.replace("auth.token = hush-token", line)))
+                    .hasMessageContaining("not expanded");
+        }
+        Path file = Files.writeString(dir.resolve("node.properties"), LEAST);
+        assertThatThrownBy(() -> new ConfigFile(Optional.of(file), Map.of("DRIFTWOOD_AUTH_TOKEN", variable)))
+                .hasMessageContainingAll("DRIFTWOOD_AUTH_TOKEN", "not expanded");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"k3$fQ9x", "~k3%fQ9%x", "$k3!f{{Q"})
+    void aGeneratedSecretMayHoldSuchSigns(String secret) throws Exception {
+        assertThat(readAsIs(LEAST.replace("hush-token", secret))
+                        .gateway()
+                        .credentials()
+                        .token())
+                .isEqualTo(secret);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"# Changed in January\nhush\n", "hush # note", "hush\u200b", "hush\nhush"})
+    void aSecretKeysFileThatHoldsMoreThanTheKeyIsRefused(String contents) throws Exception {
+        Files.writeString(dir.resolve("key"), contents);
+
+        assertThatThrownBy(() -> readAsIs(LEAST.replaceFirst("auth.secret_key = .*", "auth.secret_key_file = key")))
+                .hasMessageContaining("part of the secret")
                 .hasMessageNotContaining("hush");
     }
 
