@@ -48,7 +48,9 @@ export class DriftwoodClient {
   constructor({ nodes, token, timeoutMs = USUAL_TIMEOUT_MS, background = false, notify = "" }) {
     if (!Array.isArray(nodes) || nodes.length === 0) throw new TypeError("name at least one node, or a load balancer");
     this.#nodes = nodes.map((node) => new URL(node));
-    this.#token = token;
+    this.#token = String(token).trim();
+    // The complaint of Headers would quote it.
+    if (/[^ -~]/.test(this.#token)) throw new TypeError("a token is one line of ASCII, with no invisible characters");
     this.#timeoutMs = timeoutMs;
     this.#background = background;
     this.#notify = notify ? { "Driftwood-Notify": new URL(notify).href } : {};

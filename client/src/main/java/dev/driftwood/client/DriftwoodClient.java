@@ -89,7 +89,7 @@ public final class DriftwoodClient {
         var http = NodeClient.connections().connectTimeout(Duration.ofSeconds(3));
         int count = nodes.size();
         IntSupplier anyNode = () -> ThreadLocalRandom.current().nextInt(count);
-        return new DriftwoodClient(nodes, anyNode, token, http.build(), USUAL_TIMEOUT, Map.of());
+        return new DriftwoodClient(nodes, anyNode, NodeClient.cleanToken(token), http.build(), USUAL_TIMEOUT, Map.of());
     }
 
     /** Each call begins at this one of the nodes, and not at a random one. It still resends through the others. */

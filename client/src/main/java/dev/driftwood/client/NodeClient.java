@@ -43,8 +43,21 @@ public record NodeClient(URI url, String token, Duration timeout, HttpClient htt
     /** The nodes that hold an object's shard. */
     public record Replicas(List<String> nodes, String leader) {}
 
+    public NodeClient {
+        token = cleanToken(token);
+    }
+
     public NodeClient(URI url, String token) {
         this(url, token, DEFAULT_TIMEOUT, Shared.HTTP);
+    }
+
+    /** Without what a file puts around a token. A complaint never quotes it, as the HTTP library's would. */
+    public static String cleanToken(String text) {
+        String token = text.replace("\uFEFF", "").strip();
+        if (token.chars().anyMatch(each -> each < ' ' || each > '~')) {
+            throw new IllegalArgumentException("a token is one line of ASCII, with no invisible characters");
+        }
+        return token;
     }
 
     public NodeClient withTimeout(Duration limit) {
