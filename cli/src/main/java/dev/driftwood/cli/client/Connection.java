@@ -15,6 +15,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
@@ -44,10 +45,8 @@ public final class Connection {
 
     /** Clients of the nodes at these addresses, with the token and the authority from the environment. */
     public static List<NodeClient> clientsAt(List<URI> urls) {
-        String token = System.getenv("DRIFTWOOD_TOKEN");
-        if (token == null || token.isBlank()) {
-            throw new CommandException("--url needs the cluster's token: export DRIFTWOOD_TOKEN=...");
-        }
+        String token = usersToken()
+                .orElseThrow(() -> new CommandException("--url needs the cluster's token: export DRIFTWOOD_TOKEN=..."));
         for (URI url : urls) {
             if (url.getHost() == null || !List.of("http", "https").contains(String.valueOf(url.getScheme()))) {
                 throw new CommandException("'" + url + "' is not a node's URL such as http://10.0.0.1:7400");
@@ -55,11 +54,21 @@ public final class Connection {
         }
         String authority = System.getenv("DRIFTWOOD_CA");
         return urls.stream()
-                .map(url -> new NodeClient(url, token.strip()))
+                .map(url -> new NodeClient(url, token))
                 .map(node -> authority == null
                         ? node
                         : node.withHttpClient(new CertificateAuthority(Path.of(authority)).connections()))
                 .toList();
+    }
+
+    private static Optional<String> usersToken() {
+        try {
+            return Optional.ofNullable(System.getenv("DRIFTWOOD_TOKEN"))
+                    .map(NodeClient::cleanToken)
+                    .filter(token -> !token.isEmpty());
+        } catch (IllegalArgumentException e) {
+            throw new CommandException("$DRIFTWOOD_TOKEN cannot be used: " + e.getMessage(), e);
+        }
     }
 
     /** The JSON of a successful reply. Any other is thrown, in words. */
@@ -87,7 +96,19 @@ public final class Connection {
 
     /** A local cluster lists its compute nodes last, and answering clients is what they are for. */
     public List<NodeClient> nodes() {
-        return isLocal() ? ClusterFile.readFrom(dir.path()).clients().reversed() : clientsAt(urls);
+        if (!isLocal()) {
+            return clientsAt(urls);
+        }
+        List<NodeClient> local = ClusterFile.readFrom(dir.path()).clients().reversed();
+        // A token that came with another cluster's address is that cluster's.
+        boolean isForThisCluster = urls.isEmpty()
+                || urls.stream()
+                        .anyMatch(url ->
+                                local.stream().anyMatch(node -> node.url().getPort() == url.getPort()));
+        Optional<String> token = isForThisCluster ? usersToken() : Optional.empty();
+        return local.stream()
+                .map(node -> new NodeClient(node.url(), token.orElse(node.token())))
+                .toList();
     }
 
     /** A node that is ready, or else one that at least answers and can say what is wrong. */
