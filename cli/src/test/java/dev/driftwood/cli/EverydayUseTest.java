@@ -236,6 +236,12 @@ class EverydayUseTest {
     @Order(6)
     void downStopsEveryNodeAndUpKeepsTheirData() throws IOException {
         ClusterFile before = TERMINAL.cluster();
+        TERMINAL.succeeds(
+                "deploy",
+                "preview",
+                Checkout.root().resolve("build/functions/sample.wasm").toString());
+        TERMINAL.succeeds("undeploy", "transcode");
+        List<String> modules = TERMINAL.succeeds("functions", "--json").json().findValuesAsText("sha256");
         TERMINAL.succeeds("down");
         assertThat(before.clients()).allMatch(client -> client.health().isEmpty());
         assertThat(TERMINAL.fails("get", "notes/hello")).contains("./driftwood up");
@@ -244,6 +250,9 @@ class EverydayUseTest {
         TERMINAL.succeeds("up", "--reuse", "off");
 
         assertThat(TERMINAL.cluster().token()).isEqualTo(before.token());
+        assertThat(TERMINAL.succeeds("functions", "--json").json().findValuesAsText("sha256"))
+                .isNotEmpty()
+                .isEqualTo(modules);
         assertThat(TERMINAL.succeeds("get", "notes/hello").out()).isEqualTo("123456789");
     }
 
