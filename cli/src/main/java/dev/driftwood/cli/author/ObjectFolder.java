@@ -5,9 +5,13 @@ import dev.driftwood.continuation.local.LocalObjects;
 import dev.driftwood.tooling.CommandException;
 import dev.driftwood.tooling.Folders;
 import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.FileVisitOption;
 import java.nio.file.Files;
 import java.nio.file.InvalidPathException;
 import java.nio.file.Path;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Optional;
 
@@ -24,7 +28,7 @@ final class ObjectFolder {
         }
         root = folder.toRealPath();
         long bytes = 0;
-        try (var paths = Files.walk(root)) {
+        try (var paths = Files.walk(root, FileVisitOption.FOLLOW_LINKS)) {
             for (Path path : paths.skip(1).sorted().toList()) {
                 String name = root.relativize(path).toString();
                 if (!leadsBackTo(path, name)) {
@@ -46,6 +50,8 @@ final class ObjectFolder {
                     objects.put(name + "/", new byte[0]);
                 }
             }
+        } catch (UncheckedIOException e) {
+            throw new CommandException("cannot read all of " + folder + ": " + e.getCause(), e);
         }
     }
 
@@ -53,30 +59,70 @@ final class ObjectFolder {
         return objects;
     }
 
-    /** Brings the files that these effects changed up to date. */
+    /** Brings all the files that these effects changed up to date, or none. */
     void save(List<Effect> effects) throws IOException {
-        for (Effect effect : effects) {
-            if (effect instanceof Effect.Mutation change) {
-                save(change.key());
+        saveKeys(effects.stream()
+                .filter(Effect.Mutation.class::isInstance)
+                .map(effect -> ((Effect.Mutation) effect).key())
+                .distinct()
+                .toList());
+    }
+
+    void saveKeys(List<String> keys) throws IOException {
+        try (var files = new FileTransaction()) {
+            try {
+                requireAFileForEach(keys);
+                // A file that goes may be in the way of a new folder.
+                for (String key : keys.stream()
+                        .sorted(Comparator.comparing(each -> objects.get(each).isPresent()))
+                        .toList()) {
+                    save(key, files);
+                }
+            } catch (IOException | InvalidPathException e) {
+                throw new CommandException("nothing is saved, because a write cannot be made a file: " + e, e);
+            }
+            files.commit();
+        }
+    }
+
+    private void requireAFileForEach(List<String> keys) throws IOException {
+        var byFile = new HashMap<Path, String>();
+        for (String key : keys) {
+            Path file = root.resolve(key).normalize();
+            if (!file.startsWith(root) || !key.equals(root.relativize(file) + (marksAFolder(key) ? "/" : ""))) {
+                throw new CommandException("the function changed " + key + ", which no file in " + root
+                        + " can be named. Nothing is saved");
+            }
+            String other = marksAFolder(key) ? null : byFile.put(behindLinks(file), key);
+            if (other != null) {
+                throw new CommandException("the function changed " + other + " and " + key
+                        + ", which a link makes one file. Nothing is saved");
             }
         }
     }
 
-    private void save(String key) throws IOException {
-        Path file = root.resolve(key).normalize();
+    private void save(String key, FileTransaction files) throws IOException {
+        Path file = root.resolve(key);
         Optional<byte[]> bytes = objects.get(key);
-        boolean marksAFolder = key.endsWith("/") && bytes.orElse(new byte[0]).length == 0;
-        if (!file.startsWith(root) || !key.equals(root.relativize(file) + (marksAFolder ? "/" : ""))) {
-            throw new CommandException("the function changed " + key + ", which no file in " + root + " can be named");
-        }
-        if (bytes.isPresent() && marksAFolder) {
-            Files.createDirectories(file);
+        if (bytes.isPresent() && marksAFolder(key)) {
+            files.createFolders(file);
         } else if (bytes.isPresent()) {
-            Files.createDirectories(file.resolveSibling(""));
-            Files.write(file, bytes.get());
-        } else if (!marksAFolder || isEmptyFolder(file)) {
-            Files.deleteIfExists(file);
+            files.write(behindLinks(file), bytes.get());
+        } else if (!marksAFolder(key)) {
+            files.delete(file);
+        } else if (isEmptyFolder(file) && !Files.isSymbolicLink(file)) {
+            files.deleteEmptyFolder(file);
         }
+    }
+
+    private boolean marksAFolder(String key) {
+        return key.endsWith("/") && objects.get(key).orElse(new byte[0]).length == 0;
+    }
+
+    private static Path behindLinks(Path file) throws IOException {
+        return Files.exists(file)
+                ? file.toRealPath()
+                : behindLinks(file.resolveSibling("")).resolve(file.getFileName());
     }
 
     /** Java decodes all bytes that are not text to one character, so two files would be one object. Paths compare by their bytes. */
