@@ -1,5 +1,7 @@
 package dev.driftwood.cli.author;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
 import dev.driftwood.tooling.Checkout;
 import dev.driftwood.tooling.CommandException;
 import java.io.IOException;
@@ -28,6 +30,8 @@ import picocli.CommandLine.Unmatched;
             "  ./driftwood build functions/examples/meme.js -o meme.wasm"
         })
 public final class BuildCommand implements Callable<Integer> {
+    private static final String WASM_MAGIC = "\0asm";
+
     /** The scripts in functions/sdk, by the extension of a source. */
     private static final Map<String, String> COMPILERS =
             Map.of("js", "js", "mjs", "js", "cjs", "js", "ts", "js", "c", "cc", "rs", "rustc", "java", "javac");
@@ -51,6 +55,7 @@ public final class BuildCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException, InterruptedException {
+        requireThatOnlyAModuleIsReplaced();
         var command = new ArrayList<String>();
         command.add(Checkout.root()
                 .resolve("functions/sdk")
@@ -60,6 +65,18 @@ public final class BuildCommand implements Callable<Integer> {
         command.addAll(compilerOptions);
         command.addAll(List.of("-o", output.toString()));
         return new ProcessBuilder(command).inheritIO().start().waitFor() == 0 ? 0 : 1;
+    }
+
+    /** A source may also be one that another includes, so the names on the command line do not tell. */
+    private void requireThatOnlyAModuleIsReplaced() throws IOException {
+        if (Files.isRegularFile(output) && !output.toRealPath().toString().endsWith(".wasm")) {
+            try (var file = Files.newInputStream(output)) {
+                if (!WASM_MAGIC.startsWith(new String(file.readNBytes(WASM_MAGIC.length()), ISO_8859_1))) {
+                    throw new CommandException(
+                            output + " is not a module, and would be overwritten. Give -o a name that ends in .wasm");
+                }
+            }
+        }
     }
 
     public static boolean isSource(Path file) {
