@@ -64,8 +64,9 @@ public final class RenditionUrl {
 
     public static Optional<Instant> expiryOf(RequestTarget target) throws RequestFailure {
         List<String> expires = target.all("expires");
-        if (expires.size() > 1 || !expires.stream().allMatch(time -> time.matches("\\d{1,15}"))) {
-            throw ErrorCode.INVALID_ARGUMENT.because("The parameter expires is one time, in Unix seconds.");
+        if (expires.size() > 1 || !expires.stream().allMatch(time -> time.matches("\\d{1,11}"))) {
+            throw ErrorCode.INVALID_ARGUMENT.because(
+                    "The parameter expires is one time, in Unix seconds and not milliseconds.");
         }
         return expires.stream().findFirst().map(Long::parseLong).map(Instant::ofEpochSecond);
     }

@@ -45,6 +45,12 @@ class RenditionUrlTest {
                 .isEqualTo("signed=true key=AKID");
     }
 
+    @Test
+    void anExpiryInMillisecondsIsRefused() {
+        assertThatThrownBy(() -> RenditionUrl.expiryOf(RequestTarget.parse("/?expires=1800000000000")))
+                .hasMessageContaining("not milliseconds");
+    }
+
     private static String url() throws RequestFailure {
         return RenditionUrl.sign("thumbnail", "box/a.jpg", "width=320&fit=cover&", Optional.of(NOW), OWNER);
     }
