@@ -142,7 +142,7 @@ public final class InvocationEndpoints {
         int maxBytes = InvocationRequest.MAX_ARGUMENTS_BYTES;
         try (var _ = call.admission().admitBody(call.request(), maxBytes, MEMORY_PER_BYTE)) {
             byte[] body = call.request().readAdmittedBody(maxBytes);
-            return body.length == 0 ? "{}" : Json.wellFormed(body);
+            return body.length == 0 ? "{}" : Json.unambiguous(body);
         }
     }
 

@@ -99,10 +99,9 @@ public final class Json {
     public static JsonNode exactTree(byte[] body) throws RequestFailure {
         try {
             return MAPPER.reader()
-                    .with(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
                     .with(DeserializationFeature.USE_BIG_DECIMAL_FOR_FLOATS)
                     .without(JsonNodeFeature.STRIP_TRAILING_BIGDECIMAL_ZEROES)
-                    .readTree(wellFormed(body));
+                    .readTree(unambiguous(body));
         } catch (JsonProcessingException | NumberFormatException e) {
             throw ErrorCode.INVALID_ARGUMENT.because("The body does not fit: " + e.getMessage());
         }
@@ -119,8 +118,21 @@ public final class Json {
         }
     }
 
+    /** The text of a body of JSON. Parsers disagree on which of two fields with one name counts, so that is refused. */
+    static String unambiguous(byte[] body) throws RequestFailure {
+        String text = wellFormed(body);
+        try {
+            var _ = MAPPER.reader()
+                    .with(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
+                    .readTree(text);
+            return text;
+        } catch (JsonProcessingException e) {
+            throw ErrorCode.INVALID_ARGUMENT.because("The body does not fit: " + e.getOriginalMessage());
+        }
+    }
+
     /** The text of a body that is exactly one JSON value in UTF-8. */
-    static String wellFormed(byte[] body) throws RequestFailure {
+    private static String wellFormed(byte[] body) throws RequestFailure {
         try {
             String text = StandardCharsets.UTF_8
                     .newDecoder()

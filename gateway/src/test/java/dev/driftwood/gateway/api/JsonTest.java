@@ -1,0 +1,16 @@
+package dev.driftwood.gateway.api;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class JsonTest {
+    @ParameterizedTest
+    @ValueSource(strings = {"{'output': 'a', 'output': 'b'}", "{'sizes': [{'output': 1, 'output': 1}]}"})
+    void aFieldThatIsGivenTwiceIsRefusedAtAnyDepth(String body) {
+        assertThatThrownBy(() -> Json.unambiguous(body.replace('\'', '"').getBytes(UTF_8)))
+                .hasMessageContaining("Duplicate field 'output'");
+    }
+}
