@@ -3,6 +3,7 @@ package dev.driftwood.gateway.auth;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 import static software.amazon.awssdk.http.auth.aws.signer.AwsV4FamilyHttpSigner.AUTH_LOCATION;
 import static software.amazon.awssdk.http.auth.aws.signer.AwsV4FamilyHttpSigner.CHECKSUM_ALGORITHM;
 import static software.amazon.awssdk.http.auth.aws.signer.AwsV4FamilyHttpSigner.CHUNK_ENCODING_ENABLED;
@@ -16,16 +17,19 @@ import dev.driftwood.gateway.http.ErrorCode;
 import dev.driftwood.gateway.http.Request;
 import dev.driftwood.gateway.http.RequestFailure;
 import dev.driftwood.gateway.http.RequestTarget;
+import dev.driftwood.testing.ExpectedToFail;
 import io.netty.handler.codec.http.DefaultHttpHeaders;
 import io.netty.handler.codec.http.HttpHeaders;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.net.URI;
+import java.net.URLEncoder;
 import java.time.Clock;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.ZoneOffset;
 import java.util.Arrays;
+import java.util.Base64;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
@@ -252,6 +256,25 @@ class AuthenticatorTest {
                         .proved())
                 .map(Credentials::secretKey)
                 .contains(old.secretKey());
+    }
+
+    @Test
+    @ExpectedToFail(issue = "A URL that was signed for too long starts to work later", with = "it works near its end")
+    void aUrlThatWasSignedForTooLongWithVersion2NeverWorks() {
+        Instant expires = NOW.plus(Duration.ofDays(365));
+        String signed = "PUT\n\n\n" + expires.getEpochSecond() + "\n/photos/a.jpg";
+        byte[] signature = SignatureHashes.hmac(
+                "HmacSHA1", CREDENTIALS.secretKey().getBytes(ISO_8859_1), signed.getBytes(ISO_8859_1));
+        String uri = "/photos/a.jpg?AWSAccessKeyId=AKID&Expires=%d&Signature=%s"
+                .formatted(
+                        expires.getEpochSecond(),
+                        URLEncoder.encode(Base64.getEncoder().encodeToString(signature), ISO_8859_1));
+        Sent url = Sent.plain("Accept", "*/*").withUri(uri);
+
+        assertRefused(url, ErrorCode.ACCESS_DENIED);
+        assertThat(catchThrowable(() -> url.receive(expires.minusSeconds(60))))
+                .withFailMessage("it works near its end")
+                .isNotNull();
     }
 
     private static void assertRefusedOrUnharmed(Sent sent) throws IOException {
