@@ -150,15 +150,29 @@ public sealed interface Effect {
         }
     }
 
-    /** @param contentType the media type that readers are told, or empty to have the key's extension decide */
+    /**
+     * @param contentType the media type that readers are told, or empty to have the key's extension decide
+     * @param continues the object whose metadata it keeps: its own key after an edit, or the old one after a rename
+     */
     record Write(
             String key,
             ByteString bytes,
             Condition condition,
             Optional<String> contentType,
             boolean isBlind,
-            boolean keepsReplaced)
+            boolean keepsReplaced,
+            Optional<String> continues)
             implements Mutation {
+        public Write(
+                String key,
+                ByteString bytes,
+                Condition condition,
+                Optional<String> contentType,
+                boolean isBlind,
+                boolean keepsReplaced) {
+            this(key, bytes, condition, contentType, isBlind, keepsReplaced, Optional.empty());
+        }
+
         public Write(String key, ByteString bytes, Condition condition) {
             this(key, bytes, condition, Optional.empty(), false, false);
         }

@@ -42,6 +42,11 @@ final class BucketWritePermits implements BucketGate {
     }
 
     @Override
+    public long idOf(String bucket, Deadline deadline) {
+        return entries.sightOrLastKnown(bucket, deadline).getId();
+    }
+
+    @Override
     public Optional<Pass> admit(String bucket, Deadline deadline) {
         if (bucket.equals(ObjectName.SYSTEM_BUCKET)) {
             return Optional.of(new SystemPass());

@@ -241,7 +241,7 @@ final class Inode {
     }
 
     /** The effect that saves it. Building it copies the draft. It is blind if nothing will be pinned to its result. */
-    Effect.Mutation mutation(boolean isBlind, boolean keepsReplaced) {
+    Effect.Mutation mutation(boolean isBlind, boolean keepsReplaced, Optional<String> movedFrom) {
         assert change != Change.NONE : name + " has nothing to save";
         if (change == Change.APPENDED) {
             return new Effect.Append(name, draft.copy(), isBlind);
@@ -249,7 +249,8 @@ final class Inode {
         Condition condition = change == Change.REPLACED
                 ? new Condition.Always()
                 : Objects.requireNonNullElse(pin, PinnedVersion.none(name)).isCurrent();
-        return new Effect.Write(name, draft.copy(), condition, Optional.empty(), isBlind, keepsReplaced);
+        Optional<String> continues = change == Change.EDITED ? Optional.of(name) : movedFrom;
+        return new Effect.Write(name, draft.copy(), condition, Optional.empty(), isBlind, keepsReplaced, continues);
     }
 
     /** Whether all that it asks of the store is that the object exists, whoever made it. */

@@ -7,6 +7,7 @@ import dev.driftwood.continuation.Outcome.Failed;
 import dev.driftwood.continuation.host.HostCallInterruption.Failure;
 import dev.driftwood.continuation.wire.WriteBehindState;
 import dev.driftwood.continuation.wire.WriteBehindState.OldName;
+import java.util.Optional;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -155,8 +156,9 @@ final class WriteBehind {
         boolean isBlind = isItsLastUse
                 && environment.inodes.storedAt(inode.name).size() == 1
                 && !environment.descriptors.hasObjectOpen(inode.name);
+        Optional<String> movedFrom = Optional.ofNullable(renamedFrom).filter(_ -> oldName == OldName.STORED);
         EffectAnswer answer = environment.effects.save(
-                inode.draftBytes(), () -> inode.mutation(isBlind, environment.keepsVersionOf(inode.name)));
+                inode.draftBytes(), () -> inode.mutation(isBlind, environment.keepsVersionOf(inode.name), movedFrom));
         if (answer instanceof EffectAnswer.ConditionFailed && !inode.onlyNeedsToExist()) {
             throw new Failure(
                     Failed.CONFLICT, inode.name + " was written in another way while the function was editing it");

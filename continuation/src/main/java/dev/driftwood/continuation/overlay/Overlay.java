@@ -5,6 +5,7 @@ import dev.driftwood.continuation.Condition;
 import dev.driftwood.continuation.Effect;
 import dev.driftwood.continuation.EffectAnswer;
 import dev.driftwood.continuation.Outcome;
+import dev.driftwood.continuation.wire.Content;
 import dev.driftwood.continuation.wire.OverlayState;
 import dev.driftwood.continuation.wire.Reads;
 import dev.driftwood.continuation.wire.Sighting;
@@ -128,7 +129,7 @@ public final class Overlay {
         if (!drafts.containsKey(key)) {
             reads.includeListingsOf(key, committed);
         }
-        PendingKeyWrite draft = draftOf(key).after(mutation);
+        PendingKeyWrite draft = withMetadataFor(mutation, draftOf(key).after(mutation));
         EffectAnswer answer = new EffectAnswer.Written(0, 0);
         if (!mutation.isBlind()) {
             StoredKey base = base(key, committed);
@@ -136,6 +137,17 @@ public final class Overlay {
         }
         put(draft);
         return answer;
+    }
+
+    private PendingKeyWrite withMetadataFor(Effect.Mutation mutation, PendingKeyWrite written) {
+        if (!(mutation instanceof Effect.Write write) || write.continues().isEmpty()) {
+            return written;
+        }
+        String source = write.continues().get();
+        Content before = draftOf(source).content();
+        boolean isNew = before.getStart() == Content.Start.STORED
+                && reads.latest(source).filter(StoredKey::getExists).isEmpty();
+        return isNew ? written : written.continuing(source, before);
     }
 
     /** A condition that holds for what the run has seen needs no look-up, since the commit checks it. */
@@ -175,7 +187,7 @@ public final class Overlay {
         if (writes) {
             drafts.values().forEach(draft -> commits.add(commitOf(draft)));
         }
-        boolean hasLocked = hasLocked();
+        boolean hasLocked = lock().isPresent();
         // A function that fails for having met two versions of a file would not have failed by itself.
         boolean metTwo =
                 outcome instanceof Outcome.Failed failed && failed.code().equals(Outcome.Failed.CONFLICT);
@@ -189,11 +201,15 @@ public final class Overlay {
 
     /** Whether its outcome counts only if none of its listings {@linkplain ReadSet#hasAPageChanged has changed}. */
     public boolean checksListings() {
-        return reads.hasPages() && hasLocked();
+        return reads.hasPages() && lock().isPresent();
     }
 
-    private boolean hasLocked() {
-        return drafts.values().stream().anyMatch(draft -> draft.state().getIsLock());
+    /** The first name that the run has made exclusively. */
+    public Optional<String> lock() {
+        return drafts.values().stream()
+                .filter(draft -> draft.state().getIsLock())
+                .map(PendingKeyWrite::key)
+                .findFirst();
     }
 
     private KeyCommit commitOf(PendingKeyWrite draft) {

@@ -53,11 +53,30 @@ record PendingKeyWrite(DraftState state) {
             case Effect.Append _ -> isDeleted() ? begun.setStart(Start.PUT).setContentType("") : content().toBuilder();
             case Effect.Delete _ -> begun.setStart(Start.DELETED);
         };
+        if (content.hasKept()) {
+            content.getKeptBuilder().setHasSameBytes(false);
+        }
         if (!mutation.keepsReplaced()) {
             next.removeContents(next.getContentsCount() - 1);
         }
         return new PendingKeyWrite(
                 next.addContents(extend(content, mutation.bytes())).build());
+    }
+
+    /** Gives the put that it has just taken the metadata of what that key held before it. */
+    PendingKeyWrite continuing(String source, Content before) {
+        DraftState.Builder next = state.toBuilder();
+        Content.Builder put = next.getContentsBuilder(next.getContentsCount() - 1);
+        boolean isMoved = !source.equals(key());
+        if (before.getStart() == Start.STORED) {
+            put.getKeptBuilder().setOfKey(source).setHasSameBytes(isMoved && before.getPiecesCount() == 0);
+        } else if (before.hasKept()) {
+            put.setKept(before.getKept().toBuilder()
+                    .setHasSameBytes(isMoved && before.getKept().getHasSameBytes()));
+        } else if (!before.getContentType().isEmpty()) {
+            put.setContentType(before.getContentType());
+        }
+        return new PendingKeyWrite(next.build());
     }
 
     private static Content.Builder extend(Content.Builder content, ByteString bytes) {

@@ -5,7 +5,9 @@ import dev.driftwood.continuation.EffectAnswer;
 import dev.driftwood.continuation.wire.Reads;
 import dev.driftwood.continuation.wire.Sighting;
 import dev.driftwood.continuation.wire.StoredKey;
+import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -24,6 +26,10 @@ public final class ReadSet {
     private static final Comparator<StoredKey> BY_AGE =
             Comparator.comparingLong(StoredKey::getNextVersion).thenComparingLong(StoredKey::getVersion);
 
+    /** In place of an id, for a name that has stood for two buckets. */
+    private static final long NO_ONE_BUCKET = 0;
+
+    private final Map<String, Long> bucketIds = new HashMap<>();
     private final Map<String, Sighting> sightings = new LinkedHashMap<>();
     private final Set<ShownPage> pages = new LinkedHashSet<>();
     private boolean hasListed;
@@ -34,6 +40,7 @@ public final class ReadSet {
                 .addAllSightings(sightings.values())
                 .addAllListed(pages.stream().map(ShownPage::page).toList())
                 .setHasListed(hasListed)
+                .putAllBucketIds(bucketIds)
                 .build();
     }
 
@@ -42,6 +49,15 @@ public final class ReadSet {
         more.getSightingsList().forEach(this::add);
         more.getListedList().forEach(page -> add(new ShownPage(page)));
         hasListed |= more.getHasListed();
+        more.getBucketIdsMap().forEach(this::noteBucket);
+    }
+
+    public Map<String, Long> bucketIds() {
+        return Collections.unmodifiableMap(bucketIds);
+    }
+
+    public void noteBucket(String name, long id) {
+        bucketIds.merge(name, id, (known, _) -> known == id ? id : NO_ONE_BUCKET);
     }
 
     /** In the order of their first look-ups. */

@@ -15,6 +15,7 @@ import dev.driftwood.invocation.home.InvocationNumber;
 import dev.driftwood.invocation.memory.GuestMemoryLease;
 import dev.driftwood.invocation.placement.AttemptTrace;
 import dev.driftwood.invocation.wire.CaptureProgress;
+import dev.driftwood.invocation.wire.EarlierOutputs;
 import dev.driftwood.invocation.wire.Ending;
 import dev.driftwood.invocation.wire.Fault;
 import dev.driftwood.invocation.wire.Luggage;
@@ -26,6 +27,7 @@ import dev.driftwood.invocation.wire.TaskOrder;
 import dev.driftwood.invocation.wire.Verdict;
 import java.time.Instant;
 import java.util.Collection;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
@@ -53,6 +55,7 @@ public final class Attempt implements CommittingAttempt {
     private volatile @Nullable InvocationNumber number;
     private Overlay overlay;
     private volatile AttemptKeyTurns turns = new AttemptKeyTurns(this, PackedTurns.getDefaultInstance());
+    private EarlierOutputs earlierOutputs = EarlierOutputs.getDefaultInstance();
     private CaptureProgress capture = CaptureProgress.getDefaultInstance();
     private Prefix.@Nullable Builder leading;
     private boolean reused;
@@ -104,6 +107,7 @@ public final class Attempt implements CommittingAttempt {
         }
         attempt.reused = luggage.getReused();
         attempt.turns = new AttemptKeyTurns(attempt, luggage.getTurns());
+        attempt.earlierOutputs = luggage.getEarlierOutputs();
         attempt.capture = luggage.getCapture();
         attempt.isRetry = luggage.getIsRetry();
         attempt.task = luggage.hasTask() ? luggage.getTask() : null;
@@ -123,6 +127,9 @@ public final class Attempt implements CommittingAttempt {
             luggage.setNumber(number().toWire());
         }
         task().ifPresent(luggage::setTask);
+        if (!earlierOutputs.equals(EarlierOutputs.getDefaultInstance())) {
+            luggage.setEarlierOutputs(earlierOutputs);
+        }
         if (!capture.equals(CaptureProgress.getDefaultInstance())) {
             luggage.setCapture(capture);
         }
@@ -139,7 +146,13 @@ public final class Attempt implements CommittingAttempt {
             throw new SupersededException("it was cancelled");
         }
         request = whole;
+        Map<String, Long> buckets = overlay.reads().bucketIds();
         overlay = new Overlay(OverlayState.getDefaultInstance(), whole.getTimeMillis());
+        buckets.forEach(overlay.reads()::noteBucket);
+        earlierOutputs = earlierOutputs.toBuilder()
+                .addAllToLookUp(earlierOutputs.getVersionsMap().keySet())
+                .clearVersions()
+                .build();
         payForOverlay();
         journey.restart();
         capture = CaptureProgress.getDefaultInstance();
@@ -255,7 +268,10 @@ public final class Attempt implements CommittingAttempt {
     /** Takes what a prefix has found for its own. Call it in place of running the function, before any write. */
     public void follow(Prefix prefix) {
         overlay.reads()
-                .join(Reads.newBuilder().addAllSightings(prefix.getFoundList()).build());
+                .join(Reads.newBuilder()
+                        .addAllSightings(prefix.getFoundList())
+                        .putAllBucketIds(prefix.getBucketIdsMap())
+                        .build());
         dependOn(prefix.getOpened());
         journey.skipTo(prefix.getCpuNanos());
         reused = true;
@@ -288,6 +304,7 @@ public final class Attempt implements CommittingAttempt {
             case Step.Abandoned _ -> false;
         };
         if (endsPrefix) {
+            leading.putAllBucketIds(overlay.reads().bucketIds());
             listener.prefixEnded(
                     this, leading.addAllFound(overlay.reads().sightings()).setOpened(capture), step);
             leading = null;
@@ -375,6 +392,15 @@ public final class Attempt implements CommittingAttempt {
 
     void dependOn(CaptureProgress more) {
         capture = RenditionDependencies.merge(capture, more);
+    }
+
+    /** Unlike its overlay, this outlasts a run. */
+    EarlierOutputs earlierOutputs() {
+        return earlierOutputs;
+    }
+
+    void remember(EarlierOutputs outputs) {
+        earlierOutputs = outputs;
     }
 
     Overlay overlay() {

@@ -20,11 +20,11 @@ public record AttemptCommitter(CommitCoordinator coordinator, StoreEffects store
     CommitOutcome commit(Attempt attempt, Outcome outcome) throws HomeUnreachable {
         List<KeyCommit> commits = attempt.overlay().commits(outcome);
         attempt.turns().takeForCommit(commits, store);
-        CommitOutcome decision =
-                commits.stream().anyMatch(commit -> commit.content().isPresent())
-                                && commits.stream().noneMatch(KeyCommit::wasListedOtherwise)
-                        ? coordinator.commit(attempt, attempt.ending(outcome), ChangeSetBuilder.of(attempt, commits))
-                        : endWithoutWriting(attempt, outcome, commits);
+        CommitOutcome decision = commits.stream()
+                                .anyMatch(commit -> commit.content().isPresent())
+                        && commits.stream().noneMatch(KeyCommit::wasListedOtherwise)
+                ? coordinator.commit(attempt, attempt.ending(outcome), ChangeSetBuilder.of(attempt, commits, store))
+                : endWithoutWriting(attempt, outcome, commits);
         if (decision instanceof CommitOutcome.Conflict(var name)) {
             attempt.turns().noteLost(name.toString(), commits);
         }
@@ -59,6 +59,11 @@ public record AttemptCommitter(CommitCoordinator coordinator, StoreEffects store
                         .findFirst());
         if (outdated.isPresent()) {
             return new CommitOutcome.Conflict(ObjectName.parse(outdated.get().key()));
+        }
+        var inputs = new AttemptInputs(attempt, checks, store);
+        if (inputs.checksListings() && inputs.haveListingsChanged(Optional.empty())) {
+            return new CommitOutcome.Conflict(
+                    ObjectName.parse(attempt.overlay().lock().orElseThrow()));
         }
         if (outcome instanceof Outcome.Failed failed) {
             // The function chose its code, and must not be able to forge a line of the log with it.

@@ -2,7 +2,6 @@ package dev.driftwood.invocation.attempt;
 
 import dev.driftwood.continuation.overlay.KeyCommit;
 import dev.driftwood.continuation.wire.Content;
-import dev.driftwood.continuation.wire.Sighting;
 import dev.driftwood.continuation.wire.StoredKey;
 import dev.driftwood.store.commit.Change;
 import dev.driftwood.store.commit.ChangeSet;
@@ -12,26 +11,22 @@ import dev.driftwood.store.commit.KeyStamp;
 import dev.driftwood.store.object.Metadata;
 import dev.driftwood.store.object.ObjectName;
 import java.net.URLConnection;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 
 /** Puts what an attempt has written into the store's terms. */
 final class ChangeSetBuilder {
 
     private ChangeSetBuilder() {}
 
-    static ChangeSet of(Attempt attempt, List<KeyCommit> commits) {
-        Map<ObjectName, KeyStamp> inputs = new HashMap<>();
-        for (Sighting seen : attempt.overlay().reads().sightings()) {
-            StoreEffects.nameOf(seen.getKey()).ifPresent(name -> inputs.put(name, stampOf(seen.getFirst())));
-        }
+    static ChangeSet of(Attempt attempt, List<KeyCommit> commits, StoreEffects store) {
         return new ChangeSet(
                 commits.stream()
                         .flatMap(commit ->
                                 StoreEffects.nameOf(commit.key()).map(name -> changeOf(name, commit)).stream())
                         .toList(),
-                inputs,
+                new AttemptInputs(attempt, commits, store),
                 attempt.request().getOrigin().getCausesList(),
                 attempt.turns().holder(),
                 attempt.turns().inLine());
@@ -39,10 +34,14 @@ final class ChangeSetBuilder {
 
     private static Change changeOf(ObjectName name, KeyCommit commit) {
         KeyEdit edit = commit.content().map(content -> editOf(name, content)).orElseGet(KeyEdit.None::new);
-        return new Change(name, commit.expected().map(ChangeSetBuilder::stampOf), edit, commit.version());
+        Optional<Change.MetadataSource> kept = commit.content()
+                .filter(Content::hasKept)
+                .map(Content::getKept)
+                .map(from -> new Change.MetadataSource(ObjectName.parse(from.getOfKey()), from.getHasSameBytes()));
+        return new Change(name, commit.expected().map(ChangeSetBuilder::stampOf), edit, commit.version(), kept);
     }
 
-    private static KeyStamp stampOf(StoredKey found) {
+    static KeyStamp stampOf(StoredKey found) {
         return new KeyStamp(found.getVersion(), found.getExists(), found.getNextVersion());
     }
 

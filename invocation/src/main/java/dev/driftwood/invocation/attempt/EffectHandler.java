@@ -51,6 +51,7 @@ public record EffectHandler(
                 if (isPlaced && ships(attempt, effect, rest)) {
                     return Optional.empty();
                 }
+                AttemptInputs.beforeReading(attempt, store);
                 boolean pulls = isPlaced && store.startPulling(effect, attempt.journey());
                 EffectAnswer answer = effects.perform(effect, rest, buffer);
                 attempt.journey().resumed(effect, rest, pulls);

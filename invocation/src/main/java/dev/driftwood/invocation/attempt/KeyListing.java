@@ -13,10 +13,23 @@ import dev.driftwood.store.object.ObjectName;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.BiFunction;
 import java.util.function.Supplier;
 
-/** Lists a prefix for a function, page by page. Keys are spread by their hashes, so without an index a listing needs every shard. */
-record KeyListing(ObjectCalls store, ShardCircuitBreaker breaker, Supplier<Deadline> patience) {
+/**
+ * Lists a prefix for a function, page by page. Keys are spread by their hashes, so without an index a listing needs every shard.
+ *
+ * @param pages fetches one page
+ */
+record KeyListing(
+        ObjectCalls store,
+        ShardCircuitBreaker breaker,
+        Supplier<Deadline> patience,
+        BiFunction<Listing.Request, Deadline, Listing> pages) {
+    KeyListing(ObjectCalls store, ShardCircuitBreaker breaker, Supplier<Deadline> patience) {
+        this(store, breaker, patience, store::list);
+    }
+
     EffectAnswer answer(Effect.List list) {
         int slash = list.prefix().indexOf('/');
         String bucket = slash < 0 ? list.prefix() : list.prefix().substring(0, slash);
@@ -47,7 +60,7 @@ record KeyListing(ObjectCalls store, ShardCircuitBreaker breaker, Supplier<Deadl
         List<EffectAnswer.Listing.Entry> entries = new ArrayList<>();
         while (after.isPresent() && entries.size() < list.limit()) {
             var request = new Listing.Request(bucket, prefix, "", after.get(), list.limit() - entries.size());
-            Listing page = store.list(request, patience.get());
+            Listing page = pages.apply(request, patience.get());
             entries.addAll(entriesOf(page));
             after = page.next();
         }

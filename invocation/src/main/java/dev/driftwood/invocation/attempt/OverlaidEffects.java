@@ -25,6 +25,9 @@ record OverlaidEffects(Attempt attempt, Grants grants, StoreEffects store) imple
     public EffectAnswer perform(Effect effect, Continuation rest, ReadBuffer buffer)
             throws PermanentFailureException, SupersededException {
         Overlay overlay = attempt.overlay();
+        if (!attempt.request().hasCapture() && !(effect instanceof Effect.Mutation)) {
+            store.noteBucketOf(effect.key(), overlay.reads());
+        }
         EffectAnswer answer = switch (effect) {
             case Effect.Open _, Effect.Stat _ -> overlay.lookUp(effect.key(), new Beneath(this, effect));
             case Effect.Read read -> read(read, buffer);
@@ -68,6 +71,7 @@ record OverlaidEffects(Attempt attempt, Grants grants, StoreEffects store) imple
             return rejected.get();
         }
         Overlay overlay = attempt.overlay();
+        store.noteBucketOf(mutation.key(), overlay.reads());
         EffectAnswer answer = overlay.write(mutation, new Beneath(this, mutation));
         if (overlay.heapBytes() > MAX_HELD_BYTES) {
             try {
@@ -83,7 +87,10 @@ record OverlaidEffects(Attempt attempt, Grants grants, StoreEffects store) imple
     }
 
     private Optional<StoredKey> joinLine(Effect.Append append) {
-        if (attempt.journey().profiles().goesOnAfterAppending(attempt.journey().code())) {
+        if (attempt.overlay().checksListings()
+                || attempt.journey()
+                        .profiles()
+                        .goesOnAfterAppending(attempt.journey().code())) {
             return Optional.empty();
         }
         List<KeyCommit> others = attempt.overlay().commits(new Outcome.Succeeded("", ""));

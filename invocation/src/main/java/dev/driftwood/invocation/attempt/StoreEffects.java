@@ -8,6 +8,7 @@ import dev.driftwood.continuation.Effect;
 import dev.driftwood.continuation.EffectAnswer;
 import dev.driftwood.continuation.Step;
 import dev.driftwood.continuation.overlay.ReadSegment;
+import dev.driftwood.continuation.overlay.ReadSet;
 import dev.driftwood.continuation.wire.StoredKey;
 import dev.driftwood.invocation.function.Grants;
 import dev.driftwood.invocation.home.HomeClient;
@@ -23,6 +24,7 @@ import dev.driftwood.store.commit.AppendPlace;
 import dev.driftwood.store.commit.ContentPiece;
 import dev.driftwood.store.commit.KeyState;
 import dev.driftwood.store.commit.KeyTurn;
+import dev.driftwood.store.commit.Round;
 import dev.driftwood.store.commit.TurnAnswer;
 import dev.driftwood.store.object.InvalidNameException;
 import dev.driftwood.store.object.ObjectName;
@@ -156,6 +158,15 @@ public final class StoreEffects {
                             "cannot write " + key + ": " + WriteResult.Reason.NO_SUCH_BUCKET.message()));
         } catch (InvalidNameException e) {
             return Optional.of(new EffectAnswer.Rejected("cannot write that name: " + e.getMessage()));
+        }
+    }
+
+    /** @param key of an object, or the prefix of a listing */
+    void noteBucketOf(String key, ReadSet reads) {
+        String bucket = key.split("/", 2)[0];
+        long id = reads.bucketIds().containsKey(bucket) ? 0 : store.commits().bucketId(bucket, patience(0));
+        if (id != 0) {
+            reads.noteBucket(bucket, id);
         }
     }
 
@@ -319,7 +330,31 @@ public final class StoreEffects {
     }
 
     EffectAnswer list(Effect.List list, Grants grants) {
-        var keys = new KeyListing(store, breaker, () -> patience(0));
+        return list(list, grants, new KeyListing(store, breaker, () -> patience(0)));
+    }
+
+    /** For a commit, so it fails only as the store does. The listing is rejected if the round must give way to an older one. */
+    EffectAnswer listAgain(Effect.List list, Grants grants, Optional<Round> staged) {
+        var keys = new KeyListing(
+                store,
+                breaker,
+                () -> patience(0),
+                (request, deadline) -> staged.isEmpty()
+                        ? store.list(request, deadline)
+                        : store.listings()
+                                .listAsRound(staged.get(), request, deadline)
+                                .orElseThrow(() -> new RerunException(list.prefix())));
+        try {
+            return list(list, grants, keys);
+        } catch (RerunException _) {
+            return new EffectAnswer.Rejected("an older commit is about to change it");
+        } catch (ShardUnavailable unavailable) {
+            throw new StoreException.Unavailable(
+                    "a shard of the listing of " + list.prefix() + " is down", unavailable);
+        }
+    }
+
+    private static EffectAnswer list(Effect.List list, Grants grants, KeyListing keys) {
         return list.asFolder() ? new FolderListing(grants, keys).answer(list) : keys.answer(list);
     }
 

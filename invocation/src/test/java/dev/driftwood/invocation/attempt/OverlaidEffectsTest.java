@@ -24,10 +24,12 @@ import dev.driftwood.invocation.wire.Request;
 import dev.driftwood.replication.map.KeyHash;
 import dev.driftwood.store.ObjectCalls;
 import dev.driftwood.store.commit.AppendPlace;
+import dev.driftwood.store.commit.Commits;
 import dev.driftwood.store.commit.ContentPiece;
 import dev.driftwood.store.commit.KeyStamp;
 import dev.driftwood.store.commit.KeyState;
 import dev.driftwood.store.commit.TurnAnswer;
+import dev.driftwood.store.object.ObjectName;
 import java.lang.reflect.Proxy;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -52,9 +54,16 @@ class OverlaidEffectsTest {
     private final Budget budget = new Budget("functions", 100 << 20);
     private final StoreEffects store = new StoreEffects(
             (ObjectCalls) Proxy.newProxyInstance(
-                    getClass().getClassLoader(), new Class<?>[] {ObjectCalls.class}, (_, method, arguments) -> {
+                    getClass().getClassLoader(),
+                    new Class<?>[] {ObjectCalls.class, Commits.class},
+                    (proxy, method, arguments) -> {
                         if (List.of("bucketExists", "renewTurn").contains(method.getName())) {
                             return true;
+                        }
+                        if (method.getName().equals("commits")) {
+                            return proxy;
+                        } else if (method.getName().equals("bucketId")) {
+                            return 1L;
                         }
                         asked.add(method.getName() + " " + arguments[0]);
                         var absent = new KeyState(Optional.empty(), new KeyStamp(0, false, nextVersion));
@@ -295,6 +304,22 @@ class OverlaidEffectsTest {
         refusals.add(new TurnAnswer.Queued<>(false));
 
         assertThat(perform(told("box/busy"))).isInstanceOf(EffectAnswer.Written.class);
+    }
+
+    @Test
+    void aRunThatWasHeldBackLooksItsOutputUpFirstAndThenQueuesForIt() throws Exception {
+        for (int run = 0; run < 2; run++) {
+            perform(put("box/summary", 1));
+            new AttemptInputs(attempt, attempt.overlay().commits(SUCCESS), store)
+                    .noteHeldBackAt(ObjectName.parse("box/summary"));
+            attempt.restart(attempt.request());
+            attempt = Attempt.unpack(attempt.pack(), 1, here);
+
+            AttemptInputs.beforeReading(attempt, store);
+            AttemptInputs.beforeReading(attempt, store);
+        }
+
+        assertThat(asked).containsExactly("lookUp box/summary", "lookUpInTurn box/summary");
     }
 
     private KeyHash home() {

@@ -439,7 +439,7 @@ class CommitCoordinatorTest {
                             ending,
                             new ChangeSet(
                                     changes,
-                                    Map.of(),
+                                    Map::of,
                                     List.of(),
                                     0,
                                     inLine.filter(append -> changes.stream()

@@ -9,8 +9,21 @@ import java.util.Optional;
  *
  * @param expected the state that the key must still be in. Without it the change is blind
  * @param version the number that the edit must make, or 0 for the next
+ * @param metadataFrom for a put that keeps an object's metadata, in place of its own
  */
-public record Change(ObjectName name, Optional<KeyStamp> expected, KeyEdit edit, long version) {
+public record Change(
+        ObjectName name,
+        Optional<KeyStamp> expected,
+        KeyEdit edit,
+        long version,
+        Optional<MetadataSource> metadataFrom) {
+    /** @param name a key that the same commit expects to exist */
+    public record MetadataSource(ObjectName name, boolean hasSameBytes) {}
+
+    public Change(ObjectName name, Optional<KeyStamp> expected, KeyEdit edit, long version) {
+        this(name, expected, edit, version, Optional.empty());
+    }
+
     public Change {
         if (expected.isEmpty() && (version != 0 || edit instanceof KeyEdit.None)) {
             throw new IllegalArgumentException("a check, or a promise of a version, needs an expected state: " + name);

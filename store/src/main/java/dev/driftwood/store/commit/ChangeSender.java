@@ -83,7 +83,9 @@ final class ChangeSender implements PreparedChanges {
     public Optional<ByteString> forOneEntryAt(KeyHash home) {
         sentHome = firstBatchAt(home);
         return Optional.of(sentHome)
-                .filter(batch -> batch.size() == changes.size() && !hasMetASplit)
+                .filter(batch -> batch.size() == changes.size()
+                        && !hasMetASplit
+                        && !inputs.asRead().checksListings())
                 .map(batch -> encode(batch).toByteString());
     }
 
@@ -157,7 +159,9 @@ final class ChangeSender implements PreparedChanges {
             }
             replies.stream().filter(reply -> reply.answer().getIsDone()).forEach(reply -> left.remove(reply.change()));
             if (left.isEmpty()) {
-                return new CommitResult.Staged();
+                return inputs.asRead().checksListings() && inputs.asRead().haveListingsChangedFor(round)
+                        ? new CommitResult.Conflict(changes.getFirst().name())
+                        : new CommitResult.Staged();
             }
             replies = shards.inParallel(batchesOf(left), batch -> stageBatch(round, mark, batch, deadline)).stream()
                     .flatMap(List::stream)
@@ -212,10 +216,14 @@ final class ChangeSender implements PreparedChanges {
     }
 
     private Optional<CommitResult> checkInputs(List<Reply> suspects, Deadline deadline) {
-        Optional<ObjectName> changed = suspects.isEmpty() ? Optional.empty() : inputs.findChanged(deadline);
+        Optional<ObjectName> changed = suspects.isEmpty()
+                ? Optional.empty()
+                : inputs.findChangedFor(suspects.getFirst().change().name(), deadline);
         if (changed.isEmpty()) {
-            suspects.forEach(
-                    reply -> reply.change().write().setOverrides(reply.answer().getMayBeOlderThan()));
+            suspects.forEach(reply -> reply.change()
+                    .write()
+                    .getMadeFromBuilder()
+                    .setClearedThrough(reply.answer().getMayBeOlderThan()));
         }
         return changed.map(CommitResult.Conflict::new);
     }

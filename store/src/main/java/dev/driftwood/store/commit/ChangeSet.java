@@ -16,11 +16,7 @@ import java.util.OptionalLong;
  * @param inLine the append for which that holder has a place in a line, if any
  */
 public record ChangeSet(
-        List<Change> changes,
-        Map<ObjectName, KeyStamp> inputs,
-        List<Long> causes,
-        long turnHolder,
-        Optional<InLine> inLine) {
+        List<Change> changes, Inputs inputs, List<Long> causes, long turnHolder, Optional<InLine> inLine) {
     /** @param predictedSize what the key's size must be before the append, if that was predicted */
     public record InLine(ObjectName name, OptionalLong predictedSize) {}
 
@@ -33,7 +29,7 @@ public record ChangeSet(
     }
 
     public ChangeSet(List<Change> changes, Map<ObjectName, KeyStamp> inputs, List<Long> causes, long turnHolder) {
-        this(changes, inputs, causes, turnHolder, Optional.empty());
+        this(changes, () -> inputs, causes, turnHolder, Optional.empty());
     }
 
     public static ChangeSet of(List<Change> changes) {

@@ -14,6 +14,9 @@ public interface Commits {
     /** Admits the writes to their buckets, and uploads what is too large for a log. It changes no object. */
     PreparedChanges prepare(ChangeSet changes, Deadline deadline);
 
+    /** For {@link Inputs#bucketIds}. It is 0 if there is no such bucket, and the last known if the catalog cannot be read. */
+    long bucketId(String bucket, Deadline deadline);
+
     /**
      * Turns the rows of a committed round into versions. No shard can refuse that.
      *

@@ -49,9 +49,13 @@ public final class Committer implements Commits {
     @Override
     public PreparedChanges prepare(ChangeSet set, Deadline deadline) {
         var inputs = new InputVersions(set, rows, shards);
+        var kept = new KeptMetadata(set, rows, shards, deadline);
+        Map<String, Long> bucketIds = set.inputs().bucketIds();
         List<ChangeSender.Pending> changes = shards.inParallel(set.changes(), change -> {
             WriteEncoder.Encoded encoded = encoder.encode(change, set.causes(), deadline);
-            inputs.noteIn(encoded.write().setTurnHolder(set.turnHolder()));
+            inputs.noteIn(change.name(), encoded.write().setTurnHolder(set.turnHolder()));
+            kept.noteIn(change, encoded.write());
+            refuseIfInAnotherBucket(change.name(), encoded.write(), bucketIds);
             set.inLine()
                     .filter(append -> append.name().equals(change.name()))
                     .ifPresent(append -> append.predictedSize()
@@ -60,6 +64,18 @@ public final class Committer implements Commits {
             return new ChangeSender.Pending(change.name(), change.name().hash(), encoded);
         });
         return new ChangeSender(changes, inputs, shards, rows, this, lines);
+    }
+
+    @Override
+    public long bucketId(String bucket, Deadline deadline) {
+        return encoder.bucketId(bucket, deadline);
+    }
+
+    /** The bucket that its writer meant is gone, and the new one of that name may have other readers. */
+    private static void refuseIfInAnotherBucket(ObjectName name, Write.Builder write, Map<String, Long> meant) {
+        if (!write.getCheck() && write.getBucketId() != meant.getOrDefault(name.bucket(), write.getBucketId())) {
+            write.clearAdmittedBy().clearBucketId().setNoSuchBucket(true);
+        }
     }
 
     @Override

@@ -2,9 +2,9 @@ package dev.driftwood.store.commit;
 
 import dev.driftwood.base.Deadline;
 import dev.driftwood.store.object.ObjectName;
+import dev.driftwood.store.shard.InputHistory;
 import dev.driftwood.store.wire.MadeFrom;
 import dev.driftwood.store.wire.Write;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -15,11 +15,10 @@ import java.util.Optional;
  *
  * <p><b>Why no output freezes.</b> The numbers only raise a suspicion. The writer then looks its inputs up again. If they are still
  * current, the version that it replaces was not made from any later state, whatever a revival or a restore has done to the numbers.
+ * Nor was a version that the writer found before it read anything, so inputs that never rest cost only a second run.
  */
 final class InputVersions {
-    /** A version with more than these lists none, and every write over it is suspect. */
-    private static final int MAX_LISTED = 256;
-
+    private final Inputs inputs;
     private final Map<ObjectName, KeyStamp> stamps;
     private final MadeFrom wire;
     private final StagedRowResolver rows;
@@ -28,27 +27,43 @@ final class InputVersions {
     InputVersions(ChangeSet set, StagedRowResolver rows, ShardPort shards) {
         this.rows = rows;
         this.shards = shards;
-        this.stamps = new LinkedHashMap<>(set.inputs());
-        this.wire = encode(stamps);
+        this.inputs = set.inputs();
+        this.stamps = inputs.oldest();
+        this.wire = inputs.hasOthers() || stamps.size() > InputHistory.MAX_LISTED
+                ? MadeFrom.newBuilder().setIsUnlisted(true).build()
+                : encode(stamps, inputs.newest());
     }
 
-    private static MadeFrom encode(Map<ObjectName, KeyStamp> stamps) {
+    /** A write is judged by the oldest state that it may be made from, and remembered by the newest. */
+    private static MadeFrom encode(Map<ObjectName, KeyStamp> oldest, Map<ObjectName, Long> newest) {
         MadeFrom.Builder wire = MadeFrom.newBuilder();
-        if (stamps.size() > MAX_LISTED) {
-            return wire.setIsUnlisted(true).build();
+        oldest.forEach((name, stamp) -> wire.addKeyHashes(name.hash().value()).addVersions(stamp.version()));
+        if (!newest.isEmpty()) {
+            oldest.forEach((name, stamp) -> wire.addNewestVersions(newest.getOrDefault(name, stamp.version())));
         }
-        stamps.forEach((name, stamp) -> wire.addKeyHashes(name.hash().value()).addVersions(stamp.version()));
         return wire.build();
     }
 
+    Inputs asRead() {
+        return inputs;
+    }
+
     /** An append replaces nothing. */
-    void noteIn(Write.Builder write) {
-        if (!stamps.isEmpty() && (write.hasPut() || write.hasDelete())) {
-            write.setMadeFrom(wire);
+    void noteIn(ObjectName output, Write.Builder write) {
+        if ((wire.getIsUnlisted() || !stamps.isEmpty()) && (write.hasPut() || write.hasDelete())) {
+            write.setMadeFrom(wire.toBuilder().setClearedThrough(inputs.versionBeforeReading(output)));
         }
     }
 
-    Optional<ObjectName> findChanged(Deadline deadline) {
+    /** Returns an input that has changed, or the output if that input has no name. */
+    Optional<ObjectName> findChangedFor(ObjectName output, Deadline deadline) {
+        Optional<ObjectName> changed =
+                findChanged(deadline).or(() -> Optional.of(output).filter(_ -> inputs.haveOthersChanged()));
+        changed.ifPresent(_ -> inputs.noteHeldBackAt(output));
+        return changed;
+    }
+
+    private Optional<ObjectName> findChanged(Deadline deadline) {
         return shards
                 .inParallel(
                         List.copyOf(stamps.entrySet()),

@@ -89,6 +89,29 @@ public final class StagedRowResolver {
         return scan(request, look, rows -> newWait().awaitEnd(rows, deadline));
     }
 
+    /**
+     * Like {@link #scanAsWriter}, for a round that has rows itself. Of two such rounds at least one meets the other's rows. It waits
+     * only for younger ones, so none wait in a circle.
+     *
+     * @param giveWay is called if an older round that is still open could change the page
+     */
+    public Scanned scanAsRound(
+            Round own, Runnable giveWay, Scan request, Function<Scan, Scanned> look, Deadline deadline) {
+        return scan(request, look, rows -> {
+            Round theirs = Round.of(rows.getRound());
+            if (theirs.equals(own)) {
+                return State.OPEN;
+            }
+            State state = theirs.isOlderThan(own)
+                    ? resolve(rows, deadline)
+                    : newWait().awaitEnd(rows, deadline);
+            if (state == State.OPEN) {
+                giveWay.run();
+            }
+            return state;
+        });
+    }
+
     /** Applying rows can move the page's end, and so bring further rows into it. */
     private Scanned scan(Scan request, Function<Scan, Scanned> look, Function<RoundRows, State> resolve) {
         Scanned page = look.apply(request);

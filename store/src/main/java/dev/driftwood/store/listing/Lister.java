@@ -71,12 +71,23 @@ final class Lister {
         return ListingCodec.listingOf(request.bucket(), scanned);
     }
 
+    /** One page, through another scanner than its own. */
+    Listing listThrough(ShardScanner through, Listing.Request request, Deadline deadline) {
+        Scan page = ListingCodec.scanFor(request);
+        return ListingCodec.listingOf(
+                request.bucket(), withinBudget(through, metered -> scan(metered, page, deadline), deadline));
+    }
+
     <T> T withinBudget(Function<ShardScanner, T> scan, Deadline deadline) {
+        return withinBudget(scanner, scan, deadline);
+    }
+
+    private <T> T withinBudget(ShardScanner through, Function<ShardScanner, T> scan, Deadline deadline) {
         try (var _ = reserve(USUAL_BYTES, deadline)) {
-            return scan.apply(limitedTo(USUAL_BYTES));
+            return scan.apply(limitedTo(USUAL_BYTES, through));
         } catch (Outgrown _) {
             try (var _ = reserve(Math.min(MOST_BYTES, memory.capacityBytes()), deadline)) {
-                return scan.apply(scanner);
+                return scan.apply(through);
             }
         }
     }
@@ -115,7 +126,7 @@ final class Lister {
             try {
                 // A later page may need a shard that is down, and that this one can do without.
                 Scanned scanned = scan(
-                        limitedTo(bytes),
+                        limitedTo(bytes, scanner),
                         several,
                         deadline.atMost(deadline.remaining().dividedBy(3)));
                 return Optional.of(prefetched.windowOf(scanned, pages, lease.get()));
@@ -147,7 +158,7 @@ final class Lister {
         return maps.get().shards().size() * ENTRIES_WORTH_A_QUERY;
     }
 
-    private ShardScanner limitedTo(long memoryBytes) {
+    private static ShardScanner limitedTo(long memoryBytes, ShardScanner scanner) {
         var received = new AtomicLong();
         return (hash, scan, deadline) -> {
             Scanned scanned = scanner.scan(hash, scan, deadline);

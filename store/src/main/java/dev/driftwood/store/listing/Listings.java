@@ -10,6 +10,7 @@ import dev.driftwood.replication.map.GroupId;
 import dev.driftwood.replication.map.HashRange;
 import dev.driftwood.replication.map.KeyHash;
 import dev.driftwood.store.catalog.Catalog;
+import dev.driftwood.store.commit.Round;
 import dev.driftwood.store.commit.StagedRowResolver;
 import dev.driftwood.store.index.BucketIndexes;
 import dev.driftwood.store.index.FolderShape;
@@ -22,6 +23,8 @@ import dev.driftwood.store.wire.IndexRecord;
 import dev.driftwood.store.wire.SegmentRevision;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
@@ -36,6 +39,7 @@ public final class Listings implements AutoCloseable {
     /** For each name that the builder has in hand, which may be of the greatest length. */
     private static final int BUILDERS_BYTES_PER_NAME = 4 << 10;
 
+    private final Node node;
     private final Groups groups;
     private final Supplier<ClusterMap> maps;
     private final Catalog catalog;
@@ -71,6 +75,7 @@ public final class Listings implements AutoCloseable {
     }
 
     public Listings(Node node, BucketIndexes indexes, long memoryBytes, MonotonicClock clock) {
+        this.node = node;
         this.groups = node.groups();
         this.maps = node.maps();
         this.catalog = node.catalog();
@@ -101,6 +106,20 @@ public final class Listings implements AutoCloseable {
     public Listing list(Listing.Request request, Deadline deadline) {
         renewLeaseIfIndexed(request.bucket(), deadline);
         return lister.list(request, deadline);
+    }
+
+    /** For a round that has staged its rows. It returns nothing if an older round that is still open could change the page. */
+    public Optional<Listing> listAsRound(Round own, Listing.Request request, Deadline deadline) {
+        renewLeaseIfIndexed(request.bucket(), deadline);
+        var mustGiveWay = new AtomicBoolean();
+        ShardScanner scanner = (hash, scan, until) -> node.rows()
+                .scanAsRound(
+                        own,
+                        () -> mustGiveWay.set(true),
+                        scan,
+                        each -> node.shards().scan(hash, each, until),
+                        until);
+        return Optional.of(lister.listThrough(scanner, request, deadline)).filter(_ -> !mustGiveWay.get());
     }
 
     /** Whether a listing of the prefix is expected to need only the shards of its keys. */

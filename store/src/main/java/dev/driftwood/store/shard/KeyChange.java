@@ -17,15 +17,11 @@ import dev.driftwood.store.wire.Versioning;
 import dev.driftwood.store.wire.Write;
 import java.util.List;
 import java.util.Optional;
-import java.util.stream.Stream;
 
 /**
  * What one write does to its key.
  */
 final class KeyChange {
-    private static final String RCLONE_MD5 = "x-amz-meta-md5chksum";
-    private static final String S3CMD_ATTRIBUTES = "x-amz-meta-s3cmd-attrs";
-
     private final ShardUpdate shard;
     private final Table table;
     private final Write write;
@@ -94,11 +90,11 @@ final class KeyChange {
                 && (write.getVersion() == 0 || write.getVersion() >= last.nextNumber(shard.era()));
     }
 
-    /** The number of the last version, if that may have been made from later inputs than this write. */
+    /** The number of the last version, if that or an earlier one may have been made from later inputs than this write. */
     Optional<Long> newerOutput() {
         return write.hasMadeFrom()
                         && write.getOverrides() != last.lastNumber()
-                        && last.mayBeNewerThan(write.getMadeFrom())
+                        && new InputHistory(last.previous()).mayBeNewerThan(write.getMadeFrom())
                 ? Optional.of(last.lastNumber())
                 : Optional.empty();
     }
@@ -176,7 +172,7 @@ final class KeyChange {
             chain.clear(before.getSize(), before.getSize() + ContentReferences.sizeOf(write));
         }
         List<Content> pieces = ContentReferences.piecesOf(write);
-        return publish(withoutDigests(before)
+        return publish(ContentDigests.removeFrom(before)
                 .setNumber(number)
                 .clearFirstNumber()
                 .setSize(chain.extend(before.getSize(), pieces, isContentRetained))
@@ -190,25 +186,10 @@ final class KeyChange {
     }
 
     private Version.Builder withInputs(Version.Builder next) {
-        return write.hasMadeFrom() ? next.setMadeFrom(write.getMadeFrom()) : next;
-    }
-
-    /** For such an ETag, rclone and s3cmd believe the MD5 that they have put in the metadata instead. */
-    private static Version.Builder withoutDigests(Version version) {
-        Version.Builder rest = version.toBuilder().removeUserMetadata(RCLONE_MD5);
-        version.getUserMetadataMap().keySet().stream()
-                .filter(entry -> entry.startsWith(Metadata.CONTENT_ATTRIBUTE_PREFIX))
-                .forEach(rest::removeUserMetadata);
-        if (rest.containsUserMetadata(S3CMD_ATTRIBUTES)) {
-            String others = Stream.of(
-                            rest.getUserMetadataOrThrow(S3CMD_ATTRIBUTES).split("/"))
-                    .filter(attribute -> !attribute.startsWith("md5:"))
-                    .collect(joining("/"));
-            return others.isEmpty()
-                    ? rest.removeUserMetadata(S3CMD_ATTRIBUTES)
-                    : rest.putUserMetadata(S3CMD_ATTRIBUTES, others);
+        if (!table.isCommandFromV40OrEarlier()) {
+            return new InputHistory(last.previous()).passOnTo(next, write.getMadeFrom());
         }
-        return rest;
+        return write.hasMadeFrom() ? next.setMadeFrom(write.getMadeFrom()) : next;
     }
 
     private WriteResult.Written delete() {
@@ -252,7 +233,7 @@ final class KeyChange {
                         .build());
         if (next.isPresent() && !next.get().getIsDeleteMarker()) {
             KeyHistory.remove(table, name, next.get());
-            makeHead(next.get());
+            makeHead(withInputs(next.get().toBuilder()).build());
         } else {
             next.ifPresent(marker -> KeyHistory.put(table, name, marker));
             leaveTombstone(number);
@@ -263,8 +244,7 @@ final class KeyChange {
         table.delete(RowKeys.head(name));
         table.put(
                 RowKeys.tombstone(name),
-                withInputs(VersionTimes.timesOf(last.previous()))
-                        .setNumber(number)
+                withInputs(VersionTimes.timesOf(last.previous()).setNumber(number))
                         .build()
                         .toByteString());
         retention.expire(Expiry.newBuilder().setTombstone(number));

@@ -4,13 +4,10 @@ import com.google.protobuf.ByteString;
 import dev.driftwood.replication.RecoveryEpoch;
 import dev.driftwood.replication.TableView;
 import dev.driftwood.store.wire.KeyStamp;
-import dev.driftwood.store.wire.MadeFrom;
 import dev.driftwood.store.wire.ShardStateOrBuilder;
 import dev.driftwood.store.wire.Version;
-import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;
-import java.util.stream.IntStream;
 
 /**
  * The last that a shard knows of a key.
@@ -52,21 +49,12 @@ record KeyHead(Optional<Version> head, Optional<Version> tombstone, Version prev
                 && head.filter(version -> version.getSize() == stamp.getSize()).isEmpty()) {
             return false;
         }
+        if (stamp.hasMetadata()
+                && !previous.getUserMetadataMap().equals(stamp.getMetadata().getEntriesMap())) {
+            return false;
+        }
         return lastNumber() == 0
                 ? !stamp.getExists() && previous.getNumber() < stamp.getNextVersion()
                 : lastNumber() == stamp.getVersion();
-    }
-
-    /** Whether the last version may have been made from a later state of one of these inputs. */
-    boolean mayBeNewerThan(MadeFrom inputs) {
-        MadeFrom own = previous.getMadeFrom();
-        if (!previous.hasMadeFrom() || own.getIsUnlisted() || inputs.getIsUnlisted()) {
-            return previous.hasMadeFrom();
-        }
-        List<Long> keys = inputs.getKeyHashesList();
-        return IntStream.range(0, own.getKeyHashesCount()).anyMatch(i -> {
-            int same = keys.indexOf(own.getKeyHashes(i));
-            return same >= 0 && inputs.getVersions(same) < own.getVersions(i);
-        });
     }
 }

@@ -11,6 +11,9 @@ public interface BucketGate {
     /** It renews this node's lease on the catalog if it can, and otherwise answers from what the node has seen. */
     boolean exists(String bucket, Deadline deadline);
 
+    /** Like {@link #exists}, and 0 if it does not. */
+    long idOf(String bucket, Deadline deadline);
+
     /** Returns nothing if there is no such bucket. While one is being deleted, it waits to see which it will be. */
     Optional<Pass> admit(String bucket, Deadline deadline);
 

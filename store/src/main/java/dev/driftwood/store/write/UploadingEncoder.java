@@ -71,6 +71,11 @@ public final class UploadingEncoder implements WriteEncoder {
         return encoded;
     }
 
+    @Override
+    public long bucketId(String bucket, Deadline deadline) {
+        return buckets.idOf(bucket, deadline);
+    }
+
     private Content upload(KeyHash key, Content source, Deadline deadline) {
         Consumer<ReplicatedUpload> fill = source.hasFile()
                 ? upload -> copy(source.getFile(), upload, deadline)

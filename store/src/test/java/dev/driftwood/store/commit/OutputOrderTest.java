@@ -2,9 +2,11 @@ package dev.driftwood.store.commit;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.driftwood.base.FormatVersion;
 import dev.driftwood.store.object.ObjectName;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
@@ -88,6 +90,73 @@ class OutputOrderTest extends CommitScenario {
 
         write(SOURCE, putting("new"));
         assertApplies(run(putting("of new"), 0));
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 300})
+    void outputsOfOtherSourcesDoNotMakeItForgetThisOne(int others) {
+        PreparedChanges slow = run(putting("of old"), 0);
+        write(SOURCE, putting("new"));
+        assertApplies(run(putting("of new"), 0));
+        for (int i = 0; i < others; i++) {
+            ObjectName other = name("other" + i);
+            assertApplies(run(() -> Map.of(other, new KeyStamp(0, false, 1))));
+        }
+        write(OUTPUT, putting("a client's"));
+
+        assertThat(commit(slow)).isEqualTo(RUN_AGAIN);
+    }
+
+    @Test
+    void aCommandOfV40StillForgetsWhatTheLastVersionWasMadeFrom() {
+        PreparedChanges slow = run(putting("of old"), 0);
+        write(SOURCE, putting("new"));
+        shards.tableOf(OUTPUT.hash()).takeCommandsFrom(FormatVersion.V40);
+        assertApplies(run(putting("of new"), 0));
+        assertThat(commit(slow)).isEqualTo(RUN_AGAIN);
+
+        write(OUTPUT, putting("a client's"));
+
+        assertApplies(slow);
+    }
+
+    @Test
+    void anOutputIsRememberedByTheNewestSourceThatItsMakerSaw() {
+        PreparedChanges slow = run(putting("of old"), 0);
+        KeyStamp old = lookUp(SOURCE).stamp();
+        write(SOURCE, putting("new"));
+
+        assertApplies(run(new Read(
+                Map.of(SOURCE, old), Map.of(SOURCE, lookUp(SOURCE).stamp().version()), false, 0)));
+
+        assertThat(commit(slow)).isEqualTo(RUN_AGAIN);
+    }
+
+    @Test
+    void aSourceThatNeverRestsFreezesNoOutputThatWasLookedUpFirst() {
+        assertApplies(run(putting("first"), 1000));
+        long before = lookUp(OUTPUT).stamp().version();
+        Map<ObjectName, KeyStamp> read = Map.of(SOURCE, lookUp(SOURCE).stamp());
+        write(SOURCE, putting("new"));
+
+        assertThat(commit(run(new Read(read, Map.of(), true, 0)))).isEqualTo(RUN_AGAIN);
+        assertApplies(run(new Read(read, Map.of(), true, before)));
+        assertThat(commit(run(new Read(read, Map.of(), true, before)))).isEqualTo(RUN_AGAIN);
+    }
+
+    private record Read(
+            Map<ObjectName, KeyStamp> oldest, Map<ObjectName, Long> newest, boolean hasOthers, long outputBefore)
+            implements Inputs {
+        @Override
+        public long versionBeforeReading(ObjectName output) {
+            return outputBefore;
+        }
+    }
+
+    private PreparedChanges run(Inputs inputs) {
+        return commits.prepare(
+                new ChangeSet(List.of(blind(OUTPUT, putting("made"))), inputs, List.of(), 0, Optional.empty()),
+                deadline());
     }
 
     /** Reads the source as it is now. */

@@ -1,0 +1,162 @@
+package dev.driftwood.lab.invocation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.driftwood.client.InvocationReply;
+import dev.driftwood.client.Response;
+import dev.driftwood.lab.client.Retrying;
+import dev.driftwood.lab.cluster.ClusterFixture;
+import dev.driftwood.lab.cluster.ClusterSpec;
+import java.net.http.HttpRequest.BodyPublishers;
+import java.util.Map;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A call is held just before its commit, while others change what it has read. */
+class OvertakenCallsTest {
+    @RegisterExtension
+    static final ClusterFixture LAB = new ClusterFixture();
+
+    private static final String TAGS =
+            "<Tagging><TagSet><Tag><Key>keep</Key><Value>yes</Value></Tag></TagSet></Tagging>";
+
+    private static TestCluster cluster;
+
+    /** It stands in place of each {@code ~} in a call's steps. */
+    private final String folder = "test/" + UUID.randomUUID() + "/";
+
+    @BeforeAll
+    static void start() {
+        cluster = new TestCluster(
+                Tripwire.allowIn(LAB.create(ClusterSpec.of(3, 0))).start());
+        ok(() -> cluster.client().createBucket("test"));
+        cluster.deployGuest("derive", "derive");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"copy", "delete", "function"})
+    void noWriteInBetweenLetsAnOlderOutputIn(String between) throws Exception {
+        put("photo", "old");
+
+        overtaken("read ~photo put ~out", () -> {
+            put("photo", "new");
+            succeed("read ~photo put ~out");
+            switch (between) {
+                case "copy" ->
+                    put("out", "", "x-amz-copy-source", "/" + folder + "out", "x-amz-metadata-directive", "REPLACE");
+                case "delete" -> ok(() -> cluster.client().delete(folder + "out"));
+                default -> succeed("read ~out put ~out");
+            }
+        });
+
+        assertThat(cluster.text(folder + "out")).isEqualTo("new");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"list", "readdir"})
+    void aSlowIndexDoesNotReplaceThatOfALaterListing(String how) throws Exception {
+        put("in/a", "");
+
+        overtaken(how + " ~in/ put ~index", () -> {
+            put("in/b", "");
+            succeed(how + " ~in/ put ~index");
+        });
+
+        assertThat(cluster.text(folder + "index")).isEqualTo("a;b;");
+    }
+
+    @Test
+    void theThumbnailOfADeletedPhotoStaysAwayThoughItWasNeverThere() throws Exception {
+        put("photo", "old");
+
+        overtaken("read ~photo put ~out", () -> {
+            ok(() -> cluster.client().delete(folder + "photo"));
+            succeed("stat ~photo stat ~out delete ~out");
+        });
+
+        assertThat(cluster.client().get(folder + "out").status()).isEqualTo(404);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"list ~in/ put ~out delete ~lock", "readdir ~in/ put ~out", "list ~in/ delete ~lock"})
+    void aLockGuardsWhatWasListed(String steps) throws Exception {
+        put("in/a", "");
+
+        InvocationReply reply = overtaken("lock ~lock " + steps, () -> put("in/b", ""));
+
+        assertThat(reply.result()).isEqualTo("a;b;");
+    }
+
+    @Test
+    void nothingOfADeletedBucketReachesTheNextOfItsName() throws Exception {
+        ok(() -> cluster.client().createBucket("again"));
+        ok(() -> cluster.client().put("again/photo", "private"));
+
+        InvocationReply reply = overtaken("read again/photo put again/copy", () -> {
+            ok(() -> cluster.client().delete("again/photo"));
+            ok(() -> cluster.client().send("DELETE", "/again"));
+            ok(() -> cluster.client().createBucket("again"));
+            cluster.nodes().nodes().forEach(node -> ok(() -> node.client().put("again/other", "")));
+        });
+
+        assertThat(reply.succeeded()).isFalse();
+        assertThat(cluster.client().get("again/copy").status()).isEqualTo(404);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"rename ~a, a-moved", "edit ~a, a", "edit ~a rename ~a edit ~a-moved rename ~a-moved, a-moved-moved"})
+    void anObjectThatIsRenamedOrEditedKeepsItsMetadata(String steps, String last) throws Exception {
+        put("a", "bytes", "Content-Type", "image/heic", "x-amz-meta-owner", "42");
+
+        overtaken(
+                steps,
+                () -> ok(
+                        () -> cluster.client().send("PUT", "/" + folder + "a?tagging", BodyPublishers.ofString(TAGS))));
+
+        Response kept = ok(() -> cluster.client().get(folder + last));
+        assertThat(kept.header("Content-Type")).contains("image/heic");
+        assertThat(kept.header("x-amz-meta-owner")).contains("42");
+        assertThat(ok(() -> cluster.client().send("GET", "/" + folder + last + "?tagging"))
+                        .text())
+                .contains("keep");
+    }
+
+    private InvocationReply overtaken(String steps, Runnable meanwhile) throws InterruptedException {
+        CompletableFuture<InvocationReply> slow;
+        try (var wire = new Tripwire(cluster.nodes(), Tripwire.Step.BEFORE_THE_COMMIT)) {
+            slow = CompletableFuture.supplyAsync(() -> invoke(steps), Thread::startVirtualThread);
+            wire.awaitStop();
+            wire.disarm();
+            meanwhile.run();
+        }
+        return slow.join();
+    }
+
+    private void succeed(String steps) {
+        InvocationReply reply = invoke(steps);
+        assertThat(reply.succeeded()).as("%s", reply).isTrue();
+    }
+
+    private InvocationReply invoke(String steps) {
+        return cluster.invoke(
+                cluster.nodes().nodes().getFirst(),
+                UUID.randomUUID().toString(),
+                "derive",
+                Map.of("steps", steps.replace("~", folder)));
+    }
+
+    private void put(String key, String text, String... headers) {
+        ok(() -> cluster.client().put(folder + key, text, headers));
+    }
+
+    private static Response ok(Supplier<Response> request) {
+        return Retrying.untilOk(TestCluster.PATIENCE, request);
+    }
+}

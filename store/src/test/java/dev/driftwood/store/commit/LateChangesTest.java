@@ -1,0 +1,67 @@
+package dev.driftwood.store.commit;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.driftwood.store.object.Mutation;
+import dev.driftwood.store.shard.WriteCommands;
+import dev.driftwood.store.wire.Command;
+import dev.driftwood.store.wire.Scan;
+import dev.driftwood.store.wire.Ticket;
+import java.time.Instant;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.junit.jupiter.api.Test;
+
+/** Changes that make no new version of a checked key, and that come after a commit was prepared. */
+class LateChangesTest extends CommitScenario {
+    @Test
+    void aRenameUndoesNoTagThatWasSetMeanwhile() {
+        write(LOW, putting("bytes"));
+        PreparedChanges early = rename();
+        var tagging = new Mutation.SetAttribute(LOW, "@tags", "keep=yes", OptionalLong.empty());
+        var _ = shards.apply(
+                LOW.hash(),
+                Command.newBuilder()
+                        .setWrite(WriteCommands.write(tagging, Instant.EPOCH)
+                                .setTicket(Ticket.newBuilder().setNonce(1)))
+                        .build());
+
+        assertThat(early.stage(homes.open(), 0, Optional.empty(), deadline()))
+                .isEqualTo(new CommitResult.Conflict(LOW));
+
+        Round again = homes.open();
+        assertThat(rename().stage(again, 0, Optional.empty(), deadline())).isEqualTo(STAGED);
+        assertThat(homes.commit(again)).isTrue();
+        assertThat(lookUp(HIGH).current().orElseThrow().metadata().user()).containsEntry("@tags", "keep=yes");
+    }
+
+    @Test
+    void ofTwoRoundsThatAddToWhatTheOtherHasListedOnlyTheOlderCommits() {
+        Round older = staged(blind(LOW, putting("mine")));
+        Round younger = staged(blind(HIGH, putting("mine")));
+
+        assertThat(mustGiveWay(younger)).isTrue();
+        assertThat(mustGiveWay(older)).isFalse();
+        assertThat(homes.commit(younger)).isFalse();
+        assertThat(homes.commit(older)).isTrue();
+    }
+
+    private boolean mustGiveWay(Round round) {
+        var told = new AtomicBoolean();
+        Scan all = Scan.newBuilder().setPrefix("box/").setLimit(10).build();
+        var _ = rows.scanAsRound(round, () -> told.set(true), all, scan -> shards.scan(LOW.hash(), scan), deadline());
+        return told.get();
+    }
+
+    private PreparedChanges rename() {
+        return prepare(
+                checked(LOW, new KeyEdit.Delete()),
+                new Change(
+                        HIGH,
+                        Optional.empty(),
+                        putting("bytes"),
+                        0,
+                        Optional.of(new Change.MetadataSource(LOW, true))));
+    }
+}
