@@ -22,10 +22,6 @@ public record BucketLifecycles(Catalog catalog, ShardClient shards, InstantSourc
         implements LifecycleSource {
     public static final String SETTING = "lifecycle";
 
-    BucketLifecycles(Catalog catalog, ShardClient shards) {
-        this(catalog, shards, InstantSource.system());
-    }
-
     /** Returns false if there is no such bucket, and otherwise once no shard would apply a delete that the old rules ordered. */
     boolean set(String bucket, Optional<LifecycleRules> rules, Deadline deadline) {
         Optional<ByteString> value =

@@ -160,7 +160,7 @@ public final class ReplicatedStore implements ObjectStore, AutoCloseable {
                 upkeep,
                 StoreCounter.READ.in(meters, "from", "here"));
         buckets = new Buckets(new EmptinessCheck(listed), catalog);
-        lifecycles = new BucketLifecycles(catalog, shards);
+        lifecycles = new BucketLifecycles(catalog, shards, InstantSource.system());
         versioning = new BucketVersioning(this, catalog, shards, rows);
         var time = new MajorityClock(transport, maps, InstantSource.system());
         enforcer = new LifecycleEnforcer(shards, lifecycles, time, MonotonicClock.SYSTEM);
