@@ -44,6 +44,18 @@ class DamagedReplicaExceptionTest {
     }
 
     @Test
+    void aSyncThatFailsForWantOfRoomIsNoRefusedWrite() {
+        var inJava = new IOException("No space left on device");
+        inJava.setStackTrace(
+                new StackTraceElement[] {new StackTraceElement("sun.nio.ch.FileChannelImpl", "force", null, 0)});
+
+        assertThat(List.<Throwable>of(
+                        new CompletionException(inJava),
+                        new RocksDBException("While fdatasync: 000012.sst: No space left on device")))
+                .noneMatch(OutOfSpaceException::isShownBy);
+    }
+
+    @Test
     void aMissingUnreadableOrCorruptFileIsDamage() {
         assertThat(List.<Throwable>of(
                         new RocksDBException(
