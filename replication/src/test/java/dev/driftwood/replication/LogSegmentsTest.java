@@ -29,6 +29,9 @@ import org.apache.ratis.server.raftlog.RaftLogBase;
 import org.apache.ratis.server.raftlog.segmented.SegmentedRaftLog;
 import org.apache.ratis.server.raftlog.segmented.SegmentedRaftLogCache;
 import org.apache.ratis.util.AwaitToRun;
+import org.apache.ratis.util.DataBlockingQueue;
+import org.apache.ratis.util.SizeInBytes;
+import org.apache.ratis.util.TimeDuration;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -189,6 +192,35 @@ class LogSegmentsTest {
         boolean hasEnded = appender.join(Duration.ofSeconds(10));
         appender.interrupt();
         assertThat(hasEnded).as("the append has ended").isTrue();
+    }
+
+    /** The entry never reaches the log's writer, so the append is never completed, as when a later entry of it has been refused. */
+    @Test
+    void anAppendThatTheLogNeverCompletesLetsGoOfItsReplicaOnceAWriteIsRefused() throws Exception {
+        Node follower = others.getFirst();
+        cluster.runUntil(() -> follower.localItems().contains("saved"));
+        Replica replica = follower.replica().orElseThrow();
+        RaftServer.Division server = Gates.serverOf(replica);
+        Object writer = field(SegmentedRaftLog.class, "fileLogWorker").get(server.getRaftLog());
+        Field queue = field(writer.getClass(), "queue");
+        var isDropped = new CompletableFuture<Boolean>();
+        queue.set(writer, new DataBlockingQueue<Object>("lossy", SizeInBytes.ONE_MB, 1, _ -> 0) {
+            @Override
+            public boolean offer(Object task, TimeDuration timeout) {
+                isDropped.complete(true);
+                return true;
+            }
+        });
+        first.save("later");
+        cluster.runUntil(isDropped::isDone);
+
+        server.getStateMachine().event().notifyLogFailed(new IOException("Disk quota exceeded"), null);
+
+        try {
+            cluster.runUntil(() -> follower.localItems().contains("later"));
+        } finally {
+            server.close();
+        }
     }
 
     private static CompletableFuture<Long> appendEmptyEntry(RaftLog log) {

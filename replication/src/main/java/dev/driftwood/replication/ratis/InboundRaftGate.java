@@ -83,7 +83,7 @@ final class InboundRaftGate {
         this.voteGuard = voteGuard;
         this.voter = new RefusedVotePatch(division, voteGuard);
         this.configurations = configurations;
-        this.appends = new RepeatedAppendPatch(division, configurations, voter);
+        this.appends = new RepeatedAppendPatch(division, configurations, voter, voteGuard);
     }
 
     /** @param deadline the sender's, which alone limits the wait for this disk and its witnesses */

@@ -285,7 +285,7 @@ public final class VoteGuard {
     }
 
     /** Ratis carries on with a term or an entry that it failed to save, and would promise it if it were asked again. */
-    void checkAllIsSaved() throws Refused {
+    public void checkAllIsSaved() throws Refused {
         if (applier.isOutOfRoom()) {
             throw new Refused("the disk has refused this replica a write");
         }

@@ -3,6 +3,7 @@ package dev.driftwood.replication.ratis.patches;
 import dev.driftwood.base.Deadline;
 import dev.driftwood.base.TimeoutScheduler;
 import dev.driftwood.net.transport.CallFailed.Refused;
+import dev.driftwood.replication.ratis.VoteGuard;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -26,7 +27,7 @@ import org.apache.ratis.server.raftlog.RaftLog;
  * until the configurations are back, and no election can begin without that monitor.
  */
 public record RepeatedAppendPatch(
-        RaftServer.Division division, StaleConfigurationPatch configurations, RefusedVotePatch voter) {
+        RaftServer.Division division, StaleConfigurationPatch configurations, RefusedVotePatch voter, VoteGuard guard) {
     private static final Duration CLOSED_POLL = Duration.ofSeconds(1);
 
     public AppendEntriesReplyProto deliver(AppendEntriesRequestProto original) throws IOException, Refused {
@@ -110,14 +111,16 @@ public record RepeatedAppendPatch(
     }
 
     /**
-     * Ratis ignores a failure to cut its log short, trips over the next entry, closes itself and never replies. Letting go
-     * of the gate lets the replica be opened again from its files, or be discarded if they are damaged.
+     * Ratis ignores a failure to cut its log short, trips over the next entry, closes itself and never replies. When
+     * the disk refuses an entry, it never completes the earlier ones that it has yet to sync, and stays open. Either way the gate
+     * lets nothing more in, and letting go of it lets the replica be opened again from its files.
      */
     private AppendEntriesReplyProto unlessRatisCloses(CompletableFuture<AppendEntriesReplyProto> reply)
             throws IOException, Refused {
         boolean interrupted = false;
         try {
             while (!reply.isDone()) {
+                guard.checkAllIsSaved();
                 if (!division.getInfo().isAlive()) {
                     throw new Refused("this replica closed while it was appending");
                 }
