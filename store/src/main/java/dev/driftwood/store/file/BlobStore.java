@@ -122,9 +122,13 @@ public final class BlobStore {
         Disk disk = disks.receiving(ticket);
         Path path = disk.folders.chunksOf(ticket);
         int length = chunk.remaining();
-        try (FileChannel channel = FileChannel.open(path, CREATE, WRITE)) {
-            disk.space.write(channel, chunk, position);
-        }
+        DiskWriters.Write<Path> write = () -> {
+            try (FileChannel channel = FileChannel.open(path, CREATE, WRITE)) {
+                disk.space.write(channel, chunk, position);
+            }
+            return path;
+        };
+        var _ = disk.writers.run(write, ChecksumVerifyingFile::endless, _ -> {});
         disk.syncs.syncIfDue(path, position, length);
     }
 
