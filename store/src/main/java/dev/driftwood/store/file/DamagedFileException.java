@@ -3,8 +3,8 @@ package dev.driftwood.store.file;
 import java.io.IOException;
 import java.nio.file.Path;
 
-/** A file does not hold the bytes that were written to it. */
-public final class DamagedFileException extends IOException {
+/** A file does not give back the bytes that were written to it. */
+public class DamagedFileException extends IOException {
     DamagedFileException(Path file, String how) {
         super(file + " is damaged: " + how);
     }

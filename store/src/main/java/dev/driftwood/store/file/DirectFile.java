@@ -16,12 +16,13 @@ import java.nio.ByteBuffer;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Set;
 
 /**
  * A file that is read with {@code O_DIRECT}, so that the disk puts its bytes straight into the reader's memory. The JDK's own
  * option for that reads the table of mounts at every open. For one platform thread.
  */
-final class DirectFile implements AutoCloseable {
+class DirectFile implements AutoCloseable {
     /** Positions, lengths and addresses must be multiples of the disk's sector, which is at most this. */
     private static final int ALIGNMENT = 4096;
 
@@ -29,6 +30,9 @@ final class DirectFile implements AutoCloseable {
     private static final int O_DIRECT = "aarch64".equals(System.getProperty("os.arch")) ? 0x10000 : 0x4000;
     private static final int F_SETFL = 4;
     private static final int ENOENT = 2;
+
+    /** EIO, and EBADMSG and EUCLEAN, which a file system gives when its own checks fail. */
+    private static final Set<Integer> BAD_SECTOR = Set.of(5, 74, 117);
 
     private static final Option ERRNO = Option.captureCallState("errno");
     private static final MethodHandle OPEN = Libc.function(
@@ -96,6 +100,9 @@ final class DirectFile implements AutoCloseable {
 
     private IOException lastFailure() {
         int error = errno.get(JAVA_INT, 0);
+        if (BAD_SECTOR.contains(error)) {
+            return new UnreadableSectorException(path);
+        }
         return error == ENOENT
                 ? new NoSuchFileException(path.toString())
                 : new IOException("cannot read " + path + ": errno " + error);

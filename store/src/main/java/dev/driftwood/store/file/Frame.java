@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
+import java.util.BitSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import java.util.zip.CRC32C;
@@ -34,6 +35,9 @@ final class Frame {
 
     /** Where its file was found. */
     volatile Path source;
+
+    /** The blocks that the disk did not give, counted from its first. It changes only before it has loaded. */
+    final BitSet unreadable = new BitSet();
 
     // The pool's lock guards the rest.
     int pins;
@@ -88,11 +92,17 @@ final class Frame {
         var crc = new CRC32C();
         for (long block = from - from % BLOCK_BYTES; block < end() && into.hasRemaining(); block += BLOCK_BYTES) {
             if (!isSound(block, ticket, content, crc)) {
-                throw new DamagedFileException(source, "block " + block / BLOCK_BYTES + " fails its checksum");
+                throw new DamagedFileException(
+                        source,
+                        "block " + block / BLOCK_BYTES + (wasRead(block) ? " fails its checksum" : " cannot be read"));
             }
             int start = (int) (Math.max(from, block) - offset);
             into.put(content.position(start).limit(start + Math.min(content.remaining(), into.remaining())));
         }
+    }
+
+    private boolean wasRead(long block) {
+        return !unreadable.get((int) ((block - offset) / BLOCK_BYTES));
     }
 
     /** Leaves the limit of {@code content} at the block's end. */
@@ -100,6 +110,6 @@ final class Frame {
         int start = (int) (block - offset);
         crc.reset();
         crc.update(content.limit(Math.min(length, start + BLOCK_BYTES)).position(start));
-        return ChecksummedBlobFormat.sum(crc, ticket, block / BLOCK_BYTES) == storedSum(block);
+        return wasRead(block) && ChecksummedBlobFormat.sum(crc, ticket, block / BLOCK_BYTES) == storedSum(block);
     }
 }

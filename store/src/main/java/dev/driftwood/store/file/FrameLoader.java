@@ -1,5 +1,7 @@
 package dev.driftwood.store.file;
 
+import static dev.driftwood.store.file.ChecksummedBlobFormat.BLOCK_BYTES;
+
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
@@ -16,8 +18,17 @@ import java.util.function.Supplier;
  * @param disk where the file is expected
  * @param elsewhere where to look, in turn, if it is not there
  */
-record FrameLoader(BufferPool pool, DiskScheduler disk, LongAdder bytesRead, Supplier<Iterator<Place>> elsewhere) {
+record FrameLoader(
+        BufferPool pool, DiskScheduler disk, LongAdder bytesRead, Supplier<Iterator<Place>> elsewhere, Opener opener) {
     record Place(DiskScheduler disk, Path path) {}
+
+    interface Opener {
+        DirectFile open(Path path) throws IOException;
+    }
+
+    FrameLoader(BufferPool pool, DiskScheduler disk, LongAdder bytesRead, Supplier<Iterator<Place>> elsewhere) {
+        this(pool, disk, bytesRead, elsewhere, DirectFile::new);
+    }
 
     FrameLoader(BufferPool pool, DiskScheduler disk) {
         this(pool, disk, new LongAdder(), Collections::emptyIterator);
@@ -53,7 +64,7 @@ record FrameLoader(BufferPool pool, DiskScheduler disk, LongAdder bytesRead, Sup
     }
 
     private void load(Path path, List<Frame> frames, StoredSums sums) throws IOException, InterruptedException {
-        try (var file = new DirectFile(path)) {
+        try (var file = opener.open(path)) {
             List<Frame> allocated = new ArrayList<>();
             for (Frame frame : frames) {
                 frame.source = path;
@@ -62,7 +73,15 @@ record FrameLoader(BufferPool pool, DiskScheduler disk, LongAdder bytesRead, Sup
                 }
             }
             for (List<Frame> run : runsOf(allocated, frames.size())) {
-                read(run, file, sums);
+                try {
+                    read(run, file, sums);
+                } catch (UnreadableSectorException _) {
+                    for (Frame frame : run) {
+                        if (!frame.loaded.isDone()) {
+                            readBlockByBlock(frame, file, sums);
+                        }
+                    }
+                }
             }
         }
     }
@@ -82,6 +101,25 @@ record FrameLoader(BufferPool pool, DiskScheduler disk, LongAdder bytesRead, Sup
         for (Frame frame : run.reversed()) {
             pool.noteLoaded(frame, sums.of(frame, file));
         }
+    }
+
+    /** A bad sector costs only its own block. */
+    private void readBlockByBlock(Frame frame, DirectFile file, StoredSums sums) throws IOException {
+        int[] stored = new int[(int) ChecksummedBlobFormat.blocks(frame.length)];
+        for (int block = 0; block < stored.length; block++) {
+            int start = block * BLOCK_BYTES;
+            int length = Math.min(BLOCK_BYTES, frame.length - start);
+            try {
+                stored[block] = sums.of(frame.offset / BLOCK_BYTES + block, file);
+                long count = file.read(
+                        frame.offset + start, List.of(frame.memory.asSlice(start, DirectFile.roundUp(length))));
+                bytesRead.add(count);
+                frame.unreadable.set(block, count < length);
+            } catch (UnreadableSectorException _) {
+                frame.unreadable.set(block);
+            }
+        }
+        pool.noteLoaded(frame, stored);
     }
 
     private static List<List<Frame>> runsOf(List<Frame> frames, int mostFrames) {

@@ -3,6 +3,7 @@ package dev.driftwood.store.file;
 import static dev.driftwood.store.file.ChecksummedBlobFormat.BLOCK_BYTES;
 
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.IntBuffer;
 
 /** The sums at the end of one file, read a few thousand at a time, so that one reader's requests share them. Thread-safe. */
@@ -15,6 +16,12 @@ final class StoredSums {
 
     StoredSums(long fileSize) {
         this.fileSize = fileSize;
+    }
+
+    /** Reads no more than it must, which may avoid a bad sector. */
+    int of(long block, DirectFile file) throws IOException {
+        ByteBuffer sum = file.read(fileSize + block * Integer.BYTES, Integer.BYTES);
+        return sum.remaining() == Integer.BYTES ? sum.getInt() : 0;
     }
 
     synchronized int[] of(Frame frame, DirectFile file) throws IOException {

@@ -72,17 +72,24 @@ public final class UncachedFile {
         }
     }
 
-    /** The blocks of the range that fail their checksums or are cut off, counted from the one at which it begins. */
+    /**
+     * The blocks of the range that fail their checksums or are cut off, counted from the one at which it begins.
+     *
+     * @throws UnreadableSectorException if that cannot be told of some block
+     */
     BitSet damagedBlocks(long offset, long length) throws IOException {
         BitSet damaged = ChecksummedBlobFormat.allBlocksOf(offset % BLOCK_BYTES + length);
         try {
             visit(offset, length, frame -> {
+                checkWasRead(frame);
                 for (long block = frame.offset; block < frame.end(); block += BLOCK_BYTES) {
                     damaged.set(
                             (int) (block / BLOCK_BYTES - offset / BLOCK_BYTES),
                             !frame.isSound(block, file.getTicket()));
                 }
             });
+        } catch (UnreadableSectorException unknown) {
+            throw unknown;
         } catch (DamagedFileException _) {
             // The file is too short for the rest.
         }
@@ -93,6 +100,7 @@ public final class UncachedFile {
     public int readDamagedBlock(long offset, ByteBuffer into) throws IOException {
         var sum = new AtomicInteger();
         visit(offset, into.remaining(), frame -> {
+            checkWasRead(frame);
             into.slice().put(frame.content());
             sum.set(frame.storedSum(offset));
         });
@@ -113,6 +121,12 @@ public final class UncachedFile {
                 _ -> {});
         if (rest.remaining() != Long.BYTES || rest.getLong() != ChecksummedBlobFormat.FOOTER) {
             throw new DamagedFileException(path, "its footer is wrong, or of an unknown version");
+        }
+    }
+
+    private static void checkWasRead(Frame frame) throws UnreadableSectorException {
+        if (!frame.unreadable.isEmpty()) {
+            throw new UnreadableSectorException(frame.source);
         }
     }
 

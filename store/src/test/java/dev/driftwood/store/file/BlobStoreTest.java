@@ -4,6 +4,7 @@ import static dev.driftwood.store.file.ChecksummedBlobFormat.BLOCK_BYTES;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
+import static org.awaitility.Awaitility.await;
 
 import dev.driftwood.base.Deadline;
 import dev.driftwood.base.LossyDisk;
@@ -11,6 +12,8 @@ import dev.driftwood.replication.map.HashRange;
 import dev.driftwood.store.wire.StoredFile;
 import dev.driftwood.store.wire.Ticket;
 import java.io.IOException;
+import java.io.RandomAccessFile;
+import java.lang.foreign.MemorySegment;
 import java.lang.reflect.Field;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
@@ -23,6 +26,8 @@ import java.util.List;
 import java.util.Random;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.concurrent.locks.ReentrantLock;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -93,6 +98,68 @@ class BlobStoreTest {
         assertThatThrownBy(() -> read.get(1, TimeUnit.MINUTES)).hasCauseInstanceOf(DiskTooSlowException.class);
         List.copyOf(stalled).forEach(Runnable::run);
         assertThat(into.array()).containsOnly(0);
+    }
+
+    @Test
+    void aBadSectorCostsOnlyItsBlockAndIsNoProofAgainstIt() throws Exception {
+        byte[] content = content(2 * Frame.BYTES);
+        StoredFile file = store(content);
+        long badSector = 3L * BLOCK_BYTES + 4096;
+        var hasPassed = new AtomicBoolean();
+        FrameLoader.Opener failing = path -> new DirectFile(path) {
+            @Override
+            long read(long position, List<MemorySegment> into) throws IOException {
+                long end = position
+                        + into.stream().mapToLong(MemorySegment::byteSize).sum();
+                if (position <= badSector && badSector < end && !hasPassed.get()) {
+                    throw new UnreadableSectorException(path);
+                }
+                return super.read(position, into);
+            }
+        };
+        var loader = new FrameLoader(
+                new BufferPool(BufferPool.LEAST_BYTES, 0, System::nanoTime),
+                new DiskScheduler(new DiskThreads(), System::nanoTime),
+                new LongAdder(),
+                Collections::emptyIterator,
+                failing);
+        var checked = new ChecksumVerifyingFile(onlyFile(), file, loader, System::nanoTime);
+
+        for (int block : List.of(2, 4, 20)) {
+            ByteBuffer into = ByteBuffer.allocate(BLOCK_BYTES);
+            checked.read((long) block * BLOCK_BYTES, into);
+            assertThat(into.flip()).isEqualTo(ByteBuffer.wrap(content, block * BLOCK_BYTES, BLOCK_BYTES));
+        }
+        ByteBuffer whole = ByteBuffer.allocate(content.length);
+        assertThatThrownBy(() -> checked.read(0, whole)).isInstanceOf(DamagedFileException.class);
+        assertThatThrownBy(() ->
+                        new UncachedFile(onlyFile(), file, loader, System::nanoTime).damagedBlocks(0, content.length))
+                .isInstanceOf(UnreadableSectorException.class);
+
+        hasPassed.set(true);
+        checked.read(0, whole);
+        assertThat(whole.array()).isEqualTo(content);
+    }
+
+    /** Opening a pipe for writing waits in the kernel until somebody reads it, as a write to a stalled disk does. */
+    @Test
+    void aChunkThatWaitsForTheDiskHoldsNoCarrierThread() throws Exception {
+        Path chunks = blobStore.disks().receiving(TICKET).folders.chunksOf(TICKET);
+        assertThat(new ProcessBuilder("mkfifo", chunks.toString()).start().waitFor())
+                .isZero();
+        Thread receiver = Thread.startVirtualThread(new FutureTask<>(() -> {
+            blobStore.receive(TICKET, 0, ByteBuffer.allocate(1));
+            return null;
+        }));
+
+        try {
+            await().atMost(Duration.ofSeconds(30))
+                    .until(() -> receiver.getState().name().endsWith("WAITING"));
+        } finally {
+            try (var _ = new RandomAccessFile(chunks.toFile(), "rw")) {
+                receiver.join();
+            }
+        }
     }
 
     /** A member that retires is closed without waiting for its uploads, and its successor opens the same folder. */
