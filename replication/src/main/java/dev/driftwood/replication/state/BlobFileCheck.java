@@ -16,7 +16,7 @@ import java.util.zip.CRC32C;
  * Checks one of RocksDB's blob files, for which its Java binding has no call. Numbers are little-endian.
  *
  * <pre>
- * header   magic 4, version 4, 22 more
+ * header   magic 4, version 4, column family 4, flags 1, compression 1, times of expiry 16
  * record   key's length 8, value's length 8, 8 more, sum of those 4, sum of key and value 4, key, value
  * footer   magic 4, count of records 8, 16 more, sum of those 4
  * </pre>
@@ -28,12 +28,19 @@ final class BlobFileCheck {
     private static final int FOOTER_BYTES = 32;
     private static final int BUFFER_BYTES = 256 << 10;
 
+    /** The header has no checksum, but is the same in every file that these databases write. */
+    private static final ByteBuffer HEADER = ByteBuffer.allocate(HEADER_BYTES)
+            .order(LITTLE_ENDIAN)
+            .putInt(0, MAGIC)
+            .putInt(4, 1)
+            .put(13, RocksMemoryBudget.BLOB_COMPRESSION.getValue());
+
     private BlobFileCheck() {}
 
     /** @throws IOException if that cannot be told */
     static boolean isSound(Path path) throws IOException {
         try (var in = new DataInputStream(new BufferedInputStream(Files.newInputStream(path), BUFFER_BYTES))) {
-            if (next(in, HEADER_BYTES).getInt() != MAGIC) {
+            if (!next(in, HEADER_BYTES).equals(HEADER)) {
                 return false;
             }
             long records = 0;

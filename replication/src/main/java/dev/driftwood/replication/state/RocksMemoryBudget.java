@@ -31,6 +31,8 @@ public final class RocksMemoryBudget implements AutoCloseable {
     /** A value of this length goes to a blob file. A shorter one costs less to compact than to find there. */
     static final int LEAST_BLOB_BYTES = 1 << 10;
 
+    static final CompressionType BLOB_COMPRESSION = CompressionType.LZ4_COMPRESSION;
+
     private static final long WRITE_BUFFER_BYTES = 8 << 20;
     /** An idle database pins one of these. */
     private static final long ARENA_BLOCK_BYTES = 64 << 10;
@@ -63,6 +65,7 @@ public final class RocksMemoryBudget implements AutoCloseable {
     private final WriteBufferManager writeBuffers;
     private final BloomFilter filter = new BloomFilter(FILTER_BITS_PER_KEY);
     private final Options options;
+    private final Options withoutCompactions;
     private final RewritePacer pacer;
 
     /** The group's log is the write-ahead log: what a crash takes from the state is applied again. */
@@ -96,7 +99,7 @@ public final class RocksMemoryBudget implements AutoCloseable {
                 .setEnableBlobFiles(true)
                 .setMinBlobSize(LEAST_BLOB_BYTES)
                 .setBlobFileSize(TABLE_FILE_BYTES)
-                .setBlobCompressionType(CompressionType.LZ4_COMPRESSION)
+                .setBlobCompressionType(BLOB_COMPRESSION)
                 .setBytesPerSync(UNSYNCED_BYTES)
                 .setStrictBytesPerSync(true)
                 .setMaxOpenFiles(OPEN_FILES_PER_DATABASE)
@@ -109,6 +112,7 @@ public final class RocksMemoryBudget implements AutoCloseable {
                 .setKeepLogFileNum(2)
                 .setStatsDumpPeriodSec(0)
                 .setStatsPersistPeriodSec(0);
+        withoutCompactions = new Options(options).setDisableAutoCompactions(true);
     }
 
     public long usedBytes() {
@@ -121,6 +125,10 @@ public final class RocksMemoryBudget implements AutoCloseable {
 
     RocksDB open(Path folder) throws RocksDBException {
         return RocksDB.open(options, folder.toString());
+    }
+
+    RocksDB openWithoutCompactions(Path folder) throws RocksDBException {
+        return RocksDB.open(withoutCompactions, folder.toString());
     }
 
     RocksDB openReadOnly(Path folder) throws RocksDBException {
@@ -139,6 +147,7 @@ public final class RocksMemoryBudget implements AutoCloseable {
     @Override
     public void close() {
         options.close();
+        withoutCompactions.close();
         unlogged.close();
         filter.close();
         writeBuffers.close();
