@@ -54,8 +54,10 @@ final class HealthCheck implements AutoCloseable {
             return Readiness.ISOLATED;
         } else if (!groups.isReady()) {
             return Readiness.LEASE_EXPIRED;
+        } else if (!isWarm) {
+            return Readiness.WARMING_UP;
         }
-        return isWarm ? Readiness.READY : Readiness.WARMING_UP;
+        return groups.isStoppedByDamage() ? Readiness.DAMAGED : Readiness.READY;
     }
 
     private void warmUpOnceRunning() {

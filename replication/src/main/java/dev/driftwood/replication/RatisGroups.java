@@ -127,8 +127,9 @@ public final class RatisGroups implements Groups, AutoCloseable {
             BatchingPolicy batching)
             throws IOException {
         Map<GroupId, LocalReplica> running = new ConcurrentHashMap<>();
-        var witnesses =
-                new Witnesses(identity, transport, maps, seeds, () -> LocalReplicas.progressOf(running.values()));
+        Set<GroupId> unreadable = ConcurrentHashMap.newKeySet();
+        var witnesses = new Witnesses(
+                identity, transport, maps, seeds, () -> LocalReplicas.progressOf(running.values(), unreadable));
         var memory = new RocksMemoryBudget(memoryBytes, System::nanoTime);
         var reserve = new DiskReserve(identity.stateDir(), diskReserveBytes);
         host = new ReplicaHost(
@@ -144,14 +145,15 @@ public final class RatisGroups implements Groups, AutoCloseable {
                 new AtomicBoolean(),
                 () -> isCold.getAsBoolean(),
                 metrics);
-        replicas = new LocalReplicas(host, running, replica -> appliedListeners.forEach(each -> each.accept(replica)));
+        replicas = new LocalReplicas(
+                host, running, unreadable, replica -> appliedListeners.forEach(each -> each.accept(replica)));
         revivals = new RevivalService(host, replicas, MonotonicClock.SYSTEM);
         router = new GroupRouter(host, replicas);
         upkeep = new ReplicaMaintenance(host, replicas, router::stateOf);
         collector = new PeriodicTask(
                 "discarded-copies",
                 DiscardedCopyCollector.INTERVAL,
-                new DiscardedCopyCollector(host, router::stateOf, InstantSource.system()));
+                new DiscardedCopyCollector(host, router::stateOf, InstantSource.system(), MonotonicClock.SYSTEM));
     }
 
     /** Opens the replicas on the disk, in the background. They take part once witnesses have confirmed the disk. */
@@ -178,7 +180,7 @@ public final class RatisGroups implements Groups, AutoCloseable {
         gauge(
                 "damaged.replicas",
                 "Replicas here that are damaged, and have yet to be replaced",
-                () -> replicas.all().stream().filter(LocalReplica::isDamaged).count());
+                replicas::countUnmended);
         gauge(
                 "vouched",
                 "1 while witnesses vouch for this node's disk, and on a compute node",
@@ -209,6 +211,11 @@ public final class RatisGroups implements Groups, AutoCloseable {
     public boolean isReady() {
         return (host.witnesses().isCleared() && host.witnesses().isVouchedFor())
                 || !host.witnesses().needsWitnesses();
+    }
+
+    /** Whether damage, or an error of the disk, keeps one of this node's replicas from answering at all. */
+    public boolean isStoppedByDamage() {
+        return replicas.isAnyStoppedByDamage();
     }
 
     @Override
@@ -309,7 +316,7 @@ public final class RatisGroups implements Groups, AutoCloseable {
         boolean isBehind = disk == DiskLevel.FULL
                 || !isReady()
                 || replicas.isWaitingForRoom()
-                || replicas.all().stream().anyMatch(LocalReplica::isDamaged)
+                || replicas.countUnmended() > 0
                 || behindConditions.stream().anyMatch(BooleanSupplier::getAsBoolean);
         ClusterMap map = host.maps().current();
         boolean lacksLeader = replicas.all().stream()

@@ -28,7 +28,7 @@ public interface Replica {
 
     /**
      * Checks every checksum in the latest of the table's files whose number is below {@code below}, and returns that file.
-     * If it is damaged, this replica answers nothing more until its leader has sent it the table again. It waits for the
+     * If it is damaged, this replica answers nothing more until it has been mended. After the last file it checks the log. It waits for the
      * disk in native code, so it needs a platform thread.
      *
      * @throws NotApplied if the replica is closed or damaged, or the file cannot be checked now

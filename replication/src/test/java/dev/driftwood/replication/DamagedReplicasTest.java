@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
 import dev.driftwood.replication.TestCluster.Node;
+import dev.driftwood.replication.ratis.PriorIncarnation;
 import dev.driftwood.replication.replica.Gates;
 import dev.driftwood.replication.witness.LogPosition;
 import java.io.IOException;
@@ -99,7 +100,7 @@ class DamagedReplicasTest {
                 stopAndDiscard(emptied);
             } else {
                 emptied.stop();
-                overwrite(emptied, "CURRENT");
+                Gates.discard(TestCluster.SHARD, emptied.shardFolder(), PriorIncarnation.UNKNOWN_END);
             }
             emptied.start();
             behind.start();
@@ -112,6 +113,22 @@ class DamagedReplicasTest {
             informed.stop();
             assertThat(behind.append("third")).as("it votes again").isEqualTo(3);
             assertThat(emptied.hasRetired()).isFalse();
+        }
+    }
+
+    @Test
+    void aReplicaWhoseStateDoesNotOpenKeepsTheEntriesThatOnlyItsLogHas() throws Exception {
+        try (var cluster = new TestCluster(folder, 5)) {
+            Node damaged = cluster.node(1);
+            Node behind = cluster.node(2);
+            saveASecondWriteWithout(behind, cluster);
+            cluster.node(0).stop();
+            damaged.stop();
+            overwrite(damaged, "CURRENT");
+
+            damaged.start();
+
+            assertThat(behind.start().items()).containsExactly("first", "second");
         }
     }
 
@@ -155,6 +172,7 @@ class DamagedReplicasTest {
         try (var cluster = new TestCluster(folder, 1)) {
             cluster.settle();
             Node node = cluster.node(0);
+            new SavedItems(cluster, 1).dropFromLogs();
             node.append("saved");
             node.stop();
             overwrite(node, "CURRENT");

@@ -61,6 +61,26 @@ class DiscardedCopiesTest {
         }
     }
 
+    @Test
+    void anOldCopyIsKeptWhileTheVotersHaveDamageThatTheyDoNotKnowOf() throws Exception {
+        try (var cluster = new TestCluster(folder, 3)) {
+            var saved = new SavedItems(cluster, 3);
+            String item = saved.add(1, 2000).getFirst();
+            saved.dropFromLogs();
+            for (Node node : saved.holders()) {
+                Damage.find(node, ".*blob", item.substring(0, 12)).flip();
+            }
+            Path copy = aged(Files.createDirectory(cluster.node(0).shardFolder().resolve("damaged")));
+
+            cluster.runUntil(() ->
+                    Files.notExists(copy) || cluster.node(0).groups().holding().isBehind());
+
+            await().during(DiscardedCopyCollector.INTERVAL)
+                    .atMost(TestCluster.PATIENCE)
+                    .until(() -> Files.exists(copy));
+        }
+    }
+
     private static Path copy(Path from, Path to) throws IOException {
         FileTree.link(from, to);
         return to;

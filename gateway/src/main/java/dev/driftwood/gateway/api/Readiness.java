@@ -14,6 +14,8 @@ public enum Readiness {
             "This node cannot report to its witnesses in time, so it does not vote. Look for a slow disk or a lack"
                     + " of CPU."),
     ISOLATED("This node's calls to most other nodes go unanswered. Look for a network fault, which may be one-way."),
+    DAMAGED(
+            "One of this node's replicas is damaged or cannot be read, and has not been mended yet. Its log says which."),
     WARMING_UP("This node is loading functions and finding the shards' leaders.");
 
     private final String message;

@@ -5,29 +5,26 @@ import static java.nio.file.StandardOpenOption.READ;
 import com.google.protobuf.ByteString;
 import dev.driftwood.base.ChecksummedFile;
 import dev.driftwood.base.FileTree;
-import dev.driftwood.base.Libc;
 import dev.driftwood.replication.map.GroupId;
 import dev.driftwood.replication.state.DamagedReplicaException;
+import dev.driftwood.replication.wire.Applied;
+import dev.driftwood.replication.wire.EntriesRequest;
+import dev.driftwood.replication.wire.Progress;
+import dev.driftwood.replication.wire.StoredEntries;
+import dev.driftwood.replication.witness.PromiseVerifier;
 import java.io.IOException;
-import java.io.OutputStream;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
-import java.util.NavigableMap;
 import java.util.Optional;
-import java.util.TreeMap;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
-import java.util.stream.Stream;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
-import org.apache.ratis.server.RaftServerConfigKeys.Log.CorruptionPolicy;
-import org.apache.ratis.server.raftlog.segmented.LogSegment;
-import org.apache.ratis.server.raftlog.segmented.LogSegmentPath;
-import org.apache.ratis.util.SizeInBytes;
+import org.apache.ratis.server.storage.RaftStorageMetadata;
 
 /**
  * Ratis's files for one group. Change them only while no server has them open.
@@ -35,7 +32,8 @@ import org.apache.ratis.util.SizeInBytes;
  * <pre>
  * UUID/current/raft-meta        the term and the vote: see VoteFile
  * UUID/current/raft-meta.conf   the last configuration applied
- * UUID/current/log_*            the log's segments
+ * UUID/current/log_*            the log's segments: see SegmentFile
+ * UUID/current/saved            how far a sole voter's log must reach: see SavedMark
  * </pre>
  */
 public record RaftLogFolder(GroupId group, Path root) {
@@ -44,6 +42,7 @@ public record RaftLogFolder(GroupId group, Path root) {
 
     /** Deletes the log. The term and the vote stay, since a member keeps those promises for as long as it lives. */
     public void discardEntries() throws IOException {
+        savedMark().delete();
         for (Path segment : segments()) {
             FileTree.delete(segment);
         }
@@ -52,16 +51,86 @@ public record RaftLogFolder(GroupId group, Path root) {
         }
     }
 
-    /** Passes on the entries that follow on from that one, in order, as far as they can be read. */
+    /**
+     * Passes on the entries that follow on from that one, in order, as far as they are whole.
+     *
+     * @throws DamagedReplicaException if the disk cannot read one of them
+     */
     public void readEntriesAfter(long index, Consumer<LogEntryProto> reader) throws IOException {
-        var next = new AtomicLong(index + 1);
-        for (LogSegmentPath segment : segmentsInOrder()) {
-            read(segment, entry -> {
-                if (next.compareAndSet(entry.getIndex(), entry.getIndex() + 1)) {
-                    reader.accept(entry);
+        readEntries(index + 1, Long.MAX_VALUE, reader);
+    }
+
+    public void readEntries(long first, long last, Consumer<LogEntryProto> reader) throws IOException {
+        long next = first;
+        for (SegmentFile segment : segmentsInOrder()) {
+            if (segment.first() <= next && next <= Math.min(last, segment.last())) {
+                byte[] bytes = segment.bytes();
+                for (SegmentFile.Entry entry : segment.contentsOf(bytes).runOf(next, last)) {
+                    reader.accept(SegmentFile.parse(bytes, entry.from()));
+                    next++;
                 }
-            });
+            }
         }
+    }
+
+    /**
+     * As many of the entries as one segment has whole. Two logs that each have an entry of some term both follow the log of
+     * that term's leader, and so agree up to the earlier of the two.
+     */
+    public StoredEntries entriesFor(EntriesRequest request) throws IOException {
+        long agreed = -1;
+        List<SegmentFile> later = segmentsInOrder().stream()
+                .filter(segment -> segment.last() >= request.getFirst())
+                .toList();
+        for (SegmentFile segment : later) {
+            for (SegmentFile.Entry entry : segment.survey().entries()) {
+                agreed = Math.max(agreed, Math.min(entry.index(), request.getLastOfTermOrDefault(entry.term(), -1)));
+            }
+        }
+        StoredEntries.Builder answer = StoredEntries.newBuilder();
+        if (agreed >= request.getFirst()) {
+            byte[] bytes = later.getFirst().bytes();
+            List<SegmentFile.Entry> run =
+                    later.getFirst().contentsOf(bytes).runOf(request.getFirst(), Math.min(agreed, request.getLast()));
+            if (!run.isEmpty()) {
+                int from = run.getFirst().from();
+                answer.setCount(run.size())
+                        .setBytes(ByteString.copyFrom(bytes, from, run.getLast().to() - from));
+            }
+        }
+        return answer.build();
+    }
+
+    /** Reads the whole log, and changes nothing. */
+    public LogSurvey survey(Applied state) throws IOException {
+        var found = new ArrayList<SegmentFile.Contents>();
+        for (SegmentFile segment : segmentsInOrder()) {
+            // Only the open segment can hold a write that failed, since each is synced before it is closed.
+            found.add(segment.last() == SegmentFile.OPEN ? segment.surveyDisk() : segment.survey());
+        }
+        return new LogSurvey(this, state, found, savedMark().read());
+    }
+
+    /** One of the closed segments that the disk does not give back whole. The log may be in use. */
+    public Optional<Path> findBadSegment() throws IOException {
+        for (SegmentFile segment : segmentsInOrder()) {
+            if (segment.last() != SegmentFile.OPEN
+                    && !segment.surveyDisk().isWholeAndClosed()
+                    && Files.exists(segment.path())) {
+                return Optional.of(segment.path());
+            }
+        }
+        return Optional.empty();
+    }
+
+    /** The term and the vote, with a log that nobody can find too short. */
+    public Progress progressWithoutLog() throws IOException {
+        RaftStorageMetadata vote = new VoteFile(voteFile(), () -> {}).getMetadata();
+        return PromiseVerifier.none(group.value()).toBuilder()
+                .setTerm(vote.getTerm())
+                .setVoted(!vote.getVotedFor().toString().isEmpty())
+                .setLastIndex(PriorIncarnation.UNKNOWN_END.index())
+                .build();
     }
 
     public boolean isFormatted() {
@@ -77,92 +146,36 @@ public record RaftLogFolder(GroupId group, Path root) {
 
     /** @param configuration the one that the state has applied, which is where a shortened log carries on from */
     void prepare(ByteString configuration) throws IOException {
-        // Only the open segment can hold a write that failed, since each is synced before it is closed.
-        Optional<Path> open = openSegment().filter(Files::isRegularFile);
-        if (open.isPresent()) {
-            Libc.dropCleanPages(open.get());
+        for (Path file : segments()) {
+            // A draft that a crash has left, which Ratis would take for a segment.
+            if (SegmentFile.at(file).isEmpty()) {
+                Files.delete(file);
+            }
         }
-        for (Path segment : segments()) {
-            checkIsReadable(segment);
-        }
-        nameLastSegmentByItsEntries();
         // What a killed process wrote but did not sync looks synced to its successor, which will promise it.
         syncSegments();
         Path saved = current().resolve("raft-meta.conf");
         byte[] wanted = configuration.toByteArray();
         if (configuration.isEmpty()) {
             Files.deleteIfExists(saved);
-        } else if (!Files.exists(saved) || !Arrays.equals(Files.readAllBytes(saved), wanted)) {
+        } else if (!Files.exists(saved) || !Arrays.equals(read(saved), wanted)) {
             Files.write(saved, wanted);
         }
     }
 
-    /**
-     * A closed segment holds less than its name says if it has rotted, or if a crash came between cutting and renaming it. Ratis
-     * would carry on from its last entry, and then look for the file under a name that it does not have.
-     */
-    private void nameLastSegmentByItsEntries() throws IOException {
-        for (LogSegmentPath segment : segmentsInOrder().reversed()) {
-            NavigableMap<Long, Long> held;
-            try {
-                held = termsIn(segment);
-            } catch (RuntimeException _) {
-                // Ratis will find the same fault, and say what it is.
-                return;
-            }
-            if (!held.isEmpty()) {
-                Path named = current().resolve("log_" + held.firstKey() + "-" + held.lastKey());
-                if (segment.getPath().getFileName().toString().startsWith("log_" + held.firstKey() + "-")
-                        && Files.notExists(named)) {
-                    Files.move(segment.getPath(), named);
-                }
-                return;
-            }
-        }
-    }
-
-    /** By index, as far as the entries can be read. */
-    private static NavigableMap<Long, Long> termsIn(LogSegmentPath segment) throws IOException {
-        var terms = new TreeMap<Long, Long>();
-        read(segment, entry -> terms.put(entry.getIndex(), entry.getTerm()));
-        return terms;
-    }
-
-    private List<LogSegmentPath> segmentsInOrder() throws IOException {
+    private List<SegmentFile> segmentsInOrder() throws IOException {
         return segments().stream()
-                .flatMap(file -> Stream.ofNullable(LogSegmentPath.matchLogSegment(file)))
-                .sorted(Comparator.comparing(LogSegmentPath::getStartEnd))
+                .flatMap(file -> SegmentFile.at(file).stream())
+                .sorted(Comparator.comparingLong(SegmentFile::first))
                 .toList();
-    }
-
-    private static void read(LogSegmentPath segment, Consumer<LogEntryProto> reader) throws IOException {
-        LogSegment.readSegmentFile(
-                segment.getPath().toFile(),
-                segment.getStartEnd(),
-                SizeInBytes.valueOf(RatisSettings.LARGEST_ENTRY_BYTES),
-                CorruptionPolicy.WARN_AND_RETURN,
-                null,
-                reader);
-    }
-
-    /** Ratis would take a read that fails, for whatever reason, for the end of the log, and cut the rest off. */
-    private static void checkIsReadable(Path segment) throws IOException {
-        try (var bytes = Files.newInputStream(segment)) {
-            bytes.transferTo(OutputStream.nullOutputStream());
-        } catch (IOException e) {
-            if (Files.isDirectory(segment) || DamagedReplicaException.isUnreadable(e)) {
-                throw new DamagedReplicaException(segment + " cannot be read: " + e);
-            }
-            throw e;
-        }
     }
 
     /** Syncs those that may need it. Every other was synced before it was closed. */
     public void syncSegments() throws IOException {
-        for (LogSegmentPath segment : segmentsInOrder().reversed().stream()
+        for (SegmentFile segment : segmentsInOrder().reversed().stream()
                 .limit(MOST_UNSYNCED_SEGMENTS)
                 .toList()) {
-            try (var file = FileChannel.open(segment.getPath(), READ)) {
+            try (var file = FileChannel.open(segment.path(), READ)) {
                 file.force(false);
             } catch (NoSuchFileException _) {
                 // Compaction has just deleted it.
@@ -200,7 +213,20 @@ public record RaftLogFolder(GroupId group, Path root) {
         return root.resolve(RatisConversions.groupId(group).getUuid().toString());
     }
 
-    private Path current() {
+    SavedMark savedMark() {
+        return new SavedMark(current().resolve("saved"));
+    }
+
+    /** @throws DamagedReplicaException if the disk cannot read it */
+    static byte[] read(Path file) throws IOException {
+        try {
+            return Files.readAllBytes(file);
+        } catch (IOException e) {
+            throw DamagedReplicaException.ofFailedRead(file, e);
+        }
+    }
+
+    Path current() {
         return home().resolve("current");
     }
 

@@ -28,6 +28,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
@@ -36,6 +37,7 @@ import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.protocol.RaftGroup;
 import org.apache.ratis.protocol.RaftGroupId;
 import org.apache.ratis.protocol.RaftPeerId;
+import org.apache.ratis.protocol.exceptions.ChecksumException;
 import org.apache.ratis.server.DivisionInfo;
 import org.apache.ratis.server.RaftConfiguration;
 import org.apache.ratis.server.RaftServer;
@@ -94,6 +96,7 @@ public final class RaftReplica implements AutoCloseable {
         this.state = state;
         RaftGroupId groupId = RatisConversions.groupId(folder.group());
         folder.prepare(state.applied().getConfiguration());
+        folder.syncParents();
         var segments = new SegmentMetadataSyncPatch(folder);
         var votes = new VoteFile(folder.voteFile(), host.witnesses()::reportSoon);
         forks = new ForkDetector(state);
@@ -121,18 +124,20 @@ public final class RaftReplica implements AutoCloseable {
             IdleWakeUpPatch.stopPollingForCommits(division);
             IdleWakeUpPatch.finishAppendsInPlace(division);
             checkCarriesOnFrom(applied, division.getRaftLog());
-            folder.syncParents();
         } catch (IOException | RuntimeException e) {
             applier.expectClosing();
             server.close();
-            throw DamagedReplicaException.shownBy(e, "cannot open the log of " + folder.group());
+            String what = "cannot open the log of " + folder.group();
+            throw isFailedRead(e)
+                    ? new DamagedReplicaException(what + ": " + e)
+                    : DamagedReplicaException.shownBy(e, what);
         }
         info = division.getInfo();
         voteGuard = new VoteGuard(host, division, state, folder, votes, applier, predecessor);
         configurations = new StaleConfigurationPatch(division, state);
         inbound = new InboundRaftGate(host, division, segments, voteGuard, configurations, pause);
         leadership = new LeaderOperations(folder.group(), division, applier, followers);
-        soleVoter = new SoleVoterCommitGuard(host.self(), division, state, voteGuard);
+        soleVoter = new SoleVoterCommitGuard(host.self(), division, state, voteGuard, folder.savedMark());
         LogSyncListenerPatch.afterEachSync(division.getRaftLog(), () -> {
             if (info.isLeader()) {
                 Thread.startVirtualThread(() -> voteGuard.beginTellingOfOwnLog(followers.roundGap()));
@@ -382,6 +387,13 @@ public final class RaftReplica implements AutoCloseable {
         }
         server.close();
         var _ = voteGuard.finishSavingVote();
+    }
+
+    /** The files were whole a moment before, so this has passed or will be seen at the next opening. */
+    private static boolean isFailedRead(Exception opening) {
+        return DamagedReplicaException.isUnreadable(opening)
+                || Stream.<Throwable>iterate(opening, Objects::nonNull, Throwable::getCause)
+                        .anyMatch(ChecksumException.class::isInstance);
     }
 
     private static void checkCarriesOnFrom(long applied, RaftLog entries) {

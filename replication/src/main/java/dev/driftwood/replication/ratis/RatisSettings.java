@@ -79,8 +79,8 @@ public final class RatisSettings {
         Log.setPurgeGap(settings, 1);
         // Appends arrive one at a time, so there is nothing to put in order.
         Log.setAppendEntriesComposeEnabled(settings, false);
-        // A power cut may tear the last, unsynced entry. If more is missing than that, the witnesses say so.
-        Log.setCorruptionPolicy(settings, Log.CorruptionPolicy.WARN_AND_RETURN);
+        // Ratis would cut a segment at any read that fails. LogSurvey has removed all that may go.
+        Log.setCorruptionPolicy(settings, Log.CorruptionPolicy.EXCEPTION);
     }
 
     private static TimeDuration time(Duration duration) {

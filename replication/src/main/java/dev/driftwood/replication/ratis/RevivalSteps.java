@@ -47,15 +47,18 @@ public final class RevivalSteps {
     public static void applyLogTo(ReplicaDatabase copy, Log log, KeyHash hash, MachineRegistry machines)
             throws IOException {
         log.readAfter(copy.applied().getIndex(), entry -> {
-            if (copy.lineage().isFrozenFor(hash)) {
-                return;
-            }
-            if (entry.hasConfigurationEntry()) {
-                RatisStateMachine.applyConfiguration(copy, entry);
-            } else {
-                var _ = copy.apply(entry.getTerm(), entry.getIndex(), commandsIn(entry), machines);
+            if (!copy.lineage().isFrozenFor(hash)) {
+                apply(entry, copy, machines);
             }
         });
+    }
+
+    public static void apply(LogEntryProto entry, ReplicaDatabase copy, MachineRegistry machines) {
+        if (entry.hasConfigurationEntry()) {
+            RatisStateMachine.applyConfiguration(copy, entry);
+        } else {
+            var _ = copy.apply(entry.getTerm(), entry.getIndex(), commandsIn(entry), machines);
+        }
     }
 
     public static List<Command> commandsIn(LogEntryProto entry) {

@@ -4,11 +4,10 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import dev.driftwood.base.ChecksummedFile;
 import dev.driftwood.base.FatalError;
-import dev.driftwood.replication.state.DamagedReplicaException;
+import dev.driftwood.replication.state.LostVoteException;
 import dev.driftwood.replication.state.OutOfSpaceException;
 import java.io.IOException;
 import java.io.RandomAccessFile;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.Optional;
@@ -44,15 +43,15 @@ final class VoteFile implements RaftStorageMetadataFile {
     private volatile boolean failed;
     private volatile boolean isSecondCopyBehind;
 
-    /** @throws DamagedReplicaException if neither copy is whole */
+    /** @throws LostVoteException if neither copy is whole */
     VoteFile(Path path, Runnable onSaved) throws IOException {
         this.path = path;
         this.onSaved = onSaved;
-        byte[] found = Files.readAllBytes(path);
+        byte[] found = RaftLogFolder.read(path);
         Optional<RaftStorageMetadata> first = decode(found, 0);
         Optional<RaftStorageMetadata> second = decode(found, 1);
         saved = first.or(() -> second)
-                .orElseThrow(() -> new DamagedReplicaException(path + " has lost its term and its vote"));
+                .orElseThrow(() -> new LostVoteException(path + " has lost its term and its vote"));
         if (!first.equals(second)) {
             // The whole copy may be one that a killed process did not sync.
             write(first.isPresent() ? 1 : 0, saved);

@@ -4,6 +4,7 @@ import dev.driftwood.base.ChecksummedFile;
 import dev.driftwood.base.Deadline;
 import dev.driftwood.base.FileTree;
 import dev.driftwood.base.FormatVersion;
+import dev.driftwood.base.MonotonicClock;
 import dev.driftwood.base.PeriodicTask;
 import dev.driftwood.net.identity.NodeId;
 import dev.driftwood.net.transport.CallFailed;
@@ -26,6 +27,7 @@ import java.time.Duration;
 import java.time.InstantSource;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Set;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -34,8 +36,8 @@ import org.slf4j.LoggerFactory;
  * them, but an operator may want to, so each is kept for a day unless the disk is short of room.
  *
  * <p>Why this never deletes the last copy of saved data: a copy goes only after its group, and every shard that was split
- * off it, has answered a linearizable read, and its voters have each said that they hold a sound replica up to that
- * point. Every saved write is in that state, with two exceptions, in which the copy is kept for good. A group that was
+ * off it, has answered a linearizable read, and its voters each hold a replica up to that
+ * point, and have read all of its state against its checksums. Every saved write is in that state, with two exceptions, in which the copy is kept for good. A group that was
  * revived may have lost writes. And a member of another cluster had groups with the same numbers but other data, so each
  * member notes its cluster in its folder.
  *
@@ -43,7 +45,8 @@ import org.slf4j.LoggerFactory;
  *
  * @param clock only decides when the day is over
  */
-public record DiscardedCopyCollector(ReplicaHost host, ReplicaMaintenance.Inquiry inquiry, InstantSource clock)
+public record DiscardedCopyCollector(
+        ReplicaHost host, ReplicaMaintenance.Inquiry inquiry, InstantSource clock, MonotonicClock timer)
         implements PeriodicTask.Round {
     public static final Duration INTERVAL = Duration.ofSeconds(5);
 
@@ -117,12 +120,18 @@ public record DiscardedCopyCollector(ReplicaHost host, ReplicaMaintenance.Inquir
         CommittedMembers roster = ReplicaDatabase.rosterOf(state);
         int needed = isShortOfRoom() ? roster.majority() : roster.voters().size();
         return (mayBeRevived || RecoveryEpoch.of(state.getIndex()).number() == 0)
-                && roster.voters().stream()
-                                .filter(voter -> holds(voter, group, state))
-                                .count()
-                        >= Math.max(LEAST_SOUND_COPIES, needed)
+                && areSound(roster.voters(), Math.max(LEAST_SOUND_COPIES, needed), group, state)
                 && state.getFamily().getChildrenList().stream()
                         .allMatch(child -> isWhole(GroupId.of(child.getGroup()), mayBeRevived));
+    }
+
+    /** Nobody is made to read its state unless enough claim to have it. */
+    private boolean areSound(Set<NodeId> voters, int needed, GroupId group, Applied state) {
+        List<NodeId> claiming =
+                voters.stream().filter(voter -> holds(voter, group, state)).toList();
+        var holders = new OtherHolders(host, group, timer, Thread.currentThread()::isInterrupted);
+        return claiming.size() >= needed
+                && claiming.stream().filter(holders::hasSoundState).count() >= needed;
     }
 
     private boolean holds(NodeId voter, GroupId group, Applied state) {

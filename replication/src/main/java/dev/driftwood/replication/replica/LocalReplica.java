@@ -19,9 +19,12 @@ import dev.driftwood.replication.map.GroupId;
 import dev.driftwood.replication.map.ShardId;
 import dev.driftwood.replication.ratis.BatchingPolicy;
 import dev.driftwood.replication.ratis.LeaderOperations;
+import dev.driftwood.replication.ratis.LogSurvey;
 import dev.driftwood.replication.ratis.PriorIncarnation;
 import dev.driftwood.replication.ratis.RaftReplica;
 import dev.driftwood.replication.ratis.ReplicaHost;
+import dev.driftwood.replication.state.DamagedReplicaException;
+import dev.driftwood.replication.state.OutOfSpaceException;
 import dev.driftwood.replication.state.ReplicaDatabase;
 import dev.driftwood.replication.state.SplitState;
 import dev.driftwood.replication.state.TableScrub;
@@ -34,6 +37,7 @@ import dev.driftwood.replication.wire.StatusRequest;
 import io.micrometer.core.instrument.DistributionSummary;
 import io.micrometer.core.instrument.Timer;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
@@ -67,16 +71,23 @@ public final class LocalReplica implements Replica {
     private final LeaderTransferPrecheck rehearsal;
     private final LogCompaction compaction;
     private final SnapshotReceiver snapshots;
+    private final StateVerifier verifier;
     private final Timer commits;
     private final DistributionSummary batches;
 
     /** Ratis's thread starts during the constructor, and listeners must not see half an object. */
     private volatile boolean constructed;
 
-    /** @param isMissing whether this node has no replica with a state of that shard */
+    private volatile boolean hasBadSegment;
+
+    /**
+     * @param isMissing whether this node has no replica with a state of that shard
+     * @throws DamagedReplicaException if its files cannot be used. All that they held is then still there
+     */
     LocalReplica(
             ReplicaHost host,
             ReplicaFolder folder,
+            boolean despiteDamage,
             Collection<NodeId> founders,
             TermExchange terms,
             Predicate<ShardId> isMissing,
@@ -86,7 +97,15 @@ public final class LocalReplica implements Replica {
         this.folder = folder;
         folder.prepare();
         PriorIncarnation predecessor = folder.predecessor();
-        state = new ReplicaDatabase(folder.group(), folder.state(), host.memory());
+        LogSurvey survey = folder.log().survey(folder.stateIn(host.memory()).applied());
+        survey.gap().ifPresent(gap -> {
+            throw new DamagedReplicaException("its log is not whole: " + gap);
+        });
+        folder.trimLog(survey);
+        state = despiteDamage
+                ? ReplicaDatabase.despiteDamage(folder.group(), folder.state(), host.memory())
+                : new ReplicaDatabase(folder.group(), folder.state(), host.memory());
+        verifier = new StateVerifier(state, MonotonicClock.SYSTEM);
         state.beforeDroppingChild(child -> {
             if (isMissing.test(child)) {
                 keepCopy();
@@ -153,10 +172,32 @@ public final class LocalReplica implements Replica {
 
     @Override
     public Optional<TableFile> scrubTableFile(long below) throws NotApplied {
-        return TableScrub.checkLatestBelow(below, state);
+        Optional<TableFile> checked = TableScrub.checkLatestBelow(below, state);
+        if (checked.isEmpty()) {
+            scrubLog();
+        }
+        return checked;
     }
 
-    /** Whether its state is of no use, until it has been {@linkplain ReplicaRebuild replaced}. */
+    /** Once the state is flushed it needs no earlier entry, and opening the replica again drops the bad ones. */
+    private void scrubLog() throws NotApplied {
+        try {
+            Optional<Path> bad = folder.log().findBadSegment();
+            if (bad.isPresent()) {
+                log.warn("{} is damaged or unreadable, so its replica is opened again", bad.get());
+                var _ = state.flush();
+                hasBadSegment = true;
+            }
+        } catch (IOException | OutOfSpaceException e) {
+            throw new NotApplied("cannot check the log of " + group() + ": " + e);
+        }
+    }
+
+    boolean hasBadSegment() {
+        return hasBadSegment;
+    }
+
+    /** Whether its state is of no use, until it has been {@linkplain ReplicaMender mended}. */
     public boolean isDamaged() {
         return state.isDamaged() || raft.lacksState();
     }
@@ -288,6 +329,10 @@ public final class LocalReplica implements Replica {
 
     LogCompaction compaction() {
         return compaction;
+    }
+
+    StateVerifier verifier() {
+        return verifier;
     }
 
     SnapshotReceiver snapshots() {

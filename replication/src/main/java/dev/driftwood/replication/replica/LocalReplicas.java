@@ -13,6 +13,7 @@ import dev.driftwood.replication.map.ShardId;
 import dev.driftwood.replication.ratis.PriorIncarnation;
 import dev.driftwood.replication.ratis.ReplicaHost;
 import dev.driftwood.replication.state.DamagedReplicaException;
+import dev.driftwood.replication.state.LostVoteException;
 import dev.driftwood.replication.wire.Progress;
 import dev.driftwood.replication.witness.LogPosition;
 import dev.driftwood.replication.witness.PromiseVerifier;
@@ -24,10 +25,12 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -38,6 +41,9 @@ import org.slf4j.LoggerFactory;
  * <p>Why an empty replica is safe: one is made only on a disk that witnesses vouch for. If the disk has no folder for
  * the group, this member has never promised it anything. If it has, the term and the vote are still there, and the new
  * replica does not vote until it has caught up with its {@link PriorIncarnation}.
+ *
+ * <p>A replica whose files cannot be used is <em>unreadable</em>. It stays closed and unchanged, as if its node were down, until the
+ * {@link ReplicaMender} gets it back.
  */
 public final class LocalReplicas implements AutoCloseable {
     private static final Logger log = LoggerFactory.getLogger(LocalReplicas.class);
@@ -52,6 +58,7 @@ public final class LocalReplicas implements AutoCloseable {
 
     private final ReplicaHost host;
     private final Map<GroupId, LocalReplica> running;
+    private final Set<GroupId> unreadable;
     private final Consumer<Replica> onApplied;
     private final TermExchange terms;
 
@@ -64,19 +71,55 @@ public final class LocalReplicas implements AutoCloseable {
     private volatile boolean hasOpenedSaved;
     private boolean closed;
 
-    /** @param running an empty, concurrent map, which this class fills and others may read */
-    public LocalReplicas(ReplicaHost host, Map<GroupId, LocalReplica> running, Consumer<Replica> onApplied)
+    /** The map and the set are empty and concurrent. This class fills them, and others may read them. */
+    public LocalReplicas(
+            ReplicaHost host, Map<GroupId, LocalReplica> running, Set<GroupId> unreadable, Consumer<Replica> onApplied)
             throws IOException {
         this.host = host;
         Files.createDirectories(host.identity().stateDir().resolve("groups"));
         ChecksummedFile.syncFolder(host.identity().stateDir());
         this.running = running;
+        this.unreadable = unreadable;
         this.onApplied = onApplied;
         this.terms = ReadBarrier.newExchange(host);
     }
 
-    public static List<Progress> progressOf(Collection<LocalReplica> replicas) {
-        return replicas.stream().map(replica -> replica.raft().progressAsPeer()).toList();
+    /** An unreadable replica must not pass for one that has promised nothing. */
+    public static List<Progress> progressOf(Collection<LocalReplica> running, Set<GroupId> unreadable) {
+        return Stream.concat(
+                        running.stream().map(replica -> replica.raft().progressAsPeer()),
+                        unreadable.stream()
+                                .map(group -> PromiseVerifier.none(group.value()).toBuilder()
+                                        .setIsCatchingUp(true)
+                                        .build()))
+                .toList();
+    }
+
+    /** The groups whose replicas here are unreadable, or have a state that is known to be damaged. */
+    public Set<GroupId> damaged() {
+        return Stream.concat(
+                        unreadable.stream(),
+                        all().stream()
+                                .filter(replica -> replica.state().isDamaged()
+                                        || replica.state().bearsDamage())
+                                .map(LocalReplica::group))
+                .collect(Collectors.toSet());
+    }
+
+    /** How many are damaged, or have been emptied for that and still wait for their state. */
+    public long countUnmended() {
+        return damaged().size()
+                + all().stream().filter(replica -> replica.raft().lacksState()).count();
+    }
+
+    /** Whether damage keeps a replica here from answering at all. */
+    public boolean isAnyStoppedByDamage() {
+        return !unreadable.isEmpty()
+                || all().stream().anyMatch(replica -> replica.state().isDamaged());
+    }
+
+    List<ReplicaFolder> unreadableFolders() {
+        return unreadable.stream().map(this::folder).toList();
     }
 
     /** Empty until the replica has been cleared, so that nobody reads from an old copy. */
@@ -118,7 +161,39 @@ public final class LocalReplicas implements AutoCloseable {
         if (opened == null) {
             folder.settle();
         }
-        return folder.isRemoved() ? folder.past().orElseThrow() : extent(opened == null ? open(folder) : opened);
+        if (folder.isRemoved()) {
+            return folder.past().orElseThrow();
+        }
+        Optional<LocalReplica> replica = opened == null ? open(folder) : Optional.of(opened);
+        return replica.isPresent() ? extent(replica.get()) : folder.log().progressWithoutLog();
+    }
+
+    /** Tries an unreadable replica again. Returns whether it is no longer that. */
+    synchronized boolean openIfReadable(GroupId group) throws IOException {
+        return !isUnreadable(group) || open(folder(group)).isPresent();
+    }
+
+    @FunctionalInterface
+    interface FileChange {
+        void make() throws IOException;
+    }
+
+    /** Changes the files of a replica if it is still unreadable, and returns whether it has. */
+    synchronized boolean whileUnreadable(GroupId group, FileChange change) throws IOException {
+        if (isUnreadable(group)) {
+            change.make();
+        }
+        return isUnreadable(group);
+    }
+
+    boolean isUnreadable(GroupId group) {
+        return !closed && unreadable.contains(group);
+    }
+
+    /** Says that an unreadable replica's files have been set aside. */
+    void noteRemoved(GroupId group) {
+        unreadable.remove(group);
+        reopening.remove(group);
     }
 
     synchronized void create(GroupId group) throws IOException {
@@ -183,17 +258,33 @@ public final class LocalReplicas implements AutoCloseable {
     }
 
     /** Closes a replica and opens it again. Its log is read afresh, and may turn out to have rotted. */
-    synchronized void reopen(LocalReplica replica) throws IOException {
+    void reopen(LocalReplica replica) throws IOException {
+        reopen(replica, false);
+    }
+
+    /** For a state that nobody can mend. It then serves the rows that it can read. */
+    void reopenDespiteDamage(LocalReplica replica) throws IOException {
+        replica.state().files().flushDespiteDamage();
+        reopen(replica, true);
+    }
+
+    private synchronized void reopen(LocalReplica replica, boolean despiteDamage) throws IOException {
         if (isCurrent(replica)) {
-            replica.raft().shutOutPeersIf(() -> true);
-            reopening.put(replica.group(), replica.raft().progress());
-            close(replica);
+            closeToReopen(replica);
             if (host.reserve().isExhausted()) {
                 log.warn("The replica of {} stays closed until the disk has room", replica.group());
             } else {
-                open(replica.folder());
+                open(replica.folder(), despiteDamage);
             }
         }
+    }
+
+    /** Its log may turn out shorter than it is now, and then binds it as after a restart. */
+    void closeToReopen(LocalReplica replica) {
+        replica.raft().shutOutPeersIf(() -> true);
+        reopening.put(replica.group(), replica.raft().progress());
+        close(replica);
+        host.witnesses().holdToPromises(replica.group());
     }
 
     /** Says that the disk has refused a write, so that no replica is opened for a moment. */
@@ -220,9 +311,9 @@ public final class LocalReplicas implements AutoCloseable {
         return hasOpenedSaved;
     }
 
-    /** Refuses while a replica that is on the disk is not open, since it would pass for none. */
+    /** Refuses while a replica that is on the disk is neither open nor unreadable, since it would pass for none. */
     synchronized void checkIsOpen() throws NotApplied {
-        if (closed || !hasOpenedSaved || !reopening.isEmpty()) {
+        if (closed || !hasOpenedSaved || !unreadable.containsAll(reopening.keySet())) {
             throw new NotApplied("this node is starting or stopping, or its disk is full");
         }
     }
@@ -256,6 +347,7 @@ public final class LocalReplicas implements AutoCloseable {
     private boolean mayCreate(GroupId group) {
         return !closed
                 && !running.containsKey(group)
+                && !unreadable.contains(group)
                 && host.witnesses().isCleared()
                 && host.witnesses().isVouchedFor()
                 && nextOpening.hasPassed()
@@ -268,41 +360,49 @@ public final class LocalReplicas implements AutoCloseable {
         return !closed && replica.equals(running.get(replica.group()));
     }
 
-    /** @throws DamagedReplicaException if it cannot be opened even without its log and its state */
-    LocalReplica open(ReplicaFolder folder) throws IOException {
-        LocalReplica opened;
+    /**
+     * Empty if it is unreadable.
+     *
+     * @throws LostVoteException if no peer can mend it
+     */
+    Optional<LocalReplica> open(ReplicaFolder folder) throws IOException {
+        return open(folder, false);
+    }
+
+    private Optional<LocalReplica> open(ReplicaFolder folder, boolean despiteDamage) throws IOException {
+        GroupId group = folder.group();
         try {
-            opened = openAsItIs(folder);
-        } catch (DamagedReplicaException e) {
-            opened = startOver(folder, PriorIncarnation.UNKNOWN_END, String.valueOf(e.getMessage()));
-        }
-        Progress promised = reopening.get(folder.group());
-        if (promised != null && PromiseVerifier.isBroken(promised, extent(opened))) {
-            close(opened);
-            opened = startOver(folder, PriorIncarnation.UNKNOWN_END, "its log has lost entries");
-            if (PromiseVerifier.isBroken(promised, extent(opened))) {
-                throw new DamagedReplicaException(
-                        "the replica of " + folder.group() + " has lost its term or its vote");
+            Progress promised = reopening.get(group);
+            if (promised != null
+                    && PromiseVerifier.isBroken(promised, folder.log().progressWithoutLog())) {
+                throw new LostVoteException("the replica of " + group + " has lost its term or its vote");
             }
+            running.put(
+                    group,
+                    new LocalReplica(host, folder, despiteDamage, founders(folder), terms, this::lacks, onApplied));
+        } catch (LostVoteException e) {
+            throw e;
+        } catch (DamagedReplicaException e) {
+            if (unreadable.add(group)) {
+                log.warn("The replica of {} stays closed until it can be read or mended: {}", group, e.getMessage());
+            }
+            return Optional.empty();
         }
-        reopening.remove(folder.group());
-        return opened;
+        if (unreadable.remove(group)) {
+            log.info("The replica of {} is open again", group);
+        }
+        reopening.remove(group);
+        return opened(group);
     }
 
     void openWithNewState(ReplicaFolder folder) throws IOException {
-        onApplied.accept(open(folder));
+        open(folder).ifPresent(onApplied);
     }
 
-    LocalReplica startOver(ReplicaFolder folder, LogPosition end, String why) throws IOException {
-        log.warn("Discarding the replica of {}, which its leader will send again: {}", folder.group(), why);
+    void startOver(ReplicaFolder folder, LogPosition end) throws IOException {
+        log.warn("Discarding the damaged replica of {}, whose leader has a sound state to send", folder.group());
         folder.discard(end);
-        return openAsItIs(folder);
-    }
-
-    private LocalReplica openAsItIs(ReplicaFolder folder) throws IOException {
-        var replica = new LocalReplica(host, folder, founders(folder), terms, this::lacks, onApplied);
-        running.put(folder.group(), replica);
-        return replica;
+        open(folder);
     }
 
     void close(LocalReplica replica) {

@@ -79,7 +79,7 @@ final class LogCompaction {
             if (reserve.isNear()) {
                 reclaim();
             }
-            if (reserve.isNear() || !hasSlowDisk) {
+            if ((reserve.isNear() || !hasSlowDisk) && !state.bearsDamage()) {
                 deletedRows.startIfDue(reserve.isNear());
             }
             appliedAtLastRound = state.applied().getIndex();

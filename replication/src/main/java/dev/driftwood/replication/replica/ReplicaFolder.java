@@ -4,10 +4,14 @@ import dev.driftwood.base.ChecksummedFile;
 import dev.driftwood.base.FileTree;
 import dev.driftwood.replication.NotApplied;
 import dev.driftwood.replication.map.GroupId;
+import dev.driftwood.replication.ratis.LogSurvey;
 import dev.driftwood.replication.ratis.PriorIncarnation;
 import dev.driftwood.replication.ratis.RaftLogFolder;
 import dev.driftwood.replication.state.DamagedReplicaException;
+import dev.driftwood.replication.state.LostVoteException;
 import dev.driftwood.replication.state.ReplicaDatabase;
+import dev.driftwood.replication.state.RocksMemoryBudget;
+import dev.driftwood.replication.state.StateFolder;
 import dev.driftwood.replication.wire.Progress;
 import dev.driftwood.replication.witness.LogPosition;
 import dev.driftwood.replication.witness.PromiseVerifier;
@@ -28,13 +32,14 @@ import java.util.Optional;
  * groups/7/received/   the files of a leader's state by their hashes, which outlast a restart: see ReceivedFiles
  * groups/7/outgoing/   checkpoints that are being sent
  * groups/7/arrived/    a leader's whole state, which is to replace the log and the database
+ * groups/7/mended/     a whole state, which is to replace the database and leave the log
  * groups/7/removed     there is no replica: the log and the database are rubbish
  * groups/7/past        the Progress at which a replica was last removed or discarded: see Predecessor
  * groups/7/damaged/    a discarded replica's files, then damaged-2 and so on: see DiscardedCopyCollector
  * groups/7/kept/       a sound copy that a revival may need, then kept-2 and so on. It is made as keeping/
  * </pre>
  *
- * <p>Why this is safe: each change is decided by one atomic step, the appearance of {@code arrived} or {@code removed}.
+ * <p>Why this is safe: each change is decided by one atomic step, the appearance of {@code arrived}, {@code mended} or {@code removed}.
  * {@link #settle} does the rest, and starts again after a crash.
  */
 record ReplicaFolder(GroupId group, Path path) {
@@ -89,6 +94,10 @@ record ReplicaFolder(GroupId group, Path path) {
         return path.resolve("state");
     }
 
+    StateFolder stateIn(RocksMemoryBudget memory) {
+        return new StateFolder(group, state(), memory);
+    }
+
     Path incoming() {
         return path.resolve("incoming");
     }
@@ -106,9 +115,14 @@ record ReplicaFolder(GroupId group, Path path) {
     }
 
     Optional<Progress> past() throws IOException {
-        Optional<byte[]> saved = pastFile().read();
+        Optional<byte[]> saved;
+        try {
+            saved = pastFile().read();
+        } catch (IOException e) {
+            throw DamagedReplicaException.ofFailedRead(pastFile().path(), e);
+        }
         if (saved.isEmpty() && (isRemoved() || Files.exists(pastFile().path()))) {
-            throw new DamagedReplicaException(pastFile().path() + " is unreadable");
+            throw new LostVoteException(pastFile().path() + " is unreadable");
         }
         return saved.isPresent() ? Optional.of(Progress.parseFrom(saved.get())) : Optional.empty();
     }
@@ -119,13 +133,37 @@ record ReplicaFolder(GroupId group, Path path) {
 
     /** Leaves a damaged replica, which must be closed, only its term, its vote and where its log ended. */
     void discard(LogPosition end) throws IOException {
-        Path kept = unusedNameForDamaged();
-        FileTree.link(state(), kept.resolve("state"));
-        FileTree.link(log().home(), kept.resolve("log"));
+        setAside();
         // After a crash, this says to empty it again.
         noteDiscardedUpTo(PriorIncarnation.UNKNOWN_END);
         empty();
         noteDiscardedUpTo(end);
+    }
+
+    /** The replica must be closed, and the state whole and synced. */
+    void replaceState(Path sound) throws IOException {
+        setAside();
+        Files.move(sound, mended());
+        ChecksummedFile.syncFolder(path);
+        settle();
+    }
+
+    void setAside() throws IOException {
+        Path kept = unusedNameForDamaged();
+        FileTree.link(state(), kept.resolve("state"));
+        FileTree.link(log().home(), kept.resolve("log"));
+    }
+
+    /** Sets aside whatever that takes from the log of a closed replica, unless a crash explains it. */
+    void trimLog(LogSurvey survey) throws IOException {
+        if (survey.hasMoreThanItCanUse()) {
+            setLogAside();
+        }
+        survey.trim();
+    }
+
+    void setLogAside() throws IOException {
+        FileTree.link(log().home(), unusedNameForDamaged().resolve("log"));
     }
 
     void noteDiscardedUpTo(LogPosition end) throws IOException {
@@ -194,7 +232,7 @@ record ReplicaFolder(GroupId group, Path path) {
         if (!log().isFormatted()) {
             // The vote's file comes before all else, and is never deleted.
             if (hasState() || past().isPresent()) {
-                throw new DamagedReplicaException("the replica of " + group + " has lost its term and its vote");
+                throw new LostVoteException("the replica of " + group + " has lost its term and its vote");
             }
             log().format();
         }
@@ -207,6 +245,11 @@ record ReplicaFolder(GroupId group, Path path) {
     }
 
     void settle() throws IOException {
+        if (Files.exists(mended())) {
+            FileTree.delete(state());
+            Files.move(mended(), state());
+            ChecksummedFile.syncFolder(path);
+        }
         boolean replaced = Files.exists(arrived());
         if (replaced || isRemoved()) {
             log().discardEntries();
@@ -228,6 +271,10 @@ record ReplicaFolder(GroupId group, Path path) {
 
     private Path arrived() {
         return path.resolve("arrived");
+    }
+
+    private Path mended() {
+        return path.resolve("mended");
     }
 
     private Path removed() {

@@ -2,6 +2,7 @@ package dev.driftwood.replication.replica;
 
 import dev.driftwood.base.Deadline;
 import dev.driftwood.base.FatalError;
+import dev.driftwood.base.MonotonicClock;
 import dev.driftwood.base.PeriodicTask;
 import dev.driftwood.net.identity.NodeId;
 import dev.driftwood.net.transport.SlowDiskDetector;
@@ -14,6 +15,7 @@ import dev.driftwood.replication.map.GroupPlacement;
 import dev.driftwood.replication.ratis.BatchedHeartbeats;
 import dev.driftwood.replication.ratis.ReplicaHost;
 import dev.driftwood.replication.state.DamagedReplicaException;
+import dev.driftwood.replication.state.LostVoteException;
 import dev.driftwood.replication.state.OutOfSpaceException;
 import dev.driftwood.replication.state.ReplicaDatabase;
 import dev.driftwood.replication.wire.Applied;
@@ -33,12 +35,15 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The thread that looks after this node's replicas. It opens them itself, leaves heartbeats and flushes to a thread each, and starts an errand, at most one
  * for each group, for whatever has to wait on the network.
  */
 public final class ReplicaMaintenance implements AutoCloseable {
+    private static final Logger log = LoggerFactory.getLogger(ReplicaMaintenance.class);
     private static final Duration INTERVAL = Duration.ofMillis(200);
 
     /** Just under the time after which Ratis would send a heartbeat by itself. */
@@ -72,13 +77,14 @@ public final class ReplicaMaintenance implements AutoCloseable {
     }
 
     @FunctionalInterface
-    private interface Task {
+    interface Task {
         void run() throws IOException, NotApplied, InterruptedException;
     }
 
     private final ReplicaHost host;
     private final LocalReplicas replicas;
     private final Inquiry inquiry;
+    private final ReplicaMender mender;
     private final Map<GroupId, Deadline> calledFor = new ConcurrentHashMap<>();
     private final Set<GroupId> onErrand = ConcurrentHashMap.newKeySet();
     private final Semaphore wakeUp = new Semaphore(0);
@@ -97,6 +103,7 @@ public final class ReplicaMaintenance implements AutoCloseable {
         this.host = host;
         this.replicas = replicas;
         this.inquiry = inquiry;
+        this.mender = new ReplicaMender(host, replicas, MonotonicClock.SYSTEM, this::guard);
     }
 
     public void start() {
@@ -105,6 +112,7 @@ public final class ReplicaMaintenance implements AutoCloseable {
             wakeUp.release();
         });
         host.identity().onRetirement(this::stop);
+        mender.serve();
         thread.start();
         beat.start();
     }
@@ -139,6 +147,7 @@ public final class ReplicaMaintenance implements AutoCloseable {
         try {
             thread.join();
             compactor.close();
+            mender.close();
         } catch (InterruptedException _) {
             Thread.currentThread().interrupt();
         }
@@ -164,11 +173,17 @@ public final class ReplicaMaintenance implements AutoCloseable {
         }
     }
 
-    /** Returns false if the disk has no room for that yet. */
+    /** Returns false if the disk has no room for that yet, or cannot read what a replica has promised. */
     private boolean openSaved() throws IOException {
         List<Progress> found;
         try {
+            mender.deleteLeftovers();
             found = replicas.openSaved();
+        } catch (LostVoteException e) {
+            throw e;
+        } catch (DamagedReplicaException e) {
+            log.warn("This node's replicas wait: {}", e.getMessage());
+            return false;
         } catch (IOException | OutOfSpaceException e) {
             if (!OutOfSpaceException.isShownBy(e)) {
                 throw e;
@@ -221,18 +236,14 @@ public final class ReplicaMaintenance implements AutoCloseable {
         }
         replaceDeadLeaders(map);
         replaceSlowLeaders();
+        mender.startDueAttempts();
         for (LocalReplica replica : replicas.all()) {
             if (needsReopening(replica)) {
                 replicas.reopen(replica);
                 continue;
             }
             replica.snapshots().discardIfAbandoned();
-            if (replica.state().isDamaged()) {
-                replica.leader()
-                        .filter(leader -> !leader.equals(host.self()))
-                        .ifPresent(leader ->
-                                errand(replica.group(), new ReplicaRebuild(host, replicas, replica, leader)::run));
-            } else {
+            if (!replica.state().isDamaged()) {
                 replica.raft().allowForSlowness(host.isCold().getAsBoolean() || reliesOnSwampedNodes(replica));
 
                 replica.lineage()
@@ -298,6 +309,7 @@ public final class ReplicaMaintenance implements AutoCloseable {
     /** A leader may have called for the replica before the map said that it is one of the founders. */
     private boolean needsReopening(LocalReplica replica) throws IOException {
         return !replica.raft().isRunning()
+                || replica.hasBadSegment()
                 || (replica.applied().getIndex() < 0
                         && replica.raft().electorates().isEmpty()
                         && !replicas.founders(replica.folder()).isEmpty());
@@ -336,8 +348,10 @@ public final class ReplicaMaintenance implements AutoCloseable {
             task.run();
         } catch (NotApplied _) {
             // A replica closed, or a group did not answer. The next turn tries again.
-        } catch (DamagedReplicaException e) {
+        } catch (LostVoteException e) {
             host.identity().retire(String.valueOf(e.getMessage()));
+        } catch (DamagedReplicaException e) {
+            log.warn("A step of the replicas' upkeep will be tried again: {}", e.getMessage());
         } catch (IOException | InterruptedException | RuntimeException e) {
             if (OutOfSpaceException.isShownBy(e)) {
                 replicas.noteOutOfRoom(e);

@@ -19,6 +19,7 @@ import dev.driftwood.replication.witness.PromiseVerifier;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Optional;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -26,19 +27,45 @@ import org.slf4j.LoggerFactory;
 record ReplicaReplacer(ReplicaHost host, LocalReplicas replicas) {
     private static final Logger log = LoggerFactory.getLogger(ReplicaReplacer.class);
 
-    /** Empties a replica whose state is damaged, if it still follows the leader of that term. */
-    void discard(LocalReplica replica, long term) throws IOException {
+    /** Empties a damaged replica, unless it has left the term of the leader that is to send it the state. */
+    void discard(GroupId group, long term) throws IOException {
         synchronized (replicas) {
-            RaftReplica raft = replica.raft();
-            if (replicas.isCurrent(replica) && raft.shutOutPeersIf(() -> raft.term() == term)) {
-                LogPosition end = raft.end();
-                boolean coversAll = raft.hasCaughtUp() && raft.isRunning();
-                replicas.close(replica);
-                // In a later term it may have led meanwhile, and so have added to its log.
-                boolean isFinal = coversAll && raft.term() == term;
-                replicas.startOver(
-                        replica.folder(), isFinal ? end : PriorIncarnation.UNKNOWN_END, "its state is damaged");
+            ReplicaFolder folder = replicas.folder(group);
+            Optional<LocalReplica> replica = replicas.opened(group).filter(replicas::isCurrent);
+            if (replica.isPresent() && replicas.damaged().contains(group)) {
+                discard(replica.get(), term);
+            } else if (replicas.isUnreadable(group)
+                    && folder.log().progressWithoutLog().getTerm() <= term) {
+                replicas.startOver(folder, PriorIncarnation.UNKNOWN_END);
             }
+        }
+    }
+
+    private void discard(LocalReplica replica, long term) throws IOException {
+        RaftReplica raft = replica.raft();
+        if (raft.shutOutPeersIf(() -> raft.term() == term)) {
+            LogPosition end = raft.end();
+            boolean coversAll = raft.hasCaughtUp() && raft.isRunning();
+            replicas.close(replica);
+            // In a later term it may have led meanwhile, and so have added to its log.
+            boolean isFinal = coversAll && raft.term() == term;
+            replicas.startOver(replica.folder(), isFinal ? end : PriorIncarnation.UNKNOWN_END);
+        }
+    }
+
+    /** Gives a replica that is still damaged a sound state, from which its log carries on. Returns whether it has. */
+    boolean replaceState(ReplicaFolder folder, Path sound) throws IOException {
+        synchronized (replicas) {
+            Optional<LocalReplica> replica = replicas.opened(folder.group()).filter(replicas::isCurrent);
+            if (replica.isPresent() && replicas.damaged().contains(folder.group())) {
+                replicas.closeToReopen(replica.get());
+            } else if (!replicas.isUnreadable(folder.group())) {
+                return false;
+            }
+            log.warn("Replacing the damaged state of {} with one made from what is sound", folder.group());
+            folder.replaceState(sound);
+            replicas.openWithNewState(folder);
+            return true;
         }
     }
 
@@ -105,6 +132,13 @@ record ReplicaReplacer(ReplicaHost host, LocalReplicas replicas) {
                 } else if (!isEmpty) {
                     folder.keep();
                 }
+            } else if (replicas.isUnreadable(group)) {
+                last = folder.log().progressWithoutLog().toBuilder()
+                        .setLastIndex(-1)
+                        .build();
+                // The entries beyond its damage are of no use to a revival, but may be to an operator.
+                folder.setAside();
+                folder.keep();
             } else if (!Files.exists(folder.path())) {
                 if (host.maps().current().groupsOn(host.self()).stream()
                         .noneMatch(hosted -> hosted.id().equals(group))) {
@@ -113,6 +147,7 @@ record ReplicaReplacer(ReplicaHost host, LocalReplicas replicas) {
                 folder.prepare();
             }
             folder.remove(removedAt(new LogPosition(0, epoch.firstIndex()), last));
+            replicas.noteRemoved(group);
         }
     }
 

@@ -13,6 +13,7 @@ import dev.driftwood.replication.ratis.BatchedHeartbeats;
 import dev.driftwood.replication.ratis.RaftReplica;
 import dev.driftwood.replication.ratis.ReplicaHost;
 import dev.driftwood.replication.state.DamagedReplicaException;
+import dev.driftwood.replication.state.LostVoteException;
 import dev.driftwood.replication.state.OutOfSpaceException;
 import dev.driftwood.replication.wire.AskedTerm;
 import dev.driftwood.replication.wire.Barrier;
@@ -24,6 +25,7 @@ import dev.driftwood.replication.wire.SnapshotReceipt;
 import dev.driftwood.replication.wire.Status;
 import dev.driftwood.replication.wire.StatusRequest;
 import dev.driftwood.replication.wire.ToldTerm;
+import dev.driftwood.replication.wire.Verification;
 import dev.driftwood.replication.witness.LogPosition;
 import java.io.IOException;
 import java.util.Optional;
@@ -46,6 +48,7 @@ public record ReplicaRpcService(
         host.transport().serve(BatchedHeartbeats.RPC, this::pulse);
         host.transport().serve(RaftReplica.SNAPSHOT, this::snapshot);
         host.transport().serveAsync(TermExchange.RPC, this::terms);
+        host.transport().serve(StateVerifier.RPC, this::verify);
         host.transport().serve(LocalReplica.STATUS, (request, _) -> status(request));
         host.transport().serve(LocalReplica.WHO_LEADS, (request, _) -> status(request));
         host.transport()
@@ -133,9 +136,19 @@ public record ReplicaRpcService(
         } catch (OutOfSpaceException _) {
             throw new Refused("the disk is full");
         } catch (DamagedReplicaException e) {
-            host.identity().retire(String.valueOf(e.getMessage()));
+            if (e instanceof LostVoteException) {
+                host.identity().retire(String.valueOf(e.getMessage()));
+            }
             throw new Refused("this replica is damaged");
         }
+    }
+
+    private Verification verify(StatusRequest request, RpcCaller caller) throws Refused {
+        Deadline halfway =
+                caller.deadline().atMost(caller.deadline().remaining().dividedBy(2));
+        return Verification.newBuilder()
+                .setResult(replica(request.getGroup()).verifier().await(halfway))
+                .build();
     }
 
     private Status status(StatusRequest request) throws Refused {

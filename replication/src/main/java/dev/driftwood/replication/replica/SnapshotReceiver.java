@@ -12,14 +12,17 @@ import dev.driftwood.replication.state.DamagedReplicaException;
 import dev.driftwood.replication.state.OutOfSpaceException;
 import dev.driftwood.replication.state.ReplicaDatabase;
 import dev.driftwood.replication.state.RocksMemoryBudget;
+import dev.driftwood.replication.state.TableScrub;
 import dev.driftwood.replication.wire.Applied;
 import dev.driftwood.replication.wire.SnapshotPage;
 import dev.driftwood.replication.witness.LogPosition;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.ThreadLocalRandom;
+import org.rocksdb.RocksDBException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -144,9 +147,22 @@ final class SnapshotReceiver implements AutoCloseable {
         }
         long fileBytes = new ReceivedFiles(folder, host.liveness().hasSlowDisk(host.self()))
                 .add(page.getFile(), page.getBytes());
+        if (fileBytes >= page.getFile().getSize()) {
+            verify(folder.incoming().resolve(page.getFile().getName()));
+        }
         lastPage++;
         loadedBytes += page.getSerializedSize();
         return new Taken(fileBytes, Optional.empty());
+    }
+
+    /** The sender took the file's hash in another read than the one that it checked. */
+    private void verify(Path file) throws Refused, IOException {
+        try {
+            TableScrub.verify(file);
+        } catch (RocksDBException | DamagedReplicaException e) {
+            discard();
+            throw new Refused(file.getFileName() + " fails its check: " + e.getMessage());
+        }
     }
 
     /** A state that cannot be opened must not replace the replica's own. */

@@ -99,7 +99,7 @@ record StoredCopies(ReplicaHost host, LocalReplicas replicas) {
     }
 
     private List<ReplicaFolder> setAside() throws IOException {
-        var folders = new ArrayList<ReplicaFolder>();
+        var folders = new ArrayList<>(replicas.unreadableFolders());
         for (ReplicaFolder own : ReplicaFolder.allIn(host.identity().stateDir())) {
             folders.addAll(own.keptCopies());
         }

@@ -3,19 +3,26 @@ package dev.driftwood.replication.state;
 import com.google.protobuf.InvalidProtocolBufferException;
 import dev.driftwood.base.FatalError;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Objects;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.Status;
 
-/** A replica's files no longer hold what was written to them, so nothing may be answered from them. */
-public final class DamagedReplicaException extends RuntimeException {
+/**
+ * A replica's files do not give back what was written to them, so nothing may be answered from them. That may pass, as after an
+ * error of I/O, so it is never a reason to give them up.
+ */
+public class DamagedReplicaException extends RuntimeException {
 
     private static final String BAD_SECTOR = "(Input/output error|Structure needs cleaning|Bad message)";
 
     /** How RocksDB says that a file is gone, or that the disk cannot read it. A write that fails proves neither. */
     private static final Pattern GONE_OR_UNREADABLE =
-            Pattern.compile("No such file or directory|While [a-z ]*read.*: " + BAD_SECTOR);
+            Pattern.compile("No such file or directory|[Ww]hile [a-z ]*read.*: " + BAD_SECTOR);
 
     public DamagedReplicaException(String what) {
         this(what, null);
@@ -26,8 +33,8 @@ public final class DamagedReplicaException extends RuntimeException {
     }
 
     /**
-     * Only what proves damage counts as such. Any other cause, such as a wrong limit or a shared disk, is likely to be the
-     * same on every node, and every copy would then be discarded. So the node stops instead, unless room is all it lacks.
+     * Only wrong bytes and failed reads count as damage. No other copy mends any other cause, such as a wrong limit. So the node
+     * stops instead, unless room is all it lacks.
      *
      * @throws OutOfSpaceException if the disk has refused a write
      */
@@ -42,9 +49,22 @@ public final class DamagedReplicaException extends RuntimeException {
                 what + ". Check the disk, and this process's limits and rights, and start it again", failure);
     }
 
-    /** Whether a read failed because the disk no longer has the bytes. */
-    public static boolean isUnreadable(IOException failedRead) {
-        return String.valueOf(failedRead.getMessage()).matches(".*" + BAD_SECTOR);
+    /**
+     * Returns the failure, unless the file is to blame.
+     *
+     * @throws DamagedReplicaException if it is
+     */
+    public static IOException ofFailedRead(Path file, IOException failure) {
+        if (isUnreadable(failure) || Files.isDirectory(file)) {
+            throw new DamagedReplicaException("the disk cannot read " + file + ": " + failure.getMessage(), failure);
+        }
+        return failure;
+    }
+
+    /** Whether a read failed because the disk does not give the bytes. */
+    public static boolean isUnreadable(Throwable failedRead) {
+        return Stream.iterate(failedRead, Objects::nonNull, Throwable::getCause)
+                .anyMatch(cause -> String.valueOf(cause.getMessage()).matches(".*" + BAD_SECTOR + "\\)?"));
     }
 
     static boolean isProvedBy(Throwable failure) {

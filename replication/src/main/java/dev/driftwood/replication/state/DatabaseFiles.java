@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import org.rocksdb.CompactRangeOptions;
 import org.rocksdb.CompactRangeOptions.BottommostLevelCompaction;
+import org.rocksdb.FlushOptions;
 import org.rocksdb.LiveFileMetaData;
 import org.rocksdb.MutableColumnFamilyOptions;
 
@@ -98,12 +99,24 @@ public final class DatabaseFiles {
     /** The oldest first. */
     List<DataFile> list() throws NotApplied {
         // RocksDB names a file "/000012.sst".
-        return handle.call(db -> db.getLiveFiles(false)).files.stream()
+        return handle.callDespiteDamage(db -> db.getLiveFiles(false)).files.stream()
                 .filter(name -> name.endsWith(".sst") || name.endsWith(BLOB_SUFFIX))
                 .map(name -> new DataFile(
                         Long.parseLong(name.substring(1, name.indexOf('.'))), folder.resolve(name.substring(1))))
                 .sorted(Comparator.comparingLong(DataFile::number))
                 .toList();
+    }
+
+    /** Saves what a condemned database has applied, if it still can, since applying that again may meet the damage. */
+    public void flushDespiteDamage() {
+        try (var waiting = new FlushOptions().setWaitForFlush(true).setAllowWriteStall(true)) {
+            var _ = handle.callDespiteDamage(db -> {
+                db.flush(waiting);
+                return true;
+            });
+        } catch (NotApplied _) {
+            // The log still has those entries.
+        }
     }
 
     /** Rewrites every table file without its deleted rows. */

@@ -67,9 +67,24 @@ final class DatabaseHandle implements AutoCloseable {
         }
     }
 
+    /** For a look at a database that may have been condemned. A failure changes nothing. */
+    <T> T callDespiteDamage(Call<T> call) throws NotApplied {
+        users.readLock().lock();
+        try {
+            if (closed) {
+                throw unusable("closed");
+            }
+            return call.on(db);
+        } catch (RocksDBException _) {
+            throw unusable("damaged");
+        } finally {
+            release();
+        }
+    }
+
     NotApplied condemn(DamagedReplicaException how) {
         damaged = true;
-        log.warn("The state of {} is damaged, and will be fetched from its leader: {}", group, how.getMessage());
+        log.warn("The state of {} is damaged or unreadable: {}", group, how.getMessage());
         return unusable("damaged");
     }
 

@@ -49,7 +49,7 @@ import org.rocksdb.Snapshot;
 public final class ReplicaDatabase implements AutoCloseable {
     private static final int FORMAT = 1;
     private static final byte[] APPLIED_KEY = {0};
-    private static final Applied NOTHING_APPLIED = Applied.newBuilder()
+    public static final Applied NOTHING_APPLIED = Applied.newBuilder()
             .setFormat(FORMAT)
             .setIndex(-1)
             .setRosterIndex(CommittedMembers.UNKNOWN.index())
@@ -64,6 +64,7 @@ public final class ReplicaDatabase implements AutoCloseable {
     private final DatabaseHandle handle;
     private final DatabaseFiles files;
     private final RowCache rows;
+    private final boolean bearsDamage;
     private volatile Consumer<ShardId> beforeDroppingChild = _ -> {};
 
     /** Changes together with the database, under this object's monitor. */
@@ -83,23 +84,34 @@ public final class ReplicaDatabase implements AutoCloseable {
 
     /** Opens the database in {@code folder}, or makes an empty one. */
     public ReplicaDatabase(GroupId group, Path folder, RocksMemoryBudget memory) {
+        this(group, folder, memory, false);
+    }
+
+    private ReplicaDatabase(GroupId group, Path folder, RocksMemoryBudget memory, boolean bearsDamage) {
+        this.bearsDamage = bearsDamage;
         this.group = group;
         this.memory = memory;
         try {
-            db = memory.open(folder);
+            db = bearsDamage ? memory.openWithoutCompactions(folder) : memory.open(folder);
         } catch (RocksDBException e) {
             throw DamagedReplicaException.shownBy(e, "cannot open the state of " + group);
         }
         handle = new DatabaseHandle(group, db);
         files = new DatabaseFiles(handle, folder, memory.pacer());
         try {
-            mark = storedMark();
+            Applied applied = appliedIn(db, group);
+            mark = new Mark(group, applied, rosterOf(applied));
         } catch (RuntimeException e) {
             db.close();
             throw e;
         }
         rows = memory.newRowCache();
         rows.standAt(mark.context);
+    }
+
+    /** Opens a database that is known to be damaged. Only the reads that meet the damage fail, and no compaction goes near it. */
+    public static ReplicaDatabase despiteDamage(GroupId group, Path folder, RocksMemoryBudget memory) {
+        return new ReplicaDatabase(group, folder, memory, true);
     }
 
     public static CommittedMembers rosterOf(Applied applied) {
@@ -125,6 +137,15 @@ public final class ReplicaDatabase implements AutoCloseable {
 
     public boolean isDamaged() {
         return handle.isDamaged();
+    }
+
+    /** Whether it was opened {@link #despiteDamage}. */
+    public boolean bearsDamage() {
+        return bearsDamage;
+    }
+
+    NotApplied failedRead(DamagedReplicaException how) {
+        return bearsDamage ? new NotApplied("that part of " + group + " is damaged on this node") : condemn(how);
     }
 
     /** Whether the disk has refused one of its writes. It then stands still until it is opened again. */
@@ -278,7 +299,7 @@ public final class ReplicaDatabase implements AutoCloseable {
                 var table = new RocksTable(db, still.reading, null, machine)) {
             return reader.apply(table, still.at.context);
         } catch (DamagedReplicaException e) {
-            throw condemn(e);
+            throw failedRead(e);
         }
     }
 
@@ -333,14 +354,14 @@ public final class ReplicaDatabase implements AutoCloseable {
         }
     }
 
-    private Mark storedMark() {
+    static Applied appliedIn(RocksDB db, GroupId group) {
         try {
             byte[] stored = db.get(APPLIED_KEY);
             Applied applied = stored == null ? NOTHING_APPLIED : Applied.parseFrom(stored);
             if (applied.getFormat() != FORMAT) {
                 throw FatalError.stop(group + " was saved by another release, in format " + applied.getFormat(), null);
             }
-            return new Mark(group, applied, rosterOf(applied));
+            return applied;
         } catch (RocksDBException | InvalidProtocolBufferException e) {
             throw DamagedReplicaException.shownBy(e, "cannot read the state of " + group);
         }

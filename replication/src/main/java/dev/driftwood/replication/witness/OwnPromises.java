@@ -24,6 +24,11 @@ final class OwnPromises {
         return round;
     }
 
+    LogPosition heldBy(int group) {
+        Promise known = promises.get(group);
+        return known == null ? LogPosition.NONE : LogPosition.heldBy(known.progress());
+    }
+
     void addTo(Testimony.Builder testimony) {
         promises.values().forEach(promise -> testimony.addReplicas(promise.progress()));
     }

@@ -72,6 +72,7 @@ public final class WitnessProtocol {
     private final Ledger foundLedger;
     private final BootRecord boot;
     private final Map<Integer, Floor> clearedByPeers = new ConcurrentHashMap<>();
+    private final Map<Integer, LogPosition> heldBeforeReopening = new ConcurrentHashMap<>();
 
     private volatile Set<NodeId> goneForGood = Set.of();
     private volatile @Nullable Clearance clearance;
@@ -223,6 +224,11 @@ public final class WitnessProtocol {
         return !candidate.isBefore(mayHaveHeld(group.value())) && !lacksVotersThatAreGone(group, candidate);
     }
 
+    /** For a replica whose log is read afresh: it then supports no candidate who lacks an entry that it has counted so far. */
+    public void holdToPromises(GroupId group) {
+        heldBeforeReopening.put(group.value(), reporter.heldBy(group.value()));
+    }
+
     /** An operator's word may have cleared an old copy, which would be a majority with the voters that its group once had. */
     private boolean lacksVotersThatAreGone(GroupId id, LogPosition candidate) {
         return node.map()
@@ -300,6 +306,10 @@ public final class WitnessProtocol {
     }
 
     private LogPosition mayHaveHeld(int group) {
+        return heldBeforeStart(group).orLater(heldBeforeReopening.getOrDefault(group, LogPosition.NONE));
+    }
+
+    private LogPosition heldBeforeStart(int group) {
         Clearance cleared = clearance;
         if (cleared != null) {
             return cleared.floors().getOrDefault(group, Floor.NONE).log();

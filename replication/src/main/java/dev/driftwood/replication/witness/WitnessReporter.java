@@ -126,6 +126,10 @@ final class WitnessReporter implements WitnessRounds.Owner {
         var _ = promises.add(synced, rounds.last() + 1);
     }
 
+    synchronized LogPosition heldBy(int group) {
+        return promises.heldBy(group);
+    }
+
     long confirmedRound() {
         return rounds.confirmed();
     }

@@ -168,6 +168,10 @@ public final class Witnesses implements AutoCloseable {
         return protocol.maySupport(group, candidate);
     }
 
+    public void holdToPromises(GroupId group) {
+        protocol.holdToPromises(group);
+    }
+
     public long lastDoubtfulTerm(GroupId group) {
         return protocol.lastDoubtfulTerm(group);
     }

@@ -3,9 +3,9 @@ package dev.driftwood.replication.ratis;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.google.protobuf.ByteString;
 import dev.driftwood.base.LossyDisk;
 import dev.driftwood.replication.map.GroupId;
+import dev.driftwood.replication.state.ReplicaDatabase;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
@@ -21,7 +21,7 @@ class RaftLogFolderTest {
             Path segment = Files.write(log.voteFile().resolveSibling("log_inprogress_0"), unsynced);
             disk.lose(segment, unsynced);
 
-            log.prepare(ByteString.EMPTY);
+            var _ = log.survey(ReplicaDatabase.NOTHING_APPLIED);
 
             assertThat(segment).hasBinaryContent(new byte[unsynced.length]);
         }

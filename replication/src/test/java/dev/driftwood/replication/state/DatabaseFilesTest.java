@@ -4,8 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
+import dev.driftwood.base.LossyDisk;
 import dev.driftwood.base.MonotonicClock;
 import dev.driftwood.replication.ApplyContext;
+import dev.driftwood.replication.Damage;
 import dev.driftwood.replication.MachineId;
 import dev.driftwood.replication.NotApplied;
 import dev.driftwood.replication.ReplicatedMachine;
@@ -195,6 +197,45 @@ class DatabaseFilesTest {
         assertThatThrownBy(scrubs ? this::scrub : () -> assertHasOnly(state, _ -> true))
                 .isInstanceOf(NotApplied.class);
         assertThat(state.isDamaged()).isTrue();
+    }
+
+    @Test
+    void noByteOfABlobFileCanChangeUnnoticed() throws Exception {
+        rowBytes = RocksMemoryBudget.LEAST_BLOB_BYTES;
+        applyAndFlush(table -> table.put(key(0), value(0)));
+        Path file = blobFiles().getFirst().path();
+        TableScrub.verify(file);
+
+        for (int offset = 0; offset < file.toFile().length(); offset++) {
+            Damage.flip(file, offset, offset % Byte.SIZE);
+            assertThatThrownBy(() -> TableScrub.verify(file), "byte %d", offset)
+                    .isInstanceOf(DamagedReplicaException.class);
+            Damage.flip(file, offset, offset % Byte.SIZE);
+        }
+    }
+
+    @Test
+    void aScrubSeesTheDiskAndNotThePageCache() throws Exception {
+        rowBytes = OUTPUT_BYTES;
+        nextCommand = table -> table.put(key(0), value(0));
+        try (var disk = new LossyDisk(folder);
+                var database = new ReplicaDatabase(GroupId.MAP, disk.root().resolve("state"), memory)) {
+            database.apply(
+                    1,
+                    0,
+                    List.of(Command.newBuilder().setMachine(MACHINE.value()).build()),
+                    machines);
+            database.flush();
+            Path blobs = database.files().list().stream()
+                    .filter(DataFile::isBlobFile)
+                    .findAny()
+                    .orElseThrow()
+                    .path();
+            disk.lose(blobs, value(0).substring(100, 200).toByteArray());
+
+            assertThatThrownBy(() -> TableScrub.checkLatestBelow(Long.MAX_VALUE, database))
+                    .isInstanceOf(NotApplied.class);
+        }
     }
 
     /** It waits only as long as one copy of all the rows may take. */

@@ -1,0 +1,168 @@
+package dev.driftwood.replication;
+
+import static java.nio.file.StandardOpenOption.APPEND;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.protobuf.ByteString;
+import dev.driftwood.replication.TestCluster.Node;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A node that is alone has no witness and no peer. It still never answers as if it had all that it saved when it has not. */
+class LoneReplicaTest {
+    @TempDir
+    Path folder;
+
+    private TestCluster cluster;
+    private Node node;
+    private SavedItems saved;
+
+    enum Loss {
+        A_BIT_IN_THE_MIDDLE,
+        A_BIT_IN_THE_LAST_ENTRY,
+        THE_END,
+        THE_FILE
+    }
+
+    @BeforeEach
+    void start() throws Exception {
+        cluster = new TestCluster(folder, 1);
+        node = cluster.node(0);
+        saved = new SavedItems(cluster, 1);
+    }
+
+    @AfterEach
+    void stop() {
+        cluster.close();
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void aLogThatHasLostSavedEntriesAnswersNothingUntilItIsPutBack(Loss loss) throws Exception {
+        List<String> items = saved.add(3, 100);
+        node.powerOff();
+        Damage.Place last = Damage.find(node, "log_.*", items.getLast());
+        byte[] whole = Files.readAllBytes(last.file());
+        switch (loss) {
+            case A_BIT_IN_THE_MIDDLE ->
+                Damage.find(node, "log_.*", items.get(1)).flip();
+            case A_BIT_IN_THE_LAST_ENTRY -> last.flip();
+            case THE_END -> Files.write(last.file(), Arrays.copyOf(whole, last.offset()));
+            case THE_FILE -> Files.delete(last.file());
+        }
+
+        assertStaysClosed();
+
+        node.stop();
+        Files.write(last.file(), whole);
+        node.start();
+        saved.assertAllIsMended();
+    }
+
+    @Test
+    void aLogFromAReleaseThatKeptNoMarkIsNotCutAtItsRot() throws Exception {
+        List<String> items = saved.add(3, 100);
+        node.powerOff();
+        Damage.Place rot = Damage.find(node, "log_.*", items.getLast());
+        Files.deleteIfExists(rot.file().resolveSibling("saved"));
+        rot.flip();
+
+        assertStaysClosed();
+
+        rot.flip();
+        saved.assertAllIsMended();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void whatAPowerCutLeavesOfAnUnsavedEntryIsCutOff(boolean hasItsEnd) throws Exception {
+        saved.add(3, 100);
+        node.powerOff();
+        byte[] entry = {4, 8, 0, 0, 0, 1, 2, 3, 4};
+        Files.write(
+                Damage.filesOf(node, "log_inprogress.*").getFirst(),
+                Arrays.copyOf(entry, hasItsEnd ? entry.length : 2),
+                APPEND);
+
+        node.start();
+
+        saved.assertAllIsMended();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"CURRENT", "MANIFEST.*"})
+    void aStateThatHasLostTheListOfItsFilesKeepsThem(String name) throws Exception {
+        saved.add(3, 2000);
+        saved.dropFromLogs();
+        node.powerOff();
+        List<Path> files = Damage.filesOf(node, ".*(sst|blob)");
+        Path list = Damage.filesOf(node, name).getFirst();
+        if (name.equals("CURRENT")) {
+            Files.delete(list);
+        } else {
+            Files.write(list, Arrays.copyOf(Files.readAllBytes(list), (int) Files.size(list) - 20));
+        }
+
+        assertStaysClosed();
+
+        assertThat(files).isNotEmpty().allMatch(Files::exists);
+    }
+
+    @Test
+    void aStateThatDoesNotOpenIsMadeAgainFromACompleteLog() throws Exception {
+        saved.add(3, 100);
+        node.powerOff();
+        Damage.flip(Damage.filesOf(node, "CURRENT").getFirst(), 0, 0);
+
+        node.start();
+
+        saved.assertAllIsMended();
+    }
+
+    @Test
+    void anOperatorCanCarryOnFromTheEntriesBeforeTheDamage() throws Exception {
+        List<String> items = saved.add(3, 100);
+        node.powerOff();
+        Damage.find(node, "log_.*", items.get(1)).flip();
+        assertStaysClosed();
+
+        assertThat(node.revive()).contains(TestCluster.SHARD);
+
+        assertThat(node.items()).containsExactly(items.getFirst());
+    }
+
+    @Test
+    void aDamagedValueFailsOnlyTheReadsThatNeedIt() throws Exception {
+        String item = saved.add(1, 2000).getFirst();
+        saved.dropFromLogs();
+        int length = node.length();
+        Damage.find(node, ".*blob", item.substring(0, 12)).flip();
+        assertThat(SavedItems.passesScrub(node)).isFalse();
+
+        node.save("later");
+
+        assertThat(node.length()).isGreaterThan(length);
+        assertThatThrownBy(() -> node.query(ByteString.EMPTY, Duration.ofSeconds(1)))
+                .isInstanceOf(NotApplied.class);
+        assertThat(node.groups().holding().isBehind()).isTrue();
+    }
+
+    private void assertStaysClosed() throws Exception {
+        node.start();
+        cluster.runUntil(node.groups()::isReady);
+        assertThatThrownBy(() -> node.query(Lists.HOW_LONG, Duration.ofSeconds(3)))
+                .isInstanceOf(NotApplied.class);
+        assertThat(node.groups().isStoppedByDamage()).isTrue();
+    }
+}
