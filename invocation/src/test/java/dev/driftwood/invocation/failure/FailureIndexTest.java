@@ -48,6 +48,30 @@ class FailureIndexTest {
                 .isEmpty();
     }
 
+    /** A replica that applied the entry before its upgrade has neither. */
+    @Test
+    void aFailureThatV40LoggedGetsNoRowAndKeepsNoArguments() {
+        Shard home = new SimulatedShards().all().getFirst().fromV40();
+        Command.Builder command = Command.newBuilder();
+        command.getAcceptBuilder().getRequestBuilder().setId("call").setArguments("{}");
+        command.getAcceptBuilder()
+                .getFirstBuilder()
+                .getEndBuilder()
+                .getEndingBuilder()
+                .getFaultBuilder()
+                .setCode("broken");
+
+        Verdict ended = home.apply(SimulatedShards.HOMES, command.build(), Verdict.parser());
+
+        assertThat(ended.getEntry().getEnding().getFault().getCode()).isEqualTo("broken");
+        assertThat(ended.getEntry().getRequest().getArguments()).isEmpty();
+        ByteString query =
+                FailureIndex.encode(FailureQuery.newBuilder().setLimit(9).build());
+        assertThat(home.query(SimulatedShards.HOMES, query, FailureReport.parser())
+                        .getFailuresList())
+                .isEmpty();
+    }
+
     @Test
     void aSearchThroughAFloodOfOtherFailuresStopsEarlyAndGoesOnWithoutSkipping() {
         var table = new MemoryTable();

@@ -61,6 +61,11 @@ public final class SimulatedShards {
             return this;
         }
 
+        public Shard fromV40() {
+            tables.takeCommandsFrom(FormatVersion.V40);
+            return this;
+        }
+
         public <T> T apply(ReplicatedMachine machine, MessageLite command, Parser<T> result) {
             index++;
             return parse(

@@ -55,6 +55,9 @@ final class OldCluster implements AutoCloseable {
     /** Returns the cluster's status, once it is settled. */
     JsonNode start() {
         lab.nodes().forEach(this::launch);
+        if (!release.isV37()) {
+            Api.of(lab.nodes().getFirst()).send("POST", "/v1/cluster/init", "");
+        }
         processes.forEach((node, process) -> await().atMost(Api.PATIENCE).until(() -> {
             assertThat(process.isAlive()).withFailMessage(node::log).isTrue();
             return node.client().isReady();

@@ -2,6 +2,7 @@ package dev.driftwood.lab.upgrade;
 
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import dev.driftwood.base.FormatVersion;
 import dev.driftwood.lab.host.ExternalCommand;
 import dev.driftwood.tooling.Checkout;
 import dev.driftwood.tooling.Folders;
@@ -10,13 +11,22 @@ import java.util.ArrayList;
 import java.util.List;
 
 /** An earlier release, built from this clone's history. The names of its classes and options are its own, and never change. */
-record OldRelease(Path root) {
+record OldRelease(FormatVersion format, Path root) {
     /** The last that wrote format V37. */
     static OldRelease v37() {
-        return build("9bf91d57");
+        return build(FormatVersion.V37, "9bf91d57");
     }
 
-    private static OldRelease build(String commit) {
+    /** The last that wrote format V40. */
+    static OldRelease v40() {
+        return build(FormatVersion.V40, "38cb58ed");
+    }
+
+    boolean isV37() {
+        return format == FormatVersion.V37;
+    }
+
+    private static OldRelease build(FormatVersion format, String commit) {
         Path checkout = Checkout.root();
         assumeTrue(
                 ExternalCommand.of("git", "-C", checkout.toString(), "cat-file", "-e", commit + "^{commit}")
@@ -25,7 +35,7 @@ record OldRelease(Path root) {
         ExternalCommand.of(
                         "bash", checkout.resolve("scripts/build_old_release.sh").toString(), commit)
                 .run();
-        return new OldRelease(checkout.resolve("build/releases").resolve(commit));
+        return new OldRelease(format, checkout.resolve("build/releases").resolve(commit));
     }
 
     /** A function as this release's SDK builds it. */

@@ -93,9 +93,12 @@ final class StoredFunctions {
     void assertOldModulesRunAt(Api api) {
         String name = "work/" + UUID.randomUUID();
         InvocationReply appended = succeed(api, "append", Map.of("key", name, "line", "new"));
-        assertThat(Json.parse(appended.result()).path("size").asInt()).isEqualTo("new\n".length());
-        assertThat(Json.parse(appended.result()).path("version").asLong())
-                .isEqualTo(appended.writes().getFirst().version());
+        JsonNode printed = Json.parse(appended.result());
+        assertThat(printed.path(release.isV37() ? "size" : "appended").asInt()).isEqualTo("new\n".length());
+        if (release.isV37()) {
+            assertThat(printed.path("version").asLong())
+                    .isEqualTo(appended.writes().getFirst().version());
+        }
         succeed(api, "shout", Map.of("source", name, "output", name + ".loud"));
         succeed(api, "copy", copying(name + ".loud", name + ".copy"));
         assertThat(api.text(name + ".copy")).isEqualTo("NEW\n");

@@ -1,6 +1,7 @@
 package dev.driftwood.replication.replica;
 
 import dev.driftwood.base.Deadline;
+import dev.driftwood.base.FormatVersion;
 import dev.driftwood.base.TimeoutScheduler;
 import dev.driftwood.replication.GroupFailure;
 import dev.driftwood.replication.Groups;
@@ -147,7 +148,8 @@ final class BatchingProposer {
             return;
         }
         Batch.Builder batch = Batch.newBuilder();
-        entry.forEach(waiting -> batch.addCommands(waiting.command.toBuilder().setAfterV37(true)));
+        entry.forEach(waiting -> batch.addCommands(
+                waiting.command.toBuilder().setFormat(FormatVersion.active().number())));
         Deadline afterGap = Deadline.after(gap.get());
         var _ = log.commit(batch.build()).whenComplete((results, failure) -> {
             if (failure == null) {

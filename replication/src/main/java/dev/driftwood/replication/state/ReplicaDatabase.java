@@ -203,7 +203,7 @@ public final class ReplicaDatabase implements AutoCloseable {
     }
 
     private Reply run(Command command, PendingWrites pending, ApplyContext context, MachineRegistry machines) {
-        try (var table = new RocksTable(db, latest, pending, command.getMachine(), !command.getAfterV37())) {
+        try (var table = new RocksTable(db, latest, pending, command)) {
             return Reply.newBuilder()
                     .setResult(machines.get(command.getMachine()).apply(command.getBody(), table, context))
                     .build();

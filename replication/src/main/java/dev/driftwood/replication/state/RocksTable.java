@@ -6,6 +6,7 @@ import com.google.protobuf.ByteString;
 import dev.driftwood.base.FormatVersion;
 import dev.driftwood.replication.MachineId;
 import dev.driftwood.replication.Table;
+import dev.driftwood.replication.wire.Command;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Iterator;
@@ -41,11 +42,11 @@ final class RocksTable implements Table, AutoCloseable {
         this(db, reading, pending, machine, FormatVersion.current());
     }
 
-    RocksTable(RocksDB db, ReadOptions reading, @Nullable PendingWrites pending, int machine, boolean isFromV37) {
-        this(db, reading, pending, machine, isFromV37 ? FormatVersion.V37 : FormatVersion.current());
+    RocksTable(RocksDB db, ReadOptions reading, @Nullable PendingWrites pending, Command command) {
+        this(db, reading, pending, command.getMachine(), formatOf(command));
     }
 
-    RocksTable(
+    private RocksTable(
             RocksDB db,
             ReadOptions reading,
             @Nullable PendingWrites pending,
@@ -56,6 +57,14 @@ final class RocksTable implements Table, AutoCloseable {
         this.reading = reading;
         this.pending = pending;
         this.machine = machine;
+    }
+
+    private static FormatVersion formatOf(Command command) {
+        return switch (command.getFormat()) {
+            case 0 -> FormatVersion.V37;
+            case 1 -> FormatVersion.V40;
+            default -> FormatVersion.valueOf("V" + command.getFormat());
+        };
     }
 
     @Override

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
 import dev.driftwood.base.Deadline;
+import dev.driftwood.base.FormatVersion;
 import dev.driftwood.base.TimeoutScheduler;
 import dev.driftwood.replication.NotApplied;
 import dev.driftwood.replication.OutcomeUnknown;
@@ -31,7 +32,9 @@ class BatchingProposerTest {
             batch -> {
                 batch.getCommandsList()
                         .forEach(command -> logged.add(command.getBody().toStringUtf8()));
-                assertThat(batch.getCommandsList()).allMatch(Command::getAfterV37);
+                assertThat(batch.getCommandsList())
+                        .allMatch(command ->
+                                command.getFormat() == FormatVersion.active().number());
                 begun.release();
                 return CompletableFuture.supplyAsync(
                         () -> {
@@ -112,7 +115,7 @@ class BatchingProposerTest {
         List<Command> commands = IntStream.range(0, 11)
                 .mapToObj(i -> Command.newBuilder()
                         .setBody(ByteString.copyFromUtf8("" + i))
-                        .setAfterV37(true)
+                        .setFormat(FormatVersion.active().number())
                         .build())
                 .toList();
         var replies = new ArrayList<FutureTask<Reply>>();

@@ -77,7 +77,7 @@ class ReplicaDatabaseTest {
     }
 
     @Test
-    void aMachineIsToldWhichCommandsV37PutInTheLog() throws Exception {
+    void aMachineIsToldWhichReleasePutACommandInTheLog() throws Exception {
         var id = new MachineId(3);
         machines.register(new ReplicatedMachine() {
             @Override
@@ -87,8 +87,8 @@ class ReplicaDatabaseTest {
 
             @Override
             public ByteString apply(ByteString command, Table state, ApplyContext context) {
-                return ByteString.copyFromUtf8(state.isCommandFromV37() + " "
-                        + state.of(new MachineId(1)).isCommandFromV37());
+                return ByteString.copyFromUtf8(
+                        state.commandFormat() + " " + state.of(new MachineId(1)).commandFormat());
             }
 
             @Override
@@ -99,9 +99,15 @@ class ReplicaDatabaseTest {
         Command old = command(id.value(), 0);
         try (var state = new ReplicaDatabase(GroupId.MAP, folder, memory)) {
             assertThat(state.apply(
-                            1, 0, List.of(old, old.toBuilder().setAfterV37(true).build()), machines))
+                            1,
+                            0,
+                            List.of(
+                                    old,
+                                    old.toBuilder().setFormat(1).build(),
+                                    old.toBuilder().setFormat(42).build()),
+                            machines))
                     .map(reply -> reply.getResult().toStringUtf8())
-                    .containsExactly("true true", "false false");
+                    .containsExactly("V37 V37", "V40 V40", "V42 V42");
         }
     }
 
