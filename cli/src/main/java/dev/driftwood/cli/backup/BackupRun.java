@@ -66,7 +66,7 @@ final class BackupRun {
                 Replies.require(nodes.send(node -> node.send("GET", "/v1/backup/catalog")))
                         .text(),
                 Catalog.class);
-        this.name = backups.nextName(began);
+        this.name = backups.nextName(began, part.orElse(new Part(1, 1)));
         for (String backup : backups.names().reversed()) {
             earlier.add(new VersionCursor(backups.readableVersionsOf(backup)));
             Optional<SavedFile> manifest = backups.manifestFileOf(backup);

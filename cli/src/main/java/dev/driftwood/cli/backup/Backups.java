@@ -67,11 +67,12 @@ record Backups(Storage storage) {
                 .toList();
     }
 
-    /** It follows every other, even if the clock has gone back. */
-    String nextName(Instant now) throws IOException {
-        return NAME.format(names().stream()
+    /** It follows every other, even if the clock has gone back. Parts that begin together get different ones. */
+    String nextName(Instant now, Part part) throws IOException {
+        Instant earliest = names().stream()
                 .map(name -> NAME.parse(name, Instant::from).plusMillis(1))
-                .reduce(now, BinaryOperator.maxBy(Comparator.naturalOrder())));
+                .reduce(now, BinaryOperator.maxBy(Comparator.naturalOrder()));
+        return NAME.format(earliest.plusMillis(Math.floorMod(part.number() - earliest.toEpochMilli(), part.count())));
     }
 
     /** Nothing if the backup did not finish. */
@@ -131,11 +132,13 @@ record Backups(Storage storage) {
         for (SavedFile manifest : filesOf(backup, MANIFEST)) {
             storage.delete(manifest.name());
         }
-        List<VersionCursor> others = kept.stream()
-                .map(manifest -> new VersionCursor(versionsIn(manifest.lists())))
-                .toList();
+        List<VersionCursor> others = cursorsIn(kept);
         for (var versions = readableVersionsOf(backup).iterator(); versions.hasNext(); ) {
             SavedVersion version = versions.next();
+            // Runs that began together may have put their lists in one folder.
+            if (others.stream().anyMatch(other -> other.hasPassed(version))) {
+                others = cursorsIn(kept);
+            }
             if (others.stream().allMatch(other -> other.find(version).isEmpty())) {
                 storage.delete(version.contentName());
             }
@@ -144,6 +147,12 @@ record Backups(Storage storage) {
             storage.delete(fileIn(backup, file));
         }
         storage.delete(FOLDER + "/" + backup);
+    }
+
+    private List<VersionCursor> cursorsIn(List<Manifest> manifests) {
+        return manifests.stream()
+                .map(manifest -> new VersionCursor(versionsIn(manifest.lists())))
+                .toList();
     }
 
     /** A damaged list is passed over, so that a new backup can always be made. */
