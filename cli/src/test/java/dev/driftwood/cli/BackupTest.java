@@ -5,6 +5,7 @@ import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.sun.net.httpserver.HttpServer;
 import dev.driftwood.client.NodeClient;
 import dev.driftwood.client.Response;
 import dev.driftwood.lab.client.Retrying;
@@ -15,6 +16,8 @@ import dev.driftwood.tooling.Folders;
 import dev.driftwood.tooling.Json;
 import java.io.File;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -27,6 +30,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -191,7 +195,19 @@ class BackupTest {
                 .containsOnly(200, 404);
         assertThat(target.send("GET", "/v1/triggers/count").status()).isEqualTo(404);
         assertThat(NEW.run(Terminal.command("restore", "--from", "s3://vault/site/", endpoint), keys))
+                .as("that is another backup")
+                .matches(result -> result.err().contains("has a part of the backup"));
+        try (var files = Files.walk(FOLDER)) {
+            files.filter(Files::isRegularFile)
+                    .forEach(file -> Retrying.untilOk(
+                            Duration.ofMinutes(1),
+                            () -> target.put("vault/same/" + FOLDER.relativize(file), Folders.readBytes(file))));
+        }
+        assertThat(NEW.run(Terminal.command("restore", "--from", "s3://vault/same/", endpoint), keys))
                 .matches(result -> result.err().contains("presets/card of its own"));
+        assertThat(target.send("GET", "/plain?lifecycle").status())
+                .as("nothing expires yet")
+                .isEqualTo(404);
         target.send("DELETE", "/v1/presets/card").orThrow();
         // What the cluster has already is not read again.
         Files.delete(fileWhere(file -> file.length() == LARGE.length));
@@ -205,6 +221,11 @@ class BackupTest {
                 .orThrow();
         assertThat(NEW.succeeds("restore", "--from", FOLDER.toString()).out()).contains("secret key of the old one");
         assertThat(NEW.fails("restore", "--from", FOLDER.toString())).contains("restored already");
+        String late = Json.compact(
+                Map.of("version", ((ObjectNode) firstPageOf("plain").getFirst()).put("key", "late"), "follows", 0));
+        assertThat(target.send("POST", "/v1/backup/versions/plain", BodyPublishers.ofString(late))
+                        .ok())
+                .isFalse();
 
         BUCKETS.forEach(bucket ->
                 assertThat(everythingIn(target, bucket)).isNotEmpty().isEqualTo(everythingIn(source, bucket)));
@@ -300,6 +321,56 @@ class BackupTest {
                                     version -> -version.path("number").asLong()));
         } while (!replacing.isDone());
         replacing.join();
+    }
+
+    /** The proxy stands for a paused node: it keeps the first send of each write, and passes that on much later. */
+    @Test
+    @Order(10)
+    void whatUndeleteGaveUpOnUndoesNoLaterWrite() throws IOException {
+        source.put("kept/w/changed", "old").orThrow();
+        source.put("kept/w/deleted", "old").orThrow();
+        String before = Instant.now().toString();
+        await().until(() -> Instant.now().isAfter(Instant.parse(before).plusMillis(1)));
+        source.put("kept/w/changed", "new").orThrow();
+        source.delete("kept/w/deleted").orThrow();
+        source.put("kept/w/later", "new").orThrow();
+        Map<String, Supplier<Response>> withheld = new ConcurrentHashMap<>();
+        HttpServer proxy = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+        proxy.createContext("/", exchange -> {
+            String method = exchange.getRequestMethod();
+            String path = exchange.getRequestURI().toString();
+            String[] headers = exchange.getRequestHeaders().entrySet().stream()
+                    .filter(header -> header.getKey().startsWith("X-"))
+                    .flatMap(header ->
+                            Stream.of(header.getKey(), header.getValue().getFirst()))
+                    .toArray(String[]::new);
+            Supplier<Response> send = () -> source.send(method, path, headers);
+            if (!method.equals("GET") && withheld.putIfAbsent(path, send) == null) {
+                exchange.sendResponseHeaders(504, -1);
+            } else {
+                Response reply = send.get();
+                exchange.sendResponseHeaders(reply.status(), reply.body().length == 0 ? -1 : reply.body().length);
+                if (reply.body().length > 0) {
+                    exchange.getResponseBody().write(reply.body());
+                }
+            }
+            exchange.close();
+        });
+        proxy.start();
+        try {
+            String url = "http://127.0.0.1:" + proxy.getAddress().getPort();
+            assertThat(OLD.run(
+                            Terminal.command("undelete", "kept/w/", "--at", before, "--url", url),
+                            Map.of("DRIFTWOOD_TOKEN", OLD.cluster().token())))
+                    .matches(result -> result.out().contains("2 restored, 1 hidden"));
+        } finally {
+            proxy.stop(0);
+        }
+        source.put("kept/w/changed", "new").orThrow();
+        source.delete("kept/w/deleted").orThrow();
+        source.put("kept/w/later", "new").orThrow();
+
+        assertThat(withheld.values()).map(send -> send.get().status()).containsExactly(412, 412, 412);
     }
 
     private static List<JsonNode> firstPageOf(String bucketAndQuery) {

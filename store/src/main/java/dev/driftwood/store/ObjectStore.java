@@ -4,6 +4,7 @@ import dev.driftwood.base.Deadline;
 import dev.driftwood.store.catalog.Catalog;
 import dev.driftwood.store.commit.RoundHomes;
 import dev.driftwood.store.object.Bucket;
+import dev.driftwood.store.object.Condition;
 import dev.driftwood.store.object.Listing;
 import dev.driftwood.store.object.MultipartCompletion;
 import dev.driftwood.store.object.MultipartId;
@@ -93,6 +94,21 @@ public interface ObjectStore extends ObjectCalls {
     boolean setLifecycle(String bucket, Optional<LifecycleRules> rules, Deadline deadline);
 
     BucketVersioning versioning();
+
+    /**
+     * The condition under which a write directly follows that version or delete marker, however late it is applied. Nothing if
+     * the key's newest is another.
+     *
+     * @param number 0 for a key that has none
+     */
+    default Optional<Condition> following(ObjectName name, long number, Deadline deadline) {
+        Condition unchanged = new Condition.Unchanged(lookUp(name, deadline).stamp());
+        long newest = versioning().before(name, Long.MAX_VALUE, 1, deadline).stream()
+                .mapToLong(ObjectVersion::version)
+                .findAny()
+                .orElse(0);
+        return newest == number ? Optional.of(unchanged) : Optional.empty();
+    }
 
     enum BucketRemoval {
         REMOVED,

@@ -73,7 +73,7 @@ public final class RestoreCommand implements Runnable {
             Backups.Manifest manifest = backups.read(file.get());
             Optional<RestoreRun> run = onlyVerifies
                     ? Optional.empty()
-                    : Optional.of(new RestoreRun(new Nodes(connection), backups, manifest));
+                    : Optional.of(new RestoreRun(new Nodes(connection), backups, name, manifest));
             verify(
                     name,
                     backups,

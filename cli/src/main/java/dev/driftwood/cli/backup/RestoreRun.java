@@ -1,5 +1,6 @@
 package dev.driftwood.cli.backup;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import dev.driftwood.cli.client.Replies;
 import dev.driftwood.client.NodeClient;
 import dev.driftwood.client.Response;
@@ -8,6 +9,7 @@ import dev.driftwood.tooling.Json;
 import java.net.http.HttpRequest.BodyPublisher;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -18,7 +20,7 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** Puts one backup into a cluster. It replaces no object, and passes over what an earlier run has restored. */
-record RestoreRun(Nodes nodes, Backups backups, Backups.Manifest manifest) {
+record RestoreRun(Nodes nodes, Backups backups, String name, Backups.Manifest manifest) {
     private static final Duration DEPLOYMENT_WAIT = Duration.ofHours(1);
 
     /** Accepts the versions that the cluster lacks. They must be offered in the backup's order. */
@@ -35,15 +37,19 @@ record RestoreRun(Nodes nodes, Backups backups, Backups.Manifest manifest) {
     }
 
     void restoreObjects(Predicate<SavedVersion> which) {
-        restore(Backups.CatalogEntry::isBucket, "?begin");
-        Set<String> begun = manifest.catalog().stream()
+        Set<String> incomplete = manifest.catalog().stream()
                 .filter(Backups.CatalogEntry::isBucket)
-                .map(Backups.CatalogEntry::name)
+                .gather(nodes.concurrently((Backups.CatalogEntry bucket) -> Optional.of(bucket.name())
+                        .filter(_ ->
+                                !send(bucket, "&begin").path("has_its_objects").asBoolean())))
+                .flatMap(Optional::stream)
+                .collect(Collectors.toSet());
+        Set<String> begun = incomplete.stream()
                 .filter(bucket -> nodes.versions(bucket, "").findAny().isPresent())
                 .collect(Collectors.toSet());
         try (var progress = new Progress("restored", " of " + Progress.amount(manifest.versions(), manifest.bytes()))) {
             backups.versionsIn(manifest.lists())
-                    .filter(which)
+                    .filter(which.and(saved -> incomplete.contains(saved.bucket())))
                     .gather(Version.byObject(SavedVersion::object))
                     .gather(nodes.concurrently(versions -> restoreObject(
                             versions.reversed(),
@@ -53,39 +59,46 @@ record RestoreRun(Nodes nodes, Backups backups, Backups.Manifest manifest) {
         }
     }
 
-    /** Restores the catalog, once every object is there. Returns what is left for its user to do. */
+    /** Restores the catalog, once every object is there, and the buckets' policies and rules last. Returns what is left for its user to do. */
     List<String> finish() {
         List<String> leftToDo = manifest.catalog().stream()
+                .sorted(Comparator.comparing(Backups.CatalogEntry::isBucket))
                 .map(Backups.CatalogEntry::section)
                 .distinct()
-                .flatMap(section -> restore(entry -> entry.section().equals(section), "").stream())
+                .flatMap(section -> restore(section).stream())
                 .toList();
         Replies.require(nodes.send(node -> node.send("POST", "/v1/backup/end")));
         return leftToDo;
     }
 
-    private List<String> restore(Predicate<Backups.CatalogEntry> which, String query) {
+    private List<String> restore(String section) {
         return manifest.catalog().stream()
-                .filter(which)
-                .gather(nodes.concurrently(entry -> restoreEntry(entry, query)))
+                .filter(entry -> entry.section().equals(section))
+                .gather(nodes.concurrently(this::restoreEntry))
                 .flatMap(Optional::stream)
                 .toList();
     }
 
-    private Optional<String> restoreEntry(Backups.CatalogEntry entry, String query) {
+    private Optional<String> restoreEntry(Backups.CatalogEntry entry) {
         if (entry.lacksItsModule()) {
             return Optional.of("Deploy " + entry.name() + " again: the backup lacks its code.");
         }
+        return send(entry, "").path("works").asBoolean()
+                ? Optional.empty()
+                : Optional.of(
+                        "The key " + entry.name() + " works only once this cluster has the secret key of the old one.");
+    }
+
+    private JsonNode send(Backups.CatalogEntry entry, String query) {
+        String target = "/v1/backup/catalog?backup=" + NodeClient.escape(name + " of the cluster " + manifest.cluster())
+                + query;
         List<SavedFile> module =
                 Stream.ofNullable(manifest.modules().get(entry.module())).toList();
         module.forEach(_ -> System.err.println("driftwood: deploying " + entry.name()));
         Response reply =
                 Replies.require(nodes.send(node -> (module.isEmpty() ? node : node.withTimeout(DEPLOYMENT_WAIT))
-                        .send("POST", "/v1/backup/catalog" + query, body(entry, module))));
-        return reply.json().path("works").asBoolean()
-                ? Optional.empty()
-                : Optional.of(
-                        "The key " + entry.name() + " works only once this cluster has the secret key of the old one.");
+                        .send("POST", target, body(entry, module))));
+        return reply.json();
     }
 
     /** @param versions the oldest first */

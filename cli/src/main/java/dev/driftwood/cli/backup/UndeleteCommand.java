@@ -4,6 +4,7 @@ import dev.driftwood.cli.Output;
 import dev.driftwood.cli.client.Connection;
 import dev.driftwood.cli.client.Replies;
 import dev.driftwood.client.NodeClient;
+import dev.driftwood.client.Response;
 import dev.driftwood.tooling.CommandException;
 import java.time.DateTimeException;
 import java.time.Instant;
@@ -25,6 +26,9 @@ import picocli.CommandLine.Parameters;
                 "The bucket must have versioning enabled. This only adds versions and delete markers, so it can be undone in the same way. Objects that were made later are hidden.",
         footer = {"", "Example:", "  ./driftwood undelete photos/2027/ --at 2027-01-31T09:30:00Z --dry-run"})
 public final class UndeleteCommand implements Runnable {
+    private static final String IF_VERSION = "X-Driftwood-If-Version";
+    private static final int PRECONDITION_FAILED = 412;
+
     @Parameters(paramLabel = "BUCKET/PREFIX")
     String prefix = "";
 
@@ -100,16 +104,36 @@ public final class UndeleteCommand implements Runnable {
         if (then.map(now::looksLike).orElse(now.isDeleteMarker())) {
             return Change.NONE;
         }
-        String path = NodeClient.path(bucket + "/" + now.key());
         if (!isDryRun) {
-            Replies.require(nodes.send(node -> then.map(old -> Nodes.forBytes(node, old.size())
-                            .send(
-                                    "PUT",
-                                    path,
-                                    "x-amz-copy-source",
-                                    path + "?versionId=" + (old.versionId() == 0 ? "null" : old.versionId())))
-                    .orElseGet(() -> node.send("DELETE", path))));
+            Response reply = nodes.send(node -> replace(node, bucket, now, then));
+            if (reply.status() == PRECONDITION_FAILED) {
+                // An earlier send has applied, or another client has written.
+                List<Version> since = nodes.versionsOf(bucket, now.key());
+                if (!since.isEmpty()) {
+                    var _ = putBack(nodes, bucket, since, millis);
+                }
+            } else {
+                Replies.require(reply);
+            }
         }
         return then.isPresent() ? Change.RESTORED : Change.HIDDEN;
+    }
+
+    /** A send that got no reply may apply long after this command has ended, so it names the only version that it may replace. */
+    private static Response replace(NodeClient node, String bucket, Version now, Optional<Version> then) {
+        String path = NodeClient.path(bucket + "/" + now.key());
+        String number = Long.toString(now.number());
+        if (then.isEmpty()) {
+            return node.send("DELETE", path, IF_VERSION, number);
+        }
+        long id = then.get().versionId();
+        return Nodes.forBytes(node, then.get().size())
+                .send(
+                        "PUT",
+                        path,
+                        IF_VERSION,
+                        number,
+                        "x-amz-copy-source",
+                        path + "?versionId=" + (id == 0 ? "null" : id));
     }
 }

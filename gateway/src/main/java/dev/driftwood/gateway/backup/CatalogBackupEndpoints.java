@@ -50,11 +50,16 @@ public record CatalogBackupEndpoints(ObjectStore store, FunctionBackups function
     /** Their entries mean the same in any cluster. Triggers come last, since they begin to act at once. */
     private static final List<String> PLAIN_SECTIONS = List.of(KEYS, PRESETS, TRIGGERS);
 
-    /** A setting of each bucket that a restore has made, by which a repeat tells it from one that is in use. */
+    /** A setting of each bucket that a restore has made. It names the backup, so a repeat can tell its own buckets. */
     private static final String RESTORED_FROM = "restored-from";
+
+    /** Another, from before its rules begin to delete. A repeat must not miss what they have deleted. */
+    private static final String HAS_ITS_OBJECTS = "restored-objects";
 
     /** It has an entry once a restore has ended. Another would bring back what has been deleted or revoked since. */
     private static final CatalogSection<Empty> ENDED_RESTORES = unparsed("restores");
+
+    private static final String LAST = "last";
 
     /** @param module the hash by which a function's module can be fetched. It is empty if that was not kept, and for any other entry */
     record Entry(String section, String name, String value, String module) {
@@ -69,7 +74,9 @@ public record CatalogBackupEndpoints(ObjectStore store, FunctionBackups function
                 Endpoint.of("back_up_catalog", "GET", "/v1/backup/catalog", _ -> list())
                         .oneAtATime(),
                 Endpoint.of("restore_entry", "POST", "/v1/backup/catalog", this::restore)
-                        .accepting(AcceptedInputs.NONE.withParameters("begin").withBody()),
+                        .accepting(AcceptedInputs.NONE
+                                .withParameters("begin", "backup")
+                                .withBody()),
                 Endpoint.of(
                         "back_up_module",
                         "GET",
@@ -122,18 +129,40 @@ public record CatalogBackupEndpoints(ObjectStore store, FunctionBackups function
                 .with("Content-Type", "application/wasm");
     }
 
+    static void requireNotRestored(CatalogSnapshot catalog) throws RequestFailure {
+        if (!catalog.list(ENDED_RESTORES).isEmpty()) {
+            throw ErrorCode.INVALID_REQUEST.because("This cluster has been restored already. Restore into a new one.");
+        }
+    }
+
+    /** A restore only adds, so it would leave another backup's objects and delete markers in force. */
+    private static void requireNoneBut(ByteString backup, CatalogSnapshot catalog) throws RequestFailure {
+        for (var bucket : BucketSettings.bucketsIn(catalog)) {
+            ByteString source = bucket.value().getSettingsOrDefault(RESTORED_FROM, backup);
+            if (!source.equals(backup)) {
+                throw ErrorCode.PRECONDITION_FAILED.because("The bucket " + bucket.name() + " has a part of the backup "
+                        + source.toStringUtf8() + ". Finish that one with --backup, or restore into a new cluster.");
+            }
+        }
+    }
+
     private Response restore(Endpoint.Call call) throws IOException {
         Entry entry = BackupRequests.readFirstLine(call.request(), Entry.class);
-        if (!store.catalog().latest(Api.deadline()).list(ENDED_RESTORES).isEmpty()) {
-            throw ErrorCode.PRECONDITION_FAILED.because(
-                    "This cluster has been restored already. Restore into a new one.");
-        }
+        ByteString backup = ByteString.copyFromUtf8(call.request()
+                .target()
+                .parameter("backup")
+                .orElseThrow(() -> ErrorCode.INVALID_ARGUMENT.because("Name the backup that this entry is from.")));
+        CatalogSnapshot catalog = store.catalog().latest(Api.deadline());
+        requireNotRestored(catalog);
+        requireNoneBut(backup, catalog);
+        boolean hasItsObjects = false;
         try {
             ByteString value = ByteString.copyFrom(Base64.getDecoder().decode(entry.value()));
             switch (entry.section()) {
                 case BUCKETS ->
-                    restoreBucket(
+                    hasItsObjects = restoreBucket(
                             entry.name(),
+                            backup,
                             BucketRecord.parseFrom(value),
                             call.request().target().has("begin"));
                 case FUNCTIONS ->
@@ -153,6 +182,8 @@ public record CatalogBackupEndpoints(ObjectStore store, FunctionBackups function
         return Json.response(
                 200,
                 Map.of(
+                        "has_its_objects",
+                        hasItsObjects,
                         "works",
                         !entry.section().equals(KEYS)
                                 || keys.permissionsOf(entry.name()).isPresent()));
@@ -162,15 +193,19 @@ public record CatalogBackupEndpoints(ObjectStore store, FunctionBackups function
         var _ = store.catalog()
                 .change(
                         Api.deadline(),
-                        transaction -> transaction.put(ENDED_RESTORES, "last", Empty.getDefaultInstance()));
+                        transaction -> transaction.put(ENDED_RESTORES, LAST, Empty.getDefaultInstance()));
         return Json.response(200, Map.of());
     }
 
-    /** Until its objects are in, a bucket has no policy that would show a part of them, and no rule that would delete some. */
-    private void restoreBucket(String name, BucketRecord saved, boolean isBeginning)
+    /**
+     * Until its objects are in, a bucket has no policy that would show a part of them, and no rule that would delete some.
+     *
+     * @return whether an earlier run had brought them all in
+     */
+    private boolean restoreBucket(String name, ByteString backup, BucketRecord saved, boolean isBeginning)
             throws RequestFailure, InvalidProtocolBufferException {
         var settings = new BucketSettings(store.catalog());
-        Optional<ByteString> source = Optional.of(ByteString.copyFromUtf8(Long.toString(saved.getId())));
+        Optional<ByteString> source = Optional.of(backup);
         var _ = store.createBucket(name, Api.transferDeadline());
         Map<String, ByteString> present = settings.all(name, Api.transferDeadline());
         if (!source.get().equals(present.get(RESTORED_FROM))) {
@@ -189,9 +224,11 @@ public record CatalogBackupEndpoints(ObjectStore store, FunctionBackups function
                     .set(name, isBeginning || versioning == Versioning.ENABLED, Api.transferDeadline());
         }
         if (!isBeginning) {
+            var _ = settings.set(name, HAS_ITS_OBJECTS, source, Api.transferDeadline());
             var _ = store.listings().indexes().setMode(name, saved.getIndexMode(), Api.transferDeadline());
             saved.toBuilder()
                     .removeSettings(RESTORED_FROM)
+                    .removeSettings(HAS_ITS_OBJECTS)
                     .removeSettings(BucketLifecycles.SETTING)
                     .getSettingsMap()
                     .forEach((setting, value) ->
@@ -202,6 +239,7 @@ public record CatalogBackupEndpoints(ObjectStore store, FunctionBackups function
                 var _ = store.setLifecycle(name, Optional.of(LifecycleRules.parseFrom(rules)), Api.transferDeadline());
             }
         }
+        return present.containsKey(HAS_ITS_OBJECTS);
     }
 
     private void restorePlain(Entry entry, Empty value) throws RequestFailure {
@@ -216,7 +254,9 @@ public record CatalogBackupEndpoints(ObjectStore store, FunctionBackups function
                         transaction -> transaction
                                 .get(section, entry.name())
                                 .map(present -> present.value().equals(value))
-                                .orElseGet(() -> transaction.put(section, entry.name(), value) > 0));
+                                .orElseGet(() ->
+                                        transaction.get(ENDED_RESTORES, LAST).isEmpty()
+                                                && transaction.put(section, entry.name(), value) > 0));
         if (!isRestored) {
             throw ErrorCode.PRECONDITION_FAILED.because("This cluster has "
                     + (entry.section().equals(TRIGGERS) ? "triggers or jobs" : entry.section() + "/" + entry.name())

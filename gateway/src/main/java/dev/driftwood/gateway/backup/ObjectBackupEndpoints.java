@@ -176,18 +176,16 @@ public record ObjectBackupEndpoints(ObjectStore store) {
                     && store.versioning().get(name.bucket(), Api.deadline()) == Versioning.UNVERSIONED) {
                 var _ = store.versioning().set(name.bucket(), true, Api.deadline());
             }
-            Optional<ObjectVersion> newest = store.versioning().before(name, Long.MAX_VALUE, 1, Api.deadline()).stream()
-                    .findAny();
-            Condition unchanged =
-                    newest.filter(version -> !version.place().isDeleteMarker()).isPresent()
-                            ? new Condition.VersionIs(wanted.follows())
-                            : Condition.ABSENT;
-            WriteResult result = newest.map(ObjectVersion::version).orElse(0L) == wanted.follows()
+            Optional<Condition> unchanged = store.following(name, wanted.follows(), Api.deadline());
+            // In this order, a send that its client gave up on cannot follow anything that was written after the
+            // restore.
+            CatalogBackupEndpoints.requireNotRestored(store.catalog().latest(Api.deadline()));
+            WriteResult result = unchanged.isPresent()
                     ? store.put(
-                            wanted.version().toPut(name.bucket(), unchanged),
+                            wanted.version().toPut(name.bucket(), unchanged.get()),
                             Channels.newChannel(call.request().body()),
                             Api.PATIENCE)
-                    : new WriteResult.ConditionFailed(newest.isPresent());
+                    : new WriteResult.ConditionFailed(true);
             return switch (result) {
                 case WriteResult.Written written -> Json.response(200, Map.of("number", written.version()));
                 case WriteResult.Rejected(var reason) ->

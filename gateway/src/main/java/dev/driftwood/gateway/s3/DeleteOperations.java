@@ -50,7 +50,7 @@ final class DeleteOperations {
 
     Response one(ObjectName name, Request request, Caller caller) throws RequestFailure {
         OptionalLong id = VersionIds.in(request);
-        Condition condition = Preconditions.forWrite(request, name, caller);
+        Condition condition = Preconditions.forWrite(request, name, caller, storage.store());
         Deadline deadline = Api.deadline();
         if (id.isEmpty() && condition.equals(Condition.ALWAYS)) {
             new SelfMoveGuard(storage.store()).admitDelete(name, request, deadline);

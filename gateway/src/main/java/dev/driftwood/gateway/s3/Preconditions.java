@@ -6,6 +6,8 @@ import dev.driftwood.gateway.http.ErrorCode;
 import dev.driftwood.gateway.http.HttpDates;
 import dev.driftwood.gateway.http.Request;
 import dev.driftwood.gateway.http.RequestFailure;
+import dev.driftwood.gateway.route.Api;
+import dev.driftwood.store.ObjectStore;
 import dev.driftwood.store.object.Condition;
 import dev.driftwood.store.object.ObjectName;
 import dev.driftwood.store.object.ObjectVersion;
@@ -14,6 +16,8 @@ import java.util.Optional;
 
 /** Conditional requests, evaluated in the order of RFC 9110, section 13.2.2. */
 final class Preconditions {
+    private static final String IF_VERSION = "X-Driftwood-If-Version";
+
     private Preconditions() {}
 
     /**
@@ -38,6 +42,21 @@ final class Preconditions {
     /** The condition that the store checks in the same step as the write. */
     static Condition forWrite(Request request, ObjectName name, Caller caller) throws RequestFailure {
         return permitted(conditionIn(request), name, caller);
+    }
+
+    /** The same, or that the key's newest version or delete marker has a number. Unlike an ETag, that never returns. */
+    static Condition forWrite(Request request, ObjectName name, Caller caller, ObjectStore store)
+            throws RequestFailure {
+        Condition standard = forWrite(request, name, caller);
+        Optional<String> number = request.header(IF_VERSION);
+        if (number.isEmpty()) {
+            return standard;
+        }
+        if (!standard.equals(Condition.ALWAYS) || !number.get().matches("\\d{1,18}")) {
+            throw ErrorCode.INVALID_ARGUMENT.because(IF_VERSION + " takes a number, and no other condition beside it.");
+        }
+        return store.following(name, Long.parseLong(number.get()), Api.deadline())
+                .orElseThrow(Preconditions::failed);
     }
 
     /**
@@ -76,6 +95,7 @@ final class Preconditions {
             case Condition.Always _, Condition.Present _ -> true;
             case Condition.Absent _ -> false;
             case Condition.VersionIs(long version) -> object.version() == version;
+            case Condition.Unchanged(var since) -> object.version() == since.version();
             case Condition.EtagIs(String etag) -> object.etag().equals(etag);
             case Condition.EtagIsNot(String etag) -> !object.etag().equals(etag);
         };

@@ -40,7 +40,7 @@ final class PutOperations {
     }
 
     Response copy(ObjectName name, Request request, Caller caller) throws IOException {
-        Condition condition = Preconditions.forWrite(request, name, caller);
+        Condition condition = Preconditions.forWrite(request, name, caller, storage.store());
         // HTTP libraries add a content type unasked, so that alone is no sign that new metadata was meant.
         if (!request.headers().contains(DIRECTIVE)
                 && !ObjectHeaders.withoutNotes(ObjectHeaders.toMetadata(request))

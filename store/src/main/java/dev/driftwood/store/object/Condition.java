@@ -1,5 +1,7 @@
 package dev.driftwood.store.object;
 
+import dev.driftwood.store.commit.KeyStamp;
+
 /** What must be true of a key for a write to apply. It is checked in the log entry that applies the write. */
 public sealed interface Condition {
     Condition ALWAYS = new Always();
@@ -13,6 +15,9 @@ public sealed interface Condition {
     record Present() implements Condition {}
 
     record VersionIs(long version) implements Condition {}
+
+    /** Nothing has been written to the key since it had this stamp, not even what was deleted again. */
+    record Unchanged(KeyStamp since) implements Condition {}
 
     /** The ETag is given without quotes. */
     record EtagIs(String etag) implements Condition {}

@@ -16,7 +16,6 @@ import dev.driftwood.store.object.WriteResult;
 import dev.driftwood.store.wire.Attribute;
 import dev.driftwood.store.wire.Command;
 import dev.driftwood.store.wire.Content;
-import dev.driftwood.store.wire.KeyStamp;
 import dev.driftwood.store.wire.Locate;
 import dev.driftwood.store.wire.Located;
 import dev.driftwood.store.wire.Notify;
@@ -92,12 +91,9 @@ public final class WriteCommands {
 
     /** Neighbouring pieces that are in memory become one. An uploaded one is left as its ticket describes it. */
     public static Write.Builder change(Change change, List<Long> causes, Instant now) {
-        Write.Builder write = to(change.name(), Condition.ALWAYS, now).setVersion(change.version());
-        change.expected()
-                .ifPresent(stamp -> write.setExpected(KeyStamp.newBuilder()
-                        .setVersion(stamp.version())
-                        .setExists(stamp.exists())
-                        .setNextVersion(stamp.nextVersion())));
+        Condition expected =
+                change.expected().<Condition>map(Condition.Unchanged::new).orElse(Condition.ALWAYS);
+        Write.Builder write = to(change.name(), expected, now).setVersion(change.version());
         return switch (change.edit()) {
             case KeyEdit.None _ -> write.setCheck(true);
             case KeyEdit.Delete _ -> write.setDelete(true).mergeFrom(causedBy(causes));
@@ -211,12 +207,18 @@ public final class WriteCommands {
 
     private static Write.Builder to(ObjectName name, Condition condition, Instant now) {
         Precondition.Builder wire = Precondition.newBuilder();
-        return Write.newBuilder()
-                .setName(name.toString())
+        Write.Builder write = Write.newBuilder();
+        if (condition instanceof Condition.Unchanged(var since)) {
+            write.getExpectedBuilder()
+                    .setVersion(since.version())
+                    .setExists(since.exists())
+                    .setNextVersion(since.nextVersion());
+        }
+        return write.setName(name.toString())
                 .setModifiedMillis(now.toEpochMilli())
                 .setPrecondition(
                         switch (condition) {
-                            case Condition.Always _ -> wire;
+                            case Condition.Always _, Condition.Unchanged _ -> wire;
                             case Condition.Absent _ -> wire.setExists(false);
                             case Condition.Present _ -> wire.setExists(true);
                             case Condition.VersionIs(long version) -> wire.setVersionIs(version);

@@ -25,6 +25,7 @@ import dev.driftwood.replication.map.HashRange;
 import dev.driftwood.replication.map.Member;
 import dev.driftwood.replication.map.Role;
 import dev.driftwood.store.object.StoreException;
+import dev.driftwood.testing.ExpectedToFail;
 import java.time.Duration;
 import java.time.InstantSource;
 import java.util.ArrayList;
@@ -251,6 +252,21 @@ class CatalogTest {
 
         assertThatThrownBy(() -> cutOff.get("key", briefly())).isInstanceOf(StoreException.Unavailable.class);
         assertThat(cutOff.catalog.getOrLastKnown(NUMBERS, "key", briefly())).isPresent();
+    }
+
+    @Test
+    @ExpectedToFail(
+            issue = "Keys and new calls are refused when most of the cluster is gone",
+            with = "the catalog cannot be read")
+    void aKeyGoesOnWorkingAtANodeThatReachesOnlyAFewShards() {
+        new Node().put("key", 1);
+        awaitMirrors(1);
+        Node node = new Node();
+        assertThat(node.get("key", patiently())).isPresent();
+
+        node.reaching(MIRRORS.subList(0, MIRRORS.size() / 4)).sleep(Duration.ofMinutes(1));
+
+        assertThat(node.get("key", briefly())).isPresent();
     }
 
     @Test
