@@ -55,4 +55,9 @@ function format(values) {
 const log = (...values) => host.print(STANDARD_OUTPUT, format(values).toWellFormed() + "\n");
 const error = (...values) => host.print(STANDARD_ERROR, format(values).toWellFormed() + "\n");
 
-export const console = { log, info: log, debug: log, warn: error, error };
+/** @type {(holds: unknown, ...values: unknown[]) => void} */
+function assert(holds, ...values) {
+  if (!holds) error(values.length > 0 ? `Assertion failed: ${format(values)}` : "Assertion failed");
+}
+
+export const console = { log, info: log, debug: log, warn: error, error, assert };

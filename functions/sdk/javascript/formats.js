@@ -16,34 +16,34 @@ const NUMBER_OPTIONS = {
 
 /**
  * ICU rounds the shortest decimal form, so 1.005 becomes 1.01, where toFixed gives 1.00.
- * @param {number | bigint} magnitude
+ * @param {number | bigint | string} value
  * @param {number} power
- * @returns {bigint} the magnitude times ten to that power, with a half rounded up
+ * @returns {bigint} its magnitude times ten to that power, with a half rounded up
  */
-function scaled(magnitude, power) {
-  const [, whole, fraction = "", exponent = 0] = String(magnitude).match(/^(\d+)(?:\.(\d+))?(?:e(.+))?$/);
+function scaled(value, power) {
+  const [, whole, fraction = "", exponent = 0] = String(value).match(/^[-+]?(\d*)(?:\.(\d*))?(?:e(.+))?$/i);
   const shift = power + Number(exponent) - fraction.length;
   const unit = 10n ** BigInt(Math.abs(shift));
   return shift >= 0 ? BigInt(whole + fraction) * unit : (BigInt(whole + fraction) + unit / 2n) / unit;
 }
 
 /**
- * @param {number | bigint} value
+ * @param {number | bigint | string} value if a string, a decimal within the range of a number
  * @param {Locales} locales
  * @param {Options} [options]
  * @returns {string}
  */
-function formatNumber(value, locales, options) {
+export function formatNumber(value, locales, options) {
   requireLocale("toLocaleString", locales, /^en(-US|-GB)?$/i, "It has en-US and en-GB");
   const chosen = /** @type {Intl.NumberFormatOptions} */ (requireSupportedOptions("toLocaleString", options, NUMBER_OPTIONS));
   const isPercent = chosen.style === "percent";
   const least = chosen.minimumFractionDigits ?? 0;
   const most = chosen.maximumFractionDigits ?? Math.max(least, isPercent ? 0 : 3);
   if (most < least) throw new RangeError("maximumFractionDigits is less than minimumFractionDigits");
-  const [sign, suffix] = [value < 0 || Object.is(value, -0) ? "-" : "", isPercent ? "%" : ""];
+  const [sign, suffix] = [Number(value) < 0 || Object.is(value, -0) ? "-" : "", isPercent ? "%" : ""];
   if (typeof value === "number" && !Number.isFinite(value)) return sign + (Number.isNaN(value) ? "NaN" : "∞") + suffix;
 
-  const rounded = scaled(value < 0 ? -value : value, most + (isPercent ? 2 : 0));
+  const rounded = scaled(value, most + (isPercent ? 2 : 0));
   const digits = String(rounded).padStart(most + (chosen.minimumIntegerDigits ?? 1), "0");
   const whole = digits.slice(0, digits.length - most);
   const fraction = digits.slice(whole.length).replace(/0+$/, "").padEnd(least, "0");

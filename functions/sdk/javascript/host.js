@@ -40,10 +40,10 @@ export function requireOptions(options, ...known) {
   return options;
 }
 
-// Text becomes UTF-8, and any buffer or view becomes a Uint8Array of the same memory.
+// Text becomes UTF-8, and any buffer or view becomes a plain Uint8Array of the same memory. A Buffer would not do, since
+// its `slice` makes no copy.
 export function bytesOf(data) {
   if (typeof data === "string") return host.encodeUtf8(data.toWellFormed());
-  if (data instanceof Uint8Array) return data;
   if (data instanceof ArrayBuffer) return new Uint8Array(data);
   if (ArrayBuffer.isView(data)) return new Uint8Array(data.buffer, data.byteOffset, data.byteLength);
   throw new TypeError(`the data must be a string, a Uint8Array or an ArrayBuffer, not ${describe(data)}`);

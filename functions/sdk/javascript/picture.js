@@ -175,7 +175,7 @@ export class Picture {
     const place = (room, towards) => (room + towards * (room - 2 * requireNumber(margin, "the margin", 0, MAX_SIDE))) / 2;
     const x = pixels(left ?? place(this.width - source.width, towardsX), "the left edge", -MAX_SIDE);
     const y = pixels(top ?? place(this.height - source.height, towardsY), "the top edge", -MAX_SIDE);
-    if (source.pixels.buffer === this.pixels.buffer) source.pixels = source.pixels.slice();
+    if (source.pixels.buffer === this.pixels.buffer) source.pixels = new Uint8Array(source.pixels);
     if (this.channels === 1) {
       const coloured = Picture.blank(this.width, this.height);
       host.drawPicture(coloured, checked(this), 0, 0, 1);

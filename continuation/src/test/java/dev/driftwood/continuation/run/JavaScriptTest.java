@@ -31,6 +31,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Scripts on QuickJS: in place on each engine, and moving between the engines at every effect. */
 class JavaScriptTest {
@@ -330,12 +331,13 @@ class JavaScriptTest {
         }
     }
 
-    @Test
-    void theGlobalsThatAScriptNamesWorkAsOnNode() throws IOException {
-        Path script = Scripts.SOURCES.resolve("globals.js");
+    @ParameterizedTest
+    @ValueSource(strings = {"globals.js", "shims.js"})
+    void theGlobalsThatAScriptNamesWorkAsOnNode(String name) throws IOException {
+        Path script = Scripts.SOURCES.resolve(name);
         Files.createSymbolicLink(folder.resolve("node_modules"), Scripts.LIBRARIES);
         String onNode = Files.copy(script, folder.resolve("globals.mjs")).toString();
-        byte[] expected = Guests.output(new byte[0], "env", "TZ=UTC", "LC_ALL=C.UTF-8", "node", onNode);
+        byte[] expected = Guests.output(new byte[0], "env", "--chdir=/", "TZ=UTC", "LC_ALL=C.UTF-8", "node", onNode);
 
         Result result = LocalRunner.inPlace(Scripts.load(script).each().getLast(), Runs.objects())
                 .run("{}");
