@@ -35,7 +35,6 @@ clip *clip_open(reader source) {
   }
   self->decoding = (excerpt_decoder){&self->file, .x264_build = find_x264_build(&self->file)};
   self->timeline = timeline_open(&self->file);
-  self->decoding.has_decoding_times = self->timeline.has_decoding_times;
   return self;
 }
 

@@ -176,6 +176,7 @@ AVCodecContext *container_new_decoder(const container *self, decoder_finder *fin
   container_check(self, decoder == NULL ? AVERROR(ENOMEM) : avcodec_parameters_to_context(decoder, parameters));
   decoder->pkt_timebase = self->track->time_base;
   decoder->thread_count = 1;
+  decoder->flags |= AV_CODEC_FLAG_UNALIGNED;  // Otherwise it rounds a crop on the left down.
   return decoder;
 }
 

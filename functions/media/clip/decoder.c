@@ -86,7 +86,7 @@ static void start_decoding(excerpt_decoder *self) {
   }
   AVCodecContext *decoder = self->decoder = container_new_decoder(self->file, find_video_decoder);
   decoder->max_pixels = MAX_FRAME_PIXELS;
-  decoder->has_b_frames = self->has_decoding_times ? USUAL_MOST_REORDERING : reordering_depth(excerpt);
+  decoder->has_b_frames = excerpt->has_decoding_times ? USUAL_MOST_REORDERING : reordering_depth(excerpt);
   if (self->x264_build > 0) av_opt_set_int(decoder->priv_data, "x264_build", self->x264_build, 0);
   if (hides_damage(track->codec_id)) decoder->err_recognition = AV_EF_EXPLODE;
   container_check(self->file, avcodec_open2(decoder, NULL, NULL));
@@ -151,7 +151,7 @@ static void feed_decoder(excerpt_decoder *self, const framing *framing) {
     while (self->packets_sent < excerpt->packet_count && !is_wanted(excerpt, excerpt->packets[self->packets_sent])) self->packets_sent++;
   }
   AVPacket *packet = self->packets_sent < excerpt->packet_count ? excerpt->packets[self->packets_sent++] : NULL;
-  if (packet != NULL && (codec == AV_CODEC_ID_H264 || codec == AV_CODEC_ID_HEVC) && !self->has_decoding_times) {
+  if (packet != NULL && (codec == AV_CODEC_ID_H264 || codec == AV_CODEC_ID_HEVC) && !excerpt->has_decoding_times) {
     bool may_skip = !is_wanted(excerpt, packet) && temporal_layer(self, packet) == self->top_layer;
     self->decoder->skip_frame = may_skip ? AVDISCARD_NONREF : AVDISCARD_DEFAULT;
     if (self->packets_sent == excerpt->packet_count && shrinks_by_half(self, framing)) {
@@ -190,7 +190,7 @@ AVFrame *decode_until(excerpt_decoder *self, int64_t time, const framing *framin
     // H.264's decoder withholds frames until it reaches one that needs nothing from before the keyframe. All that are
     // shown later are then sound too, but it forgets that when it gives up its last ones.
     self->decoder->flags2 |= AV_CODEC_FLAG2_SHOW_ALL;
-    if (self->has_decoding_times) frame->pts = time_by_place(self);
+    if (self->excerpt->has_decoding_times) frame->pts = time_by_place(self);
     if (frame->pts == time) return frame;
   }
 }

@@ -15,7 +15,6 @@ int find_x264_build(container *file);
 typedef struct {
   container *file;
   excerpt *excerpt;
-  bool has_decoding_times;
   int x264_build;
 
   AVCodecContext *decoder;

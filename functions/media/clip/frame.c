@@ -9,9 +9,8 @@ enum { NO_COLOUR = 128 };
 plane plane_of(const AVFrame *frame, int component) {
   const AVPixFmtDescriptor *format = av_pix_fmt_desc_get(frame->format);
   int x_shift = component == 0 ? 0 : format->log2_chroma_w, y_shift = component == 0 ? 0 : format->log2_chroma_h;
-  int index = format->comp[component].plane;
-  return (plane){frame->data[index],
-                 frame->linesize[index],
+  return (plane){frame->data[component],
+                 frame->linesize[component],
                  AV_CEIL_RSHIFT(frame->width, x_shift),
                  AV_CEIL_RSHIFT(frame->height, y_shift),
                  format->comp[component].depth,
@@ -36,6 +35,7 @@ static enum AVColorSpace usual_matrix(const AVFrame *frame) {
 }
 
 static colour_standard standard_of(const container *file, const AVFrame *frame, enum AVColorSpace matrix) {
+  if (is_rgb(frame)) return (colour_standard){.full_range = frame->color_range != AVCOL_RANGE_MPEG};
   bool full_range = frame->color_range == AVCOL_RANGE_JPEG;
   switch (matrix) {
     case AVCOL_SPC_BT470BG:
@@ -82,21 +82,12 @@ static picture colourless_plane(resizing plan) {
   return result;
 }
 
-static picture interleave(picture planes[RGB]) {
-  picture result = picture_new(planes[0].width, planes[0].height, RGB);
-  for (int c = 0; c < RGB; c++) {
-    for (size_t i = 0; i < (size_t)result.width * result.height; i++) result.pixels[i * RGB + c] = planes[c].pixels[i];
-    picture_free(&planes[c]);
-  }
-  return result;
-}
-
 static picture convert_plain(const AVFrame *frame, colour_standard standard, resizing plan) {
   picture planes[RGB];
   for (int c = 0; c < RGB; c++) {
     planes[c] = c > 0 && is_grey(frame) ? colourless_plane(plan) : resize_plane(plane_of(frame, c), plan);
   }
-  return is_rgb(frame) ? interleave(planes) : planes_to_rgb(planes, standard);
+  return planes_to_rgb(planes, standard);
 }
 
 // ---- Transparency. Each pixel is premultiplied before it is resized, so that hidden colours do not seep into edges. ----
@@ -130,10 +121,10 @@ static picture convert_transparent(const AVFrame *frame, plane alpha, colour_sta
                                    const tone_mapping *mapping) {
   picture planes[RGB], alphas = resize_plane(alpha, plan);
   for (int c = 0; c < RGB; c++) {
-    int black = is_rgb(frame) ? 0 : black_of_plane(standard, c);
+    int black = black_of_plane(standard, c);
     planes[c] = c > 0 && is_grey(frame) ? colourless_plane(plan) : resize_premultiplied(plane_of(frame, c), alpha, black, plan);
   }
-  picture result = is_rgb(frame) ? interleave(planes) : planes_to_rgb(planes, standard);
+  picture result = planes_to_rgb(planes, standard);
   picture_add_alpha(&result, &alphas);
   if (mapping != NULL) map_premultiplied(mapping, &result);
   picture_tidy_alpha(&result);
@@ -182,11 +173,7 @@ static picture convert_mapped(const AVFrame *frame, colour_standard standard, re
         average_blocks(rows[c], width, plane_of(frame, c), y, side, sums);
       }
     }
-    if (is_rgb(frame)) {
-      for (int i = 0; i < RGB * width; i++) means[i] /= UINT8_MAX;
-    } else {
-      apply_matrix(rows, width, standard);
-    }
+    apply_matrix(rows, width, standard);
     tone_map_rows(mapping, rows, width, mapped);
     resizer_push(resizer, mapped);
   }

@@ -3,9 +3,10 @@
 // The track's parameters say, in the two low bits of this byte, how long the length before each NAL unit is.
 enum { H264_LENGTH_SIZE_AT = 4, HEVC_LENGTH_SIZE_AT = 21 };
 
-enum { H264_ORDINARY_SLICE = 1, H264_IDR_SLICE = 5, H264_I_SLICE = 2, H264_SLICE_KINDS = 5 };
+enum { H264_ORDINARY_SLICE = 1, H264_IDR_SLICE = 5, H264_B_SLICE = 1, H264_I_SLICE = 2, H264_SLICE_KINDS = 5 };
 enum { HEVC_FIRST_KEYFRAME_SLICE = 16, HEVC_LAST_SLICE = 31 };
 enum { MPEG2_PICTURE = 0, MPEG2_SEQUENCE = 0xB3, MPEG4_PICTURE = 0xB6 };
+enum { MPEG2_B_PICTURE = 3, MPEG4_B_PICTURE = 2 };
 
 static bool is_h264_slice(const uint8_t *unit) {
   return (unit[0] & 31) == H264_ORDINARY_SLICE || (unit[0] & 31) == H264_IDR_SLICE;
@@ -46,12 +47,18 @@ static frame_header h264_header(const uint8_t *slice) {
   if (slice == NULL || slice[1] <= 0x87) return (frame_header){0};
   int code = slice[1] & 0x7F, zeros = __builtin_clz(code) - 25, type = (code >> (6 - 2 * zeros)) - 1;
   bool is_idr = (slice[0] & 31) == H264_IDR_SLICE;
-  return (frame_header){.is_predicted = !is_idr && type % H264_SLICE_KINDS != H264_I_SLICE, .is_idr = is_idr};
+  return (frame_header){.is_predicted = !is_idr && type % H264_SLICE_KINDS != H264_I_SLICE, .is_idr = is_idr,
+                        .is_bidirectional = type % H264_SLICE_KINDS == H264_B_SLICE};
 }
 
+// After two bytes, a predicted frame's first slice has a set bit and two Exp-Golomb numbers: those of its parameters and of its
+// type, which for B is a single set bit. FFmpeg pads every packet, so those bytes can be read.
 static frame_header hevc_header(const uint8_t *slice) {
   if (slice == NULL) return (frame_header){0};
-  return (frame_header){.is_predicted = (slice[0] >> 1 & 63) < HEVC_FIRST_KEYFRAME_SLICE, .temporal_layer = slice[1] & 7};
+  bool is_predicted = (slice[0] >> 1 & 63) < HEVC_FIRST_KEYFRAME_SLICE;
+  uint32_t bits = (uint32_t)(slice[2] << 8 | slice[3]) << 17;
+  bool is_b = bits != 0 && bits << (2 * __builtin_clz(bits) + 1) >> 31;
+  return (frame_header){.is_predicted = is_predicted, .is_bidirectional = is_predicted && is_b, .temporal_layer = slice[1] & 7};
 }
 
 // From the top bit: marker (2) | profile (2) | one more bit in profile 3 | repeats an earlier frame | is predicted.
@@ -70,16 +77,20 @@ static bool is_mpeg2_picture_or_sequence(const uint8_t *unit) { return unit[0] =
 // Decoding needs the header of a sequence, unless the track's parameters hold that.
 static frame_header mpeg2_header(const AVCodecParameters *track, const AVPacket *packet) {
   const uint8_t *unit = first_unit(packet, is_mpeg2_picture_or_sequence);
-  return (frame_header){.is_predicted = unit == NULL || (unit[0] != MPEG2_SEQUENCE && track->extradata_size == 0)};
+  return (frame_header){.is_predicted = unit == NULL || (unit[0] != MPEG2_SEQUENCE && track->extradata_size == 0),
+                        .is_bidirectional = unit != NULL && unit[0] == MPEG2_PICTURE && (unit[2] >> 3 & 7) == MPEG2_B_PICTURE};
 }
 
 static bool is_mpeg4_picture(const uint8_t *unit) { return unit[0] == MPEG4_PICTURE; }
+
+static bool is_mpeg4_b(const uint8_t *unit) { return unit != NULL && is_mpeg4_picture(unit) && unit[1] >> 6 == MPEG4_B_PICTURE; }
 
 // The first two bits of a picture are its type. DivX and Xvid put two pictures in one packet, and then a copy of the first one's header.
 static frame_header mpeg4_header(const AVPacket *packet) {
   enum { MOST_HEADER_BYTES = 19 };
   const uint8_t *picture = first_unit(packet, is_mpeg4_picture);
-  return (frame_header){.is_predicted = picture == NULL || picture[1] >> 6 != 0 || packet->size <= MOST_HEADER_BYTES};
+  return (frame_header){.is_predicted = picture == NULL || picture[1] >> 6 != 0 || packet->size <= MOST_HEADER_BYTES,
+                        .is_bidirectional = is_mpeg4_b(picture) || (picture != NULL && is_mpeg4_b(next_unit(packet, picture)))};
 }
 
 frame_header read_frame_header(const AVCodecParameters *track, const AVPacket *packet) {

@@ -11,6 +11,7 @@ typedef struct {
   bool is_hidden;     // It is only there for other frames to refer to.
   bool is_idr;        // In H.264: no frame that follows it in the file refers to one before it.
   int temporal_layer;
+  bool is_bidirectional;  // A B-frame, which may be shown before frames that were decoded earlier.
 } frame_header;
 
 // What cannot be read is left zero.

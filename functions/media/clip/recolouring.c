@@ -36,6 +36,13 @@ void apply_matrix(float *rows[RGB], int count, colour_standard standard) {
   float chroma_scale = 2.0f / (standard.full_range ? 255 : 224), red = standard.red, blue = standard.blue;
   for (int x = 0; x < count; x++) {
     float luma = (rows[0][x] - black) * luma_scale;
+    if (red == 0) {
+      float b = (rows[1][x] - black) * luma_scale;
+      rows[0][x] = (rows[2][x] - black) * luma_scale;
+      rows[1][x] = luma;
+      rows[2][x] = b;
+      continue;
+    }
     float b = luma + (rows[1][x] - NO_COLOUR) * chroma_scale * (1 - blue);
     float r = luma + (rows[2][x] - NO_COLOUR) * chroma_scale * (1 - red);
     rows[0][x] = r;

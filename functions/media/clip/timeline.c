@@ -80,7 +80,7 @@ static AVPacket *read_packet(timeline *self) {
     av_packet_free(&packet);
     return NULL;
   }
-  if (self->has_decoding_times) packet->pts = packet->dts;
+  if (self->has_decoding_times && container_is(self->file, "avi")) packet->pts = packet->dts;
   if (broadcast_clock_jumps(self->file, packet) && self->is_after_keyframe) {
     self->has_clock_jumped = true;
     av_packet_free(&packet);
@@ -153,6 +153,7 @@ static timeline open_following(container *file, bool follows_one_edit) {
   timeline self = {file, edit_list_read(file), .start = file->track->start_time, .declared_ms = container_declared_ms(file)};
   self.has_one_edit = self.edits.count == 1;
   self.has_decoding_times = container_is(file, "avi") && reorders_frames(file);
+  self.frame_length = 1;
   if (self.edits.is_cut_up || follows_one_edit) {
     const piece *last = &self.edits.pieces[self.edits.count - 1];
     if (self.start > 0) self.declared_ms -= in_milliseconds(&self, self.start);
@@ -219,6 +220,23 @@ static int on_screen_at(const excerpt *excerpt, int64_t time) {
   return found;
 }
 
+// Times that ever go back are those at which frames are shown.
+static bool times_go_back(const excerpt *excerpt) {
+  for (int i = 1; i < excerpt->packet_count; i++) {
+    if (excerpt->packets[i]->pts < excerpt->packets[i - 1]->pts) return true;
+  }
+  return false;
+}
+
+// B-frames need not be reordered. If they are not, taking the decoder's order changes nothing.
+static bool may_have_decoding_times(const timeline *self, const excerpt *excerpt) {
+  if (is_broadcast(self->file) || times_go_back(excerpt)) return false;
+  for (int i = 0; i < excerpt->packet_count; i++) {
+    if (read_frame_header(self->file->track->codecpar, excerpt->packets[i]).is_bidirectional) return true;
+  }
+  return false;
+}
+
 // Reads, from where the demuxer is, every frame that appears up to `last`, but keeps none from before the last keyframe
 // at or before `first`. Returns false if the track ended before any later frame.
 static bool read_through(timeline *self, excerpt *excerpt, int64_t first, int64_t last) {
@@ -242,7 +260,8 @@ static bool read_through(timeline *self, excerpt *excerpt, int64_t first, int64_
     }
     excerpt->packets[excerpt->packet_count++] = packet;
     if (!visible) continue;
-    if (packet->pts == first && first == last) return true;
+    bool is_in_place = most_later == 0 || packet->pts == self->start;
+    if (packet->pts == first && first == last && (is_in_place || times_go_back(excerpt))) return true;
     if (packet->pts > last && ++later > most_later) return true;
   }
   return later > 0;
@@ -260,9 +279,15 @@ static bool step_back(timeline *self, int64_t time, int step) {
 }
 
 static bool seek_and_read_through(timeline *self, excerpt *excerpt, int64_t first, int64_t last) {
-  if (self->has_decoding_times) first -= FFMAX(in_track_units(self, MAX_KEYFRAME_DELAY_MS), MAX_KEYFRAME_DELAY_FRAMES);
+  if (self->has_decoding_times) first -= FFMAX(in_track_units(self, MAX_KEYFRAME_DELAY_MS), MAX_KEYFRAME_DELAY_FRAMES * self->frame_length);
   for (int step = 0;; step++) {
     bool may_be_late = step_back(self, first, step), goes_on = read_through(self, excerpt, first, last);
+    if (!self->has_decoding_times && may_have_decoding_times(self, excerpt)) {
+      self->has_decoding_times = true;
+      self->frame_length = av_clip64(excerpt->packets[excerpt->packet_count / 2]->duration, 1, INT32_MAX);
+      return seek_and_read_through(self, excerpt, first, last);
+    }
+    excerpt->has_decoding_times = self->has_decoding_times;
     if (!may_be_late || on_screen_at(excerpt, first) >= 0) return goes_on;
   }
 }

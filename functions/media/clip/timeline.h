@@ -19,8 +19,10 @@ typedef struct {
   int64_t declared_ms;  // How long the header says that the clip is, or 0.
   buffer parameters;    // The codec's latest parameters, if they have changed since the header.
   bool has_one_edit;
-  // AVI says only when each packet is decoded. Its frames then have the same times, but in the order in which the decoder gives them.
+  // AVI, and a clip that was copied from it or from a bare stream, says only when each packet is decoded. Its frames then have
+  // the same times, but in the order in which the decoder gives them.
   bool has_decoding_times;
+  int64_t frame_length;  // Of such a clip, roughly.
   bool is_after_keyframe;
   bool has_clock_jumped;  // In a broadcast. Nothing beyond that place is read.
   bool has_passed_frames;  // That are shown, on the way to the latest keyframe.
@@ -45,6 +47,7 @@ typedef struct excerpt {
   int packet_count;
   wanted_frame *wanted;  // Ascending.
   int wanted_count;
+  bool has_decoding_times;
   int64_t end_ms;        // Where the next excerpt begins, or else where the sampling ends, or the clip if that is sooner.
   struct excerpt *next;  // If the sampling goes on into another piece.
 } excerpt;

@@ -52,12 +52,17 @@ static int read_extension(gif *self) {
   return kind;
 }
 
-// Reads up to the pixels of the next frame. Some encoders leave out the mark at the end of the file.
+// Reads up to the pixels of the next frame. Some encoders leave out the mark at the end of the file, or leave stray bytes
+// before it. As many as a frame's header has could be what is left of a frame.
 static bool next_frame(gif *self) {
   self->control = (GraphicsControlBlock){.TransparentColor = NO_TRANSPARENT_COLOR};
+  enum { FRAME_HEADER_BYTES = 10 };
   while (self->frames == 0 || self->source->position < self->source->size) {
+    bool has_no_room = self->source->size - self->source->position < FRAME_HEADER_BYTES;
     GifRecordType record;
-    check(self, DGifGetRecordType(self->file, &record));
+    int status = DGifGetRecordType(self->file, &record);
+    if (status == GIF_ERROR && has_no_room) break;
+    check(self, status);
     self->lacks_frame = record == EXTENSION_RECORD_TYPE && (read_extension(self) == GRAPHICS_EXT_FUNC_CODE || self->lacks_frame);
     if (record == TERMINATE_RECORD_TYPE) break;
     if (record != IMAGE_DESC_RECORD_TYPE) continue;

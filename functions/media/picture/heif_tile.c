@@ -77,6 +77,7 @@ static void open_hevc(tile_decoder *self, const heif_item *item) {
   if (hevc->extradata == NULL) check(self, -ENOMEM);
   memcpy(hevc->extradata, item->configuration.at, hevc->extradata_size = length);
   hevc->thread_count = 1;
+  hevc->flags |= AV_CODEC_FLAG_UNALIGNED;  // Otherwise it rounds a crop on the left down.
   hevc->max_pixels = most_pixels(item);
   hevc->err_recognition = AV_EF_EXPLODE;
   hevc->skip_loop_filter = self->shrinking == SHRINKS_MUCH ? AVDISCARD_ALL : AVDISCARD_DEFAULT;

@@ -22,12 +22,25 @@ static void encode_block(lame_t lame, sound_block block, int channels, buffer *e
                                          : lame_encode_buffer_interleaved(lame, samples, block.frames, to, room));
 }
 
+// LAME leaves out a tag that does not fit into a frame of a constant rate. At an average rate it gives the tag a larger
+// frame, so low rates are averages that may not vary.
+static void set_rate(lame_t lame, int kbit_s) {
+  enum { LEAST_KBIT_S_FOR_A_TAG = 64 };
+  lame_set_brate(lame, kbit_s);
+  if (kbit_s >= LEAST_KBIT_S_FOR_A_TAG) return;
+  lame_set_VBR(lame, vbr_abr);
+  lame_set_VBR_mean_bitrate_kbps(lame, kbit_s);
+  lame_set_VBR_min_bitrate_kbps(lame, kbit_s);
+  lame_set_VBR_max_bitrate_kbps(lame, kbit_s);
+  lame_set_VBR_hard_min(lame, true);
+}
+
 buffer encode_as_mp3(sound *self, int kbit_s) {
   lame_t lame = lame_init();
   if (lame == NULL) dw_fail("memory_limit", "cannot allocate an MP3 encoder");
   lame_set_in_samplerate(lame, sound_rate(self));
   lame_set_num_channels(lame, sound_channels(self));
-  lame_set_brate(lame, kbit_s);
+  set_rate(lame, kbit_s);
   lame_set_quality(lame, EFFORT);
   check(lame_init_params(lame));
 
