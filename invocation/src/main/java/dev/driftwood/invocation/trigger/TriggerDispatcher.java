@@ -22,6 +22,7 @@ import java.util.Queue;
 import java.util.SequencedMap;
 import java.util.Set;
 import java.util.concurrent.Executor;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.LongSupplier;
 import java.util.stream.Collectors;
 
@@ -51,8 +52,14 @@ final class TriggerDispatcher {
         long opensAtNanos;
         OptionalLong lastTurnAtNanos = OptionalLong.empty();
 
+        /** Otherwise all nodes would take their first turns together, however small their shares of the rate. */
+        final double phase = ThreadLocalRandom.current().nextDouble();
+
+        final long madeAtNanos;
+
         SendWindow(long now) {
             opensAtNanos = now;
+            madeAtNanos = now;
         }
 
         boolean isOpen(long now) {
@@ -69,7 +76,9 @@ final class TriggerDispatcher {
         }
 
         private double nanosOverdue(double perSecond, long now) {
-            return lastTurnAtNanos.isEmpty() ? 0 : (now - lastTurnAtNanos.getAsLong()) - 1e9 / perSecond;
+            return lastTurnAtNanos.isEmpty()
+                    ? (now - madeAtNanos) - phase * 1e9 * Math.max(0, 1 / perSecond - 1)
+                    : (now - lastTurnAtNanos.getAsLong()) - 1e9 / perSecond;
         }
     }
 
@@ -110,7 +119,8 @@ final class TriggerDispatcher {
         windows.entrySet()
                 .removeIf(row -> !busy.contains(row.getKey())
                         && row.getValue().sending == 0
-                        && row.getValue().isOpen(now));
+                        && row.getValue().isOpen(now)
+                        && isRested(row.getKey(), row.getValue(), now));
 
         waiting.keySet().forEach(id -> cursors.computeIfAbsent(id, _ -> new QueueCursor(id.subscription(), now)));
 
@@ -145,6 +155,12 @@ final class TriggerDispatcher {
         return waiting.keySet().stream()
                 .map(id -> windows.get(id.subscription()))
                 .anyMatch(window -> window == null || window.isOpen(now));
+    }
+
+    /** A new window may have its turn at once, so an old one is kept until its next is due. */
+    private boolean isRested(long subscription, SendWindow window, long now) {
+        double rate = sender.rateOf(subscription);
+        return rate == 0 || window.hasTurn(rate, now);
     }
 
     private static Map<QueueId, Replica> queuesIn(List<OutboxSummary> outboxes) {

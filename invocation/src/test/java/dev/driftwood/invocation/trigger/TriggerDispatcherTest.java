@@ -90,6 +90,18 @@ class TriggerDispatcherTest {
             () -> now);
 
     @Test
+    void aRateIsKeptThoughEachEventFindsItsQueueEmpty() {
+        rate = 1;
+
+        for (int key = 0; key < 20; key++) {
+            write("box/" + key, 1);
+            runFor(Duration.ofMillis(500));
+        }
+
+        assertThat(sent).hasSize(10);
+    }
+
+    @Test
     void aRateIsKeptAndAPauseSavesUpNoBurst() {
         IntStream.range(0, 200).forEach(key -> write("box/" + key, 1));
         rate = 10;
