@@ -112,7 +112,7 @@ final class NoticeDispatcher {
             Stream.concat(
                             table.due(lane.getId(), lane.getFirstDueMillis(), now + 1),
                             table.due(lane.getId(), now + 2 * NoticeBackoff.LONGEST.toMillis(), Long.MAX_VALUE))
-                    .takeWhile(_ -> hasRoom(window) && home.unsettled.size() < MAX_UNSETTLED)
+                    .takeWhile(_ -> hasRoom(window, home))
                     .filter(notice -> home.unsettled.add(notice.getPosition()))
                     .forEach(notice -> {
                         if (range.contains(InvocationIds.homeOf(notice.getInvocation()))) {
@@ -128,11 +128,14 @@ final class NoticeDispatcher {
                 : OptionalLong.of(lanes.getLast().getId());
     }
 
-    private boolean hasRoom(Window lane) {
+    /** Half of the room is only for lanes with nothing in flight, so a server that begins to hang cannot take it all. */
+    private boolean hasRoom(Window lane, Home home) {
+        int parts = lane.posts == 0 ? 1 : 2;
         return lane.posts < lane.size
                 && lane.bytes < BYTES_OF_A_LANE
-                && ofNode.posts < MAX_POSTS
-                && ofNode.bytes < MAX_BYTES;
+                && home.unsettled.size() < MAX_UNSETTLED / parts
+                && ofNode.posts < MAX_POSTS / parts
+                && ofNode.bytes < MAX_BYTES / parts;
     }
 
     private void count(Window lane, Entry record, int sign) {

@@ -66,6 +66,20 @@ class NoticeDispatcherTest {
             new NoticeDispatcher(this::receive, groups, () -> now, () -> Deadline.after(Duration.ZERO), tasks::add);
 
     @Test
+    void aServerThatBeginsToHangLeavesRoomForAnother() {
+        IntStream.range(0, 100).forEach(clip -> end(5, "http://busy/clips/" + clip + "/"));
+        runFor(Duration.ofSeconds(3), Duration.ofMillis(100));
+        IntStream.range(100, 200).forEach(clip -> end(5, "http://busy/clips/" + clip + "/"));
+        dispatcher.dispatch(List.copyOf(shards.all()));
+        tasks.clear();
+
+        List<String> others = end(3, "http://other/hook");
+        runFor(Duration.ofSeconds(1), Duration.ofMillis(100));
+
+        assertThat(taken).containsAll(others);
+    }
+
+    @Test
     void noticesOutliveTheirRecordsASplitAndAnOutageAndAreThenPostedOnce() {
         isDown = true;
         List<String> ids = end(50, "http://app/hook");
