@@ -218,7 +218,13 @@ function jsonText(value) {
   };
   // A number that was given as raw JSON may have more digits than a double holds.
   const keepDigits = (_, parsed, context) => (typeof parsed === "number" && context ? JSON.rawJSON(context.source) : parsed);
-  return write(JSON.parse(JSON.stringify(value), keepDigits));
+  return write(JSON.parse(JSON.stringify(value, withoutLoss), keepDigits));
+}
+
+/** @type {(name: string, value: unknown) => unknown} By itself, JSON.stringify makes `{}` of a Map or a Set, and `null` of NaN. */
+function withoutLoss(name, value) {
+  if (typeof value === "number" && !Number.isFinite(value)) throw new TypeError(`JSON has no ${value}, which "${name}" is`);
+  return value instanceof Map ? Object.fromEntries(value) : value instanceof Set ? [...value] : value;
 }
 
 /** Percent-encodes everything that a browser or a proxy might otherwise rewrite. */

@@ -11,6 +11,16 @@ import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 
 class JsonTextTest {
+    /** The expected text is that of JSON.stringify in Node.js. */
+    @Test
+    void numbersAndControlCharactersAreWrittenAsJavaScriptWritesThem() {
+        assertThat(JsonText.write(
+                        List.of(1.0, -0.0, 5e-4, 12345678.5, 1e-6, -1.5e-7, 1e20, 1e21, 2e23, 0.1f, "\u001f")))
+                .isEqualTo(
+                        "[1,0,0.0005,12345678.5,0.000001,-1.5e-7,100000000000000000000,1e+21,2e+23,0.1,\"\\u001f\"]");
+        assertThatIllegalArgumentException().isThrownBy(() -> JsonText.write(List.of(Double.NaN)));
+    }
+
     @Test
     void membersAreSortedAtEveryDepthAndListsKeepTheirOrder() {
         var backwards = new TreeMap<>(Map.of("a", 1, "b", 2)).descendingMap();
