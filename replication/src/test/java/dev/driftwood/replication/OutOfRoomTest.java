@@ -20,6 +20,7 @@ import dev.driftwood.replication.wire.DiskLevel;
 import dev.driftwood.replication.wire.Headroom;
 import dev.driftwood.replication.wire.SnapshotFile;
 import dev.driftwood.replication.wire.SnapshotPage;
+import dev.driftwood.testing.ExpectedToFail;
 import java.io.FileOutputStream;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -211,6 +212,26 @@ class OutOfRoomTest {
                     .isEqualTo("saved");
             assertThat(cluster.node(2).query(ByteString.EMPTY, TIME_TO_GO_WRONG.multipliedBy(2)))
                     .isEqualTo("saved");
+        }
+    }
+
+    /** The restart leaves the new leader unaware that its last entry is committed. */
+    @Test
+    @ExpectedToFail(
+            issue = "A disk without a free byte cannot settle a write that is in doubt",
+            with = "Cannot read from")
+    void aMajorityServesReadsThoughOneOfItHasNoFreeByteAndTheLastWriteIsInDoubt() throws Exception {
+        Path disk = Files.createDirectory(folder.resolve("n2"));
+        mountDisk(disk, "size=128m");
+        try (var cluster = clusterWithASavedWrite()) {
+            fill(disk);
+            cluster.node(0).append("more");
+            cluster.node(0).stop();
+            cluster.node(1).stop();
+            cluster.node(1).start();
+
+            assertThat(cluster.node(1).query(ByteString.EMPTY, TIME_TO_GO_WRONG))
+                    .contains("more");
         }
     }
 
