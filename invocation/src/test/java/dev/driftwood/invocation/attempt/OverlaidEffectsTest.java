@@ -319,7 +319,7 @@ class OverlaidEffectsTest {
             AttemptInputs.beforeReading(attempt, store);
         }
 
-        assertThat(asked).containsExactly("lookUp box/summary", "lookUpInTurn box/summary");
+        assertThat(asked).containsExactly("lookUp box/summary", "lookUpInTurn box/summary", "lookUp box/summary");
     }
 
     private KeyHash home() {
