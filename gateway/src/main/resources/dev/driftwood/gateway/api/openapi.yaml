@@ -1225,7 +1225,7 @@ components:
             required: [ready]
             properties:
               ready: {type: boolean}
-              reason: {enum: [joining, waiting_for_witnesses, starved, starting, isolated, lease_expired, warming_up], description: Only if it is not ready}
+              reason: {enum: [joining, waiting_for_witnesses, starved, starting, isolated, lease_expired, damaged, warming_up], description: Only if it is not ready}
               message: {type: string}
 
   schemas:
