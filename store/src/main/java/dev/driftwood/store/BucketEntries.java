@@ -4,6 +4,7 @@ import static dev.driftwood.store.wire.BucketState.DELETED;
 import static dev.driftwood.store.wire.BucketState.OPEN;
 
 import dev.driftwood.base.Deadline;
+import dev.driftwood.replication.RecoveryEpoch;
 import dev.driftwood.store.catalog.Catalog;
 import dev.driftwood.store.catalog.CatalogSection;
 import dev.driftwood.store.catalog.CatalogSection.Entry;
@@ -54,6 +55,15 @@ record BucketEntries(Catalog catalog) implements BucketIds {
     public BucketSighting sightOrLastKnown(String bucket, Deadline deadline) {
         catalog.renewIfQuick(deadline);
         return sightIn(catalog.lastKnown(), bucket);
+    }
+
+    @Override
+    public List<SegmentRevision> revisionsSince(RecoveryEpoch era, Deadline deadline) {
+        CatalogSnapshot latest = catalog.latest(deadline);
+        if (!latest.hasReached(era)) {
+            throw new StoreException.Unavailable("the catalog's mirrors have yet to hear of a revival", null);
+        }
+        return latest.revisions();
     }
 
     @Override

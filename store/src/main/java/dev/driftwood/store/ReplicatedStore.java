@@ -59,6 +59,7 @@ import dev.driftwood.store.shard.KeyEvents;
 import dev.driftwood.store.shard.ObjectMachine;
 import dev.driftwood.store.turn.TurnService;
 import dev.driftwood.store.upkeep.BucketUsageMeter;
+import dev.driftwood.store.upkeep.RevivedCatalogRepair;
 import dev.driftwood.store.upkeep.StaleRowResolver;
 import dev.driftwood.store.upkeep.StoreMaintenance;
 import dev.driftwood.store.wire.LifecycleRules;
@@ -104,6 +105,7 @@ public final class ReplicatedStore implements ObjectStore, AutoCloseable {
     private final BucketVersioning versioning;
     private final LifecycleEnforcer enforcer;
     private final PeriodicTask expiry;
+    private final PeriodicTask catalogRepair;
     private final PeriodicTask usage;
 
     public ReplicatedStore(
@@ -165,6 +167,10 @@ public final class ReplicatedStore implements ObjectStore, AutoCloseable {
         var time = new MajorityClock(transport, maps, InstantSource.system());
         enforcer = new LifecycleEnforcer(shards, lifecycles, time, MonotonicClock.SYSTEM);
         expiry = new PeriodicTask("store-expiry", LifecycleEnforcer.INTERVAL, enforcer);
+        catalogRepair = new PeriodicTask(
+                "store-catalog",
+                RevivedCatalogRepair.INTERVAL,
+                new RevivedCatalogRepair(shards, catalog, MonotonicClock.SYSTEM));
         usage = new PeriodicTask(
                 "store-usage", BucketUsageMeter.INTERVAL, new BucketUsageMeter(shards, MonotonicClock.SYSTEM, meters));
         var permits = new BucketWritePermits(catalog, indexes);
@@ -209,6 +215,7 @@ public final class ReplicatedStore implements ObjectStore, AutoCloseable {
         upkeep.start();
         staleRows.start();
         expiry.start();
+        catalogRepair.start();
         usage.start();
         listings.start();
         readers.remote().start();
@@ -442,6 +449,7 @@ public final class ReplicatedStore implements ObjectStore, AutoCloseable {
         readers.remote().close();
         staleRows.close();
         expiry.close();
+        catalogRepair.close();
         usage.close();
         listings.close();
         upkeep.close();

@@ -423,6 +423,21 @@ class BucketsTest extends StoreScenario {
     }
 
     @Test
+    void aNodeThatStillBelievesInALostBucketAddsNothingBehindTheCollector() {
+        var log = ObjectName.of("accounts", "log");
+        // The rig's map has no epochs, so only a shard's revival starts the collector.
+        rig.log.leaveAReplicaOfTheShardBehind().run();
+        writeToABucketWhoseCreationIsLost(log);
+        a.store().start();
+        eventually().until(() -> !isInTheTable(log));
+        outsider.groups().intercept((_, machine, _) -> failIf(machine.equals(CatalogMachine.ID)));
+
+        assertThatThrownBy(() -> outsider.store().write(textAt(log), Deadline.after(Duration.ofSeconds(3))))
+                .isInstanceOf(StoreException.Unavailable.class);
+        assertThat(isInTheTable(log)).isFalse();
+    }
+
+    @Test
     void aBucketThatIsMadeAgainAtOnceShowsNothingOfItsLostNamesakeInAShardThatWasNotRevived() {
         var log = ObjectName.of("accounts", "folder/log");
         writeToABucketWhoseCreationIsLost(log);

@@ -187,18 +187,9 @@ public final class TriggerCatalog {
     /** Returns once no node would queue or send another event for it, and says whether there was such a trigger. */
     public boolean delete(String name, Predicate<Trigger> mayDelete) {
         var existed = new AtomicBoolean();
-        Deadline deadline = Deadline.after(CHANGE_PATIENCE);
-        boolean isDone = false;
-        while (!isDone) {
-            isDone = catalog.change(deadline, transaction -> {
-                // A revival may have lost a trigger of this name in any slot.
-                if (transaction.rewriteSegmentsFromBeforeRevival()) {
-                    return false;
-                }
-                existed.compareAndSet(false, remove(transaction, name, mayDelete));
-                return true;
-            });
-        }
+        catalog.change(
+                Deadline.after(CHANGE_PATIENCE),
+                transaction -> existed.compareAndSet(false, remove(transaction, name, mayDelete)));
         // This may be the repeat of a call that removed the entry a moment ago and was cut off.
         catalog.awaitOldLeases();
         return existed.get();

@@ -40,8 +40,8 @@ import java.util.function.Function;
  *       published, and has run out by the time that the writer has waited for a lease's length. No message has to reach
  *       the node that holds it, which may be paused or cut off. This needs clocks that run at about the same rate.
  *   <li>The copy is not kept on disk, so a node that restarts has no lease and nothing old to believe.
- *   <li>A primary that an operator has revived may have gone backwards. A node first reads the mirrors, and only then
- *       takes that primary's word or changes anything there.
+ *   <li>A primary that an operator has revived may have gone backwards. No node takes its word until {@link CatalogRecovery}
+ *       has decided what is left. A revived mirror is in no read quorum until it has been brought up to the primary.
  * </ol>
  *
  * A new name needs no such wait, because a node renews its lease before it says that a name is absent.
@@ -189,6 +189,16 @@ public final class Catalog {
         return existed.get();
     }
 
+    /** For after a revival. Gives the mirrors what the primary has, and returns whether all of them have it now. */
+    public boolean mendMirrors(Deadline deadline) {
+        try {
+            var _ = begin(deadline);
+        } catch (NotApplied e) {
+            throw failure(e, false);
+        }
+        return pushToMirrors(CatalogQuorums.MIRRORS.size(), deadline) == CatalogQuorums.MIRRORS.size();
+    }
+
     /** Call it after {@link #change}. It returns once no node would use what that change replaced or removed. */
     public void awaitOldLeases() {
         try {
@@ -210,27 +220,29 @@ public final class Catalog {
     }
 
     private CatalogTransaction begin(Deadline deadline) throws NotApplied {
-        CatalogState primary = replication.revisionsAt(CatalogQuorums.PRIMARY, deadline);
-        replication.recoverIfRevived(primary, deadline);
-        // This changes nothing, unless the primary was revived from a replica that lacked what this node has seen.
-        replication.push(CatalogQuorums.PRIMARY, primary, lastKnown(), deadline);
-        replication.pull(CatalogQuorums.PRIMARY, primary, deadline);
+        CatalogState primary =
+                replication.pullFromPrimary(replication.revisionsAt(CatalogQuorums.PRIMARY, deadline), deadline);
         return new CatalogTransaction(lastKnown(), primary.getLeastNewRevision(), wallClock.instant());
     }
 
     /** It sends each mirror all that it lacks, so every change also mends the mirrors that missed earlier ones. */
     private void publish(Deadline deadline) throws NotApplied {
-        CatalogSnapshot snapshot = lastKnown();
-        int reached = CatalogReplication.poll(CatalogQuorums.MIRRORS, mirror -> {
-                    replication.push(mirror, replication.revisionsAt(mirror, deadline), snapshot, deadline);
-                    return true;
-                })
-                .await(answers -> answers.size() >= CatalogQuorums.MIRRORS_TO_WRITE, deadline)
-                .size();
+        int reached = pushToMirrors(CatalogQuorums.MIRRORS_TO_WRITE, deadline);
         if (reached < CatalogQuorums.MIRRORS_TO_WRITE) {
             throw new NotApplied("only %d of the catalog's %d mirrors answered, and a change needs %d"
                     .formatted(reached, CatalogQuorums.MIRRORS.size(), CatalogQuorums.MIRRORS_TO_WRITE));
         }
+    }
+
+    /** Returns how many have this node's copy, as soon as that is enough. */
+    private int pushToMirrors(int enough, Deadline deadline) {
+        CatalogSnapshot snapshot = lastKnown();
+        return CatalogReplication.poll(CatalogQuorums.MIRRORS, mirror -> {
+                    replication.pushToMirror(mirror, snapshot, deadline);
+                    return true;
+                })
+                .await(answers -> answers.size() >= enough, deadline)
+                .size();
     }
 
     private static Duration pauseAfterConflict() {

@@ -52,6 +52,13 @@ public final class CatalogMachine implements ReplicatedMachine {
                 }
             }
         }
+        if (install.getMendedAfterRevival() > state.getMendedAfterRevival()) {
+            table.put(
+                    REVISIONS,
+                    state.setMendedAfterRevival(install.getMendedAfterRevival())
+                            .build()
+                            .toByteString());
+        }
         return BoolValue.of(isExpected).toByteString();
     }
 

@@ -3,6 +3,7 @@ package dev.driftwood.store.catalog;
 import com.google.protobuf.InvalidProtocolBufferException;
 import dev.driftwood.store.wire.CatalogEntries;
 import dev.driftwood.store.wire.CatalogSegment;
+import java.util.concurrent.ThreadLocalRandom;
 
 /**
  * The entries whose names hash to one of a fixed number of parts. A segment is the unit of replication: it is always
@@ -36,6 +37,20 @@ record CatalogPartition(int number, long revision, long tag, CatalogEntries entr
         } catch (InvalidProtocolBufferException e) {
             throw new IllegalStateException("segment " + wire.getNumber() + " of the catalog is malformed", e);
         }
+    }
+
+    /** The same entries, as the first revision of a later era. */
+    CatalogPartition carriedOverTo(long firstRevision) {
+        return new CatalogPartition(
+                number,
+                firstRevision,
+                tagAfter(tag),
+                entries.toBuilder().addEraEnds(revision).build());
+    }
+
+    /** The random part tells two histories apart. */
+    static long tagAfter(long earlier) {
+        return earlier + ThreadLocalRandom.current().nextLong(1, 1000);
     }
 
     CatalogSegment toWire() {

@@ -8,16 +8,12 @@ import dev.driftwood.replication.GroupCalls;
 import dev.driftwood.replication.GroupFailure;
 import dev.driftwood.replication.NotApplied;
 import dev.driftwood.replication.OutcomeUnknown;
-import dev.driftwood.replication.RecoveryEpoch;
 import dev.driftwood.replication.map.GroupRecipient;
 import dev.driftwood.store.wire.CatalogInstall;
 import dev.driftwood.store.wire.CatalogQuery;
 import dev.driftwood.store.wire.CatalogState;
 import java.util.Collection;
-import java.util.Collections;
 import java.util.List;
-import java.util.Map;
-import java.util.concurrent.atomic.AtomicInteger;
 
 /** This node's copy of the catalog, and the calls that move segments between it and the groups. Thread-safe. */
 final class CatalogReplication {
@@ -28,9 +24,6 @@ final class CatalogReplication {
 
     private final GroupCalls groups;
     private volatile CatalogSnapshot copy = CatalogSnapshot.EMPTY;
-
-    /** The latest of the primary's eras in which this node has read the mirrors. Nothing is lost in the first. */
-    private final AtomicInteger recoveredEra = new AtomicInteger();
 
     CatalogReplication(GroupCalls groups) {
         this.groups = groups;
@@ -58,8 +51,7 @@ final class CatalogReplication {
 
     /** The cluster was restored from a backup while this node ran. Its copy would hide later changes, and overwrite them. */
     private void takeBack(CatalogPartition undone, GroupRecipient group, Deadline deadline) throws NotApplied {
-        CatalogPartition present = query(group, List.of(undone.number()), deadline).getSegmentsList().stream()
-                .map(CatalogPartition::of)
+        CatalogPartition present = fetch(group, List.of(undone.number()), deadline).stream()
                 .findAny()
                 .orElse(CatalogPartition.empty(undone.number()));
         synchronized (this) {
@@ -72,35 +64,43 @@ final class CatalogReplication {
         for (List<Integer> wanted = copy().olderThan(reported);
                 !wanted.isEmpty();
                 wanted = copy().olderThan(reported)) {
-            adopt(query(group, wanted, deadline).getSegmentsList().stream()
-                    .map(CatalogPartition::of)
-                    .toList());
+            adopt(fetch(group, wanted, deadline));
             if (copy().olderThan(reported).equals(wanted)) {
                 throw new NotApplied(group + " has lost revisions that it reported, as a revived group may");
             }
         }
     }
 
-    /**
-     * A primary that was revived from one replica may lack changes that were published. So before this node believes it,
-     * it reads a quorum of the mirrors, once for each revival. That is needless once the primary has committed a change in
-     * its new era, because whoever made that change first gave it what the mirrors had.
-     */
-    void recoverIfRevived(CatalogState primary, Deadline deadline) throws NotApplied {
-        int era = RecoveryEpoch.of(primary.getLeastNewRevision()).number();
-        if (era <= recoveredEra.get() || Collections.max(primary.getRevisionsList()) >= primary.getLeastNewRevision()) {
+    /** As many of these segments as fit into one reply, without those that have never been written. */
+    List<CatalogPartition> fetch(GroupRecipient group, List<Integer> wanted, Deadline deadline) throws NotApplied {
+        return query(group, wanted, deadline).getSegmentsList().stream()
+                .map(CatalogPartition::of)
+                .toList();
+    }
+
+    /** Like {@link #pull}, but a primary that was revived is first {@linkplain CatalogRecovery decided}. Returns its revisions. */
+    CatalogState pullFromPrimary(CatalogState reported, Deadline deadline) throws NotApplied {
+        CatalogState decided =
+                CatalogRecovery.isDecided(reported) ? reported : new CatalogRecovery(groups).decide(deadline);
+        pull(CatalogQuorums.PRIMARY, decided, deadline);
+        return decided;
+    }
+
+    /** Brings a mirror up to the snapshot. One that was revived gets all that the primary has by now, and so counts again. */
+    void pushToMirror(GroupRecipient mirror, CatalogSnapshot snapshot, Deadline deadline) throws NotApplied {
+        CatalogState reported = revisionsAt(mirror, deadline);
+        if (CatalogRecovery.hasLostNothing(reported)) {
+            push(mirror, reported, snapshot, deadline);
             return;
         }
-        Map<GroupRecipient, CatalogState> mirrors = poll(
-                        CatalogQuorums.MIRRORS, mirror -> revisionsAt(mirror, deadline))
-                .await(answers -> CatalogQuorums.isReadQuorum(answers.keySet()), deadline);
-        if (!CatalogQuorums.isReadQuorum(mirrors.keySet())) {
-            throw new NotApplied("the map's group was revived, and only " + mirrors.size() + " mirrors answered");
-        }
-        for (Map.Entry<GroupRecipient, CatalogState> mirror : mirrors.entrySet()) {
-            pull(mirror.getKey(), mirror.getValue(), deadline);
-        }
-        recoveredEra.accumulateAndGet(era, Math::max);
+        var _ = pullFromPrimary(revisionsAt(CatalogQuorums.PRIMARY, deadline), deadline);
+        push(mirror, reported, copy(), deadline);
+        installUntilCertain(
+                mirror,
+                CatalogInstall.newBuilder()
+                        .setMendedAfterRevival(CatalogRecovery.revivalOf(reported))
+                        .build(),
+                deadline);
     }
 
     /** Brings a group that has reported these revisions up to the snapshot. */

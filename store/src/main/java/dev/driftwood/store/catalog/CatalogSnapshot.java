@@ -55,6 +55,11 @@ public final class CatalogSnapshot {
         return segments.stream().map(CatalogSnapshot::revisionOf).toList();
     }
 
+    /** Whether it has nothing that was lost before that era of the primary. */
+    public boolean hasReached(RecoveryEpoch era) {
+        return segments.stream().allMatch(segment -> segment.revision() >= era.firstIndex());
+    }
+
     private static SegmentRevision revisionOf(CatalogPartition segment) {
         return SegmentRevision.newBuilder()
                 .setSegment(segment.number())
@@ -91,11 +96,10 @@ public final class CatalogSnapshot {
         return new CatalogSnapshot(List.copyOf(merged));
     }
 
-    /** The segments from the primary's present era that it has not got, if it was asked after this snapshot was taken. */
+    /** The segments of its present era or a later one that the primary has not got, if it was asked after this snapshot was taken. */
     List<CatalogPartition> undoneAt(CatalogState primary) {
         return segments.stream()
-                .filter(segment ->
-                        RecoveryEpoch.of(segment.revision()).equals(RecoveryEpoch.of(primary.getLeastNewRevision())))
+                .filter(segment -> segment.revision() >= primary.getLeastNewRevision())
                 .filter(segment -> segment.revision() >= primary.getRevisions(segment.number())
                         && segment.tag() != primary.getTags(segment.number()))
                 .toList();

@@ -16,7 +16,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 
@@ -100,27 +99,13 @@ public final class CatalogTransaction {
         return revision;
     }
 
-    /** Returns whether there was such an entry. One that a revival has lost, and that a node remembers, goes too. */
+    /** Returns whether there was such an entry. */
     public <T extends MessageLite> boolean remove(CatalogSection<T> section, String name) {
         boolean exists = get(section, name).isPresent();
-        if (exists || predatesRevival(base.segment(CatalogPartition.numberFor(section.keyOf(name))))) {
+        if (exists) {
             edit(section.keyOf(name)).removeEntries(section.keyOf(name));
         }
         return exists;
-    }
-
-    /**
-     * A node may remember a state of a segment that a revival has lost, and would bring it back unless the segment has been written
-     * since. This writes some of those that have not, and returns false if none is left. Write nothing else if it returns true.
-     */
-    public boolean rewriteSegmentsFromBeforeRevival() {
-        List<Integer> old = IntStream.range(0, CatalogPartition.COUNT)
-                .filter(number -> predatesRevival(base.segment(number)))
-                .limit(MAX_SEGMENTS_WRITTEN)
-                .boxed()
-                .toList();
-        old.forEach(this::edit);
-        return !old.isEmpty();
     }
 
     /** Entries may always be removed, or given a value that is no larger, so a full catalog can be emptied. */
@@ -146,24 +131,12 @@ public final class CatalogTransaction {
     }
 
     private CatalogEntries.Builder edit(String key) {
-        return edit(CatalogPartition.numberFor(key));
-    }
-
-    private CatalogEntries.Builder edit(int number) {
+        int number = CatalogPartition.numberFor(key);
         dependOn(number);
         if (!written.containsKey(number) && written.size() == MAX_SEGMENTS_WRITTEN) {
             throw new IllegalStateException("a transaction may write " + MAX_SEGMENTS_WRITTEN + " entries");
         }
-        return written.computeIfAbsent(number, _ -> successorOf(base.segment(number)));
-    }
-
-    private CatalogEntries.Builder successorOf(CatalogPartition segment) {
-        CatalogEntries.Builder next = segment.entries().toBuilder();
-        return predatesRevival(segment) ? next.addEraEnds(segment.revision()) : next;
-    }
-
-    private boolean predatesRevival(CatalogPartition segment) {
-        return segment.revision() < leastNewRevision;
+        return written.computeIfAbsent(number, _ -> base.segment(number).entries().toBuilder());
     }
 
     private void dependOn(int number) {
@@ -174,10 +147,9 @@ public final class CatalogTransaction {
         return Math.max(base.segment(number).revision() + 1, leastNewRevision);
     }
 
-    /** It rises with the revision whatever the clocks say. The random part tells two histories apart if a clock was far ahead. */
+    /** It rises with the revision whatever the clocks say. */
     private long nextTag(int number) {
         long micros = TimeUnit.MILLISECONDS.toMicros(now.toEpochMilli());
-        return Math.max(base.segment(number).tag(), micros)
-                + ThreadLocalRandom.current().nextLong(1, 1000);
+        return CatalogPartition.tagAfter(Math.max(base.segment(number).tag(), micros));
     }
 }

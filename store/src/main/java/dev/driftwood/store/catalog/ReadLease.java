@@ -169,10 +169,11 @@ final class ReadLease implements LeaseSource {
         }
         CatalogState primary = answers.get(CatalogQuorums.PRIMARY);
         if (primary != null) {
-            replication.recoverIfRevived(primary, deadline);
-        }
-        for (Map.Entry<GroupRecipient, CatalogState> answer : answers.entrySet()) {
-            replication.pull(answer.getKey(), answer.getValue(), deadline);
+            var _ = replication.pullFromPrimary(primary, deadline);
+        } else {
+            for (Map.Entry<GroupRecipient, CatalogState> answer : answers.entrySet()) {
+                replication.pull(answer.getKey(), answer.getValue(), deadline);
+            }
         }
         // The primary is always asked again, because one answer from it saves asking any mirror.
         var next = new HashSet<>(answers.containsKey(CatalogQuorums.PRIMARY) ? Set.of() : answers.keySet());
@@ -181,7 +182,13 @@ final class ReadLease implements LeaseSource {
     }
 
     private Map<GroupRecipient, CatalogState> ask(Collection<GroupRecipient> groups, Deadline deadline) {
-        return CatalogReplication.poll(groups, group -> replication.revisionsAt(group, deadline))
+        return CatalogReplication.poll(groups, group -> {
+                    CatalogState state = replication.revisionsAt(group, deadline);
+                    if (!group.equals(CatalogQuorums.PRIMARY) && !CatalogRecovery.hasLostNothing(state)) {
+                        throw new NotApplied("its shard was revived, and it may lack changes");
+                    }
+                    return state;
+                })
                 .await(answers -> CatalogQuorums.isReadQuorum(answers.keySet()), deadline);
     }
 }

@@ -1,7 +1,11 @@
 package dev.driftwood.store.peer;
 
 import dev.driftwood.base.Deadline;
+import dev.driftwood.replication.RecoveryEpoch;
+import dev.driftwood.store.object.StoreException;
 import dev.driftwood.store.wire.BucketSighting;
+import dev.driftwood.store.wire.SegmentRevision;
+import java.util.List;
 
 /** Tells apart the buckets that have had one name. */
 public interface BucketIds {
@@ -10,6 +14,13 @@ public interface BucketIds {
 
     /** The same if the catalog answers soon, and otherwise what this node has seen. */
     BucketSighting sightOrLastKnown(String bucket, Deadline deadline);
+
+    /**
+     * The state of every segment of the catalog, from that era or a later one. No later sighting on this node is older.
+     *
+     * @throws StoreException.Unavailable if only an earlier one can be had
+     */
+    List<SegmentRevision> revisionsSince(RecoveryEpoch era, Deadline deadline);
 
     /** The id in this node's copy of the catalog, which may be of any age, or else 0. It never blocks. */
     long lastKnownId(String bucket);

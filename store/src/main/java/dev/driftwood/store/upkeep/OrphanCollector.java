@@ -15,12 +15,15 @@ import dev.driftwood.store.shard.WriteCommands;
 import dev.driftwood.store.wire.Applied;
 import dev.driftwood.store.wire.BucketSighting;
 import dev.driftwood.store.wire.Command;
+import dev.driftwood.store.wire.RestoreFences;
 import dev.driftwood.store.wire.Several;
 import dev.driftwood.store.wire.Version;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.BiPredicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -31,6 +34,9 @@ import org.slf4j.LoggerFactory;
  *
  * <p><b>Why it is safe.</b> It deletes only what was deleted before, or has just been copied to a bucket of its own. The delete names
  * the version, so it hits no later one.
+ *
+ * <p><b>Why once is enough.</b> A pass begins by fencing the shard, so a node that still believes in a lost bucket adds nothing
+ * behind it. An object that cannot be moved yet holds up no other, and has the pass repeated.
  */
 final class OrphanCollector implements PeriodicTask.Round {
     private static final Logger log = LoggerFactory.getLogger(OrphanCollector.class);
@@ -42,9 +48,15 @@ final class OrphanCollector implements PeriodicTask.Round {
     private final BiPredicate<String, Version> recover;
     private final Map<ShardId, Cursor> cursors = new HashMap<>();
 
-    /** @param after the last row that is done, or nothing once all are */
-    private record Cursor(RecoveryEpoch era, Optional<ByteString> after) {
-        static final Cursor NEVER_REVIVED = new Cursor(new RecoveryEpoch(0), Optional.empty());
+    /** The shards whose present pass has left an orphan behind. */
+    private final Set<ShardId> unfinished = new HashSet<>();
+
+    /**
+     * @param eras those of the shard and of the catalog, added up, which rises whenever either does
+     * @param after the last row that is done, or nothing once all are
+     */
+    private record Cursor(int eras, Optional<ByteString> after) {
+        static final Cursor NEVER_REVIVED = new Cursor(0, Optional.empty());
     }
 
     private record Batch(ShardView.Versions suspects, long clock) {}
@@ -69,13 +81,15 @@ final class OrphanCollector implements PeriodicTask.Round {
     }
 
     private void collectIn(ShardId shard) throws GroupFailure {
-        // Every revival takes a later era than all before it, so the later of the two changes whenever either does.
-        var era = new RecoveryEpoch(Math.max(
-                RecoveryEpoch.of(shards.appliedHere(shard)).number(),
-                shards.epochOfCatalog().number()));
+        RecoveryEpoch catalogsEra = shards.epochOfCatalog();
+        int eras = RecoveryEpoch.of(shards.appliedHere(shard)).number() + catalogsEra.number();
         Cursor cursor = cursors.getOrDefault(shard, Cursor.NEVER_REVIVED);
-        if (cursor.era().number() < era.number()) {
-            cursor = new Cursor(era, Optional.of(ByteString.EMPTY));
+        if (cursor.eras() < eras) {
+            Deadline deadline = Deadline.after(PATIENCE);
+            var fences = RestoreFences.newBuilder().addAllLeast(buckets.revisionsSince(catalogsEra, deadline));
+            var _ = shards.propose(
+                    shard, Command.newBuilder().setRestoreFences(fences).build(), deadline);
+            cursor = new Cursor(eras, Optional.of(ByteString.EMPTY));
         }
         while (cursor.after().isPresent() && !Thread.currentThread().isInterrupted()) {
             ByteString after = cursor.after().get();
@@ -86,8 +100,21 @@ final class OrphanCollector implements PeriodicTask.Round {
             if (batch.isEmpty() || !deleteOrphans(shard, batch.get())) {
                 return;
             }
-            cursor = new Cursor(cursor.era(), batch.get().suspects().lastSeen());
+            cursor = new Cursor(cursor.eras(), batch.get().suspects().lastSeen());
             cursors.put(shard, cursor);
+        }
+        if (cursor.after().isEmpty() && unfinished.remove(shard)) {
+            cursors.remove(shard);
+        }
+    }
+
+    private boolean recover(ShardId shard, String name, Version version) {
+        try {
+            return recover.test(name, version);
+        } catch (StoreException failure) {
+            log.debug("{} is left to the next pass: {}", name, failure.getMessage());
+            unfinished.add(shard);
+            return false;
         }
     }
 
@@ -104,7 +131,7 @@ final class OrphanCollector implements PeriodicTask.Round {
             BucketSighting bucket = sightings.computeIfAbsent(
                     BucketIds.bucketOf(name), each -> buckets.sight(each, Deadline.after(PATIENCE)));
             if (OrphanedObjects.isOfADeletedBucket(version, bucket)
-                    || (OrphanedObjects.isHidden(version, bucket) && recover.test(name, version))) {
+                    || (OrphanedObjects.isHidden(version, bucket) && recover(shard, name, version))) {
                 deletes.addCommands(
                         Command.newBuilder().setWrite(WriteCommands.deletionForGoodOf(name, version, batch.clock())));
             }

@@ -371,9 +371,11 @@ class CatalogTest {
         new Node().catalog.remove(NUMBERS, "revoked", patiently());
         revivePrimaryFrom(survivor);
 
-        assertThat(new Node().get("revoked", patiently())).isEmpty();
         assertThatThrownBy(() -> new Node().reaching(withPrimary(List.of())).get("revoked", briefly()))
                 .isInstanceOf(StoreException.Unavailable.class);
+        assertThat(new Node().get("revoked", patiently())).isEmpty();
+        assertThat(new Node().reaching(withPrimary(List.of())).get("revoked", patiently()))
+                .isEmpty();
     }
 
     @Test
