@@ -9,9 +9,9 @@ import dev.driftwood.replication.revival.RevivalPlan;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 
 /** Every group in the cluster, from any node, whether or not it holds a replica. Calls block until their deadline. */
 public interface Groups extends GroupCalls {
@@ -55,8 +55,8 @@ public interface Groups extends GroupCalls {
      */
     void promoteWhen(Predicate<Replica> condition);
 
-    /** Has this node say that it is {@linkplain ReplicaHealthReport#isBehind behind} while the condition holds. It must not block. */
-    default void behindWhen(BooleanSupplier condition) {}
+    /** Has this node's {@link ReplicaHealthReport} say this of its files. It must not block. */
+    default void reportFiles(Supplier<FileHoldings> holdings) {}
 
     /**
      * Says that this node is taking in what its replicas lack, so that moves to it are not called off.

@@ -63,7 +63,6 @@ public final class RatisGroups implements Groups, AutoCloseable {
 
     private final List<Consumer<Replica>> appliedListeners = new CopyOnWriteArrayList<>();
     private final List<Predicate<Replica>> promotionConditions = new CopyOnWriteArrayList<>();
-    private final List<BooleanSupplier> behindConditions = new CopyOnWriteArrayList<>();
     private final ReplicaHost host;
     private final LocalReplicas replicas;
     private final RevivalService revivals;
@@ -71,6 +70,7 @@ public final class RatisGroups implements Groups, AutoCloseable {
     private final ReplicaMaintenance upkeep;
     private final PeriodicTask collector;
     private volatile BooleanSupplier isCold = () -> false;
+    private volatile Supplier<FileHoldings> fileHoldings = () -> FileHoldings.NO_FILES;
     private boolean closed;
 
     /**
@@ -301,8 +301,8 @@ public final class RatisGroups implements Groups, AutoCloseable {
     }
 
     @Override
-    public void behindWhen(BooleanSupplier condition) {
-        behindConditions.add(condition);
+    public void reportFiles(Supplier<FileHoldings> holdings) {
+        fileHoldings = holdings;
     }
 
     @Override
@@ -313,11 +313,12 @@ public final class RatisGroups implements Groups, AutoCloseable {
     @Override
     public ReplicaHealthReport holding() {
         DiskLevel disk = host.reserve().level();
+        FileHoldings files = fileHoldings.get();
         boolean isBehind = disk == DiskLevel.FULL
                 || !isReady()
                 || replicas.isWaitingForRoom()
                 || replicas.countUnmended() > 0
-                || behindConditions.stream().anyMatch(BooleanSupplier::getAsBoolean);
+                || files.lacksSome();
         ClusterMap map = host.maps().current();
         boolean lacksLeader = replicas.all().stream()
                 .anyMatch(replica -> replica.leader().isEmpty()
@@ -328,7 +329,12 @@ public final class RatisGroups implements Groups, AutoCloseable {
                 .flatMap(replica -> replica.votersBehind().stream())
                 .collect(Collectors.toUnmodifiableSet());
         return new ReplicaHealthReport(
-                disk != DiskLevel.ROOMY, isBehind, replicas.headway().isBeingMade(), lacksLeader, followersBehind);
+                disk != DiskLevel.ROOMY,
+                isBehind,
+                replicas.headway().isBeingMade(),
+                lacksLeader,
+                followersBehind,
+                files);
     }
 
     /** Hands each group that this node leads to another voter, so that stopping costs no election. It leads no more. */

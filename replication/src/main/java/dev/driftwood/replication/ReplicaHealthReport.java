@@ -17,6 +17,8 @@ public record ReplicaHealthReport(
         boolean isBehind,
         boolean isReceiving,
         boolean lacksLeader,
-        Set<NodeId> followersBehind) {
-    public static final ReplicaHealthReport WELL = new ReplicaHealthReport(false, false, false, false, Set.of());
+        Set<NodeId> followersBehind,
+        FileHoldings files) {
+    public static final ReplicaHealthReport WELL =
+            new ReplicaHealthReport(false, false, false, false, Set.of(), FileHoldings.NO_FILES);
 }

@@ -204,7 +204,7 @@ public final class ReplicatedStore implements ObjectStore, AutoCloseable {
         groups.register(new IndexMachine());
         groups.register(new OutboxMachine(KeyEvents::visitHeads));
         groups.promoteWhen(upkeep::isFit);
-        groups.behindWhen(upkeep::lacksFiles);
+        groups.reportFiles(upkeep::holdings);
     }
 
     LifecycleEnforcer lifecycleEnforcer() {

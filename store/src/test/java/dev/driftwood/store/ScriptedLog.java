@@ -5,6 +5,7 @@ import dev.driftwood.base.Deadline;
 import dev.driftwood.net.identity.NodeId;
 import dev.driftwood.replication.ApplyContext;
 import dev.driftwood.replication.CommittedMembers;
+import dev.driftwood.replication.FileHoldings;
 import dev.driftwood.replication.Groups;
 import dev.driftwood.replication.MachineId;
 import dev.driftwood.replication.MemoryTable;
@@ -37,10 +38,10 @@ import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.BiFunction;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 
 /** One shard's log, shared by every node of a test, whose roster and failures are whatever the test says. */
 final class ScriptedLog {
@@ -224,7 +225,7 @@ final class ScriptedLog {
         private Predicate<Replica> promotion = _ -> true;
         private volatile Interceptor interceptor = (_, _, _) -> {};
         private volatile Runnable beforeLocalRead = () -> {};
-        private BooleanSupplier behind = () -> false;
+        private Supplier<FileHoldings> holdings = () -> FileHoldings.NO_FILES;
         private volatile boolean leads;
 
         View(NodeId self) {
@@ -245,12 +246,16 @@ final class ScriptedLog {
         }
 
         boolean isBehind() {
-            return behind.getAsBoolean();
+            return files().lacksSome();
+        }
+
+        FileHoldings files() {
+            return holdings.get();
         }
 
         @Override
-        public void behindWhen(BooleanSupplier condition) {
-            behind = condition;
+        public void reportFiles(Supplier<FileHoldings> source) {
+            holdings = source;
         }
 
         boolean mayBePromoted() {

@@ -210,6 +210,10 @@ final class StoreRig implements AutoCloseable {
         members.replaceAll(member -> member.id().equals(node.id()) ? member.withLost(true) : member);
     }
 
+    void drain(Node node) {
+        members.replaceAll(member -> member.id().equals(node.id()) ? member.withDraining(true) : member);
+    }
+
     void declareReturned(Node node) {
         members.replaceAll(member -> member.id().equals(node.id()) ? member.withLost(false) : member);
     }

@@ -69,7 +69,7 @@ public final class DrainCommand implements Runnable {
     }
 
     private String describe(ClusterStatus.Node node) {
-        String holds = name + " still holds " + node.replicas() + " replicas";
+        String holds = name + " still holds " + (node.replicas() > 0 ? node.replicas() + " replicas" : "data");
         return node.drainObstacles().isEmpty()
                 ? holds
                 : holds + ". It waits because " + String.join("; ", node.drainObstacles());
@@ -81,7 +81,12 @@ public final class DrainCommand implements Runnable {
     private Optional<ClusterStatus.Node> stillHolding(NodeClient client) {
         try {
             String reply = client.send("GET", "/v1/cluster").orThrow().text();
-            return Json.parse(reply, ClusterStatus.class).nodes().stream()
+            ClusterStatus status = Json.parse(reply, ClusterStatus.class);
+            if (status.nodes().isEmpty()) {
+                throw new CommandException(
+                        "The node that answered has not joined the cluster, and cannot say what " + name + " holds.");
+            }
+            return status.nodes().stream()
                     .filter(node -> node.name().equals(name) && !node.state().equals("drained"))
                     .findFirst();
         } catch (CommandException | RequestException e) {

@@ -96,8 +96,12 @@ public final class StatusCommand implements Runnable {
         if (status.shards() == 0) {
             return "This node has not joined a cluster yet. Its log says what it is waiting for.";
         }
+        int lostFiles = status.nodes().stream()
+                .mapToInt(ClusterStatus.Node::lostFiles)
+                .max()
+                .orElse(0);
         String shards = status.settled()
-                ? "All are whole, and none is moving."
+                ? (lostFiles == 0 ? "All are whole, and none is moving." : "All have their nodes, and none is moving.")
                 : "Not settled: %d groups miss a node, and %d are moving."
                         .formatted(status.degraded(), status.moving());
         boolean isStuck = status.moving() == 0
@@ -112,6 +116,10 @@ public final class StatusCommand implements Runnable {
                     status.nodes().stream().anyMatch(node -> !node.waitingFor().isEmpty())
                             ? " A node waits for its witnesses."
                             : " Not every group is known to have a leader yet, or a move or split is about to begin.";
+        }
+        if (lostFiles > 0) {
+            shards += " Lost files: %d or more. Their objects cannot be read whole, so write them again or delete them."
+                    .formatted(lostFiles);
         }
         return "%d shards. %s The map is on %s."
                 .formatted(status.shards(), shards, String.join(", ", status.mapGroup()));

@@ -22,8 +22,10 @@ import dev.driftwood.replication.map.Member;
 import dev.driftwood.replication.map.wire.MapUpdate;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -102,6 +104,9 @@ final class ClusterController implements AutoCloseable {
                     .addAllBehind(names(failureDetector.behind()))
                     .addAllShortOfRoom(names(attendance.shunned().shortOfRoom()))
                     .addAllStalled(names(attendance.shunned().stalled()))
+                    .addAllLackingFiles(names(failureDetector.lackingFiles()))
+                    .putAllLostFiles(failureDetector.lostFiles().entrySet().stream()
+                            .collect(Collectors.toMap(each -> each.getKey().toString(), Map.Entry::getValue)))
                     .setConclusive(failureDetector.isConclusive())
                     .build();
         }

@@ -12,6 +12,7 @@ import dev.driftwood.replication.map.ShardId;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
 
@@ -31,7 +32,8 @@ public record ClusterStatus(
      * @param replicas the shards in which it votes
      * @param leaders the shards that prefer it as their leader
      * @param waitingFor the witnesses without which it does not vote, if it is waiting
-     * @param drainObstacles what keeps its replicas from moving away, if they should
+     * @param drainObstacles what keeps its replicas and files from moving away, if they should
+     * @param lostFiles files of its shards that no storage node has whole. It counts up to 1,024 for each shard
      */
     public record Node(
             String name,
@@ -43,7 +45,8 @@ public record ClusterStatus(
             int replicas,
             int leaders,
             List<String> waitingFor,
-            List<String> drainObstacles) {}
+            List<String> drainObstacles,
+            int lostFiles) {}
 
     static ClusterStatus of(
             ClusterMap map,
@@ -52,6 +55,7 @@ public record ClusterStatus(
             Map<NodeId, List<String>> waiting,
             Set<NodeId> behind,
             PlacementExclusions placementExclusions,
+            FileCensus files,
             boolean isRollCallConclusive) {
         Predicate<NodeId> absent = node -> suspects.contains(node)
                 || behind.contains(node)
@@ -64,6 +68,7 @@ public record ClusterStatus(
                 && moving == 0
                 && degraded == 0
                 && waiting.isEmpty()
+                && files.stillNeeded().isEmpty()
                 && map.members().stream()
                         .allMatch(member -> member.takesReplicas()
                                 || map.groupsOn(member.id()).isEmpty())
@@ -82,12 +87,18 @@ public record ClusterStatus(
                                 member,
                                 healthOf(member.id(), suspects, isStarved, behind),
                                 waiting.getOrDefault(member.id(), List.of()),
-                                new DrainObstacles(map, suspects, placementExclusions).of(member)))
+                                new DrainObstacles(map, suspects, placementExclusions).of(member),
+                                files))
                         .toList());
     }
 
     private static Node describe(
-            ClusterMap map, Member member, String health, List<String> waitingFor, List<String> drainObstacles) {
+            ClusterMap map,
+            Member member,
+            String health,
+            List<String> waitingFor,
+            List<String> drainObstacles,
+            FileCensus files) {
         NodeId id = member.id();
         List<GroupPlacement> shards = map.groupsOn(id).stream()
                 .filter(group -> group.id() instanceof ShardId)
@@ -98,19 +109,22 @@ public record ClusterStatus(
                 member.role().name().toLowerCase(Locale.ROOT),
                 member.rack(),
                 member.address().toString(),
-                waitingFor.isEmpty() ? stateOf(map, member, health) : "waiting",
+                waitingFor.isEmpty() ? stateOf(map, member, health, files) : "waiting",
                 count(shards, group -> group.voters().contains(id)),
                 count(shards, group -> group.preferredLeader().equals(id)),
                 waitingFor,
-                drainObstacles);
+                Optional.ofNullable(files.stillNeeded().get(id)).map(List::of).orElse(drainObstacles),
+                files.lost().getOrDefault(id, 0));
     }
 
-    private static String stateOf(ClusterMap map, Member member, String health) {
+    private static String stateOf(ClusterMap map, Member member, String health, FileCensus files) {
         if (member.lost()) {
             return "lost";
         }
         if (member.draining()) {
-            return map.groupsOn(member.id()).isEmpty() ? "drained" : "draining";
+            return map.groupsOn(member.id()).isEmpty() && !files.stillNeeded().containsKey(member.id())
+                    ? "drained"
+                    : "draining";
         }
         return health;
     }

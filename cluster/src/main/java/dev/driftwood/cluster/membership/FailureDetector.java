@@ -56,6 +56,9 @@ final class FailureDetector {
     private Set<NodeId> impaired = Set.of();
 
     private Set<NodeId> behind = Set.of();
+    private Set<NodeId> lackingEntries = Set.of();
+    private Set<NodeId> lackingFiles = Set.of();
+    private Map<NodeId, Integer> lostFiles = Map.of();
     private Set<NodeId> leadingSomeBehind = Set.of();
     private Set<NodeId> lackingLeaders = Set.of();
     private Set<NodeId> shortOfRoom = Set.of();
@@ -85,6 +88,14 @@ final class FailureDetector {
         return behind;
     }
 
+    Set<NodeId> lackingFiles() {
+        return lackingFiles;
+    }
+
+    Map<NodeId, Integer> lostFiles() {
+        return lostFiles;
+    }
+
     /** Whether {@link #behind} is all of them. Only a group's leader knows who is behind in it. */
     boolean isConclusive() {
         return hasCalledAll && lackingLeaders.isEmpty();
@@ -108,12 +119,7 @@ final class FailureDetector {
         unfitness.record(map, fit, length, hasMajority);
         lastRoundNanos = now;
         impaired = saying(replies, reply -> reply.getStarved() || reply.getSlowDisk() || reply.getWaiting());
-        behind = Stream.concat(
-                        saying(replies, SyncReply::getBehind).stream(),
-                        replies.values().stream()
-                                .flatMap(reply -> reply.getFollowersBehindList().stream())
-                                .map(NodeId::parse))
-                .collect(Collectors.toUnmodifiableSet());
+        noteWhoIsBehind(replies);
         leadingSomeBehind = saying(replies, reply -> reply.getFollowersBehindCount() > 0);
         lackingLeaders = saying(replies, SyncReply::getLacksLeader);
         shortOfRoom = saying(replies, SyncReply::getShortOfRoom);
@@ -129,6 +135,23 @@ final class FailureDetector {
                 new PlacementExclusions(shortOfRoom, stalls.stalled()));
     }
 
+    /** A node learns which files it has missed only from the entries, so it stays behind until it is asked again after it has those. */
+    private void noteWhoIsBehind(Map<Member, SyncReply> replies) {
+        Set<NodeId> lackedEntries = lackingEntries;
+        lackingEntries = replies.values().stream()
+                .flatMap(reply -> reply.getFollowersBehindList().stream())
+                .map(NodeId::parse)
+                .collect(Collectors.toUnmodifiableSet());
+        behind = Stream.of(saying(replies, SyncReply::getBehind), lackingEntries, lackedEntries)
+                .flatMap(Set::stream)
+                .collect(Collectors.toUnmodifiableSet());
+        lackingFiles = saying(replies, SyncReply::getLacksFiles);
+        lostFiles = replies.entrySet().stream()
+                .filter(each -> each.getValue().getLostFiles() > 0)
+                .collect(Collectors.toUnmodifiableMap(
+                        each -> each.getKey().id(), each -> each.getValue().getLostFiles()));
+    }
+
     private static Set<NodeId> saying(Map<Member, SyncReply> replies, Predicate<SyncReply> yes) {
         return replies.entrySet().stream()
                 .filter(each -> yes.test(each.getValue()))
@@ -142,6 +165,7 @@ final class FailureDetector {
                         unfitness.silent(),
                         impaired,
                         behind,
+                        lostFiles.keySet(),
                         leadingSomeBehind,
                         lackingLeaders,
                         shortOfRoom,

@@ -132,6 +132,9 @@ final class MapGossip implements AutoCloseable {
                 .setNode(transport.self().toString())
                 .setShortOfRoom(own.isShortOfRoom())
                 .setBehind(own.isBehind())
+                .setLacksFiles(own.files().lacksSome())
+                .setLostFiles(own.files().lost())
+                .setFilesAreSpare(own.files().areAllSpare())
                 .setReceiving(own.isReceiving())
                 .setLacksLeader(own.lacksLeader())
                 .addAllFollowersBehind(

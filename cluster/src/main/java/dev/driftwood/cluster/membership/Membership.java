@@ -163,6 +163,9 @@ public final class Membership implements AutoCloseable {
         Absentees found = rollCall.orElse(Absentees.getDefaultInstance());
         var placementExclusions =
                 new PlacementExclusions(nodes(found.getShortOfRoomList()), nodes(found.getStalledList()));
+        List<Member> emptied = FileCensus.emptiedIn(map).stream()
+                .filter(member -> !suspects.contains(member.id()))
+                .toList();
         return ClusterStatus.of(
                 map,
                 suspects,
@@ -170,6 +173,7 @@ public final class Membership implements AutoCloseable {
                 waiting,
                 nodes(found.getBehindList()),
                 placementExclusions,
+                FileCensus.of(map, FanOut.ask(emptied, gossip::call), found),
                 found.getConclusive());
     }
 

@@ -180,7 +180,8 @@ final class SimulatedCluster {
     }
 
     ClusterStatus status() {
-        return ClusterStatus.of(map, Set.of(), _ -> false, Map.of(), Set.of(), placementExclusions, true);
+        return ClusterStatus.of(
+                map, Set.of(), _ -> false, Map.of(), Set.of(), placementExclusions, FileCensus.ALL_WHOLE, true);
     }
 
     IntSummaryStatistics perWorkingNode(ToIntFunction<ClusterStatus.Node> measure) {

@@ -6,6 +6,7 @@ import dev.driftwood.base.Deadline;
 import dev.driftwood.base.load.DiskLoad;
 import dev.driftwood.net.identity.NodeId;
 import dev.driftwood.net.transport.CallFailed;
+import dev.driftwood.net.transport.ParallelPeerQuery;
 import dev.driftwood.net.transport.RpcPayload;
 import dev.driftwood.net.transport.Transport;
 import dev.driftwood.replication.liveness.LinkThroughput;
@@ -15,6 +16,7 @@ import dev.driftwood.replication.map.GroupPlacement;
 import dev.driftwood.replication.map.KeyHash;
 import dev.driftwood.replication.map.MapCache;
 import dev.driftwood.replication.map.Member;
+import dev.driftwood.replication.map.Role;
 import dev.driftwood.replication.map.ShardId;
 import dev.driftwood.store.meter.StoreCounter;
 import dev.driftwood.store.wire.FileReply;
@@ -29,8 +31,11 @@ import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
 
 /**
  * Gets up to a chunk of a file from the nearest other holder that has it. It chooses again every time, so a holder that
@@ -173,6 +178,30 @@ public final class ChunkFetcher {
         } catch (CallFailed _) {
             return false;
         }
+    }
+
+    /** @param isComplete every storage node that is not declared lost has answered */
+    public record Search(Set<NodeId> holders, boolean isComplete) {}
+
+    /** Asks every member but these whether it has anything of the file. A compute node may once have stored it. */
+    public Search searchBeyond(Set<NodeId> asked, StoredFile file) {
+        List<Member> others = maps.current().members().stream()
+                .filter(member -> !member.lost()
+                        && !asked.contains(member.id())
+                        && !member.id().equals(transport.self()))
+                .toList();
+        Deadline deadline = Deadline.after(PATIENCE_WITH_A_COPY);
+        Map<NodeId, Status> answers = ParallelPeerQuery.<NodeId, Status>of(
+                        others.stream().map(Member::id).filter(this::isPresent).toList(),
+                        node -> transport
+                                .call(node, FileService.SEEK, file, deadline)
+                                .getStatus())
+                .await(_ -> false, deadline);
+        return new Search(
+                answers.keySet().stream()
+                        .filter(node -> answers.get(node) != Status.ABSENT)
+                        .collect(Collectors.toSet()),
+                others.stream().allMatch(member -> member.role() != Role.STORAGE || answers.containsKey(member.id())));
     }
 
     /** Asks a node that has a cached copy. */

@@ -25,6 +25,7 @@ import dev.driftwood.replication.map.GroupRecipient;
 import dev.driftwood.replication.map.HashRange;
 import dev.driftwood.replication.map.KeyHash;
 import dev.driftwood.replication.map.MapCache;
+import dev.driftwood.replication.map.Member;
 import dev.driftwood.replication.map.ShardId;
 import dev.driftwood.store.object.MultipartId;
 import dev.driftwood.store.object.ObjectName;
@@ -91,6 +92,18 @@ public final class ShardClient {
 
     public boolean areKnown() {
         return maps.current().isFounded();
+    }
+
+    /** Whether this node's map has that node draining, and in no group any more. */
+    public boolean haveAllLeft(NodeId leaver) {
+        ClusterMap map = maps.current();
+        return map.member(leaver).filter(Member::draining).isPresent()
+                && map.groupsOn(leaver).isEmpty();
+    }
+
+    /** By this node's map. */
+    public Set<NodeId> votersFor(Ticket file) {
+        return Set.copyOf(maps.current().holders(of(file)));
     }
 
     public HashRange rangeAround(KeyHash key) {

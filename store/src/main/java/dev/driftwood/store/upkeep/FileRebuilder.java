@@ -49,9 +49,32 @@ final class FileRebuilder {
         this.bytes = StoreCounter.REPAIRED_BYTES.in(meters);
     }
 
+    /** Unless the file is whole, all of it that could be had is here. */
+    enum Outcome {
+        WHOLE,
+        /** No voter has the rest, but another node may. */
+        UNDECIDED,
+        LOST
+    }
+
+    /** For a file that no voter has whole. A node that has left the shard may, or one that a revival has passed over. */
+    Outcome fetchFromAnyNode(StoredFile file, Set<NodeId> voters) throws InterruptedException {
+        ChunkFetcher.Search search = puller.searchBeyond(voters, file);
+        try {
+            if (!search.holders().isEmpty() && fetch(file, voters, search.holders())) {
+                return Outcome.WHOLE;
+            }
+        } catch (IOException _) {
+            return Outcome.UNDECIDED;
+        }
+        return search.isComplete() && search.holders().stream().allMatch(puller::isPresent)
+                ? Outcome.LOST
+                : Outcome.UNDECIDED;
+    }
+
     /**
      * @param offeredBy nodes that have left the shard, and still have a copy
-     * @return false if the file or a block of it is lost: none of the {@code voters} has it, though a majority once had. The
+     * @return false if none of these nodes has the file or some block of it, though a majority once had. The
      *     rest of the file is then here
      * @throws IOException if it is still missing or damaged, but may yet be had
      */

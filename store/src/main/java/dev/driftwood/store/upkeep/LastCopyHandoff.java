@@ -23,6 +23,9 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.BiConsumer;
+import java.util.function.BooleanSupplier;
+import java.util.function.Function;
+import java.util.stream.Gatherers;
 
 /**
  * Keeps a node that has left a shard from deleting the last sound copy of a block. It offers each file to the voters, who read
@@ -42,6 +45,7 @@ record LastCopyHandoff(
     /** A voter reads this much for one call, so that even a slow disk answers in time. */
     private static final int RANGE_BYTES = 4 << 20;
 
+    private static final int OFFERS_AT_ONCE = 8;
     private static final Duration PATIENCE = Duration.ofSeconds(30);
     private static final Duration QUERY_PATIENCE = Duration.ofSeconds(5);
 
@@ -49,8 +53,18 @@ record LastCopyHandoff(
         transport.serve(OFFER, (range, caller) -> consider(range, caller.node()));
     }
 
-    /** Whether the shard, which has left this node, can do without the copy here. */
-    boolean isSpare(Ticket ticket, Set<NodeId> voters) {
+    /** Those of the files that their shards, which have left this node, can do without. It stops asking once told to. */
+    List<Ticket> spareAmong(List<Ticket> files, Function<Ticket, Set<NodeId>> voters, BooleanSupplier shouldStop) {
+        return files.stream()
+                .gather(Gatherers.mapConcurrent(
+                        OFFERS_AT_ONCE,
+                        file -> Optional.of(file)
+                                .filter(_ -> !shouldStop.getAsBoolean() && isSpare(file, voters.apply(file)))))
+                .flatMap(Optional::stream)
+                .toList();
+    }
+
+    private boolean isSpare(Ticket ticket, Set<NodeId> voters) {
         try {
             Optional<StoredFile> named = node.shards().fileNamed(ticket, Deadline.after(QUERY_PATIENCE));
             return named.isEmpty() || isSpare(named.get(), voters);

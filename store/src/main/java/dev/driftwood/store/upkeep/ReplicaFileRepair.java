@@ -11,16 +11,9 @@ import dev.driftwood.store.shard.ShardView.Arrival;
 import dev.driftwood.store.wire.StoredFile;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.HashMap;
-import java.util.HashSet;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.Queue;
-import java.util.SequencedMap;
-import java.util.Set;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.slf4j.Logger;
@@ -34,56 +27,33 @@ import org.slf4j.LoggerFactory;
  * every byte, since the disk may be an old copy. A restart under that roster spares what a {@link RepairBookmark} covers.
  * The node is fit once it has every file that was committed up to a state
  * with that roster. Every later commit under the roster reached a majority of the next voters by itself.
- * A file or a block that no voter has, as after a revival, is done without: waiting for it would only keep the rest short of copies.
+ * A file or a block that no voter has, as after a revival, is sought on every other node. It is lost only once all storage nodes have
+ * answered. Until then it is lacking, but holds up no promotion: waiting for it would only keep the rest short of copies.
  */
 final class ReplicaFileRepair implements PeriodicTask.Round {
     private static final Logger log = LoggerFactory.getLogger(ReplicaFileRepair.class);
     private static final int BATCH = FileWalk.BATCH;
-    private static final int MAX_WANTED = 4 * BATCH;
     private static final Duration REST_AFTER_FAILURE = Duration.ofSeconds(2);
     private static final Duration QUERY_PATIENCE = Duration.ofSeconds(5);
 
     /** A file that its uploader is still pushing is left to it, unless it has been silent for this long. */
     private static final Duration PUSH_SILENCE = Duration.ofSeconds(3);
 
-    /** The last copy of an upload is often a little late. A file that is wanted for longer is lacking. */
-    private static final Duration USUAL_LATENESS = Duration.ofSeconds(3);
-
-    /** Stands for a serial when a reader reports a file. It is above every real one: only the walk holds up a promotion. */
-    private static final long REPORTED = Long.MAX_VALUE;
-
-    /** Every read of a lost block reports its file, and every try reads all of it. So such a report waits this long. */
-    private static final Duration REST_AFTER_LOSS = Duration.ofSeconds(10);
-
     private final StoreMaintenance.Node node;
     private final FileRebuilder fetcher;
     private final RepairWorkers workers;
     private final ShardId shard;
-
-    /** Files and their serials, the least recently tried first. Readers add to it, so it is guarded by this. */
-    private final SequencedMap<StoredFile, Want> wanted = new LinkedHashMap<>();
-
-    /** Files that have just been found lost, and the ends of their rests. Guarded by this. */
-    private final Map<StoredFile, Deadline> rests = new HashMap<>();
-
+    private final WantedFiles wanted = new WantedFiles(Deadline::after);
     private final FileWalk walk;
     private Probation probation = Probation.NONE;
     private volatile long fitForRoster = Probation.NONE.rosterIndex();
 
+    /** Until a walk has reached its end, nobody knows what is lacking. */
+    private volatile boolean hasWalkedAll;
+
     /** @param checkedSerial how far an earlier process had got */
     private record Probation(long rosterIndex, long lastSerial, long checkedSerial) {
         static final Probation NONE = new Probation(Long.MIN_VALUE, 0, 0);
-    }
-
-    /** @param offeredBy nodes that have left the shard, and still have a copy */
-    private record Want(long serial, Deadline restEnd, Deadline due, Set<NodeId> offeredBy) {
-        Want(long serial, Duration rest) {
-            this(serial, Deadline.after(rest), Deadline.after(rest.plus(USUAL_LATENESS)), new HashSet<>());
-        }
-
-        boolean isReady() {
-            return restEnd.hasPassed() || !offeredBy.isEmpty();
-        }
     }
 
     private record Sight(CommittedMembers roster, HashRange range, long lastSerial, List<Arrival> next) {}
@@ -101,38 +71,41 @@ final class ReplicaFileRepair implements PeriodicTask.Round {
     }
 
     /** Returns whether this is news. When the list is full it is dropped, and the scrubber will find it again. */
-    synchronized boolean report(StoredFile file) {
-        Duration rest =
-                Optional.ofNullable(rests.get(file)).map(Deadline::remaining).orElse(Duration.ZERO);
-        return wanted.size() < MAX_WANTED + BATCH && wanted.putIfAbsent(file, new Want(REPORTED, rest)) == null;
+    boolean report(StoredFile file) {
+        return wanted.report(file);
     }
 
-    /** An offer that is dropped will be made again. */
-    synchronized void noteOffer(StoredFile file, NodeId formerHolder) {
-        var _ = report(file);
-        Optional.ofNullable(wanted.get(file)).ifPresent(want -> want.offeredBy().add(formerHolder));
+    void noteOffer(StoredFile file, NodeId formerHolder) {
+        wanted.noteOffer(file, formerHolder);
     }
 
-    private synchronized Set<NodeId> offersOf(StoredFile file) {
-        return Set.copyOf(Objects.requireNonNull(wanted.get(file)).offeredBy());
-    }
-
-    synchronized int wantedFiles() {
+    int wantedFiles() {
         return wanted.size();
     }
 
-    private synchronized long readyFiles() {
-        return wanted.values().stream().filter(Want::isReady).count();
+    int lostFiles() {
+        return wanted.lost().size();
     }
 
-    synchronized boolean lacksFiles() {
-        return readyFiles() >= BATCH
-                || wanted.values().stream().anyMatch(want -> want.due().hasPassed());
+    boolean lacksFiles() {
+        return !hasWalkedAll || wanted.isAnyLacking();
     }
 
     @Override
     public void run() throws InterruptedException {
+        for (StoredFile file : wanted.lost()) {
+            if (!isNamedHere(file).orElse(true)) {
+                wanted.remove(file);
+            }
+        }
+        long before = walk.cursor();
         walk.audit();
+        if (wanted.callsForAnotherWalk()) {
+            walk.moveTo(0);
+        }
+        if (walk.cursor() < before) {
+            hasWalkedAll = false;
+        }
         boolean more = true;
         while (more && !Thread.currentThread().isInterrupted()) {
             more = step();
@@ -141,7 +114,6 @@ final class ReplicaFileRepair implements PeriodicTask.Round {
 
     /** Returns whether there is more to do at once. */
     private boolean step() throws InterruptedException {
-
         long from = walk.cursor();
         Optional<Sight> sight = node.shards()
                 .readHere(
@@ -150,13 +122,17 @@ final class ReplicaFileRepair implements PeriodicTask.Round {
                                 context.roster(),
                                 context.range(),
                                 view.state().getLastSerial(),
-                                view.arrivals(from, BATCH)))
-                .filter(seen -> seen.roster().names(node.self()));
+                                view.arrivals(from, BATCH)));
         if (sight.isEmpty()) {
+            return false;
+        }
+        if (!sight.get().roster().names(node.self())) {
+            hasWalkedAll = true;
             return false;
         }
         if (walk.followDisks(sight.get().lastSerial())) {
             fitForRoster = Probation.NONE.rosterIndex();
+            hasWalkedAll = false;
         }
         if (walk.cursor() != from) {
             return true;
@@ -170,12 +146,12 @@ final class ReplicaFileRepair implements PeriodicTask.Round {
             walk.moveTo(0);
             return true;
         }
-        boolean walked = readyFiles() < MAX_WANTED;
+        boolean walked = wanted.hasRoom();
         if (walked) {
             walk(sight.get(), newcomer);
         }
         boolean fetched = fetchWanted(roster);
-        long complete = Math.min(walk.cursor(), leastWantedSerial() - 1);
+        long complete = Math.min(walk.cursor(), wanted.leastSerial() - 1);
         walk.noteComplete(complete);
         if (newcomer && !isFitUnder(roster)) {
             bookmark.write(Math.max(complete, probation.checkedSerial()));
@@ -194,20 +170,22 @@ final class ReplicaFileRepair implements PeriodicTask.Round {
                 node.shards().noteHeadway(file.getSize());
             }
             if (!(isDoubted ? node.shelf().confirm(file) : node.shelf().has(file))) {
-                want(arrival);
+                wanted.add(arrival, node.shelf().isArriving(file.getTicket(), PUSH_SILENCE));
             }
         }
-        walk.moveTo(
-                sight.next().size() < BATCH
-                        ? Math.max(walk.cursor(), sight.lastSerial())
-                        : sight.next().getLast().serial());
+        if (sight.next().size() < BATCH) {
+            walk.moveTo(Math.max(walk.cursor(), sight.lastSerial()));
+            hasWalkedAll = true;
+        } else {
+            walk.moveTo(sight.next().getLast().serial());
+        }
     }
 
     /** Returns whether the list got shorter. */
     private boolean fetchWanted(CommittedMembers roster) throws InterruptedException {
         var progress = new AtomicBoolean();
         Queue<IOException> failures = new ConcurrentLinkedQueue<>();
-        workers.runAll(nextWanted(), file -> {
+        workers.runAll(wanted.next(), file -> {
             try {
                 if (!node.shelf().isArriving(file.getTicket(), PUSH_SILENCE)
                         || node.shelf().has(file)) {
@@ -230,17 +208,27 @@ final class ReplicaFileRepair implements PeriodicTask.Round {
     }
 
     private void fetchIfNamed(StoredFile file, CommittedMembers roster) throws IOException, InterruptedException {
-        boolean named = node.shards()
-                .readHere(shard, (view, _) -> view.names(file.getTicket()))
-                .orElseThrow(() -> new IOException("the replica is not running"));
-        if (named && !fetcher.fetch(file, roster.voters(), offersOf(file)) && isStillNamed(file)) {
-            log.error(
-                    "{} has lost all or part of a file of {} bytes. Its object cannot be read whole until it is written again",
-                    shard,
-                    file.getSize());
-            rest(file);
+        boolean named = isNamedHere(file).orElseThrow(() -> new IOException("the replica is not running"));
+        if (!named || fetcher.fetch(file, roster.voters(), wanted.offersOf(file)) || !isStillNamed(file)) {
+            wanted.remove(file);
+            return;
         }
-        forget(file);
+        switch (fetcher.fetchFromAnyNode(file, roster.voters())) {
+            case WHOLE -> wanted.remove(file);
+            case UNDECIDED -> wanted.putOff(file);
+            case LOST -> {
+                log.error(
+                        "{} has lost all or part of a file of {} bytes. Its object cannot be read whole until it is written again",
+                        shard,
+                        file.getSize());
+                wanted.giveUp(file);
+            }
+        }
+    }
+
+    /** Empty if the replica is not running. */
+    private Optional<Boolean> isNamedHere(StoredFile file) {
+        return node.shards().readHere(shard, (view, _) -> view.names(file.getTicket()));
     }
 
     /** A replica that is catching up names files that the others have rightly collected since. */
@@ -252,33 +240,5 @@ final class ReplicaFileRepair implements PeriodicTask.Round {
         } catch (StoreException.Unavailable e) {
             throw new IOException("no voter has it, and the shard cannot say whether it is still needed", e);
         }
-    }
-
-    private synchronized void want(Arrival arrival) {
-        wanted.put(arrival.file(), new Want(arrival.serial(), Duration.ZERO));
-    }
-
-    private synchronized void rest(StoredFile file) {
-        rests.put(file, Deadline.after(REST_AFTER_LOSS));
-    }
-
-    private synchronized void forget(StoredFile file) {
-        wanted.remove(file);
-    }
-
-    /** Moves them to the back, so that files that nobody has cannot starve the rest. */
-    private synchronized List<StoredFile> nextWanted() {
-        rests.values().removeIf(Deadline::hasPassed);
-        List<StoredFile> next = wanted.entrySet().stream()
-                .filter(each -> each.getValue().isReady())
-                .map(Map.Entry::getKey)
-                .limit(BATCH)
-                .toList();
-        next.forEach(file -> wanted.putLast(file, Objects.requireNonNull(wanted.get(file))));
-        return next;
-    }
-
-    private synchronized long leastWantedSerial() {
-        return wanted.values().stream().mapToLong(Want::serial).min().orElse(REPORTED);
     }
 }

@@ -3,6 +3,7 @@ package dev.driftwood.store.upkeep;
 import dev.driftwood.base.PeriodicTask;
 import dev.driftwood.net.identity.NodeId;
 import dev.driftwood.net.transport.Transport;
+import dev.driftwood.replication.FileHoldings;
 import dev.driftwood.replication.Replica;
 import dev.driftwood.replication.map.ShardId;
 import dev.driftwood.store.StoreSettings;
@@ -50,6 +51,7 @@ public final class StoreMaintenance implements LostFileListener, AutoCloseable {
     private final Node node;
     private final FileRebuilder fetcher;
     private final RepairWorkers workers;
+    private final DrainCheck drain;
     private final Counter damaged;
     private final Map<ShardId, Crew> crews = new ConcurrentHashMap<>();
     private final List<PeriodicTask> nodeChores;
@@ -89,6 +91,7 @@ public final class StoreMaintenance implements LostFileListener, AutoCloseable {
         this.node = node;
         this.fetcher = new FileRebuilder(node, puller, meters);
         this.workers = new RepairWorkers(node.settings().memoryBytes());
+        this.drain = new DrainCheck(node, offers);
         this.damaged = StoreCounter.DAMAGED.in(meters);
         Gauge.builder("driftwood.store.wanted.files", this::wantedFiles)
                 .description("Files that this node knows it lacks")
@@ -100,6 +103,7 @@ public final class StoreMaintenance implements LostFileListener, AutoCloseable {
                 new PeriodicTask("store-disks", DISK_PROBE_INTERVAL, () -> {
                     var _ = node.shelf().disks().check();
                 }),
+                new PeriodicTask("store-drain", LOOK_INTERVAL, drain),
                 new PeriodicTask("store-roll-call", LOOK_INTERVAL, this::matchCrewsToReplicas),
                 new PeriodicTask(
                         "store-scrub",
@@ -133,8 +137,17 @@ public final class StoreMaintenance implements LostFileListener, AutoCloseable {
         return crew != null && crew.restock().isFitUnder(replica.context().roster());
     }
 
-    public boolean lacksFiles() {
-        return crews.values().stream().anyMatch(crew -> crew.restock().lacksFiles());
+    /** It never blocks. */
+    public FileHoldings holdings() {
+        boolean lacksSome = node.shards().here().stream()
+                .map(crews::get)
+                .anyMatch(crew -> crew == null || crew.restock().lacksFiles());
+        return new FileHoldings(
+                lacksSome,
+                crews.values().stream()
+                        .mapToInt(crew -> crew.restock().lostFiles())
+                        .sum(),
+                drain.hasPassed());
     }
 
     @Override

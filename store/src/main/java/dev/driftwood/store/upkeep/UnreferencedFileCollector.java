@@ -21,7 +21,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.stream.Gatherers;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -39,8 +38,6 @@ final class UnreferencedFileCollector implements PeriodicTask.Round {
 
     /** Handing over a large shard takes long, and must not keep the others' garbage from being collected. */
     private static final Duration LONGEST_TURN = Duration.ofSeconds(30);
-
-    private static final int OFFERS_AT_ONCE = 8;
 
     private final StoreMaintenance.Node node;
     private final LastCopyHandoff offers;
@@ -117,16 +114,10 @@ final class UnreferencedFileCollector implements PeriodicTask.Round {
     }
 
     private void dropSpare(List<Ticket> files, Departure departure) throws IOException {
-        List<Ticket> spare = files.stream()
+        List<Ticket> disowned = files.stream()
                 .filter(file -> departure.disowned().contains(new KeyHash(file.getKeyHash())))
-                .gather(Gatherers.mapConcurrent(
-                        OFFERS_AT_ONCE,
-                        file -> Optional.of(file)
-                                .filter(_ ->
-                                        !departure.turn().hasPassed() && offers.isSpare(file, departure.voters()))))
-                .flatMap(Optional::stream)
                 .toList();
-        for (Ticket file : spare) {
+        for (Ticket file : offers.spareAmong(disowned, _ -> departure.voters(), departure.turn()::hasPassed)) {
             node.custody().drop(file, departure.doubt());
         }
     }

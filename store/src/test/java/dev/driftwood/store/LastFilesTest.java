@@ -1,0 +1,103 @@
+package dev.driftwood.store;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.driftwood.replication.FileHoldings;
+import dev.driftwood.store.StoreRig.Node;
+import dev.driftwood.store.shard.ObjectMachine;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** As after a revival, the outsider is the shard's only voter, and has its log but none of its files. */
+class LastFilesTest extends StoreScenario {
+    private static final byte[] CONTENT = StoreRig.random(StoreRig.MIB);
+
+    @BeforeEach
+    void leaveTheOnlyCopyOnAFormerHolder() throws IOException {
+        putOnAllThree(CONTENT);
+        for (Node lost : List.of(a, b)) {
+            lost.kill();
+            rig.declareLost(lost);
+        }
+        rig.keepReplaced = Duration.ofHours(1);
+        c = rig.restart(c);
+        rig.setRoster(ids(outsider));
+    }
+
+    @Test
+    void aFileThatNoVoterHasIsFetchedFromAnyNodeThatDoes() {
+        outsider.store().start();
+
+        eventually().until(() -> outsider.count("repaired.files") == 1);
+        c.kill();
+        assertThat(outsider.read(NAME)).isEqualTo(CONTENT);
+    }
+
+    @Test
+    void aFileIsLackingButHoldsUpNoPromotionWhileAStorageNodeIsSilent() throws IOException {
+        c.kill();
+        Node newcomer = rig.add("r0");
+        rig.setRoster(ids(outsider), newcomer.id());
+        newcomer.store().start();
+
+        eventually().until(newcomer.groups()::mayBePromoted);
+        assertThat(newcomer.groups().files()).isEqualTo(new FileHoldings(true, 0, false));
+
+        c = rig.restart(c);
+        rig.setRoster(ids(outsider, newcomer));
+        eventually().until(() -> !newcomer.groups().isBehind());
+        assertThat(newcomer.files()).hasSize(1);
+    }
+
+    @Test
+    void aFileThatNoNodeHasIsCountedUntilNoVersionNeedsIt() throws IOException {
+        Files.delete(c.files().getFirst().toPath());
+        outsider.store().start();
+
+        eventually().until(() -> outsider.groups().files().equals(new FileHoldings(false, 1, false)));
+        put(new byte[1]);
+        rig.ageEverything();
+        eventually().until(() -> outsider.groups().files().lost() == 0);
+    }
+
+    @Test
+    void aDrainedNodesFilesAreSpareOnlyOnceAVoterHasThem() {
+        rig.drain(c);
+        rig.setRoster(ids(outsider));
+        var offers = new AtomicInteger();
+        c.groups().intercept((_, machine, _) -> offers.addAndGet(machine.equals(ObjectMachine.ID) ? 1 : 0));
+        c.store().start();
+
+        eventually().until(() -> offers.get() > 1);
+        assertThat(c.groups().files().areAllSpare()).isFalse();
+
+        outsider.store().start();
+        eventually().until(() -> c.groups().files().areAllSpare());
+        c.kill();
+        assertThat(outsider.read(NAME)).isEqualTo(CONTENT);
+    }
+
+    @Test
+    void aHolderIsBehindFromItsStartUntilItHasTheFilesThatItMissed() {
+        rig.setRoster(ids(c, outsider));
+        var wasBehind = new CopyOnWriteArrayList<>(List.of(outsider.groups().isBehind()));
+        outsider.groups().beforeEachLocalRead(() -> {
+            boolean isBehind = outsider.groups().isBehind();
+            if (outsider.files().isEmpty()) {
+                wasBehind.add(isBehind);
+            }
+        });
+
+        outsider.store().start();
+
+        eventually()
+                .until(() -> outsider.files().size() == 1 && !outsider.groups().isBehind());
+        assertThat(wasBehind).hasSizeGreaterThan(2).containsOnly(true);
+    }
+}
