@@ -4,6 +4,7 @@ import dev.driftwood.base.Deadline;
 import dev.driftwood.invocation.wire.StoredCode;
 import dev.driftwood.net.identity.NodeId;
 import dev.driftwood.replication.GroupCalls;
+import dev.driftwood.replication.RecoveryEpoch;
 import dev.driftwood.replication.liveness.PeerSuspicion;
 import dev.driftwood.replication.map.ClusterMap;
 import dev.driftwood.replication.map.MapCache;
@@ -36,7 +37,7 @@ import java.util.stream.Stream;
  * Keeps code in the store, as the system objects {@code code/MODULE-ID/RANDOM}. Each piece of code is saved twice, on
  * shards that have different holders, and can be read while any one holder of either shard is running.
  */
-final class CodeStore implements CodeCollector.CodeObjects {
+final class CodeStore implements CodeCollector.CodeObjects, ModuleRegistry.Storage {
     private static final String PREFIX = "code/";
     private static final int COPIES = 2;
     /** How many random names are compared to find shards that are healthy and far apart. */
@@ -61,7 +62,8 @@ final class CodeStore implements CodeCollector.CodeObjects {
     }
 
     /** In a cluster whose shards all have the same holders, a second copy would add nothing, and is not made. */
-    StoredCode save(long moduleId, MappedBytes code) {
+    @Override
+    public StoredCode save(long moduleId, MappedBytes code) {
         List<ObjectName> candidates = Stream.generate(
                         () -> ObjectName.system(PREFIX + moduleId + "/" + UUID.randomUUID()))
                 .limit(CANDIDATE_NAMES)
@@ -85,7 +87,8 @@ final class CodeStore implements CodeCollector.CodeObjects {
     }
 
     /** Long code is not read into the heap. */
-    MappedBytes read(StoredCode stored) {
+    @Override
+    public MappedBytes read(StoredCode stored) {
         var copies = new ArrayList<>(stored.getCopiesList());
         Collections.shuffle(copies);
         copies.sort(Comparator.comparingLong(copy -> suspectsAmong(ObjectName.system(copy.getKey()))));
@@ -97,6 +100,24 @@ final class CodeStore implements CodeCollector.CodeObjects {
                     throw e;
                 }
             }
+        }
+    }
+
+    /** Whether no revival has cost it a copy. It reads the copies that are in revived shards, and no others. */
+    @Override
+    public boolean isIntact(StoredCode stored) {
+        ClusterMap map = maps.current();
+        try {
+            for (StoredCode.Copy copy : stored.getCopiesList()) {
+                if (map.group(map.shardFor(ObjectName.system(copy.getKey()).hash()))
+                        .filter(shard -> RecoveryEpoch.of(shard.votersIndex()).revival() > 0)
+                        .isPresent()) {
+                    var _ = read(copy, Math.toIntExact(stored.getSize()));
+                }
+            }
+            return true;
+        } catch (StoreException _) {
+            return false;
         }
     }
 

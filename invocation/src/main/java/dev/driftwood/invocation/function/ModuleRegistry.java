@@ -15,14 +15,15 @@ import dev.driftwood.store.object.StoreException;
 import dev.driftwood.wasm.mapped.MappedBytes;
 import java.time.Duration;
 import java.util.HexFormat;
+import java.util.List;
 import java.util.Optional;
 import java.util.function.BiFunction;
 import java.util.function.Function;
-import java.util.function.Predicate;
 
 /**
  * Saves the two parts of a module for a deployment, unless the cluster has them already. A part's record comes before its
  * objects, and says that the deployment is waiting for it, so that the {@link CodeCollector} leaves both alone.
+ * A revival can lose the objects and keep the record, so what the record names is checked, and saved again if need be.
  */
 final class ModuleRegistry {
     private static final Duration PATIENCE = Duration.ofSeconds(8);
@@ -35,10 +36,18 @@ final class ModuleRegistry {
         }
     }
 
-    private final Catalog catalog;
-    private final CodeStore codeStore;
+    interface Storage {
+        StoredCode save(long moduleId, MappedBytes code);
 
-    ModuleRegistry(Catalog catalog, CodeStore codeStore) {
+        MappedBytes read(StoredCode stored);
+
+        boolean isIntact(StoredCode stored);
+    }
+
+    private final Catalog catalog;
+    private final Storage codeStore;
+
+    ModuleRegistry(Catalog catalog, Storage codeStore) {
         this.catalog = catalog;
         this.codeStore = codeStore;
     }
@@ -51,20 +60,22 @@ final class ModuleRegistry {
     Optional<AwaitedPart> awaitSavedCode(String source, long version) {
         return catalog.lastKnown().list(MODULES).stream()
                 .filter(module -> module.value().getSource().equals(source))
+                .filter(module -> codeStore.isIntact(module.value().getPortable()))
                 .map(Entry::name)
                 .findAny()
                 .flatMap(hash -> change(transaction -> transaction
                         .get(MODULES, hash)
                         .map(Entry::value)
                         .filter(ModuleRecord::hasPortable)
-                        .map(saved -> await(transaction, hash, saved.toBuilder(), version))));
+                        .map(saved -> await(transaction, hash, saved.toBuilder(), version))))
+                .map(this::withoutLostBuilds);
     }
 
     AwaitedPart saveCode(MappedBytes prepared, String source, long version) {
         String hash = sha256(prepared);
         AwaitedPart code = change(transaction ->
                 await(transaction, hash, recordOf(transaction, hash).setSource(source), version));
-        return save(code, prepared);
+        return save(withoutLostBuilds(code), prepared);
     }
 
     /** From here on it is the image's record that keeps the code, and no longer the deployment. */
@@ -76,7 +87,7 @@ final class ModuleRegistry {
             return await(transaction, hash, recordOf(transaction, hash).setCodeHash(code.hash()), code.version());
         });
         return save(
-                save(awaited, bytes), original, ModuleRecordOrBuilder::hasOriginal, ModuleRecord.Builder::setOriginal);
+                save(awaited, bytes), original, ModuleRecordOrBuilder::getOriginal, ModuleRecord.Builder::setOriginal);
     }
 
     MappedBytes read(StoredCode stored) {
@@ -92,24 +103,42 @@ final class ModuleRegistry {
         return HexFormat.of().formatHex(ModulePreparation.sha256(bytes).toByteArray());
     }
 
+    /** The deployment then has them compiled again. */
+    private AwaitedPart withoutLostBuilds(AwaitedPart code) {
+        List<String> engines = code.record().getNativeBuildsMap().entrySet().stream()
+                .filter(build -> !codeStore.isIntact(build.getValue()))
+                .map(build -> build.getKey())
+                .toList();
+        if (engines.isEmpty()) {
+            return code;
+        }
+        ModuleRecord left = change(transaction ->
+                FunctionCatalog.edit(transaction, code.hash(), code.record().getId(), record -> {
+                    engines.forEach(record::removeNativeBuilds);
+                    return record;
+                }));
+        return new AwaitedPart(code.hash(), left, code.version());
+    }
+
     private AwaitedPart save(AwaitedPart part, MappedBytes bytes) {
-        return save(part, bytes, ModuleRecordOrBuilder::hasPortable, ModuleRecord.Builder::setPortable);
+        return save(part, bytes, ModuleRecordOrBuilder::getPortable, ModuleRecord.Builder::setPortable);
     }
 
     private AwaitedPart save(
             AwaitedPart part,
             MappedBytes bytes,
-            Predicate<ModuleRecordOrBuilder> isSaved,
+            Function<ModuleRecordOrBuilder, StoredCode> noted,
             BiFunction<ModuleRecord.Builder, StoredCode, ModuleRecord.Builder> note) {
         long id = part.record().getId();
+        StoredCode before = noted.apply(part.record());
         try {
-            if (!isSaved.test(part.record())) {
+            if (before.getCopiesCount() == 0 || !codeStore.isIntact(before)) {
                 StoredCode stored = codeStore.save(id, bytes);
                 change(transaction -> FunctionCatalog.edit(
                         transaction,
                         part.hash(),
                         id,
-                        record -> isSaved.test(record) ? record : note.apply(record, stored)));
+                        record -> noted.apply(record).equals(before) ? note.apply(record, stored) : record));
             }
             return part;
         } catch (StoreException e) {
