@@ -25,6 +25,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -35,7 +36,7 @@ import org.slf4j.LoggerFactory;
  * if <em>every</em> seed has just said that it has the same list of seeds and no map. A majority of the seeds would not do,
  * since empty disks do not remember their votes. The founding is one atomic write of the first map to that seed's disk,
  * before any other node hears of it. So a request that is cut short has either founded the cluster, whose nodes then
- * join as any others do, or done nothing.
+ * join as any others do, or done nothing. Seeds whose data folders are all missing are known by their {@link FoundingMark}.
  */
 final class ClusterFounder {
     private static final Logger log = LoggerFactory.getLogger(ClusterFounder.class);
@@ -59,7 +60,7 @@ final class ClusterFounder {
     }
 
     /** See {@link Membership#found}. */
-    Optional<List<String>> request(Deadline deadline) throws NotApplied, OutcomeUnknown {
+    Optional<List<String>> request(Deadline deadline) throws NotApplied, OutcomeUnknown, EarlierClusterException {
         if (maps.current().isFounded()) {
             return Optional.empty();
         }
@@ -67,6 +68,9 @@ final class ClusterFounder {
         var request = Found.newBuilder().addAllSeeds(discovery.seedNames()).build();
         try {
             FoundReply reply = transport.call(first, FOUND, request, deadline);
+            if (!reply.getFoundingMarks().isEmpty()) {
+                throw new EarlierClusterException(reply.getFoundingMarks());
+            }
             if (!reply.getObstacle().isEmpty()) {
                 throw new NotApplied(reply.getObstacle());
             }
@@ -84,6 +88,10 @@ final class ClusterFounder {
         Map<Address, KnockReply> replies = maps.current().isFounded() ? Map.of() : discovery.knockEverywhere();
         if (maps.current().isFounded() || replies.values().stream().anyMatch(KnockReply::getHasCluster)) {
             return FoundReply.getDefaultInstance();
+        }
+        String marks = marksAmong(replies);
+        if (!marks.isEmpty() && discovery.silentSeed(replies).isEmpty()) {
+            return FoundReply.newBuilder().setFoundingMarks(marks).build();
         }
         List<Member> founders = foundersAmong(replies.values());
         List<String> storage = founders.stream()
@@ -127,6 +135,15 @@ final class ClusterFounder {
                 .findAny()
                 .map(reply -> reply.getKey() + " has another list of seeds: "
                         + reply.getValue().getSeedsList());
+    }
+
+    private String marksAmong(Map<Address, KnockReply> replies) {
+        return replies.entrySet().stream()
+                .filter(reply -> discovery.seeds().contains(reply.getKey()))
+                .filter(reply -> !reply.getValue().getFoundingMark().isEmpty())
+                .map(reply -> reply.getValue().getFoundingMark() + " on " + reply.getKey())
+                .sorted()
+                .collect(Collectors.joining(", "));
     }
 
     private Optional<String> shortage(int storage) {

@@ -38,6 +38,7 @@ final class FirstMapFetcher {
 
     private final Member self;
     private final List<Address> seeds;
+    private final FoundingMark mark;
     private final Transport transport;
     private final MapCache maps;
     private final MapGossip gossip;
@@ -45,8 +46,10 @@ final class FirstMapFetcher {
     /** The nodes that have knocked here while this one had no map. */
     private final Set<Address> waiting = ConcurrentHashMap.newKeySet();
 
-    FirstMapFetcher(Member self, List<Address> seeds, Transport transport, MapCache maps, MapGossip gossip) {
+    FirstMapFetcher(
+            Member self, List<Address> seeds, FoundingMark mark, Transport transport, MapCache maps, MapGossip gossip) {
         this.self = self;
+        this.mark = mark;
         this.seeds = seeds.stream()
                 .distinct()
                 .sorted(Comparator.comparing(Address::toString))
@@ -57,6 +60,8 @@ final class FirstMapFetcher {
     }
 
     void serve() {
+        maps.onChange(mark::follow);
+        mark.follow(maps.current());
         transport.serve(KNOCK, (_, caller) -> answer(caller.address()));
     }
 
@@ -126,6 +131,7 @@ final class FirstMapFetcher {
                 .setNode(self.id().toString())
                 .setProfile(MapUpdates.profileOf(self))
                 .setHasCluster(hasCluster)
+                .setFoundingMark(mark.find().orElse(""))
                 .addAllSeeds(seedNames())
                 .build();
     }

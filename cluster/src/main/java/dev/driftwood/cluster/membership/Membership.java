@@ -25,6 +25,7 @@ import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
@@ -55,6 +56,7 @@ public final class Membership implements AutoCloseable {
      * @param shards how many shards a new cluster gets, if the operator said
      * @param lostAfter how long a member may be silent before its replicas are made again elsewhere
      * @param capacityBytes asked once, when the node starts
+     * @param foundingMark a file outside the data folder: see {@link FoundingMark}
      */
     public record Settings(
             Role role,
@@ -63,7 +65,8 @@ public final class Membership implements AutoCloseable {
             Optional<Integer> foundingNodes,
             Optional<Integer> shards,
             Duration lostAfter,
-            LongSupplier capacityBytes) {}
+            LongSupplier capacityBytes,
+            Path foundingMark) {}
 
     private final Transport transport;
     private final MapCache maps;
@@ -92,7 +95,13 @@ public final class Membership implements AutoCloseable {
         this.maps = maps;
         this.mapLog = new MapClient(groups, maps);
         this.gossip = new MapGossip(transport, maps, settings.seeds(), groups::isWaitingForWitnesses, groups::holding);
-        this.discovery = new FirstMapFetcher(self, settings.seeds(), transport, maps, gossip);
+        this.discovery = new FirstMapFetcher(
+                self,
+                settings.seeds(),
+                new FoundingMark(settings.foundingMark(), settings.seeds()),
+                transport,
+                maps,
+                gossip);
         this.founder = new ClusterFounder(settings, discovery, transport, maps);
         this.enrolment = new NodeRegistration(self, identity, discovery, gossip, mapLog);
         this.clusterController = new ClusterController(mapLog, gossip, settings.lostAfter());
@@ -121,7 +130,7 @@ public final class Membership implements AutoCloseable {
      * @return the names of its first storage nodes, or nothing if there is a cluster already
      * @throws NotApplied if a seed does not answer, or too few nodes have come
      */
-    public Optional<List<String>> found(Deadline deadline) throws NotApplied, OutcomeUnknown {
+    public Optional<List<String>> found(Deadline deadline) throws NotApplied, OutcomeUnknown, EarlierClusterException {
         return founder.request(deadline);
     }
 

@@ -15,6 +15,7 @@ import dev.driftwood.replication.map.ClusterMap;
 import dev.driftwood.replication.map.MapCache;
 import dev.driftwood.replication.map.Member;
 import dev.driftwood.replication.map.Role;
+import dev.driftwood.testing.ExpectedToFail;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -94,6 +95,38 @@ class FirstMapFetcherTest {
         assertThat(init(empty.getLast())).isEmpty();
         awaitMaps(empty);
         assertAllBelongTo(old.getFirst(), empty);
+    }
+
+    @Test
+    void seedsThatHaveAllLostTheirDataFoldersFoundNoSecondClusterUntilAnOperatorLetsThem() throws Exception {
+        List<Node> old = found(3);
+        await().atMost(PATIENCE)
+                .until(() -> IntStream.of(1, 2, 3).mapToObj(this::markOf).allMatch(Files::exists));
+        old.forEach(Node::close);
+        List<Node> empty = List.of(start(1, 1, 2, 3), start(2, 1, 2, 3), start(3, 1, 2, 3));
+
+        for (int host = 1; host <= 3; host++) {
+            assertThatThrownBy(() -> init(empty.getLast()))
+                    .isInstanceOf(EarlierClusterException.class)
+                    .hasMessageContaining(markOf(host).toString());
+            Files.delete(markOf(host));
+        }
+
+        assertThat(init(empty.getLast())).isPresent();
+    }
+
+    /** They have exactly what they had at the first founding. */
+    @Test
+    @ExpectedToFail(
+            issue = "Seeds that keep nothing but their settings can be founded again",
+            with = "a second cluster")
+    void seedsThatKeepNothingButTheirSettingsRefuseAnInit() throws Exception {
+        Node old = start(1, 1);
+        assertThat(init(old)).isPresent();
+        await().atMost(PATIENCE).until(() -> Files.deleteIfExists(markOf(1)));
+        old.close();
+
+        assertThat(init(start(1, 1))).as("a second cluster").isEmpty();
     }
 
     @Test
@@ -221,13 +254,14 @@ class FirstMapFetcherTest {
         List<Address> seeds = List.of(seedHosts).stream().map(this::address).toList();
         var self = new Member(new NodeId("s" + host, disk.hashCode()), Role.STORAGE, "r" + host, address(host));
         var settings = new Membership.Settings(
-                self.role(), self.rack(), seeds, foundingNodes, Optional.empty(), PATIENCE, () -> 0);
+                self.role(), self.rack(), seeds, foundingNodes, Optional.empty(), PATIENCE, () -> 0, markOf(host));
         var maps = new MapCache(disk);
         var network = new Transport.Settings(
                 self.address(), self.address(), new ClusterSecret("the cluster's own secret"), 1 << 24);
         var transport = new Transport(self.id(), network, maps, new SimpleMeterRegistry());
         var gossip = new MapGossip(transport, maps, seeds, () -> false, () -> ReplicaHealthReport.WELL);
-        var discovery = new FirstMapFetcher(self, seeds, transport, maps, gossip);
+        var discovery = new FirstMapFetcher(
+                self, seeds, new FoundingMark(settings.foundingMark(), seeds), transport, maps, gossip);
         var founder = new ClusterFounder(settings, discovery, transport, maps);
         var node = new Node(disk, maps, transport, gossip, discovery, founder);
         discovery.serve();
@@ -235,6 +269,10 @@ class FirstMapFetcherTest {
         gossip.start();
         started.add(node);
         return node;
+    }
+
+    private Path markOf(int host) {
+        return dir.resolve("s" + host + ".founded");
     }
 
     private Address address(int host) {

@@ -104,7 +104,14 @@ public record NodeConfig(
                 file.optional(Setting.FOUNDING_NODES, text -> text.equals("0") ? 0 : SettingParsers.count(text)),
                 file.optional(Setting.SHARDS, SettingParsers::count),
                 file.valueOr("10m", Setting.LOST_AFTER, SettingParsers::duration),
-                () -> capacity.orElseGet(disks::capacityBytes));
+                () -> capacity.orElseGet(disks::capacityBytes),
+                foundingMark(file, name));
+    }
+
+    /** It is beside the settings, except under systemd, which keeps those read-only. */
+    private static Path foundingMark(ConfigFile file, String name) {
+        String provided = System.getenv("CACHE_DIRECTORY");
+        return file.resolve(provided == null ? "." : provided.split(":", -1)[0]).resolve(name + ".founded");
     }
 
     private static StoreSettings store(ConfigFile file, DiskFolders disks, MemoryPlan memory) throws BadConfiguration {
