@@ -88,7 +88,8 @@ public final class ReviveCommand implements Runnable {
             }
             table.print();
         } else if (plan.path("without_copy").isEmpty()) {
-            System.out.println("Every group can go on as it is.");
+            System.out.println(
+                    "No group needs a revival. If a node waits for its witnesses, ./driftwood status says what to do.");
         }
         if (!plan.path("banned").isEmpty()) {
             System.out.println("Banned for good: " + listed(plan.path("banned")));

@@ -83,13 +83,13 @@ public final class StatusCommand implements Runnable {
         System.out.println();
         for (ClusterStatus.Node node : waiting) {
             System.out.printf(
-                    "%s does not vote until its witnesses confirm its disk. Not answering: %s.%n",
-                    node.name(), String.join(", ", node.waitingFor()));
+                    "%s does not vote until its witnesses confirm its disk. %s%n", node.name(), node.advice());
         }
-        System.out.println(
-                "Start those witnesses. If they are gone, and no waiting node's disk was restored from a copy:");
-        System.out.println("  ./driftwood trust --not-restored "
-                + waiting.stream().map(ClusterStatus.Node::name).collect(Collectors.joining(",")));
+        if (waiting.size() > 1
+                && waiting.stream().allMatch(node -> node.advice().contains("--not-restored"))) {
+            System.out.println("If that holds for all of them: ./driftwood trust --not-restored "
+                    + waiting.stream().map(ClusterStatus.Node::name).collect(Collectors.joining(",")));
+        }
     }
 
     static String summary(ClusterStatus status) {

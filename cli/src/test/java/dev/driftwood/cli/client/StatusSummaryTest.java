@@ -21,7 +21,7 @@ class StatusSummaryTest {
     @Test
     void aClusterThatHasLostFilesIsNotCalledWhole() {
         var node = new ClusterStatus.Node(
-                "s0", "s0-0", "storage", "r0", "127.0.0.1:7500", "up", 1, 1, List.of(), List.of(), 23);
+                "s0", "s0-0", "storage", "r0", "127.0.0.1:7500", "up", 1, 1, List.of(), "", List.of(), 23);
 
         assertThat(StatusCommand.summary(new ClusterStatus(1, true, 1, 0, 0, List.of("s0"), List.of(node))))
                 .contains("Lost files: 23")
@@ -30,7 +30,7 @@ class StatusSummaryTest {
 
     private static String summaryOf(String role, List<String> waitingFor) {
         var node = new ClusterStatus.Node(
-                "s0", "s0-0", role, "r0", "127.0.0.1:7500", "up", 1, 1, waitingFor, List.of(), 0);
+                "s0", "s0-0", role, "r0", "127.0.0.1:7500", "up", 1, 1, waitingFor, "", List.of(), 0);
         return StatusCommand.summary(new ClusterStatus(1, false, 1, 0, 0, List.of("s0"), List.of(node)));
     }
 }

@@ -9,6 +9,7 @@ import dev.driftwood.replication.map.GroupId;
 import dev.driftwood.replication.map.GroupPlacement;
 import dev.driftwood.replication.map.Member;
 import dev.driftwood.replication.map.ShardId;
+import dev.driftwood.replication.wire.SilentWitnesses;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -32,6 +33,7 @@ public record ClusterStatus(
      * @param replicas the shards in which it votes
      * @param leaders the shards that prefer it as their leader
      * @param waitingFor the witnesses without which it does not vote, if it is waiting
+     * @param advice why it waits for them, and what ends that. Empty unless it is waiting
      * @param drainObstacles what keeps its replicas and files from moving away, if they should
      * @param lostFiles files of its shards that no storage node has whole. It counts up to 1,024 for each shard
      */
@@ -45,6 +47,7 @@ public record ClusterStatus(
             int replicas,
             int leaders,
             List<String> waitingFor,
+            String advice,
             List<String> drainObstacles,
             int lostFiles) {}
 
@@ -52,7 +55,7 @@ public record ClusterStatus(
             ClusterMap map,
             Set<NodeId> suspects,
             Predicate<NodeId> isStarved,
-            Map<NodeId, List<String>> waiting,
+            Map<NodeId, SilentWitnesses> waiting,
             Set<NodeId> behind,
             PlacementExclusions placementExclusions,
             FileCensus files,
@@ -86,7 +89,7 @@ public record ClusterStatus(
                                 map,
                                 member,
                                 healthOf(member.id(), suspects, isStarved, behind),
-                                waiting.getOrDefault(member.id(), List.of()),
+                                waiting.getOrDefault(member.id(), SilentWitnesses.getDefaultInstance()),
                                 new DrainObstacles(map, suspects, placementExclusions).of(member),
                                 files))
                         .toList());
@@ -96,7 +99,7 @@ public record ClusterStatus(
             ClusterMap map,
             Member member,
             String health,
-            List<String> waitingFor,
+            SilentWitnesses wait,
             List<String> drainObstacles,
             FileCensus files) {
         NodeId id = member.id();
@@ -109,10 +112,11 @@ public record ClusterStatus(
                 member.role().name().toLowerCase(Locale.ROOT),
                 member.rack(),
                 member.address().toString(),
-                waitingFor.isEmpty() ? stateOf(map, member, health, files) : "waiting",
+                wait.getNamesCount() == 0 ? stateOf(map, member, health, files) : "waiting",
                 count(shards, group -> group.voters().contains(id)),
                 count(shards, group -> group.preferredLeader().equals(id)),
-                waitingFor,
+                List.copyOf(wait.getNamesList()),
+                wait.getAdvice(),
                 Optional.ofNullable(files.stillNeeded().get(id)).map(List::of).orElse(drainObstacles),
                 files.lost().getOrDefault(id, 0));
     }

@@ -1545,7 +1545,7 @@ components:
           items:
             type: object
             additionalProperties: false
-            required: [name, id, role, rack, address, state, replicas, leaders, waiting_for, drain_obstacles, lost_files]
+            required: [name, id, role, rack, address, state, replicas, leaders, waiting_for, advice, drain_obstacles, lost_files]
             properties:
               name: {type: string}
               id: {type: string}
@@ -1556,5 +1556,6 @@ components:
               replicas: {type: integer}
               leaders: {type: integer}
               waiting_for: {type: array, items: {type: string}, description: The witnesses without which it does not vote}
+              advice: {type: string, description: Why it waits for its witnesses and what ends that}
               drain_obstacles: {type: array, items: {type: string}, description: What keeps its replicas and files from moving away if they should}
               lost_files: {type: integer, description: Files of its shards that no storage node has whole. It counts up to 1024 for each shard}

@@ -43,6 +43,13 @@ final class Handshake extends SimpleChannelInboundHandler<ByteBuf> {
     /** One end of a connection. */
     record Party(NodeId node, Address address) {}
 
+    /** The other end runs a release that this one cannot work with. */
+    static final class OtherFormat extends IOException {
+        OtherFormat(String message) {
+            super(message);
+        }
+    }
+
     private static final int PROTOCOL = FormatVersion.current().number();
     private static final int NONCE_BYTES = 16;
     private static final Duration TIMEOUT = Duration.ofSeconds(5);
@@ -166,7 +173,7 @@ final class Handshake extends SimpleChannelInboundHandler<ByteBuf> {
     private static void checkProtocol(int least, int newest) throws IOException {
         int ownLeast = FormatVersion.active().number();
         if (newest < ownLeast || (least == 0 ? newest : least) > PROTOCOL) {
-            throw new IOException(
+            throw new OtherFormat(
                     "it speaks up to protocol %d, and this node those from %d to %d. Upgrade the older one"
                             .formatted(newest, ownLeast, PROTOCOL));
         }

@@ -60,6 +60,7 @@ final class Sockets implements AutoCloseable {
     private final Channel listener;
     private final Map<EventExecutor, ReplyTimeoutTimer> tickers = new ConcurrentHashMap<>();
     private final SequencedSet<Channel> strangers = new LinkedHashSet<>();
+    private final RefusedPeers refusedPeers = new RefusedPeers();
     private final InetSocketAddress source;
     private final Party self;
     private boolean closed;
@@ -149,6 +150,10 @@ final class Sockets implements AutoCloseable {
                 });
     }
 
+    RefusedPeers refusedPeers() {
+        return refusedPeers;
+    }
+
     private Channel bind(Address address) throws IOException {
         var binding = new ServerBootstrap()
                 .group(loops)
@@ -169,6 +174,7 @@ final class Sockets implements AutoCloseable {
 
     private void greet(Channel channel, Peer.Route route, Peer peer, CompletableFuture<ClientConnection> result) {
         var _ = shakeHands(channel, Role.DIALLER).whenComplete((other, failure) -> {
+            refusedPeers.noteHandshake(route.address(), failure);
             if (failure != null) {
                 result.completeExceptionally(failure);
             } else if (route.node() != null && !route.node().equals(other.node())) {

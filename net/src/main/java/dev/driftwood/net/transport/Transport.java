@@ -307,6 +307,10 @@ public final class Transport implements AutoCloseable {
                 .collect(Collectors.toSet());
     }
 
+    public RefusedPeers refusedPeers() {
+        return sockets.refusedPeers();
+    }
+
     @Override
     public void close() {
         closed = true;

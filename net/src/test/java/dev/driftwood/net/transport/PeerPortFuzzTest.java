@@ -104,6 +104,12 @@ class PeerPortFuzzTest {
                 .skipBytes(Integer.BYTES));
 
         assertThat(handshake.peer().exceptionNow()).hasMessageContaining("protocol 1000");
+        var refused = new RefusedPeers();
+        var address = new Address("peer", 1);
+        refused.noteHandshake(address, handshake.peer().exceptionNow());
+        assertThat(refused.reasonFor(address).orElseThrow()).contains("protocol 1000");
+        refused.noteHandshake(address, null);
+        assertThat(refused.reasonFor(address)).as("once it has been upgraded").isEmpty();
         assertThat(dialler.outboundMessages()).isEmpty();
         assertThat(dialler.isOpen()).isFalse();
     }

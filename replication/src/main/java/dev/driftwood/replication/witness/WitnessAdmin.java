@@ -12,7 +12,6 @@ import dev.driftwood.net.transport.Transport;
 import dev.driftwood.replication.wire.SilentWitnesses;
 import java.util.Collection;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 
 /**
@@ -28,21 +27,21 @@ public record WitnessAdmin(Transport transport) {
     void serve(Witnesses own) {
         transport.serve(
                 WAITING,
-                (_, _) -> SilentWitnesses.newBuilder()
-                        .addAllNames(
-                                own.waitingFor().map(WitnessWait::silentNames).orElse(List.of()))
-                        .build());
+                (_, _) -> own.waitingFor()
+                        .map(wait -> SilentWitnesses.newBuilder()
+                                .addAllNames(wait.silentNames())
+                                .setAdvice(own.adviceOn(wait))
+                                .build())
+                        .orElse(SilentWitnesses.getDefaultInstance()));
         transport.serve(TRUST, (_, _) -> BoolValue.of(own.trustDisk()));
     }
 
-    /** For each of these nodes that answers and is waiting, the names of the witnesses that it waits for. */
-    public Map<NodeId, List<String>> waitingAmong(Collection<NodeId> nodes, Deadline deadline) {
-        var waiting = new HashMap<NodeId, List<String>>();
-        ParallelPeerQuery.<NodeId, SilentWitnesses>of(
+    /** For each of these nodes that answers and is waiting, what it waits for. */
+    public Map<NodeId, SilentWitnesses> waitingAmong(Collection<NodeId> nodes, Deadline deadline) {
+        var waiting = new HashMap<>(ParallelPeerQuery.<NodeId, SilentWitnesses>of(
                         nodes, node -> transport.call(node, WAITING, Empty.getDefaultInstance(), deadline))
-                .await(_ -> false, deadline)
-                .forEach((node, silent) -> waiting.put(node, List.copyOf(silent.getNamesList())));
-        waiting.values().removeIf(List::isEmpty);
+                .await(_ -> false, deadline));
+        waiting.values().removeIf(silent -> silent.getNamesCount() == 0);
         return waiting;
     }
 

@@ -8,6 +8,7 @@ import dev.driftwood.net.identity.Identity;
 import dev.driftwood.net.identity.NodeId;
 import dev.driftwood.net.transport.Address;
 import dev.driftwood.net.transport.CallFailed.Refused;
+import dev.driftwood.net.transport.RefusedPeers;
 import dev.driftwood.net.transport.Transport;
 import dev.driftwood.replication.map.GroupId;
 import dev.driftwood.replication.map.MapCache;
@@ -38,6 +39,7 @@ public final class Witnesses implements AutoCloseable {
     private final Identity identity;
     private final RealWitnessEnvironment node;
     private final WitnessProtocol protocol;
+    private final RefusedPeers refusedPeers;
     private final PeriodicTask watch = new PeriodicTask("witness-wait", WATCH_INTERVAL, this::attendToWait);
 
     // Only the periodic task's thread uses these two.
@@ -53,6 +55,7 @@ public final class Witnesses implements AutoCloseable {
             Supplier<List<Progress>> replicas)
             throws IOException {
         this.identity = identity;
+        this.refusedPeers = transport.refusedPeers();
         this.node = new RealWitnessEnvironment(identity, transport, maps, seeds, replicas);
         // The file is made now, so that a disk which fills up later has room for it.
         node.create(OwnLedger.FILE);
@@ -213,6 +216,13 @@ public final class Witnesses implements AutoCloseable {
         watch.close();
     }
 
+    String adviceOn(WitnessWait wait) {
+        return WaitAdvice.of(
+                identity.id(),
+                wait,
+                witness -> node.map().member(witness).flatMap(member -> refusedPeers.reasonFor(member.address())));
+    }
+
     /** The override file counts once, so that it is not in later copies of the disk. */
     private void attendToWait() throws IOException {
         noteLapse();
@@ -228,12 +238,11 @@ public final class Witnesses implements AutoCloseable {
         } else if (Files.deleteIfExists(overrideFile())) {
             trustDisk();
         } else if (nextWarning.hasPassed()) {
+            String advice = adviceOn(wait.get());
             log.warn(
-                    "Replicas here wait until witnesses confirm this disk. Not answering: {}. If they are gone for"
-                            + " good, and this disk was not restored from a copy, run `driftwood trust --not-restored {}`, or create the file {}",
-                    wait.get().silent(),
-                    identity.id().name(),
-                    overrideFile());
+                    "Replicas here wait until witnesses confirm this disk. {}{}",
+                    advice,
+                    advice.contains("--not-restored") ? " Or create the file " + overrideFile() : "");
             nextWarning = Deadline.after(WARNING_INTERVAL);
         }
     }
