@@ -2,6 +2,7 @@ package dev.driftwood.replication;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.driftwood.testing.ExpectedToFail;
 import java.util.TreeSet;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -42,6 +43,18 @@ class RecoveryEpochTest {
                 firstVersions.add(first);
             }
         }
+    }
+
+    /** The second has what it would have if the first had never happened, so whichever lane is the lower can come second. */
+    @Test
+    @ExpectedToFail(issue = "A revival from a banned disk can give out lower versions", with = "the second epoch")
+    void aRevivalThatKnowsNothingOfAnEarlierOneBeginsALaterEpochWhateverItsLane() {
+        var known = new RecoveryEpoch(0);
+        RecoveryEpoch first = known.next(1);
+
+        RecoveryEpoch second = known.next(0);
+
+        assertThat(second.number()).as("the second epoch").isGreaterThan(first.number());
     }
 
     private static long firstVersionOf(RecoveryEpoch epoch) {

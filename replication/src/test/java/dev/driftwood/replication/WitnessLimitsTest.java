@@ -2,9 +2,11 @@ package dev.driftwood.replication;
 
 import static dev.driftwood.replication.OldDisksTest.copy;
 import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
+import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.driftwood.base.FileTree;
 import dev.driftwood.replication.TestCluster.Node;
+import dev.driftwood.replication.witness.UntilRebootFile;
 import dev.driftwood.testing.ExpectedToFail;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -77,6 +79,124 @@ class WitnessLimitsTest {
             }
 
             assertServes(cluster.node(0));
+        }
+    }
+
+    @Test
+    @ExpectedToFail(
+            issue = "Two kinds of restore cannot be caught while all who know better are down",
+            with = "what was saved")
+    void aMachineWhoseMemoryWentBackWithItsDiskLosesNothing() throws Exception {
+        try (var cluster = new TestCluster(folder, 3)) {
+            cluster.settle();
+            Node node = cluster.node(1);
+            cluster.node(0).save("first");
+            cluster.node(2).stop();
+            node.stop();
+            Path disk = copy(node.folder, folder.resolve("copy"));
+            Path bootFile = UntilRebootFile.pathOf(node.id().toString());
+            byte[] memory = Files.readAllBytes(bootFile);
+            cluster.runUntil(node.start().groups()::isReady);
+            cluster.node(0).save("second");
+            cluster.close();
+
+            restore(node, disk);
+            Files.write(bootFile, memory);
+            node.start();
+
+            assertThat(cluster.node(2).start().items()).as("what was saved").contains("second");
+        }
+    }
+
+    @Test
+    @ExpectedToFail(
+            issue = "Two kinds of restore cannot be caught while all who know better are down",
+            with = "what was saved")
+    void aNodeThatIsRestoredTogetherWithItsWitnessLosesNothing() throws Exception {
+        try (var cluster = fourNodes()) {
+            List<Node> restored = List.of(cluster.node(1), cluster.node(3));
+            cluster.node(0).save("first");
+            cluster.close();
+            for (Node node : restored) {
+                copy(node.folder, folder.resolve("copy-" + node.id()));
+                node.start();
+            }
+            cluster.node(0).start();
+            cluster.settle();
+            cluster.node(0).save("second");
+            cluster.cutPower();
+
+            for (Node node : restored) {
+                restore(node, folder.resolve("copy-" + node.id()));
+                node.start();
+            }
+
+            assertThat(cluster.node(2).start().items()).as("what was saved").contains("second");
+        }
+    }
+
+    /** That is just like a power cut at the time of the image, in which one disk broke. */
+    @Test
+    @ExpectedToFail(
+            issue = "Two kinds of restore cannot be caught while all who know better are down",
+            with = "what was saved")
+    void aNodeThatIsRestoredWhileItsWitnessLosesItsDiskLosesNothing() throws Exception {
+        try (var cluster = new TestCluster(folder, 3)) {
+            cluster.settle();
+            Node leader = cluster.node(0);
+            Node node = cluster.node(1);
+            Node third = cluster.node(2);
+            leader.save("first");
+            third.stop();
+            node.stop();
+            Path copy = copy(node.folder, folder.resolve("copy"));
+            cluster.runUntil(node.start().groups()::isReady);
+            leader.save("second");
+            cluster.close();
+            node.powerOff();
+            restore(node, copy);
+            FileTree.delete(leader.folder);
+            leader.start();
+            node.start();
+
+            assertThat(third.start().items()).as("what was saved").contains("second");
+        }
+    }
+
+    @Test
+    @ExpectedToFail(
+            issue = "Two kinds of restore cannot be caught while all who know better are down",
+            with = "what was saved")
+    void anImageFromBeforeTheClusterGrewLosesNothingThoughItNamesNoSeeds() throws Exception {
+        try (var cluster = new TestCluster(folder, 1)) {
+            cluster.settle();
+            Node first = cluster.node(0);
+            first.save("first");
+            first.stop();
+            Path disk = copy(first.folder, folder.resolve("copy"));
+            cluster.want(first.start(), cluster.startAnother(), cluster.startAnother());
+            cluster.settle();
+            first.save("second");
+            cluster.cutPower();
+
+            restore(first, disk);
+
+            assertThat(first.start().items()).as("what was saved").contains("second");
+        }
+    }
+
+    @Test
+    @ExpectedToFail(
+            issue = "After a reboot, a majority can have to wait for nodes that are down",
+            with = "a majority serves")
+    void twoOfThreeNodesServeAfterAPowerCut() throws Exception {
+        try (var cluster = new TestCluster(folder, 3)) {
+            cluster.settle();
+            cluster.node(0).save("first");
+            cluster.cutPower();
+            cluster.node(0).start();
+
+            assertServes(cluster.node(1).start());
         }
     }
 

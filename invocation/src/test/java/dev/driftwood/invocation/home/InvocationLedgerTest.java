@@ -3,6 +3,7 @@ package dev.driftwood.invocation.home;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.driftwood.invocation.wire.Command;
+import dev.driftwood.invocation.wire.CommitRound;
 import dev.driftwood.invocation.wire.Entry;
 import dev.driftwood.invocation.wire.Request;
 import dev.driftwood.invocation.wire.Verdict;
@@ -12,6 +13,7 @@ import dev.driftwood.replication.MemoryTable;
 import dev.driftwood.replication.RecoveryEpoch;
 import dev.driftwood.replication.map.HashRange;
 import dev.driftwood.replication.map.ShardId;
+import dev.driftwood.testing.ExpectedToFail;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -130,6 +132,57 @@ class InvocationLedgerTest {
                 .isFalse();
 
         assertThat(revived.apply(accept).getEntry()).isEqualTo(next);
+    }
+
+    @Test
+    @ExpectedToFail(
+            issue = "After a revival, an invocation that was lost writes again if it is resent",
+            with = "a second run")
+    void anInvocationThatItsRevivedHomeHasLostDoesNotWriteAgain() {
+        InvocationLedger revived = revivedFrom(table.copy());
+        assertThat(finish(accept("id", 1).getEntry().getSequence()).getGranted())
+                .isTrue();
+
+        assertThat(isAcceptedBy(revived, "never-sent")).isTrue();
+        assertThat(isAcceptedBy(revived, "id")).as("a second run").isFalse();
+    }
+
+    /** The first plan was granted, so its write may have been made. The second attempt sees that, and chooses another key. */
+    @Test
+    @ExpectedToFail(
+            issue = "After a revival, an invocation that was lost writes again if it is resent",
+            with = "a second write")
+    void anInvocationWhosePlanItsRevivedHomeHasLostWritesNothingElseInItsPlace() {
+        long sequence = accept("id", 1).getEntry().getSequence();
+        InvocationLedger revived = revivedFrom(table.copy());
+        assertThat(ledger.apply(planToWrite(sequence, "test/one")).getGranted()).isTrue();
+
+        assertThat(revived.apply(planToWrite(sequence, "test/other")).getGranted())
+                .as("a second write")
+                .isFalse();
+    }
+
+    private static InvocationLedger revivedFrom(MemoryTable survivor) {
+        long index = new RecoveryEpoch(0).next(0).firstIndex();
+        return new InvocationLedger(
+                survivor, new ApplyContext(new ShardId(1), index, CommittedMembers.UNKNOWN, HashRange.ALL));
+    }
+
+    private static boolean isAcceptedBy(InvocationLedger home, String id) {
+        var accept = Command.Accept.newBuilder()
+                .setRequest(Request.newBuilder().setId(id).setSeed(2));
+        return home.apply(Command.newBuilder().setAccept(accept).build()).getGranted();
+    }
+
+    private static Command planToWrite(long sequence, String key) {
+        Command.Builder command = to(sequence);
+        command.getPlanBuilder()
+                .setNonce(key.hashCode())
+                .getRoundBuilder()
+                .setPhase(CommitRound.Phase.DIRECT)
+                .addKeysBuilder()
+                .setName(key);
+        return command.build();
     }
 
     private Verdict accept(String id, long seed) {
