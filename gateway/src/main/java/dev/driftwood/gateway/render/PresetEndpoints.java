@@ -22,7 +22,6 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.concurrent.atomic.AtomicBoolean;
 
 /**
  * Keeps presets in the catalog, and serves their renditions. Only the owner makes one, since it can publish objects. Nothing
@@ -101,15 +100,9 @@ public record PresetEndpoints(RenditionEndpoints renditions, Functions functions
         if (functions.resolve(function).isEmpty()) {
             throw ErrorCode.INVALID_ARGUMENT.because("No function is named '" + function + "'; deploy it first.");
         }
-        var replaces = new AtomicBoolean();
-        store.catalog().change(Api.deadline(), transaction -> {
-            replaces.compareAndSet(
-                    false, transaction.get(PRESETS, preset.name()).isPresent());
-            return transaction.put(PRESETS, preset.name(), preset.stored());
-        });
-        if (replaces.get()) {
-            store.catalog().awaitOldLeases();
-        }
+        store.catalog().change(Api.deadline(), transaction -> transaction.put(PRESETS, preset.name(), preset.stored()));
+        // Even for a new name: it may have been deleted a moment ago, and other nodes still serve it.
+        store.catalog().awaitOldLeases();
         return Json.response(200, preset.describe());
     }
 

@@ -1,6 +1,7 @@
 package dev.driftwood.lab.functions;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.driftwood.client.NodeClient;
@@ -14,7 +15,9 @@ import dev.driftwood.lab.media.synthesis.Photos;
 import dev.driftwood.tooling.Checkout;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -190,6 +193,23 @@ class PictureUrlsTest {
         assertThat(visit(url)).startsWith("HTTP/1.1 403");
         owner.send("DELETE", "/v1/presets/card").orThrow();
         assertThat(visit(url)).startsWith("HTTP/1.1 404");
+    }
+
+    @Test
+    void aPresetThatIsPutDuringItsDeletionEndsTheOldOneEverywhere() {
+        String preset = "{'prefix': 'site/open/', 'function': 'thumbnail', 'public': %s, 'arguments': {'width': 9}}";
+        String url = "/v1/presets/brief/site/open/cat.png";
+        send("PUT", "/v1/presets/brief", preset.formatted(true)).orThrow();
+        assertThat(List.of(visit(url), visit(url))).allMatch(head -> head.startsWith("HTTP/1.1 200"));
+        var deletion = CompletableFuture.runAsync(
+                () -> owner.send("DELETE", "/v1/presets/brief").orThrow());
+        await().atMost(Duration.ofMinutes(1))
+                .until(() -> !owner.send("GET", "/v1/presets").orThrow().text().contains("brief"));
+
+        send("PUT", "/v1/presets/brief", preset.formatted(false)).orThrow();
+
+        assertThat(visit(url)).startsWith("HTTP/1.1 403");
+        deletion.join();
     }
 
     @Test
