@@ -147,7 +147,7 @@ final class ImgproxyTranslation {
         };
         String format = options.text("format", likeSource).replace("jpg", "jpeg");
         arguments.put("format", format);
-        if (format.equals("jpeg") && !options.has("format")) {
+        if (format.equals("jpeg") && !options.has("format") && !extension.matches("jpe?g")) {
             arguments.put("alpha_format", "png");
         }
         putUnlessZero(arguments, "quality", "format_quality." + format);

@@ -57,6 +57,15 @@ class ImgproxySettingsTest {
     }
 
     @Test
+    void aJpegStaysOneThoughItGetsMargins() throws RequestFailure {
+        var options = new ImgproxyOptions(Map.of(), List.of("pd:10"));
+        assertThat(ImgproxyTranslation.of(options, "photos/cat.JPG", Optional.empty())
+                        .toString())
+                .contains("\"format\":\"jpeg\"")
+                .doesNotContain("alpha_format");
+    }
+
+    @Test
     void aWrongSettingIsNamed() {
         assertThatIllegalArgumentException()
                 .isThrownBy(() -> settings(4, "", Map.of()))
