@@ -221,8 +221,13 @@ class BackupTest {
                 .orThrow();
         assertThat(NEW.succeeds("restore", "--from", FOLDER.toString()).out()).contains("secret key of the old one");
         assertThat(NEW.fails("restore", "--from", FOLDER.toString())).contains("restored already");
-        String late = Json.compact(
-                Map.of("version", ((ObjectNode) firstPageOf("plain").getFirst()).put("key", "late"), "follows", 0));
+        String late = Json.compact(Map.of(
+                "version",
+                ((ObjectNode) firstPageOf("plain").getFirst()).put("key", "late"),
+                "highest",
+                0,
+                "follows",
+                0));
         assertThat(target.send("POST", "/v1/backup/versions/plain", BodyPublishers.ofString(late))
                         .ok())
                 .isFalse();
@@ -236,6 +241,9 @@ class BackupTest {
         }
         assertThat(target.send("GET", "/v1/functions/append").json().path("sha256"))
                 .isEqualTo(source.send("GET", "/v1/functions/append").json().path("sha256"));
+        assertThat(target.send("GET", "/kept/log?versionId=2").status())
+                .as("an id of the old cluster")
+                .isEqualTo(404);
         assertThat(target.send("GET", "/v1/jobs/once").status()).isEqualTo(404);
         target.put("plain/in/next", "").orThrow();
         await().atMost(Duration.ofMinutes(2))
@@ -286,7 +294,7 @@ class BackupTest {
         long follows = 0;
 
         for (JsonNode version : firstPageOf("kept?prefix=late").reversed()) {
-            String line = Json.compact(Map.of("version", version, "follows", follows));
+            String line = Json.compact(Map.of("version", version, "highest", 0, "follows", follows));
             follows = Retrying.untilOk(
                             Duration.ofMinutes(1),
                             () -> source.send("POST", "/v1/backup/versions/late", BodyPublishers.ofString(line)))
@@ -373,6 +381,27 @@ class BackupTest {
         assertThat(withheld.values()).map(send -> send.get().status()).containsExactly(412, 412, 412);
     }
 
+    @Test
+    @Order(11)
+    void undeleteLeavesAnObjectAloneIfItsVersionOfThatTimeIsGone() {
+        source.put("kept/g/pruned", "long before").orThrow();
+        String id =
+                source.put("kept/g/pruned", "then").header("x-amz-version-id").orElseThrow();
+        source.createBucket("unguarded").orThrow();
+        source.put("unguarded/g/replaced", "then").orThrow();
+        Instant then = Instant.now();
+        await().until(() -> Instant.now().isAfter(then.plusMillis(1)));
+        List<String> objects = List.of("kept/g/pruned", "unguarded/g/replaced");
+        objects.forEach(object -> source.put(object, "now").orThrow());
+        source.send("DELETE", "/kept/g/pruned?versionId=" + id).orThrow();
+        set("unguarded?versioning", VERSIONING.formatted("Enabled"));
+
+        for (String object : objects) {
+            assertThat(OLD.fails("undelete", object, "--at", then.toString())).contains(object, "is not kept");
+            assertThat(source.get(object).text()).isEqualTo("now");
+        }
+    }
+
     private static List<JsonNode> firstPageOf(String bucketAndQuery) {
         return Retrying.untilOk(
                         Duration.ofMinutes(1), () -> source.send("GET", "/v1/backup/versions/" + bucketAndQuery))
@@ -400,7 +429,7 @@ class BackupTest {
                         NodeClient.path(bucket + "/" + version.path("key").asText()) + "?versionId=" + id);
                 all.add(((ObjectNode) version)
                         .put("bytes", bytes.ok() ? Arrays.hashCode(bytes.body()) : bytes.status())
-                        .remove(List.of("version_id", "number")));
+                        .remove(List.of("version_id", "number", "noncurrent_millis")));
             }
         } while (page.path("more").asBoolean());
         return all;

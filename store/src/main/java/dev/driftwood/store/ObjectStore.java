@@ -101,8 +101,8 @@ public interface ObjectStore extends ObjectCalls {
      *
      * @param number 0 for a key that has none
      */
-    default Optional<Condition> following(ObjectName name, long number, Deadline deadline) {
-        Condition unchanged = new Condition.Unchanged(lookUp(name, deadline).stamp());
+    default Optional<Condition.Unchanged> following(ObjectName name, long number, Deadline deadline) {
+        var unchanged = new Condition.Unchanged(lookUp(name, deadline).stamp());
         long newest = versioning().before(name, Long.MAX_VALUE, 1, deadline).stream()
                 .mapToLong(ObjectVersion::version)
                 .findAny()

@@ -107,11 +107,16 @@ record RestoreRun(Nodes nodes, Backups backups, String name, Backups.Manifest ma
         List<Version> present = mayHaveBegun
                 ? nodes.versionsOf(oldest.bucket(), oldest.version().key()).reversed()
                 : List.of();
+        long highest = versions.stream()
+                .mapToLong(saved -> saved.version().number())
+                .max()
+                .orElseThrow();
         long follows = present.isEmpty() ? 0 : present.getLast().number();
         for (int i = 0; i < versions.size(); i++) {
             SavedVersion next = versions.get(i);
             if (i >= present.size()) {
-                BodyPublisher body = body(Map.of("version", next.version(), "follows", follows), next.content());
+                BodyPublisher body =
+                        body(Map.of("version", next.version(), "follows", follows, "highest", highest), next.content());
                 Response reply =
                         nodes.send(node -> Nodes.forBytes(node, next.version().size())
                                 .send("POST", "/v1/backup/versions" + NodeClient.path(next.bucket()), body));

@@ -6,6 +6,7 @@ import dev.driftwood.cli.client.Replies;
 import dev.driftwood.client.NodeClient;
 import dev.driftwood.client.Response;
 import dev.driftwood.tooling.CommandException;
+import dev.driftwood.tooling.Json;
 import java.time.DateTimeException;
 import java.time.Instant;
 import java.time.OffsetDateTime;
@@ -52,10 +53,12 @@ public final class UndeleteCommand implements Runnable {
     private enum Change {
         RESTORED,
         HIDDEN,
-        NONE
+        NONE,
+        /** The version of that time is not kept, so the object is left alone. */
+        UNKNOWN
     }
 
-    private record Result(long restored, long hidden, long unchanged) {}
+    private record Result(long restored, long hidden, long unchanged, long unknown) {}
 
     @Override
     public void run() {
@@ -79,11 +82,16 @@ public final class UndeleteCommand implements Runnable {
         var result = new Result(
                 counts.getOrDefault(Change.RESTORED, 0L),
                 counts.getOrDefault(Change.HIDDEN, 0L),
-                counts.getOrDefault(Change.NONE, 0L));
+                counts.getOrDefault(Change.NONE, 0L),
+                counts.getOrDefault(Change.UNKNOWN, 0L));
         output.print(
                 result,
                 (isDryRun ? "Nothing was changed. A real run would give: " : "") + result.restored() + " restored, "
                         + result.hidden() + " hidden, " + result.unchanged() + " unchanged");
+        if (result.unknown() > 0) {
+            throw new CommandException("the version of that time is not kept for " + result.unknown()
+                    + " of the objects, which were left alone");
+        }
     }
 
     private Instant moment() {
@@ -97,10 +105,17 @@ public final class UndeleteCommand implements Runnable {
 
     private Change putBack(Nodes nodes, String bucket, List<Version> newestFirst, long millis) {
         Version now = newestFirst.getFirst();
-        Optional<Version> then = newestFirst.stream()
+        Optional<Version> last = newestFirst.stream()
                 .filter(version -> version.modifiedMillis() <= millis)
-                .findFirst()
-                .filter(version -> !version.isDeleteMarker());
+                .findFirst();
+        // A version without an id has destroyed whatever it replaced.
+        if (last.map(version -> version.noncurrentMillis() != 0 && version.noncurrentMillis() <= millis)
+                .orElse(newestFirst.getLast().versionId() == 0)) {
+            System.err.println(
+                    "driftwood: cannot tell what " + Json.compact(bucket + "/" + now.key()) + " was at that time");
+            return Change.UNKNOWN;
+        }
+        Optional<Version> then = last.filter(version -> !version.isDeleteMarker());
         if (then.map(now::looksLike).orElse(now.isDeleteMarker())) {
             return Change.NONE;
         }

@@ -17,6 +17,7 @@ record Version(
         long size,
         String etag,
         long modifiedMillis,
+        long noncurrentMillis,
         String contentType,
         Map<String, String> metadata) {
     /** The same in a cluster that was restored from this one. Tags change in place, so the metadata is no part of it. */

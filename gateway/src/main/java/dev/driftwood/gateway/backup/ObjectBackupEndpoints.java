@@ -43,8 +43,14 @@ public record ObjectBackupEndpoints(ObjectStore store) {
 
     private static final Duration LONGEST_YIELD = Duration.ofMillis(500);
 
-    /** @param follows the number of the version that was restored before it, or 0 for a key's oldest */
-    record Restoration(VersionDescription version, long follows) {}
+    /** More versions than a key can have had since its backup. An id or a link of the old cluster must not find another version here. */
+    private static final long SKIPPED_NUMBERS = 1L << 32;
+
+    /**
+     * @param follows the number of the version that was restored before it, or 0 for a key's oldest
+     * @param highest of the numbers that the backup has for this key
+     */
+    record Restoration(VersionDescription version, long follows, long highest) {}
 
     record Page(List<VersionDescription> versions, boolean more, String after, long before) {}
 
@@ -176,13 +182,19 @@ public record ObjectBackupEndpoints(ObjectStore store) {
                     && store.versioning().get(name.bucket(), Api.deadline()) == Versioning.UNVERSIONED) {
                 var _ = store.versioning().set(name.bucket(), true, Api.deadline());
             }
-            Optional<Condition> unchanged = store.following(name, wanted.follows(), Api.deadline());
+            Optional<Condition.Unchanged> unchanged = store.following(name, wanted.follows(), Api.deadline());
             // In this order, a send that its client gave up on cannot follow anything that was written after the
             // restore.
             CatalogBackupEndpoints.requireNotRestored(store.catalog().latest(Api.deadline()));
             WriteResult result = unchanged.isPresent()
                     ? store.put(
-                            wanted.version().toPut(name.bucket(), unchanged.get()),
+                            wanted.version()
+                                    .toPut(
+                                            name.bucket(),
+                                            unchanged.get(),
+                                            Math.max(
+                                                    unchanged.get().since().nextVersion(),
+                                                    wanted.highest() + SKIPPED_NUMBERS)),
                             Channels.newChannel(call.request().body()),
                             Api.PATIENCE)
                     : new WriteResult.ConditionFailed(true);

@@ -15,6 +15,7 @@ import java.util.Optional;
  *
  * @param versionId 0 if it was written without versioning
  * @param number by which its bytes can be read
+ * @param noncurrentMillis when another version took its place, or 0
  */
 record VersionDescription(
         String key,
@@ -24,6 +25,7 @@ record VersionDescription(
         long size,
         String etag,
         long modifiedMillis,
+        long noncurrentMillis,
         String contentType,
         Map<String, String> metadata) {
     static VersionDescription of(ObjectVersion version) {
@@ -35,16 +37,18 @@ record VersionDescription(
                 version.size(),
                 version.etag(),
                 version.modified().toEpochMilli(),
+                version.place().noncurrentMillis(),
                 version.metadata().contentType(),
                 version.metadata().user());
     }
 
-    PutRequest toPut(String bucket, Condition condition) {
+    PutRequest toPut(String bucket, Condition condition, long newNumber) {
         return new PutRequest(
                 ObjectName.of(bucket, key),
                 new Metadata(contentType, metadata),
                 condition,
                 Map::of,
-                Optional.of(new Original(etag, Instant.ofEpochMilli(modifiedMillis), versionId != 0, isDeleteMarker)));
+                Optional.of(new Original(
+                        etag, Instant.ofEpochMilli(modifiedMillis), versionId != 0, isDeleteMarker, newNumber)));
     }
 }

@@ -25,9 +25,14 @@ public record ObjectVersion(
      *
      * @param id its name in S3, or 0 if it was written without versioning
      * @param firstNumber orders them. A version that becomes current again takes a new number, but keeps this
+     * @param noncurrentMillis when another version took its place, or 0
      * @param hasHistory only in a listing with histories: the key has more than a current version
      */
-    public record Place(long id, long firstNumber, boolean isLatest, boolean isDeleteMarker, boolean hasHistory) {}
+    public record Place(long id, long firstNumber, long noncurrentMillis, boolean isDeleteMarker, boolean hasHistory) {
+        public boolean isLatest() {
+            return noncurrentMillis == 0;
+        }
+    }
 
     /** In a bucket without versioning. */
     public ObjectVersion(
@@ -38,7 +43,7 @@ public record ObjectVersion(
             Instant modified,
             Instant earlierModified,
             Metadata metadata) {
-        this(name, version, size, etag, modified, earlierModified, metadata, new Place(0, version, true, false, false));
+        this(name, version, size, etag, modified, earlierModified, metadata, new Place(0, version, 0, false, false));
     }
 
     /** The first version that its key has had. */

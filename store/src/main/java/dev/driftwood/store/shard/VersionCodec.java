@@ -22,7 +22,7 @@ public final class VersionCodec {
                 new ObjectVersion.Place(
                         KeyHistory.idOf(version),
                         KeyHistory.firstNumberOf(version),
-                        version.getNoncurrentMillis() == 0,
+                        version.getNoncurrentMillis(),
                         version.getIsDeleteMarker(),
                         version.getHasHistory()));
     }

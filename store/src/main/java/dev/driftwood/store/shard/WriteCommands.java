@@ -73,6 +73,7 @@ public final class WriteCommands {
                 .addAllKeptAttributes(request.keptAttributes());
         request.original()
                 .ifPresent(original -> write.setIsRestored(true)
+                        .setVersion(original.newNumber())
                         .setModifiedMillis(original.modified().toEpochMilli())
                         .setHasNoId(!original.hasId()));
         request.original().filter(Original::isDeleteMarker).ifPresent(_ -> write.setDelete(true));
