@@ -14,6 +14,7 @@ import dev.driftwood.store.object.ObjectName;
 import dev.driftwood.store.object.StoreException;
 import dev.driftwood.store.object.WriteResult;
 import java.io.IOException;
+import java.time.Instant;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -48,12 +49,12 @@ final class DeleteOperations {
         return Math.min(objects, CONCURRENCY) * WAITING_DELETE_BYTES;
     }
 
-    Response one(ObjectName name, Request request, Caller caller) throws RequestFailure {
+    Response one(ObjectName name, Request request, Caller caller, Instant now) throws RequestFailure {
         OptionalLong id = VersionIds.in(request);
         Condition condition = Preconditions.forWrite(request, name, caller, storage.store());
         Deadline deadline = Api.deadline();
         if (id.isEmpty() && condition.equals(Condition.ALWAYS)) {
-            new SelfMoveGuard(storage.store()).admitDelete(name, request, deadline);
+            new SelfMoveGuard(storage.store()).admitDelete(name, request, now, deadline);
         }
         WriteResult.Written written = delete(name, condition, id, caller, deadline);
         Response response = Response.empty(204);

@@ -37,6 +37,7 @@ public final class S3Api implements Api {
     private final LifecycleOperations lifecycles;
     private final VersioningOperations versions;
     private final S3StoreAdapter storage;
+    private final InstantSource clock;
 
     /** @param mayAnswer false while a key's shard is known to be down */
     public S3Api(
@@ -48,6 +49,7 @@ public final class S3Api implements Api {
         this.storage = new S3StoreAdapter(store, admission, mayAnswer);
         var staging = new MultipartStaging(store, clock);
         this.admission = admission;
+        this.clock = clock;
         this.buckets = new BucketOperations(storage);
         this.listings = new ListOperations(storage);
         this.downloads = new GetOperations(storage);
@@ -230,7 +232,7 @@ public final class S3Api implements Api {
             }
             case PUT_OBJECT -> writes.put(resource.object(), request, caller);
             case COPY_OBJECT -> writes.copy(resource.object(), request, caller);
-            case DELETE_OBJECT -> deletes.one(resource.object(), request, caller);
+            case DELETE_OBJECT -> deletes.one(resource.object(), request, caller, clock.instant());
             case CREATE_MULTIPART_UPLOAD -> multipart.create(resource.object(), request, caller);
             case UPLOAD_PART -> multipart.putPart(resource.object(), request, caller);
             case UPLOAD_PART_COPY -> multipart.copyPart(resource.object(), request, caller);

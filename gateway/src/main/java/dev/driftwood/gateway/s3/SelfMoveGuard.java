@@ -11,7 +11,7 @@ import dev.driftwood.store.object.ObjectName;
 import dev.driftwood.store.object.ObjectVersion;
 import dev.driftwood.store.object.StoreException;
 import java.time.Duration;
-import java.time.InstantSource;
+import java.time.Instant;
 import java.util.Map;
 import java.util.regex.Pattern;
 
@@ -20,7 +20,7 @@ import java.util.regex.Pattern;
  * A tool that says that it is moving is refused the copy. For those that do not, the copy marks its version, and the same tool is
  * refused a delete of it for a while. The mark is stored, since the delete may reach another node.
  */
-record SelfMoveGuard(ObjectStore store, InstantSource clock) {
+record SelfMoveGuard(ObjectStore store) {
     static final String ATTRIBUTE = Metadata.CONTENT_ATTRIBUTE_PREFIX + "rewritten-by";
 
     /** Longer than those tools go on repeating a delete that fails. */
@@ -28,10 +28,6 @@ record SelfMoveGuard(ObjectStore store, InstantSource clock) {
 
     /** How version 2 of the AWS CLI names its command, in its later and its earlier releases. */
     private static final Pattern MOVE_COMMAND = Pattern.compile("\\bcommand[#/]s3\\.mv\\b");
-
-    SelfMoveGuard(ObjectStore store) {
-        this(store, InstantSource.system());
-    }
 
     /** The attributes for the version that a copy onto itself makes. */
     static Map<String, String> admitCopy(Request request) throws RequestFailure {
@@ -42,10 +38,12 @@ record SelfMoveGuard(ObjectStore store, InstantSource clock) {
         return Map.of(ATTRIBUTE, silentMoverOf(request));
     }
 
-    void admitDelete(ObjectName name, Request request, Deadline deadline) throws RequestFailure {
+    void admitDelete(ObjectName name, Request request, Instant now, Deadline deadline) throws RequestFailure {
         if (!silentMoverOf(request).isEmpty()
                 && store.open(name, deadline)
-                        .filter(object -> guards(object, request))
+                        .filter(object -> isMarked(object, request))
+                        .filter(object ->
+                                Duration.between(object.modified(), now).abs().compareTo(WINDOW) < 0)
                         .isPresent()) {
             throw ErrorCode.INVALID_REQUEST.because(
                     "This tool has just copied the object onto itself, and a move onto itself would delete the object."
@@ -57,7 +55,7 @@ record SelfMoveGuard(ObjectStore store, InstantSource clock) {
     /** After a copy to another name, the delete that follows is that of a true move. */
     void release(ObjectVersion source, Request request, Deadline deadline) {
         try {
-            if (guards(source, request)) {
+            if (isMarked(source, request)) {
                 var _ = store.write(new Mutation.SetAttribute(source.name(), ATTRIBUTE, ""), deadline);
             }
         } catch (StoreException _) {
@@ -65,10 +63,9 @@ record SelfMoveGuard(ObjectStore store, InstantSource clock) {
         }
     }
 
-    private boolean guards(ObjectVersion object, Request request) {
+    private static boolean isMarked(ObjectVersion object, Request request) {
         return object.place().isLatest()
-                && silentMoverOf(request).equals(object.metadata().user().get(ATTRIBUTE))
-                && Duration.between(object.modified(), clock.instant()).abs().compareTo(WINDOW) < 0;
+                && silentMoverOf(request).equals(object.metadata().user().get(ATTRIBUTE));
     }
 
     /** The tool, if it is one that moves an object onto itself without saying so. Of S3's clients, only s3cmd gives no name. */

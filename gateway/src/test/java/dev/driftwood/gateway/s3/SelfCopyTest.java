@@ -43,7 +43,7 @@ class SelfCopyTest {
     private boolean deletes;
     private boolean replaces = true;
     private Runnable whileCopying = () -> {};
-    private Instant dateOfCopy = Instant.EPOCH;
+    private Instant now = Instant.EPOCH;
 
     @Test
     void itDoesNotUndoAPut() throws IOException {
@@ -121,7 +121,6 @@ class SelfCopyTest {
     })
     void aToolThatDoesNotSayWhenItMovesIsRefusedTheDeleteThatFollows(String header, String value, int status)
             throws IOException {
-        dateOfCopy = Instant.now();
         assertThat(copy(header, value)).isEqualTo(200);
 
         assertThat(delete(header, value)).isEqualTo(status);
@@ -130,7 +129,6 @@ class SelfCopyTest {
 
     @Test
     void butNotAfterACopyToAnotherName() throws IOException {
-        dateOfCopy = Instant.now();
         assertThat(copy("User-Agent", "aws-cli/1.45")).isEqualTo(200);
         assertThat(copyTo(ObjectName.parse("box/moved"), "User-Agent", "aws-cli/1.45"))
                 .isEqualTo(200);
@@ -140,7 +138,7 @@ class SelfCopyTest {
 
     @Test
     void norLater() throws IOException {
-        dateOfCopy = Instant.now().minus(SelfMoveGuard.WINDOW).minusSeconds(60);
+        now = now.plus(SelfMoveGuard.WINDOW);
         assertThat(copy("User-Agent", "aws-cli/1.45")).isEqualTo(200);
 
         assertThat(delete("User-Agent", "aws-cli/1.45")).isEqualTo(204);
@@ -189,7 +187,9 @@ class SelfCopyTest {
                 InputStream.nullInputStream(),
                 () -> 0);
         try {
-            return new DeleteOperations(storage()).one(NAME, request, OWNER).status();
+            return new DeleteOperations(storage())
+                    .one(NAME, request, OWNER, now)
+                    .status();
         } catch (RequestFailure failure) {
             return failure.code().status();
         }
@@ -228,7 +228,7 @@ class SelfCopyTest {
                 && (current.isEmpty() || expected != latest)) {
             return new WriteResult.ConditionFailed(current.isPresent());
         }
-        current = Optional.of(new ObjectVersion(NAME, latest + 1, 0, copied.etag(), dateOfCopy, put.metadata()));
+        current = Optional.of(new ObjectVersion(NAME, latest + 1, 0, copied.etag(), Instant.EPOCH, put.metadata()));
         put.keptAttributes().forEach(kept -> set(kept, copied.metadata().user().getOrDefault(kept, "")));
         return new WriteResult.Written(latest + 1, 0, "");
     }
