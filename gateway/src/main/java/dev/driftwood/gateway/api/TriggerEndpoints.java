@@ -140,6 +140,10 @@ public final class TriggerEndpoints {
                         "This trigger covers '" + filter.getPrefix() + "'. Its prefix, 'suffixes' and 'on'"
                                 + " can only be widened, or changes could be missed."
                                 + " Make a second trigger, and delete this one.");
+            case PutResult.TooLateForAWalk() ->
+                throw ErrorCode.INVALID_ARGUMENT.because(
+                        "Only a new trigger takes 'existing', since this one would act again"
+                                + " on what it has acted on. Leave it out, and start a job for the older objects.");
             case PutResult.TooMany() ->
                 throw ErrorCode.STORAGE_FULL.because(
                         "A cluster has at most " + TriggerCatalog.MAX_TRIGGERS + " triggers and jobs; delete some.");

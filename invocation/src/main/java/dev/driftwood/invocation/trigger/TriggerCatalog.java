@@ -53,6 +53,9 @@ public final class TriggerCatalog {
         /** A node that is cut off may have confirmed writes under this, which can only be matched later. */
         record FilterStillNeeded(EventFilter filter) implements PutResult {}
 
+        /** The trigger has run without a walk, and one would act again on all that it has acted on. */
+        record TooLateForAWalk() implements PutResult {}
+
         /** A job that has the name does something else. */
         record OtherJob() implements PutResult {}
     }
@@ -118,6 +121,11 @@ public final class TriggerCatalog {
         }
         if (old.isPresent() && !EventFilters.includes(draft.filter(), old.get().filter())) {
             return new PutResult.FilterStillNeeded(old.get().filter());
+        }
+        if (old.isPresent()
+                && draft.walk().isPresent()
+                && !old.get().subscription().hasWalk()) {
+            return new PutResult.TooLateForAWalk();
         }
         Optional<String> slot =
                 entry.map(Entry::name).or(() -> transaction.freeSlot(Subscriptions.SECTION, MAX_TRIGGERS));

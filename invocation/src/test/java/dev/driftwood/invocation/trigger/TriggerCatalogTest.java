@@ -23,6 +23,7 @@ import dev.driftwood.store.wire.EventFilter;
 import dev.driftwood.store.wire.Stage;
 import java.time.Duration;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -36,6 +37,17 @@ class TriggerCatalogTest {
     private final MemoryCatalog groups = new MemoryCatalog();
     private final Catalog catalog = groups.onANewNode();
     private final TriggerCatalog triggers = new TriggerCatalog(catalog);
+
+    @Test
+    void onlyANewTriggerCanCoverTheObjectsThatExist() {
+        TriggerCatalog.Draft plain = Triggers.draft("box/", "{}", "key");
+        var covering = new TriggerCatalog.Draft(plain.filter(), plain.definition(), OptionalLong.of(0));
+        var _ = triggers.save("running", plain, _ -> true);
+        var _ = triggers.save("covering", covering, _ -> true);
+
+        assertThat(triggers.save("running", covering, _ -> true)).isNotInstanceOf(PutResult.Saved.class);
+        assertThat(triggers.save("covering", covering, _ -> true)).isInstanceOf(PutResult.Saved.class);
+    }
 
     @Test
     void whateverTheirNamesTriggersLeaveHalfOfEachSegmentToTheOwner() {
