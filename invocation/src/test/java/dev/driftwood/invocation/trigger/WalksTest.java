@@ -29,13 +29,16 @@ import dev.driftwood.store.wire.Event;
 import dev.driftwood.store.wire.EventFilter;
 import dev.driftwood.store.wire.OutboxCommand;
 import dev.driftwood.store.wire.OutboxResult;
+import dev.driftwood.store.wire.SegmentRevision;
 import dev.driftwood.store.wire.Stage;
+import dev.driftwood.store.wire.Versioning;
 import dev.driftwood.store.wire.Walk;
 import dev.driftwood.store.wire.Write;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
@@ -51,6 +54,7 @@ class WalksTest {
     private final SimulatedShards shards = new SimulatedShards();
     private final SplittableRandom random = new SplittableRandom(1);
     private final List<Event> delivered = new ArrayList<>();
+    private Versioning versioning = Versioning.UNVERSIONED;
 
     @Test
     void aJobTakesEachObjectThatWasThereOnceWhateverHappensMeanwhile() {
@@ -116,6 +120,23 @@ class WalksTest {
         finish(walk(1), () -> {});
 
         assertThat(delivered).map(Event::getObject).containsExactly("box/in/c.jpg");
+    }
+
+    @Test
+    void anObjectWhoseDeleteMarkerIsRemovedIsAsOldAsItWas() {
+        versioning = Versioning.ENABLED;
+        put("in/old.jpg");
+        apply(anyShard(), OutboxCommand.newBuilder().setRaiseGeneration(1));
+        put("in/new.jpg");
+        for (String key : List.of("in/old.jpg", "in/new.jpg")) {
+            var name = new ObjectName("box", key);
+            long marker = write(new Mutation.Delete(name, Condition.ALWAYS));
+            write(new Mutation.Delete(name, Condition.ALWAYS, OptionalLong.of(marker)));
+        }
+
+        finish(walk(1), () -> {});
+
+        assertThat(delivered).map(Event::getObject).containsExactly("box/in/old.jpg");
     }
 
     @Test
@@ -210,7 +231,9 @@ class WalksTest {
     }
 
     private long write(Mutation mutation, Long... named) {
-        Write.Builder write = WriteCommands.write(mutation, Instant.EPOCH);
+        Write.Builder write = WriteCommands.write(mutation, Instant.EPOCH)
+                .setVersioning(versioning)
+                .setAdmittedBy(SegmentRevision.getDefaultInstance());
         write.getTicketBuilder().setNonce(random.nextLong());
         write.getNotifyBuilder().addAllSubscriptions(List.of(named));
         var command =

@@ -42,12 +42,14 @@ public final class KeyEvents {
         return true;
     }
 
-    /** Queues the events of a version that is about to become the current one, and returns it with its generations. */
+    /** Queues the events of a version that is about to become the current one, and returns it with its generations. One that a delete marker hid keeps that of its creation. */
     Version written(Version next, Optional<Version> replaced) {
         publish(next.getNumber(), false);
         return next.toBuilder()
                 .setWrittenIn(walks.getGeneration())
-                .setCreatedIn(replaced.map(Version::getCreatedIn).orElse(walks.getGeneration()))
+                .setCreatedIn(replaced.map(before -> before.getIsDeleteMarker() ? next : before)
+                        .map(Version::getCreatedIn)
+                        .orElse(walks.getGeneration()))
                 .build();
     }
 
