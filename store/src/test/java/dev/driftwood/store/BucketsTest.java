@@ -228,6 +228,18 @@ class BucketsTest extends StoreScenario {
     }
 
     @Test
+    void aDeleteHidesAnObjectOnFullDisksThoughItsVersionsAreKept() {
+        assertThat(outsider.store().versioning().set(BUCKET, true, deadline())).isTrue();
+        assertThat(outsider.store().write(PUT, deadline())).isInstanceOf(WriteResult.Written.class);
+        rig.log.script(ScriptedLog.Fate.SHORT_OF_ROOM);
+
+        assertThat(outsider.store().write(new Mutation.Delete(PHOTO, Condition.ALWAYS), deadline()))
+                .isInstanceOfSatisfying(
+                        WriteResult.Written.class,
+                        written -> assertThat(written.isDeleteMarker()).isTrue());
+    }
+
+    @Test
     void anIdleDeleteOnFullDisksThatIsHeldUpWhileItsBucketIsDeletedFindsNoBucket() {
         rig.log.script(ScriptedLog.Fate.SHORT_OF_ROOM);
         holdUpTheWriteWhile(() -> assertThat(delete()).isEqualTo(BucketRemoval.REMOVED));

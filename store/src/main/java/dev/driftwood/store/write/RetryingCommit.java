@@ -89,14 +89,11 @@ final class RetryingCommit implements AutoCloseable {
         return write.hasDelete() ? delete(write) : sendUntilEnded(write);
     }
 
-    /** Every delete leaves rows behind, so the disk's reserve is only for those that remove something. */
+    /** Every delete leaves rows behind, so the disk's reserve is only for those that remove or hide something. */
     private WriteResult delete(Write.Builder write) {
         try {
             return sendUntilEnded(write.setNeedsRoom(true));
         } catch (StoreException.DiskFull full) {
-            if (write.getVersioning() == Versioning.ENABLED && !write.hasVersionId()) {
-                throw full;
-            }
             // No send is in doubt, so a look at the key can be the moment at which the delete takes effect.
             Located now = rows.locate(
                     () -> uploads.shards().locate(key, WriteCommands.locateTargetOf(write), patience.deadline()),
