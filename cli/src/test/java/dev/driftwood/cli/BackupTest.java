@@ -152,6 +152,7 @@ class BackupTest {
         assertThat(target.head("plain").status()).isEqualTo(404);
 
         Files.delete(large);
+        Files.writeString(fileWhere(file -> file.getName().startsWith("manifest")), "rotten");
         assertThat(backUp().path("copied_bytes").asInt()).isEqualTo(LARGE.length);
         assertThat(NEW.succeeds("restore", "--verify", "--from", FOLDER.toString())
                         .out())
@@ -400,6 +401,30 @@ class BackupTest {
             assertThat(OLD.fails("undelete", object, "--at", then.toString())).contains(object, "is not kept");
             assertThat(source.get(object).text()).isEqualTo("now");
         }
+    }
+
+    @Test
+    @Order(12)
+    void aFunctionWhoseCodeABackupLacksKeepsItsGrantsForTheNextDeployment() {
+        byte[] module = Folders.readBytes(Checkout.root().resolve("build/functions/append.wasm"));
+        source.send("PUT", "/v1/functions/narrow?write=plain/logs/", BodyPublishers.ofByteArray(module))
+                .orThrow();
+        JsonNode saved = source.send("GET", "/v1/backup/catalog")
+                .json()
+                .path("entries")
+                .valueStream()
+                .filter(entry -> entry.path("name").asText().equals("narrow"))
+                .findAny()
+                .orElseThrow();
+        String withoutCode =
+                Json.compact(((ObjectNode) saved).put("name", "restored").put("module", ""));
+        source.send("POST", "/v1/backup/catalog?backup=any", BodyPublishers.ofString(withoutCode))
+                .orThrow();
+        assertThat(source.send("GET", "/v1/functions/restored").status()).isEqualTo(404);
+
+        source.deploy("restored", module).orThrow();
+
+        assertThat(source.send("GET", "/v1/functions/restored").text()).contains("plain/logs/");
     }
 
     private static List<JsonNode> firstPageOf(String bucketAndQuery) {

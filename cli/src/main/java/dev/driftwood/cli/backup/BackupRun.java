@@ -69,7 +69,7 @@ final class BackupRun {
         this.name = backups.nextName(began, part.orElse(new Part(1, 1)));
         for (String backup : backups.names().reversed()) {
             earlier.add(new VersionCursor(backups.readableVersionsOf(backup)));
-            Optional<SavedFile> manifest = backups.manifestFileOf(backup);
+            Optional<SavedFile> manifest = backups.soundManifestFileOf(backup);
             // Otherwise the empty successor of a lost cluster would push that one's backups out.
             if (manifest.isPresent() && backups.read(manifest.get()).cluster() != source.cluster()) {
                 throw new CommandException(

@@ -3,6 +3,7 @@ package dev.driftwood.cli.backup;
 import dev.driftwood.tooling.CommandException;
 import dev.driftwood.tooling.Json;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.time.Instant;
 import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
@@ -78,6 +79,18 @@ record Backups(Storage storage) {
     /** Nothing if the backup did not finish. */
     Optional<SavedFile> manifestFileOf(String backup) throws IOException {
         return filesOf(backup, MANIFEST).stream().findAny();
+    }
+
+    /** Nothing if it is damaged either, so that a new backup can always be made. */
+    Optional<SavedFile> soundManifestFileOf(String backup) throws IOException {
+        Optional<SavedFile> manifest = manifestFileOf(backup);
+        try {
+            manifest.ifPresent(file -> file.copyTo(storage, OutputStream.nullOutputStream()));
+            return manifest;
+        } catch (CommandException damage) {
+            System.err.println("driftwood: " + damage.getMessage());
+            return Optional.empty();
+        }
     }
 
     Manifest read(SavedFile manifest) {

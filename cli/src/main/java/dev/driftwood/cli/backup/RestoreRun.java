@@ -80,10 +80,11 @@ record RestoreRun(Nodes nodes, Backups backups, String name, Backups.Manifest ma
     }
 
     private Optional<String> restoreEntry(Backups.CatalogEntry entry) {
+        JsonNode reply = send(entry, "");
         if (entry.lacksItsModule()) {
             return Optional.of("Deploy " + entry.name() + " again: the backup lacks its code.");
         }
-        return send(entry, "").path("works").asBoolean()
+        return reply.path("works").asBoolean()
                 ? Optional.empty()
                 : Optional.of(
                         "The key " + entry.name() + " works only once this cluster has the secret key of the old one.");

@@ -165,10 +165,15 @@ public record CatalogBackupEndpoints(ObjectStore store, FunctionBackups function
                             backup,
                             BucketRecord.parseFrom(value),
                             call.request().target().has("begin"));
-                case FUNCTIONS ->
-                    functions
-                            .beginRestore(value, call.request().bodyOfAtMost(Functions.MAX_UPLOAD_BYTES))
-                            .complete(_ -> {});
+                case FUNCTIONS -> {
+                    if (entry.module().isEmpty()) {
+                        functions.restoreSettings(entry.name(), value, Api.deadline());
+                    } else {
+                        functions
+                                .beginRestore(value, call.request().bodyOfAtMost(Functions.MAX_UPLOAD_BYTES))
+                                .complete(_ -> {});
+                    }
+                }
                 default -> restorePlain(entry, Empty.parseFrom(value));
             }
         } catch (InvalidProtocolBufferException

@@ -33,7 +33,8 @@ public final class FunctionBackups {
 
     public List<Saved> list(CatalogSnapshot catalog) {
         return catalog.list(FunctionCatalog.FUNCTIONS).stream()
-                .filter(function -> function.value().hasCode())
+                .filter(function ->
+                        function.value().hasCode() || function.value().hasAwaited())
                 .map(function -> new Saved(
                         function.name(),
                         function.value().toByteString(),
@@ -55,6 +56,20 @@ public final class FunctionBackups {
                 new StrippedModule(StrippedModule.read(module).wasm(), ByteString.fromHex(record.getSha256())),
                 _ -> FunctionSettings.of(Optional.of(record)),
                 Grants.ALL);
+    }
+
+    /** For a function whose module the backup lacks. Its next deployment would otherwise get every grant. */
+    public void restoreSettings(String name, ByteString saved, Deadline deadline) throws IOException {
+        FunctionRecord record = FunctionRecord.parseFrom(saved);
+        FunctionRecord awaiting = FunctionRecord.newBuilder()
+                .setAwaited(record.hasCode() ? record.getCode() : record.getAwaited())
+                .build();
+        var _ = services.catalog()
+                .change(
+                        deadline,
+                        transaction ->
+                                transaction.get(FunctionCatalog.FUNCTIONS, name).isEmpty()
+                                        && transaction.put(FunctionCatalog.FUNCTIONS, name, awaiting) > 0);
     }
 
     private static Optional<StoredCode> originalOf(CatalogSnapshot catalog, String hash) {

@@ -8,8 +8,9 @@ import java.util.Optional;
 public record FunctionSettings(Limits limits, Grants grants) {
     /** Those of a name that is new, or has been deleted, are the defaults. */
     static FunctionSettings of(Optional<FunctionRecord> current) {
-        return current.filter(FunctionRecord::hasCode)
-                .map(record -> new FunctionSettings(Functions.limitsOf(record.getCode()), Grants.of(record.getCode())))
+        return current.filter(record -> record.hasCode() || record.hasAwaited())
+                .map(record -> record.hasCode() ? record.getCode() : record.getAwaited())
+                .map(code -> new FunctionSettings(Functions.limitsOf(code), Grants.of(code)))
                 .orElse(new FunctionSettings(Limits.DEFAULT, Grants.ALL));
     }
 }

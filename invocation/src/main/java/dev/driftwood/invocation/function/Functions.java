@@ -61,8 +61,9 @@ public final class Functions {
             throw new InvalidModuleException("a function's name is 1 to 128 letters, digits, dots, dashes and"
                     + " underscores, and starts with a letter or a digit");
         }
-        FunctionSettings settings = change.apply(FunctionSettings.of(
-                live(catalog.latest(Deadline.after(CHANGE_PATIENCE)).get(FUNCTIONS, name))));
+        FunctionSettings settings = change.apply(FunctionSettings.of(catalog.latest(Deadline.after(CHANGE_PATIENCE))
+                .get(FUNCTIONS, name)
+                .map(Entry::value)));
         GrantsExceededException.check(settings.grants(), allowed);
         Limits limits = settings.limits();
         if (limits.outputBytes() > MAX_RESULT_BYTES) {
