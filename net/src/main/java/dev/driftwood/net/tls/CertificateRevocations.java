@@ -34,7 +34,7 @@ public final class CertificateRevocations {
     private Optional<Path> ownCopy = Optional.empty();
     private byte[] lastRead;
 
-    /** @throws IOException unless the file holds lists that the authorities signed, and one for each */
+    /** @throws IOException unless the file holds lists that the authorities signed, and lacks none */
     public CertificateRevocations(Path file, Path authority) throws IOException {
         this.file = file;
         this.authority = authority;

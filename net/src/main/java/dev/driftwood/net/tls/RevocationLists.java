@@ -54,7 +54,8 @@ record RevocationLists(List<X509CRL> all, List<X509Certificate> authorities) {
         return withSigners(shown).stream().anyMatch(link -> all.stream().anyMatch(list -> revokes(list, link)));
     }
 
-    /** An authority for which no list speaks: none of its own, and none of an authority above or below it. */
+    /** An authority for which no list speaks: none of its own, and none of an authority above or below it. One that is newer
+     * than all the listed ones is only being brought in, so no list of it can have been displaced. */
     Optional<X509Certificate> authorityWithoutAList() {
         List<X509Certificate> listed = authorities.stream()
                 .filter(signer -> all.stream().anyMatch(list -> signed(signer, list)))
@@ -62,6 +63,8 @@ record RevocationLists(List<X509CRL> all, List<X509Certificate> authorities) {
         return authorities.stream()
                 .filter(one -> !withSigners(listed).contains(one)
                         && withSigners(List.of(one)).stream().noneMatch(listed::contains))
+                .filter(one ->
+                        !listed.stream().allMatch(older -> older.getNotBefore().before(one.getNotBefore())))
                 .findFirst();
     }
 
