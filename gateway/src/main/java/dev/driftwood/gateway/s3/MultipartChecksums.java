@@ -5,6 +5,7 @@ import dev.driftwood.gateway.auth.CrcConcatenation;
 import dev.driftwood.gateway.http.ErrorCode;
 import dev.driftwood.gateway.http.Request;
 import dev.driftwood.gateway.http.RequestFailure;
+import dev.driftwood.store.object.Metadata;
 import java.security.MessageDigest;
 import java.util.ArrayList;
 import java.util.Base64;
@@ -29,6 +30,9 @@ final class MultipartChecksums {
     /** A checksum of the parts' checksums, which may be followed by a hyphen and their number. */
     static final String COMPOSITE = "COMPOSITE";
 
+    /** In an upload's metadata: the algorithm that its creation asked for, a space, and the type. */
+    private static final String WANTED = Metadata.NOTE_PREFIX + "wanted-checksum";
+
     private final List<ObjectSlice> parts;
     private final Digester digester;
 
@@ -52,12 +56,48 @@ final class MultipartChecksums {
         }
     }
 
+    /** What an upload remembers of the request that creates it. */
+    static Map<String, String> noteOf(Request creation) throws RequestFailure {
+        if (creation.header(ALGORITHM).isEmpty()) {
+            return Map.of();
+        }
+        BodyDigest kind = BodyDigest.forAlgorithm(creation.header(ALGORITHM).orElseThrow());
+        return Map.of(
+                WANTED,
+                kind.algorithm() + " "
+                        + creation.header(TYPE).orElse(kind == BodyDigest.CRC_64_NVME ? FULL_OBJECT : COMPOSITE));
+    }
+
+    /** The object's metadata, with the checksum that the completion gives, or else the one that the upload was created for. */
+    Metadata applyTo(Metadata upload, Request completion, List<Map<String, String>> elements) throws RequestFailure {
+        Map<String, String> kept = verify(completion, elements);
+        if (upload.user().containsKey(WANTED)) {
+            String[] wanted = upload.user().getOrDefault(WANTED, "").split(" ", 2);
+            BodyDigest kind = BodyDigest.forAlgorithm(wanted[0]);
+            if (completion.header(kind.header()).isEmpty()) {
+                kept = compute(kind, completion.header(TYPE).orElse(wanted[1]));
+            }
+        }
+        return upload.with(Map.of(WANTED, "")).with(kept);
+    }
+
+    private Map<String, String> compute(BodyDigest kind, String type) throws RequestFailure {
+        if (type.equals(FULL_OBJECT)) {
+            return new ObjectChecksum(kind, Base64.getEncoder().encodeToString(ofTheObject(kind))).asAttribute();
+        }
+        List<byte[]> ofParts = new ArrayList<>();
+        for (ObjectSlice part : parts) {
+            ofParts.add(ofPart(kind, part));
+        }
+        return compositeAttributes(kind, ofParts);
+    }
+
     /**
      * Returns the attributes that the object keeps.
      *
      * @param elements what the request says about each of the parts
      */
-    Map<String, String> verify(Request request, List<Map<String, String>> elements) throws RequestFailure {
+    private Map<String, String> verify(Request request, List<Map<String, String>> elements) throws RequestFailure {
         Map<String, String> kept = Map.of();
         for (BodyDigest kind : BodyDigest.CHECKSUMS) {
             List<byte[]> ofParts = verifyParts(kind, elements);

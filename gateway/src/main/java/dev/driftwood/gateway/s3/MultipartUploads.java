@@ -72,7 +72,7 @@ final class MultipartUploads {
 
     Response create(ObjectName name, Request request, Caller caller) throws RequestFailure {
         MultipartChecksums.requireSupported(request);
-        Metadata metadata = ObjectHeaders.toMetadata(request);
+        Metadata metadata = ObjectHeaders.toMetadata(request).with(MultipartChecksums.noteOf(request));
         Deadline deadline = Api.deadline();
         Bucket bucket = storage.requireBucket(name.bucket(), deadline);
         return XmlDocument.about("InitiateMultipartUploadResult", name)
@@ -141,22 +141,20 @@ final class MultipartUploads {
             // Another send of this completion may have ended the upload, and removed its parts.
             WriteResult end = staging.endSeenBy(caller, name, uploadId(request), Api.deadline())
                     .orElseThrow(() -> missing);
-            return completed(request, name, etag, S3StoreAdapter.written(name, end));
+            return completed(request, name, etag, S3StoreAdapter.written(name, end), Metadata.NONE);
         }
         requireAnnouncedSize(request, parts);
         SelfCopyInParts.Guard guard = SelfCopyInParts.guard(
                 request, upload, parts, condition, () -> storage.store().open(name, Api.deadline()));
         request.hold(DeleteOperations.bytesWhileDeleting(parts.size()));
-        Map<String, String> checksums = new MultipartChecksums(
+        Metadata metadata = new MultipartChecksums(
                         parts, (kind, slices) -> storage.digest(kind, slices, Api.deadline()))
-                .verify(request, named.stream().map(NamedPart::elements).toList());
+                .applyTo(
+                        upload.metadata(),
+                        request,
+                        named.stream().map(NamedPart::elements).toList());
         var put = new PutRequest(
-                name,
-                upload.metadata()
-                        .with(ObjectParts.attributeOf(parts))
-                        .with(checksums)
-                        .with(guard.attributes()),
-                guard.condition());
+                name, metadata.with(ObjectParts.attributeOf(parts)).with(guard.attributes()), guard.condition());
         List<ObjectVersion> linked = new ArrayList<>();
         for (ObjectSlice part : parts) {
             linked.add(besideTheTarget(upload, part));
@@ -168,7 +166,7 @@ final class MultipartUploads {
                 upload,
                 () -> Stream.concat(linked.stream(), parts.stream().map(ObjectSlice::object))
                         .distinct());
-        return completed(request, name, etag, written);
+        return completed(request, name, etag, written, metadata);
     }
 
     Response abort(ObjectName name, Request request, Caller caller) throws RequestFailure {
@@ -253,16 +251,17 @@ final class MultipartUploads {
     }
 
     /** The upload may have been completed by another request, from other parts. */
-    private static Response completed(Request request, ObjectName name, String etag, WriteResult.Written written)
+    private static Response completed(
+            Request request, ObjectName name, String etag, WriteResult.Written written, Metadata metadata)
             throws RequestFailure {
         if (!written.etag().equals(etag)) {
             throw MultipartStaging.noSuchUpload();
         }
-        Response response = XmlDocument.about("CompleteMultipartUploadResult", name)
+        XmlDocument result = XmlDocument.about("CompleteMultipartUploadResult", name)
                 .add("Location", request.target().urlOf(name.bucket(), name.key()))
-                .add("ETag", EntityTags.quote(written.etag()))
-                .toResponse();
-        return ObjectHeaders.describe(response, written);
+                .add("ETag", EntityTags.quote(written.etag()));
+        ObjectChecksum.of(metadata).ifPresent(checksum -> checksum.addTo(result.add("ChecksumType", checksum.type())));
+        return ObjectHeaders.describe(result.toResponse(), written);
     }
 
     private static String uploadId(Request request) {
