@@ -21,6 +21,15 @@ record ObjectChecksum(BodyDigest kind, String value) {
 
     static final String MODE = "x-amz-checksum-mode";
 
+    private static final int BASE64_GROUP = 4;
+
+    /** Base64 may come without its padding, which some clients cannot read. */
+    ObjectChecksum {
+        if (!value.contains("-") && !value.contains(",")) {
+            value += "=".repeat(Math.floorMod(-value.length(), BASE64_GROUP));
+        }
+    }
+
     /** Call it once the body has been read, since the checksum may follow that. */
     static Map<String, String> attributeOf(Request upload) {
         return BodyDigest.CHECKSUMS.stream()
