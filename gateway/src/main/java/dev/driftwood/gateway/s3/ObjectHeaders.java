@@ -112,8 +112,7 @@ final class ObjectHeaders {
             }
         });
         if (object.metadata().user().containsKey(Tags.ATTRIBUTE)) {
-            response.with(
-                    "x-amz-tagging-count", Tags.of(object.metadata()).pairs().size());
+            response.with(Tags.COUNT_HEADER, Tags.of(object.metadata()).pairs().size());
         }
         VersionIds.name(response, object.place().id())
                 .with("Content-Type", object.metadata().contentType())

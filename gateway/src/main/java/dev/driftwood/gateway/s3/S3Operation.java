@@ -76,17 +76,31 @@ enum S3Operation {
             "PUT",
             Scope.COPY,
             Inputs.COPY.withHeaders(
-                    "if-match", "if-none-match", ObjectHeaders.USER_PREFIX, Tags.HEADER, PutOperations.DIRECTIVE)),
+                    "if-match",
+                    "if-none-match",
+                    ObjectHeaders.USER_PREFIX,
+                    Tags.HEADER,
+                    PutOperations.DIRECTIVE,
+                    Tags.COUNT_HEADER)),
     DELETE_OBJECT("DELETE", Scope.OBJECT, Inputs.WRITE.withParameters(VersionIds.PARAMETER)),
 
     CREATE_MULTIPART_UPLOAD(
             "POST",
             Scope.OBJECT,
             Inputs.NONE.withHeaders(
-                    ObjectHeaders.USER_PREFIX, Tags.HEADER, MultipartChecksums.ALGORITHM, MultipartChecksums.TYPE),
+                    ObjectHeaders.USER_PREFIX,
+                    Tags.HEADER,
+                    MultipartChecksums.ALGORITHM,
+                    MultipartChecksums.TYPE,
+                    PutOperations.DIRECTIVE),
             "uploads"),
     UPLOAD_PART("PUT", Scope.OBJECT, Inputs.NONE.withBody(), "uploadId", "partNumber"),
-    UPLOAD_PART_COPY("PUT", Scope.COPY, Inputs.COPY.withHeaders(CopySource.RANGE), "uploadId", "partNumber"),
+    UPLOAD_PART_COPY(
+            "PUT",
+            Scope.COPY,
+            Inputs.COPY.withHeaders(CopySource.RANGE, PutOperations.DIRECTIVE),
+            "uploadId",
+            "partNumber"),
     COMPLETE_MULTIPART_UPLOAD(
             "POST",
             Scope.OBJECT,

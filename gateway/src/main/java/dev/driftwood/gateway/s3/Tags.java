@@ -19,6 +19,10 @@ import java.util.regex.Pattern;
 /** The tags of an object or a bucket. They are stored in the form of the header, as {@code KEY=VALUE&...}. */
 record Tags(List<RequestTarget.Parameter> pairs) {
     static final String HEADER = "x-amz-tagging";
+
+    /** Of a reply. s3cmd sends it back in a copy, where it asks for nothing. */
+    static final String COUNT_HEADER = HEADER + "-count";
+
     static final String ATTRIBUTE = Metadata.ATTRIBUTE_PREFIX + "tags";
     static final int MAX_ON_AN_OBJECT = 10;
     static final int MAX_ON_A_BUCKET = 50;
