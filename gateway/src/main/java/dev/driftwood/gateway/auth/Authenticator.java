@@ -84,6 +84,12 @@ public final class Authenticator {
                     underEitherSecret(root -> PresignedV2.signerOf(request, root, urlLifetime, clock.instant())),
                     Optional.empty());
         }
+        if (authorization.startsWith("AWS ")) {
+            // s3cmd tries Version 2 after any InvalidArgument. Only these words of S3's make it go back, and show the
+            // true error.
+            throw ErrorCode.INVALID_REQUEST.because(
+                    "The authorization mechanism you have provided is not supported. Please use AWS4-HMAC-SHA256.");
+        }
         throw credentialsNeeded();
     }
 
