@@ -66,6 +66,15 @@ class RequestRouterTest {
     }
 
     @SuppressWarnings("NullAway")
+    @Test
+    void aParameterThatIsUsedMustBeWellEncodedEvenInARead() throws IOException {
+        var list = Endpoint.of("list", "GET", "/v1/list", _ -> Response.empty(200))
+                .accepting(AcceptedInputs.NONE.withParameters("prefix"))
+                .openTo(Endpoint.Audience.ANYBODY);
+
+        assertThat(statusOf(list, "GET /v1/list?prefix=caf%E9")).isEqualTo(400);
+    }
+
     private static int statusOf(Endpoint endpoint, String request) throws IOException {
         var admission = new RequestAdmission(
                 new Budget("objects", 1 << 20), new AdmissionController(1, () -> Duration.ZERO, System::nanoTime));

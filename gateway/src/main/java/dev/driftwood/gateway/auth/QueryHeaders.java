@@ -44,6 +44,7 @@ final class QueryHeaders {
                 continue;
             }
             if (name.startsWith("x-amz-") || name.equals("content-type") || name.equals("content-md5")) {
+                parameter.requireDecoded();
                 add(headers, name, parameter.value());
             } else {
                 remaining.add(parameter);

@@ -69,8 +69,9 @@ public final class HttpExchange {
         RequestTarget.authorityIn(head.uri())
                 .ifPresent(authority -> head.headers().set("Host", authority));
         boolean isHttps = isEncrypted || head.headers().contains("X-Forwarded-Proto", "https", true);
-        RequestTarget target =
-                RequestTarget.parse(head.uri()).at(host().isEmpty() ? "" : (isHttps ? "https://" : "http://") + host());
+        boolean mayBeALink = method().equals("GET") || method().equals("HEAD");
+        RequestTarget target = (mayBeALink ? RequestTarget.parseLink(head.uri()) : RequestTarget.parse(head.uri()))
+                .at(host().isEmpty() ? "" : (isHttps ? "https://" : "http://") + host());
         return new Request(method(), target, head.headers(), body.declaredLength(), body, body::awaitedNanos);
     }
 

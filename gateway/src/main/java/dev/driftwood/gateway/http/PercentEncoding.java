@@ -29,8 +29,12 @@ public final class PercentEncoding {
             }
             return UTF_8.newDecoder().decode(bytes.flip()).toString();
         } catch (CharacterCodingException | IllegalArgumentException | IndexOutOfBoundsException e) {
-            throw ErrorCode.INVALID_URI.because("The path and query must be percent-encoded UTF-8.");
+            throw malformed();
         }
+    }
+
+    static RequestFailure malformed() {
+        return ErrorCode.INVALID_URI.because("The path and query must be percent-encoded UTF-8.");
     }
 
     /** Escapes everything but unreserved characters. */

@@ -21,9 +21,38 @@ public record RequestTarget(
     private static final Pattern ORIGIN = Pattern.compile("(?i)^https?://([^/?]*)/?");
 
     /** One part of a query. A name that stands alone has an empty value. */
-    public record Parameter(String name, String value) {}
+    public record Parameter(String name, String value) {
+        /** No decoded text has half of a surrogate pair. */
+        private static final String UNDECODABLE = "\uD800";
+
+        /** Call it before acting on a parameter of a read. */
+        public void requireDecoded() throws RequestFailure {
+            if (name.equals(UNDECODABLE) || value.equals(UNDECODABLE)) {
+                throw PercentEncoding.malformed();
+            }
+        }
+    }
+
+    private interface Decoder {
+        String decode(String text) throws RequestFailure;
+    }
 
     public static RequestTarget parse(String uri) throws RequestFailure {
+        return parse(uri, PercentEncoding::decode);
+    }
+
+    /** Sites add anything to links, so a parameter that cannot be decoded is refused only where it is used. */
+    public static RequestTarget parseLink(String uri) throws RequestFailure {
+        return parse(uri, text -> {
+            try {
+                return PercentEncoding.decode(text);
+            } catch (RequestFailure _) {
+                return Parameter.UNDECODABLE;
+            }
+        });
+    }
+
+    private static RequestTarget parse(String uri, Decoder query) throws RequestFailure {
         String[] pathAndQuery = withoutOrigin(uri).split("\\?", 2);
         String rawPath = pathAndQuery[0];
         if (!rawPath.startsWith("/")) {
@@ -38,8 +67,8 @@ public record RequestTarget(
                                 "A query may have at most " + HttpLimits.PARAMETERS + " parameters.");
                     }
                     String[] halves = pair.split("=", 2);
-                    String value = halves.length == 2 ? PercentEncoding.decode(halves[1]) : "";
-                    parameters.add(new Parameter(PercentEncoding.decode(halves[0]), value));
+                    String value = halves.length == 2 ? query.decode(halves[1]) : "";
+                    parameters.add(new Parameter(query.decode(halves[0]), value));
                 }
             }
         }

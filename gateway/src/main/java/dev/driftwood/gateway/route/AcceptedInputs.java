@@ -57,6 +57,7 @@ public record AcceptedInputs(List<String> parameters, List<String> headers, bool
     /** @param unsupported the error for a parameter or a header that is not accepted */
     public void check(Request request, ErrorCode unsupported) throws IOException {
         for (Parameter parameter : request.target().parameters()) {
+            parameter.requireDecoded();
             String name = parameter.name();
             if (!acceptsParameter(name)) {
                 throw unsupported.because("This operation has no parameter " + name + ". It has " + parameters + ".");
