@@ -446,5 +446,49 @@ class BucketSettings(Case):
         self.assertEqual(preflight("https://elsewhere.test", "HEAD"), 403)
 
 
+class AsClientsSendIt(Case):
+    def test_an_upload_keeps_the_checksum_that_its_creation_asked_for(self):
+        name = {"Bucket": BUCKET, "Key": "summed"}
+        upload = one.create_multipart_upload(**name, ChecksumAlgorithm="SHA256")["UploadId"]
+        part = one.upload_part(**name, UploadId=upload, PartNumber=1, Body=b"123")
+        parts = {"Parts": [{"PartNumber": 1, "ETag": part["ETag"]}]}
+        done = one.complete_multipart_upload(**name, UploadId=upload, MultipartUpload=parts)
+        composite = base64.b64encode(hashlib.sha256(hashlib.sha256(b"123").digest()).digest()).decode() + "-1"
+        self.assertEqual(done.get("ChecksumSHA256"), composite)
+        self.assertEqual(other.head_object(**name, ChecksumMode="ENABLED").get("ChecksumSHA256"), composite)
+
+    def test_so_does_one_that_asked_for_that_of_the_whole_object(self):
+        name = {"Bucket": BUCKET, "Key": "whole"}
+        wanted = {"x-amz-checksum-algorithm": "CRC32", "x-amz-checksum-type": "FULL_OBJECT"}
+        upload = self.send("POST", "whole?uploads", b"", wanted).split("UploadId>")[1].removesuffix("</")
+        part = {"PartNumber": 1, "ChecksumCRC32": base64.b64encode(zlib.crc32(b"123").to_bytes(4, "big")).decode()}
+        part["ETag"] = one.upload_part(**name, **part, UploadId=upload, Body=b"123")["ETag"]
+        one.complete_multipart_upload(**name, UploadId=upload, MultipartUpload={"Parts": [part]})
+        self.assertEqual(other.head_object(**name, ChecksumMode="ENABLED")["ChecksumCRC32"], part["ChecksumCRC32"])
+
+    def test_a_checksum_gets_its_padding(self):
+        padded = base64.b64encode(hashlib.sha256(b"123").digest()).decode()
+        self.send("PUT", "unpadded", b"123", {"x-amz-checksum-sha256": padded.rstrip("=")})
+        kept = other.head_object(Bucket=BUCKET, Key="unpadded", ChecksumMode="ENABLED")
+        self.assertEqual(kept["ChecksumSHA256"], padded)
+
+    def test_a_parameter_that_is_passed_over_need_not_be_well_encoded(self):
+        one.put_object(Bucket=BUCKET, Key="linked", Body=b"123")
+        self.assertEqual(self.send("GET", "linked?utm_campaign=50%off&caf%E9", None, {}), "123")
+
+    def test_a_proxy_may_add_its_header_to_a_signed_request(self):
+        one.put_object(Bucket=BUCKET, Key="proxied", Body=b"123")
+        for version in ("s3", "s3v4"):
+            signer = client("STORAGE_NODE", signature_version=version)
+            url = signer.generate_presigned_url("get_object", {"Bucket": BUCKET, "Key": "proxied"})
+            self.assertEqual(fetch(url, headers={"X-Amz-Cf-Id": "abc=="}), (200, b"123"))
+
+    def send(self, method, target, body, headers):
+        token = {"Authorization": "Bearer " + os.environ["DRIFTWOOD_TOKEN"]}
+        status, reply = fetch(f"{os.environ['STORAGE_NODE']}/{BUCKET}/{target}", method, body, token | headers)
+        self.assertEqual(status, 200, reply)
+        return reply.decode()
+
+
 if __name__ == "__main__":
     unittest.main()

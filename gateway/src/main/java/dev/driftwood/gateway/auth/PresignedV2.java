@@ -49,7 +49,7 @@ final class PresignedV2 {
         var lines = new TreeMap<String, String>();
         for (String header : request.headers().names()) {
             String name = header.toLowerCase(Locale.ROOT);
-            if (name.startsWith("x-amz-")) {
+            if (name.startsWith("x-amz-") && !name.equals(SignatureV4.PROXYS_HEADER)) {
                 lines.put(name, name + ":" + request.header(name).orElseThrow() + "\n");
             }
         }

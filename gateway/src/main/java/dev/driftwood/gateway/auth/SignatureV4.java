@@ -41,6 +41,9 @@ record SignatureV4(
         String signature) {
     static final String ALGORITHM = "AWS4-HMAC-SHA256";
 
+    /** CloudFront adds it after the request was signed. It asks for nothing. */
+    static final String PROXYS_HEADER = "x-amz-cf-id";
+
     private static final Duration MAX_CLOCK_SKEW = Duration.ofMinutes(15);
     private static final DateTimeFormatter TIMESTAMP =
             DateTimeFormatter.ofPattern("uuuuMMdd'T'HHmmss'Z'", Locale.ROOT).withZone(ZoneOffset.UTC);
@@ -140,9 +143,13 @@ record SignatureV4(
             // Otherwise the holder of a URL for one upload could turn it into a copy of any object.
             if (name.startsWith("x-amz-")
                     && !name.equals(PayloadVerifier.SHA256_HEADER)
+                    && !name.equals(PROXYS_HEADER)
                     && !signedHeaders.contains(name)) {
                 throw ErrorCode.ACCESS_DENIED.because("The header " + name + " must be signed.");
             }
+        }
+        for (Parameter parameter : request.target().parameters()) {
+            parameter.requireDecoded();
         }
         String canonicalRequest = String.join(
                 "\n",
