@@ -50,9 +50,10 @@ record FormUploads(S3StoreAdapter storage, Authenticator authenticator) {
             throw ErrorCode.INVALID_ARGUMENT.because(
                     "The form needs a key, and must be sent to the bucket that it names.");
         }
-        var name = ObjectName.of(
-                bucket, UploadForm.requireText(KEY, withFileName(fields.getOrDefault(KEY, ""), form.fileName())));
-        fields.put(KEY, name.key());
+        for (Map.Entry<String, String> field : fields.entrySet()) {
+            field.setValue(withFileName(field.getKey(), field.getValue(), form.fileName()));
+        }
+        var name = ObjectName.of(bucket, UploadForm.requireText(KEY, fields.getOrDefault(KEY, "")));
         policy.check(fields);
         caller.requireWrite(name.toString());
         Optional<URI> redirect = redirectIn(fields);
@@ -69,14 +70,15 @@ record FormUploads(S3StoreAdapter storage, Authenticator authenticator) {
         return ObjectHeaders.describe(response, written);
     }
 
-    /** The sender chooses both, and could have a key of megabytes built from a form of kilobytes. */
-    private static String withFileName(String key, String fileName) throws RequestFailure {
-        int places = (key.length() - key.replace(FILE_NAME, "").length()) / FILE_NAME.length();
+    /** The sender chooses both, and could have a field of megabytes built from a form of kilobytes. */
+    private static String withFileName(String field, String value, String fileName) throws RequestFailure {
+        int places = (value.length() - value.replace(FILE_NAME, "").length()) / FILE_NAME.length();
         if ((long) places * fileName.length() > ObjectName.MAX_KEY_BYTES) {
-            throw ErrorCode.KEY_TOO_LONG.because(
-                    "With the file's name in it, a key has at most " + ObjectName.MAX_KEY_BYTES + " bytes.");
+            throw (field.equals(KEY) ? ErrorCode.KEY_TOO_LONG : ErrorCode.METADATA_TOO_LARGE)
+                    .because("The file's name may add at most " + ObjectName.MAX_KEY_BYTES + " bytes to the field "
+                            + field + ".");
         }
-        return key.replace(FILE_NAME, fileName);
+        return value.replace(FILE_NAME, fileName);
     }
 
     private static boolean isInstruction(String field) {

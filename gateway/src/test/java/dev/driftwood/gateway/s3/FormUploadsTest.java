@@ -148,6 +148,14 @@ class FormUploadsTest {
                 .isEqualTo("\u3000me\u2003");
     }
 
+    @Test
+    void theFilesNameIsFilledIntoMetadataToo() throws Exception {
+        Request form = form("one", "holiday.jpg", "from ${filename}", UTF_8);
+
+        assertThatThrownBy(() -> forms.upload("box", form)).hasMessage("put");
+        assertThat(storedMetadata).containsEntry("x-amz-meta-by", "from holiday.jpg");
+    }
+
     private static Request form(String key, String fileName) throws Exception {
         return form(key, fileName, "me", UTF_8);
     }
