@@ -47,11 +47,16 @@ final class FormatNegotiation {
      * The acceptable formats, the best first, and never none. WebP and AVIF count only where they are named, because browsers
      * that cannot show them send wildcards too.
      */
-    private static List<String> formatsFor(String accept) {
+    static List<String> formatsFor(String accept) {
         Map<String, Double> weights = weightsIn(accept.toLowerCase(Locale.ROOT));
         double wildcard = weights.getOrDefault("image/*", weights.getOrDefault("*/*", 0.0));
         weights.putIfAbsent("image/jpeg", wildcard);
         weights.putIfAbsent("image/png", wildcard);
+        // Some browsers name PNG and leave JPEG to a wildcard, but a photo is ten times as large in it.
+        double jpeg = weights.getOrDefault("image/jpeg", 0.0);
+        if (jpeg > 0) {
+            weights.merge("image/png", jpeg, Math::min);
+        }
         var formats = new ArrayList<>(PREFERRED.stream()
                 .filter(format -> weights.getOrDefault("image/" + format, 0.0) > 0)
                 .sorted(Comparator.comparingDouble(format -> -weights.getOrDefault("image/" + format, 0.0)))
