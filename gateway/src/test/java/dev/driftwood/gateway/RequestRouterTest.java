@@ -65,7 +65,6 @@ class RequestRouterTest {
         assertThat(statusOf(deploy, "PUT " + url + "&write=photos")).isEqualTo(403);
     }
 
-    @SuppressWarnings("NullAway")
     @Test
     void aParameterThatIsUsedMustBeWellEncodedEvenInARead() throws IOException {
         var list = Endpoint.of("list", "GET", "/v1/list", _ -> Response.empty(200))
@@ -75,6 +74,7 @@ class RequestRouterTest {
         assertThat(statusOf(list, "GET /v1/list?prefix=caf%E9")).isEqualTo(400);
     }
 
+    @SuppressWarnings("NullAway")
     private static int statusOf(Endpoint endpoint, String request) throws IOException {
         var admission = new RequestAdmission(
                 new Budget("objects", 1 << 20), new AdmissionController(1, () -> Duration.ZERO, System::nanoTime));

@@ -63,8 +63,10 @@ record RevocationLists(List<X509CRL> all, List<X509Certificate> authorities) {
         return authorities.stream()
                 .filter(one -> !withSigners(listed).contains(one)
                         && withSigners(List.of(one)).stream().noneMatch(listed::contains))
-                .filter(one ->
-                        !listed.stream().allMatch(older -> older.getNotBefore().before(one.getNotBefore())))
+                .filter(one -> !listed.stream()
+                        .allMatch(older -> older.getNotBefore()
+                                .toInstant()
+                                .isBefore(one.getNotBefore().toInstant())))
                 .findFirst();
     }
 
