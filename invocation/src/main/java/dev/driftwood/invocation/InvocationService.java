@@ -33,6 +33,8 @@ import dev.driftwood.invocation.host.HomeRecoverySupervisor;
 import dev.driftwood.invocation.host.InvocationAdmission;
 import dev.driftwood.invocation.host.MapBasedShardHealth;
 import dev.driftwood.invocation.host.PeerLoadTable;
+import dev.driftwood.invocation.host.RankClock;
+import dev.driftwood.invocation.host.RankClockGossip;
 import dev.driftwood.invocation.host.ResendThrottle;
 import dev.driftwood.invocation.host.SlowStart;
 import dev.driftwood.invocation.host.WorkerPool;
@@ -53,12 +55,14 @@ import dev.driftwood.invocation.reuse.PrefixSharing;
 import dev.driftwood.invocation.statistics.InvocationStatistics;
 import dev.driftwood.invocation.tracing.Tracing;
 import dev.driftwood.invocation.wire.Entry;
+import dev.driftwood.net.identity.NodeId;
 import dev.driftwood.net.transport.ClusterSecret;
 import dev.driftwood.net.transport.Transport;
 import dev.driftwood.replication.Groups;
 import dev.driftwood.replication.liveness.PeerSuspicion;
 import dev.driftwood.replication.liveness.ShardCircuitBreaker;
 import dev.driftwood.replication.map.MapCache;
+import dev.driftwood.replication.map.Member;
 import dev.driftwood.store.ObjectStore;
 import dev.driftwood.store.heat.ObjectHeat;
 import io.micrometer.core.instrument.Counter;
@@ -122,6 +126,7 @@ public final class InvocationService implements AutoCloseable {
     private final StartUpPreloader warmUp;
     private final SlowStart slowStart;
     private final AttemptHeartbeats attemptHeartbeats;
+    private final RankClockGossip rankGossip;
     private final Tracing tracing;
     private final InvocationStatistics statistics;
     private final WorkerPool workers;
@@ -219,9 +224,19 @@ public final class InvocationService implements AutoCloseable {
                 reuse,
                 attemptHeartbeats,
                 announce);
+        var ranks = new RankClock(clock, Instant.now());
+        rankGossip = new RankClockGossip(ranks, transport, () -> peersOf(cluster), clock);
         invocations = new Invocations(
                 new SendAdmission(
-                        transport.self(), functions.functions(), breaker, host, memory, tracing, slowStart, clock),
+                        transport.self(),
+                        functions.functions(),
+                        breaker,
+                        host,
+                        memory,
+                        tracing,
+                        slowStart,
+                        ranks,
+                        clock),
                 new Submitter(
                         homes,
                         breaker,
@@ -335,11 +350,18 @@ public final class InvocationService implements AutoCloseable {
         try {
             attemptHeartbeats.send(clock.nanos());
             breaker.tick();
+            rankGossip.tick();
             localHomes.review(isWarm);
         } catch (RuntimeException | Error e) {
             // A node that led homes and no longer watched them would leave invocations unanswered for ever.
             throw FatalError.stop("the recovery of invocations broke", e);
         }
+    }
+
+    private static List<NodeId> peersOf(Cluster cluster) {
+        return cluster.maps().current().neighboursOf(cluster.transport().self()).stream()
+                .map(Member::id)
+                .toList();
     }
 
     private static Consumer<String> effectCounter(MeterRegistry metrics) {

@@ -9,6 +9,7 @@ import dev.driftwood.invocation.function.Grants;
 import dev.driftwood.invocation.home.InvocationIds;
 import dev.driftwood.invocation.home.UnavailableShardRefusals;
 import dev.driftwood.invocation.host.AttemptExecutor;
+import dev.driftwood.invocation.host.RankClock;
 import dev.driftwood.invocation.host.SlowStart;
 import dev.driftwood.invocation.tracing.Tracing;
 import dev.driftwood.invocation.wire.Blocked;
@@ -69,6 +70,7 @@ final class SendAdmission {
     private final Budget memory;
     private final Tracing tracing;
     private final SlowStart slowStart;
+    private final RankClock ranks;
     private final MonotonicClock clock;
     private final SecureRandom seeds = new SecureRandom();
 
@@ -80,6 +82,7 @@ final class SendAdmission {
             Budget memory,
             Tracing tracing,
             SlowStart slowStart,
+            RankClock ranks,
             MonotonicClock clock) {
         this.self = self;
         this.functions = functions;
@@ -89,6 +92,7 @@ final class SendAdmission {
         this.memory = memory;
         this.tracing = tracing;
         this.slowStart = slowStart;
+        this.ranks = ranks;
         this.clock = clock;
     }
 
@@ -171,6 +175,7 @@ final class SendAdmission {
         Request.Builder described = Request.newBuilder();
         origin.ifPresent(described::setOrigin);
         request.rendition().map(RenditionOrder::getCapture).ifPresent(described::setCapture);
+        long timeMillis = InstantSource.system().millis();
         return described
                 .setId(request.id())
                 .setCode(Grants.of(code).within(request.callersGrants()).applyTo(code))
@@ -179,7 +184,8 @@ final class SendAdmission {
                 .setNotify(request.handling().notifyUrl())
                 .setIsBackground(request.handling().isBackground())
                 .setSeed(seeds.nextLong())
-                .setTimeMillis(InstantSource.system().millis())
+                .setTimeMillis(timeMillis)
+                .setRankOffsetMillis(ranks.millis() - timeMillis)
                 .setGateway(self.toString())
                 .setTraceparent(tracing.isOn() ? request.traceparent() : "")
                 .build();

@@ -15,6 +15,7 @@ import dev.driftwood.invocation.host.AttemptHeartbeats;
 import dev.driftwood.invocation.host.CompletionNotifier;
 import dev.driftwood.invocation.host.EarlyAttemptClaimService;
 import dev.driftwood.invocation.host.InvocationAdmission;
+import dev.driftwood.invocation.host.RankClock;
 import dev.driftwood.invocation.host.ResendThrottle;
 import dev.driftwood.invocation.host.SlowStart;
 import dev.driftwood.invocation.host.WorkerPool;
@@ -34,6 +35,7 @@ import dev.driftwood.store.heat.ObjectHeat;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
@@ -115,7 +117,16 @@ class CrowdedGatewayTest {
         var memory = new Budget("waiters", 1 << 20);
         MonotonicClock clock = MonotonicClock.SYSTEM;
         return new Invocations(
-                new SendAdmission(LoneTransport.SELF, null, breaker, host, memory, Tracing.OFF, slowStart, clock),
+                new SendAdmission(
+                        LoneTransport.SELF,
+                        null,
+                        breaker,
+                        host,
+                        memory,
+                        Tracing.OFF,
+                        slowStart,
+                        new RankClock(clock, Instant.EPOCH),
+                        clock),
                 new Submitter(
                         homes,
                         breaker,

@@ -13,6 +13,7 @@ import dev.driftwood.invocation.home.HomeMachine;
 import dev.driftwood.invocation.home.HomeUnreachable;
 import dev.driftwood.invocation.home.PendingSubmission;
 import dev.driftwood.invocation.home.RecordRetention;
+import dev.driftwood.invocation.host.RankClock;
 import dev.driftwood.invocation.host.ResendThrottle;
 import dev.driftwood.invocation.host.SlowStart;
 import dev.driftwood.invocation.wire.Code;
@@ -33,6 +34,7 @@ import dev.driftwood.replication.map.ShardId;
 import dev.driftwood.store.catalog.Catalog;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 
@@ -80,7 +82,16 @@ class ResendsWithoutTheCatalogTest implements GroupCalls {
         MonotonicClock clock = MonotonicClock.SYSTEM;
         var functions = CatalogOnly.functionsIn(new Catalog(this, new SimpleMeterRegistry()));
         var invocations = new Invocations(
-                new SendAdmission(new NodeId("gateway", 1), functions, breaker, null, memory, null, slowStart, clock),
+                new SendAdmission(
+                        new NodeId("gateway", 1),
+                        functions,
+                        breaker,
+                        null,
+                        memory,
+                        null,
+                        slowStart,
+                        new RankClock(clock, Instant.EPOCH),
+                        clock),
                 new Submitter(homes, breaker, null, null, null, null, null, new SpeculationBudget(), clock),
                 new ResendThrottle(slowStart::isCold, memory, clock::nanos, _ -> {}));
         return invocations.invoke(

@@ -16,7 +16,6 @@ import dev.driftwood.replication.map.ClusterMap;
 import dev.driftwood.replication.map.MapCache;
 import dev.driftwood.replication.map.Member;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.ThreadLocalRandom;
@@ -105,17 +104,6 @@ final class MapGossip implements AutoCloseable {
         return call(member).isPresent();
     }
 
-    /** Whom a node tells of a new map. One that is not a member yet takes the place that its id would have. */
-    static List<Member> neighbours(ClusterMap map, NodeId self) {
-        List<Member> ring = map.members();
-        int place = map.placeAmongMembers(self);
-        var neighbours = new ArrayList<Member>();
-        for (int distance = 1; distance < ring.size(); distance *= 2) {
-            neighbours.add(ring.get((place + distance) % ring.size()));
-        }
-        return neighbours;
-    }
-
     @Override
     public void close() {
         telling.close();
@@ -153,7 +141,7 @@ final class MapGossip implements AutoCloseable {
     private void tell() throws InterruptedException {
         ClusterMap map = maps.current();
         List<Address> neighbours =
-                neighbours(map, transport.self()).stream().map(Member::address).toList();
+                map.neighboursOf(transport.self()).stream().map(Member::address).toList();
         if (map.epoch() > toldEpoch) {
             toldEpoch = map.epoch();
             neighbours.forEach(this::compareInBackground);

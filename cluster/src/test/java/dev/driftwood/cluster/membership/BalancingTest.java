@@ -308,13 +308,13 @@ class BalancingTest {
         int steps = 0;
         for (; reached.size() < NODES && steps < NODES; steps++) {
             frontier = frontier.stream()
-                    .flatMap(node -> MapGossip.neighbours(LARGE, node).stream().map(Member::id))
+                    .flatMap(node -> LARGE.neighboursOf(node).stream().map(Member::id))
                     .filter(reached::add)
                     .toList();
         }
 
         assertThat(steps).isLessThan(12);
-        assertThat(MapGossip.neighbours(LARGE, victim)).hasSizeLessThan(12);
+        assertThat(LARGE.neighboursOf(victim)).hasSizeLessThan(12);
     }
 
     private static void assertWholeAndSpread(ClusterMap map) {

@@ -48,7 +48,12 @@ public record InvocationNumber(KeyHash home, long series, long sequence) {
 
     /** @param request its own. Of two rounds that meet, that of the later request gives way */
     public Round round(int number, Request request) {
-        return new Round(home, series, sequence, number, request.getTimeMillis());
+        return new Round(home, series, sequence, number, rankMillisOf(request));
+    }
+
+    /** When it was sent, by a clock that all gateways share. */
+    public static long rankMillisOf(Request request) {
+        return request.getTimeMillis() + request.getRankOffsetMillis();
     }
 
     @Override

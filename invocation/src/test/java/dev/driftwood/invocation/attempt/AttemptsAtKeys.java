@@ -13,38 +13,59 @@ import dev.driftwood.invocation.wire.Request;
 import dev.driftwood.store.ObjectCalls;
 import dev.driftwood.store.commit.KeyStamp;
 import dev.driftwood.store.commit.KeyState;
+import dev.driftwood.store.commit.KeyTurn;
 import dev.driftwood.store.commit.TurnAnswer;
 import java.lang.reflect.Proxy;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CancellationException;
-import java.util.function.Supplier;
+import java.util.function.Function;
 
 /** Attempts that are not accepted, and have come to a write that needs a turn. */
 public final class AttemptsAtKeys {
+    private static final TurnAnswer<KeyState> GRANTED =
+            new TurnAnswer.Granted<>(new KeyState(Optional.empty(), new KeyStamp(0, false, 1)));
+
     private AttemptsAtKeys() {}
 
     public static Attempt fresh() {
-        return Attempt.beginEarly(Request.getDefaultInstance(), new AttemptTrace.Stop("s0", new FunctionProfiles()));
+        return of(Request.getDefaultInstance());
+    }
+
+    public static KeyTurn firstTurnOf(Attempt attempt) {
+        List<KeyTurn> asked = new ArrayList<>();
+        ask(attempt, turn -> {
+            asked.add(turn);
+            return GRANTED;
+        });
+        return asked.getFirst();
+    }
+
+    public static Attempt of(Request request) {
+        return Attempt.beginEarly(request, new AttemptTrace.Stop("s0", new FunctionProfiles()));
     }
 
     public static Attempt holding() {
         Attempt attempt = fresh();
-        ask(attempt, () -> new TurnAnswer.Granted<>(new KeyState(Optional.empty(), new KeyStamp(0, false, 1))));
+        ask(attempt, _ -> GRANTED);
         return attempt;
     }
 
     public static Attempt waiting() {
         Attempt attempt = fresh();
-        assertThatThrownBy(() -> ask(attempt, () -> {
+        assertThatThrownBy(() -> ask(attempt, _ -> {
                     throw new CancellationException("the answer never comes");
                 }))
                 .isInstanceOf(CancellationException.class);
         return attempt;
     }
 
-    private static void ask(Attempt attempt, Supplier<TurnAnswer<KeyState>> leader) {
+    private static void ask(Attempt attempt, Function<KeyTurn, TurnAnswer<KeyState>> leader) {
         var objects = (ObjectCalls) Proxy.newProxyInstance(
-                ObjectCalls.class.getClassLoader(), new Class<?>[] {ObjectCalls.class}, (_, _, _) -> leader.get());
+                ObjectCalls.class.getClassLoader(),
+                new Class<?>[] {ObjectCalls.class},
+                (_, _, arguments) -> leader.apply((KeyTurn) arguments[1]));
         var write = new Effect.Write("box/key", ByteString.EMPTY, new Condition.Always());
         var store = new StoreEffects(objects, LookUps.breakerOfOneHealthyShard(), new Budget("reads", 1 << 20));
         var _ = attempt.turns().lookUp(write.key(), write, store);

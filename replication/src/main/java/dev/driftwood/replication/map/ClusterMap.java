@@ -115,6 +115,17 @@ public final class ClusterMap {
         return found >= 0 ? found : -found - 1;
     }
 
+    /** Whom a node gossips with: the members 1, 2, 4, 8... places after it. */
+    public List<Member> neighboursOf(NodeId node) {
+        List<Member> ring = members();
+        int place = placeAmongMembers(node);
+        var neighbours = new ArrayList<Member>();
+        for (int distance = 1; distance < ring.size(); distance *= 2) {
+            neighbours.add(ring.get((place + distance) % ring.size()));
+        }
+        return neighbours;
+    }
+
     /** How many members {@linkplain Member#takesReplicas take replicas}. */
     public int replicaTakers() {
         return replicaTakers;
