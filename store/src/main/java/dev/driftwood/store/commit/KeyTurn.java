@@ -14,7 +14,7 @@ public record KeyTurn(long holder, long rank, boolean holdsOthers, boolean barsO
     public static final Duration LONGEST_LEASE = Duration.ofSeconds(3);
 
     /** A holder whose node has died holds up the queue for this long. */
-    private static final Duration USUAL_LEASE = Duration.ofSeconds(1);
+    public static final Duration USUAL_LEASE = Duration.ofSeconds(1);
 
     /** The low bits of a rank order the invocations of one millisecond. */
     private static final int TIE_BITS = 16;

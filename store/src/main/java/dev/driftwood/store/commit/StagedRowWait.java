@@ -23,6 +23,9 @@ import java.util.Optional;
 /**
  * One writer's wait for the rows and reservations in its way. It never waits for a dead writer for long: it aborts a round that
  * stays open, and passes a reservation that outlasts every lease. A round waits only for younger ones, so no rounds wait in a circle.
+ *
+ * <p>A writer that later rounds could pass for ever reserves its key. That is one that meets rows which overlap, and one that has no rows
+ * of its own, and so no age to get its way by, and has been passed once.
  */
 public final class StagedRowWait {
     private static final Duration OPEN_ROUND_PATIENCE = Duration.ofSeconds(1);
@@ -33,6 +36,7 @@ public final class StagedRowWait {
     private final RoundHomes homes;
     private final StagedRowResolver rows;
     private Duration patienceWithReservations = KeyTurn.LONGEST_LEASE;
+    private boolean hasWaited;
 
     /** @param write is changed, if it needs another form to get past */
     public record Blocked(Write.Builder write, KeyRows by) {}
@@ -63,10 +67,12 @@ public final class StagedRowWait {
         for (Blocked blocked : writes) {
             if (blocked.by().getReservedFor() != 0) {
                 awaitEndOfReservation(blocked, deadline);
-            } else if (couldStarve(blocked)) {
+            } else if (couldStarve(blocked)
+                    || (hasWaited && own.isEmpty() && !blocked.write().hasExpected())) {
                 reserve(blocked.write(), deadline);
             }
         }
+        hasWaited = true;
         awaitEnds(byPrecedence.getOrDefault(false, List.of()), deadline);
         return Optional.empty();
     }
@@ -100,11 +106,16 @@ public final class StagedRowWait {
         blocked.write().setIgnoresReservation(patience.hasPassed());
     }
 
-    /** Blind appends overlap, so a busy log is never without one. A checked write would find the key changed in any case. */
+    /** Checks overlap, and so do blind appends. After one of the latter, a checked write would find the key changed in any case. */
     private static boolean couldStarve(Blocked blocked) {
-        return !blocked.write().hasExpected()
-                && !blocked.write().hasAppend()
-                && blocked.by().getRowsList().stream().anyMatch(row -> row.getKind() == RowNote.Kind.BLIND_APPEND);
+        return blocked.by().getRowsList().stream()
+                .anyMatch(row -> row.getKind() == RowNote.Kind.CHECK
+                        ? !blocked.write().getCheck()
+                        : row.getKind() == RowNote.Kind.BLIND_APPEND && isReplacement(blocked.write()));
+    }
+
+    private static boolean isReplacement(Write.Builder write) {
+        return !write.hasExpected() && !write.hasAppend();
     }
 
     private void reserve(Write.Builder write, Deadline deadline) {
@@ -113,7 +124,10 @@ public final class StagedRowWait {
             write.setTurnHolder((write.getTicket().getNonce() ^ write.getModifiedMillis() << 1) | 1);
         }
         Command command = Command.newBuilder()
-                .setReserve(Reservation.newBuilder().setName(write.getName()).setHolder(write.getTurnHolder()))
+                .setReserve(Reservation.newBuilder()
+                        .setName(write.getName())
+                        .setHolder(write.getTurnHolder())
+                        .setBarsChecks(true))
                 .build();
         var _ = shards.propose(KeyHash.of(write.getName()), command, deadline);
     }

@@ -29,7 +29,6 @@ import dev.driftwood.store.wire.StoredFile;
 import dev.driftwood.store.wire.Write;
 import java.util.Optional;
 import java.util.OptionalLong;
-import java.util.function.ObjLongConsumer;
 
 /**
  * Orders the writes to a shard's keys. {@link StagedCommits} has those that change several keys together.
@@ -107,8 +106,8 @@ public final class ObjectMachine implements ReplicatedMachine {
             case STAGE -> new StagedCommits(shard).stage(command.getStage());
             case APPLY_ROWS -> new StagedCommits(shard).apply(command.getApplyRows());
             case DROP_ROWS -> new StagedCommits(shard).drop(command.getDropRows());
-            case RESERVE -> reserve(command.getReserve(), shard.rows()::reserve);
-            case UNRESERVE -> reserve(command.getUnreserve(), shard.rows()::unreserve);
+            case RESERVE -> reserve(command.getReserve(), shard.rows());
+            case UNRESERVE -> unreserve(command.getUnreserve(), shard.rows());
             case TICK ->
                 Applied.newBuilder()
                         .setMore(new ExpiredRowCollector(table, state, context.range()).tick(command.getTick()));
@@ -232,8 +231,13 @@ public final class ObjectMachine implements ReplicatedMachine {
                 : RowDecoder.get(table, ticketKey(write), Result.parser()).map(WriteResultCodec::decode);
     }
 
-    private static Applied.Builder reserve(Reservation reservation, ObjLongConsumer<ByteString> change) {
-        change.accept(reservation.getNameBytes(), reservation.getHolder());
+    private static Applied.Builder reserve(Reservation reservation, StagedRows rows) {
+        rows.reserve(reservation);
+        return Applied.newBuilder();
+    }
+
+    private static Applied.Builder unreserve(Reservation reservation, StagedRows rows) {
+        rows.unreserve(reservation.getNameBytes(), reservation.getHolder());
         return Applied.newBuilder();
     }
 

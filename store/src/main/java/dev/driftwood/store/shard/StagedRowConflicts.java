@@ -35,7 +35,7 @@ public final class StagedRowConflicts {
         staged.getRowsList().stream()
                 .filter(row -> kind == Kind.WRITE || kind != row.getKind() || staged.getRowsCount() >= MAX_ROWS_PER_KEY)
                 .forEach(blockers::addRows);
-        if (kind != Kind.CHECK && !passesReservation(write, staged)) {
+        if ((kind != Kind.CHECK || staged.getReservationBarsChecks()) && !passesReservation(write, staged)) {
             blockers.setReservedFor(staged.getReservedFor());
         }
         return Optional.of(blockers.build()).filter(Predicate.not(StagedRowConflicts::isEmpty));

@@ -5,6 +5,7 @@ import dev.driftwood.replication.Table;
 import dev.driftwood.replication.TableView;
 import dev.driftwood.store.wire.Content;
 import dev.driftwood.store.wire.KeyRows;
+import dev.driftwood.store.wire.Reservation;
 import dev.driftwood.store.wire.RoundName;
 import dev.driftwood.store.wire.RowNote;
 import dev.driftwood.store.wire.ShardState;
@@ -71,13 +72,17 @@ final class StagedRows {
         ContentReferences.piecesOf(take(name, row)).forEach(piece -> ContentReferences.release(table, piece));
     }
 
-    void reserve(ByteString name, long holder) {
-        change(name, rows -> rows.setReservedFor(holder).setReservedAtSerial(takeSerial()));
+    void reserve(Reservation reservation) {
+        change(
+                reservation.getNameBytes(),
+                rows -> rows.setReservedFor(reservation.getHolder())
+                        .setReservedAtSerial(takeSerial())
+                        .setReservationBarsChecks(reservation.getBarsChecks()));
     }
 
     void unreserve(ByteString name, long holder) {
         if (holder != 0 && on(name).getReservedFor() == holder) {
-            change(name, rows -> rows.clearReservedFor().clearReservedAtSerial());
+            change(name, rows -> rows.clearReservedFor().clearReservedAtSerial().clearReservationBarsChecks());
         }
     }
 

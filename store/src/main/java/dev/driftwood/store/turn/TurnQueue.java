@@ -4,6 +4,7 @@ import dev.driftwood.base.Deadline;
 import dev.driftwood.base.MonotonicClock;
 import dev.driftwood.store.commit.KeyTurn;
 import dev.driftwood.store.commit.TurnAnswer;
+import dev.driftwood.store.wire.KeyRows;
 import dev.driftwood.store.wire.Located;
 import dev.driftwood.store.wire.Place;
 import dev.driftwood.store.wire.PlaceRequest;
@@ -26,6 +27,9 @@ import java.util.function.Supplier;
  *
  * <p><b>Why no two wait for each other.</b> Such a caller waits only for a holder that is younger, or that is committing and so
  * needs no further turn. The oldest of all is never sent away, so every caller gets its keys in the end.
+ *
+ * <p><b>Why writers who take no turns are not shut out.</b> One that has been passed reserves the key, and has a lease's time to write
+ * before the next turn begins.
  */
 public final class TurnQueue {
     /** A waiter asks again after this, so one whose node has died or whose call is over soon leaves the queue. */
@@ -50,6 +54,9 @@ public final class TurnQueue {
 
     private record KeptPlace(long rank, Deadline end) {}
 
+    /** @param serial that of the reservation */
+    private record WaitingWriter(long serial, Deadline end) {}
+
     /** It has no version while the key is being looked up. */
     private record Grant(KeyTurn turn, OptionalLong version, Deadline leaseEnd, Deadline latestEnd) {}
 
@@ -64,6 +71,9 @@ public final class TurnQueue {
 
     private Optional<Grant> current = Optional.empty();
     private Optional<KeptPlace> kept = Optional.empty();
+    private Optional<WaitingWriter> writer = Optional.empty();
+    private OptionalLong firstRank = OptionalLong.empty();
+    private boolean isShared;
     private long arrivals;
 
     /**
@@ -102,6 +112,11 @@ public final class TurnQueue {
                 replace(grant, Optional.empty());
             }
         });
+    }
+
+    /** Whether more than one call has asked for a turn. */
+    synchronized boolean isShared() {
+        return isShared;
     }
 
     AppendLine appends() {
@@ -152,12 +167,14 @@ public final class TurnQueue {
         }
         boolean isNext = isFirst(waiter);
         if (isNext) {
-            Located key = current.isPresent() ? keyHere.get() : Located.getDefaultInstance();
+            Located key = keyHere.get();
             // A new version is either the holder's own, or has spoilt what the holder read.
             current = current.filter(grant -> !grant.leaseEnd().hasPassed()
                     && key.getLastNumber() <= grant.version().orElse(Long.MAX_VALUE));
-            if (current.isEmpty() && !isKeptForOlder(turn) && !isLineInTheWay.getAsBoolean()) {
-
+            if (current.isEmpty()
+                    && !isKeptForOlder(turn)
+                    && !isLineInTheWay.getAsBoolean()
+                    && !isKeptForAWriter(key.getStaged())) {
                 return Optional.of(grant(turn));
             }
             isNext = key.getStaged().getRowsCount() > 0
@@ -177,6 +194,16 @@ public final class TurnQueue {
     private boolean isKeptForOlder(KeyTurn turn) {
         return kept.filter(place -> place.rank() < turn.rank() && !place.end().hasPassed())
                 .isPresent();
+    }
+
+    private boolean isKeptForAWriter(KeyRows staged) {
+        if (!staged.getReservationBarsChecks()) {
+            return false;
+        }
+        long serial = staged.getReservedAtSerial();
+        writer = writer.filter(known -> known.serial() == serial)
+                .or(() -> Optional.of(new WaitingWriter(serial, Deadline.after(clock, KeyTurn.USUAL_LEASE))));
+        return !writer.orElseThrow().end().hasPassed();
     }
 
     private TurnAnswer<Grant> grant(KeyTurn turn) {
@@ -203,6 +230,8 @@ public final class TurnQueue {
     private synchronized Waiter enter(KeyTurn turn) {
         var waiter = new Waiter(turn, arrivals++, new Semaphore(0));
         waiters.add(waiter);
+        firstRank = OptionalLong.of(firstRank.orElse(turn.rank()));
+        isShared |= firstRank.getAsLong() != turn.rank();
         kept = kept.filter(place -> place.rank() != turn.rank());
         return waiter;
     }

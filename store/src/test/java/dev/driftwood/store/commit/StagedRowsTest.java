@@ -25,6 +25,7 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -271,6 +272,40 @@ class StagedRowsTest extends CommitScenario {
         assertThat(stage(homes.open(), checked(HIGH, putting("new")), checked(LOW, putting("new"))))
                 .isEqualTo(new CommitResult.Conflict(LOW));
         assertThat(elapsed()).isZero();
+    }
+
+    @Test
+    void checksThatKeepComingShutNoWriterOut() {
+        assertThatAWriterGetsPast(() -> checked(LOW, new KeyEdit.None()), checked(LOW, putting("new")), 2);
+    }
+
+    @Test
+    void norDoRoundsThatKeepReplacingItsKey() {
+        assertThatAWriterGetsPast(() -> checked(LOW, putting("rival")), blind(LOW, putting("new")), 3);
+    }
+
+    /** A new rival tries to stage its row just before each of the writer's sends. */
+    private void assertThatAWriterGetsPast(Supplier<Change> rival, Change write, int sends) {
+        shards.beforeProposal = command -> {
+            if (command.hasWrite()) {
+                var _ = stage(homes.open(), rival.get());
+            }
+        };
+
+        assertThat(commitOne(write)).isInstanceOf(CommitResult.Applied.class);
+
+        assertThat(shards.log).filteredOn(sent -> sent.command().hasWrite()).hasSize(sends);
+        assertThat(read(LOW)).contains("new");
+        assertThat(shards.stagedKeys()).isZero();
+    }
+
+    /** Logs of earlier formats have only such reservations. */
+    @Test
+    void aTurnsReservationLetsChecksPass() {
+        var reservation = Reservation.newBuilder().setName(LOW.toString()).setHolder(5);
+        shards.apply(LOW.hash(), Command.newBuilder().setReserve(reservation).build());
+
+        assertThat(stage(homes.open(), checked(LOW, new KeyEdit.None()))).isEqualTo(STAGED);
     }
 
     @Test

@@ -88,6 +88,17 @@ class TurnQueueTest implements MonotonicClock {
     }
 
     @Test
+    void aWriterThatHasBeenPassedHasALeaseToWriteBeforeTheNextTurn() {
+        key = key.toBuilder()
+                .setStaged(KeyRows.newBuilder().setReservedFor(7).setReservationBarsChecks(true))
+                .build();
+
+        awaitTurn(1);
+
+        assertThat(Duration.ofNanos(now)).isEqualTo(KeyTurn.USUAL_LEASE);
+    }
+
+    @Test
     void aWaiterThatDoesNotAskAgainHoldsNobodyUp() {
         var _ = ask(1, false);
         var _ = ask(2, false);
