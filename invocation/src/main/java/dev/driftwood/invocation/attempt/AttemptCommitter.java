@@ -8,8 +8,12 @@ import dev.driftwood.invocation.home.HomeUnreachable;
 import dev.driftwood.invocation.wire.Request;
 import dev.driftwood.store.commit.ChangeSet;
 import dev.driftwood.store.object.ObjectName;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -19,7 +23,7 @@ public record AttemptCommitter(CommitCoordinator coordinator, StoreEffects store
 
     CommitOutcome commit(Attempt attempt, Outcome outcome) throws HomeUnreachable {
         List<KeyCommit> commits = attempt.overlay().commits(outcome);
-        attempt.turns().takeForCommit(commits, store);
+        attempt.turns().takeForCommit(withRivalsFirst(commits), store);
         CommitOutcome decision = commits.stream()
                                 .anyMatch(commit -> commit.content().isPresent())
                         && commits.stream().noneMatch(KeyCommit::wasListedOtherwise)
@@ -29,6 +33,18 @@ public record AttemptCommitter(CommitCoordinator coordinator, StoreEffects store
             attempt.turns().noteLost(name.toString(), commits);
         }
         return decision;
+    }
+
+    /** The keys that it has read stay first, in the order in which it wrote them. */
+    private List<KeyCommit> withRivalsFirst(List<KeyCommit> commits) {
+        Map<Boolean, List<KeyCommit>> unread = commits.stream()
+                .filter(commit -> commit.expected().isEmpty())
+                .sorted(Comparator.comparing(KeyCommit::key))
+                .collect(Collectors.partitioningBy(commit -> coordinator.hasGivenWayAt(commit.key())));
+        return Stream.concat(
+                        commits.stream().filter(commit -> commit.expected().isPresent()),
+                        Stream.of(true, false).flatMap(has -> unread.getOrDefault(has, List.of()).stream()))
+                .toList();
     }
 
     void noteLongWait(Attempt attempt, String key) {

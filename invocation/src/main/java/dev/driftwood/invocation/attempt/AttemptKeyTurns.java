@@ -4,6 +4,7 @@ import dev.driftwood.continuation.Effect;
 import dev.driftwood.continuation.overlay.KeyCommit;
 import dev.driftwood.continuation.wire.Content;
 import dev.driftwood.continuation.wire.StoredKey;
+import dev.driftwood.invocation.home.InvocationNumber;
 import dev.driftwood.invocation.wire.PackedTurns;
 import dev.driftwood.store.commit.AppendPlace;
 import dev.driftwood.store.commit.ChangeSet;
@@ -105,7 +106,9 @@ final class AttemptKeyTurns {
 
     /**
      * Takes the turns that its commit still lacks. Rounds that replace the same keys without reading them would abort one another,
-     * so those queue too, at the least such key.
+     * so those queue too.
+     *
+     * @param commits those that are likeliest to have rivals first, since it takes only a few turns
      */
     void takeForCommit(List<KeyCommit> commits, StoreEffects store) {
         renewAll(store);
@@ -116,15 +119,16 @@ final class AttemptKeyTurns {
             store.guardFor(attempt)
                     .checkMayHold(commits.stream().map(KeyCommit::key).toList());
         }
-        Stream<String> leastReplaced = commits.stream()
-                .filter(commit -> commits.size() > 1 && !state.getIsInLine() && isBlindReplacement(commit))
-                .map(KeyCommit::key)
-                .sorted()
-                .limit(1);
+        boolean stagesAppends =
+                commits.stream().filter(AttemptKeyTurns::isBlindAppend).count() > 1;
+        Stream<String> blind = commits.stream()
+                .filter(commit -> commits.size() > 1 && !state.getIsInLine())
+                .filter(commit -> isBlindReplacement(commit) || (stagesAppends && isBlindAppend(commit)))
+                .map(KeyCommit::key);
         Stream<String> checked =
                 commits.stream().filter(AttemptKeyTurns::isCheckedWrite).map(KeyCommit::key);
         try {
-            var _ = takeAll(Stream.concat(checked, leastReplaced).toList(), store);
+            var _ = takeAll(Stream.concat(checked, blind).toList(), store);
         } catch (RerunException lost) {
             contestAll(lost.key(), commits);
             throw lost;
@@ -182,12 +186,18 @@ final class AttemptKeyTurns {
             state.setHolder(ThreadLocalRandom.current().nextLong(1, Long.MAX_VALUE));
         }
         boolean holdsOthers = state.getHeldList().stream().anyMatch(held -> !held.equals(key));
-        return new KeyTurn(state.getHolder(), rank(), holdsOthers, state.getBarsOthers());
+        return new KeyTurn(state.getHolder(), rank(), holdsOthers, barsOthers());
+    }
+
+    /** An accepted call that has lost a run can no longer be refused, and may lack the time to lose another. */
+    private boolean barsOthers() {
+        return state.getBarsOthers() || attempt.isRetry();
     }
 
     private long rank() {
         return KeyTurn.rankOf(
-                attempt.request().getTimeMillis(), attempt.request().getSeed());
+                InvocationNumber.rankMillisOf(attempt.request()),
+                attempt.request().getSeed());
     }
 
     private void hold(String key) {
@@ -207,6 +217,10 @@ final class AttemptKeyTurns {
                 && commit.content()
                         .filter(content -> content.getStart() != Content.Start.STORED)
                         .isPresent();
+    }
+
+    private static boolean isBlindAppend(KeyCommit commit) {
+        return commit.expected().isEmpty() && commit.content().isPresent() && !isBlindReplacement(commit);
     }
 
     private static boolean isCheckedWrite(KeyCommit commit) {

@@ -2,6 +2,7 @@ package dev.driftwood.invocation.commit;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.driftwood.base.Deadline;
 import dev.driftwood.base.MonotonicClock;
 import dev.driftwood.invocation.home.HomeClient;
@@ -22,8 +23,10 @@ import dev.driftwood.store.commit.PreparedChanges;
 import dev.driftwood.store.object.ObjectName;
 import dev.driftwood.store.object.StoreException;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.LongSupplier;
 
 /**
@@ -38,12 +41,19 @@ public final class CommitCoordinator {
     /** A commit that has to upload is given more time, as if it could be this slow. */
     private static final long SLOWEST_BYTES_A_SECOND = 4 << 20;
 
+    private static final int RIVALS_KEYS_REMEMBERED = 1024;
+
     private final HomeSteps steps;
     private final ObjectCalls store;
     private final ShardCircuitBreaker breaker;
     private final MonotonicClock clock;
     private final LongSupplier nonces;
     private final CommitAdmission admission = new CommitAdmission();
+    private final Set<String> gaveWayAt = Collections.newSetFromMap(Caffeine.newBuilder()
+            .maximumSize(RIVALS_KEYS_REMEMBERED)
+            .executor(Runnable::run)
+            .<String, Boolean>build()
+            .asMap());
 
     /** @param nonces gives random numbers */
     public CommitCoordinator(
@@ -95,6 +105,11 @@ public final class CommitCoordinator {
         }
     }
 
+    /** Whether a round of this node has lately given way to another at the key. */
+    public boolean hasGivenWayAt(String key) {
+        return gaveWayAt.contains(key);
+    }
+
     public CommitOutcome fail(CommittingAttempt attempt, Fault fault) throws HomeUnreachable {
         return end(attempt, Ending.newBuilder().setFault(fault).build());
     }
@@ -129,7 +144,9 @@ public final class CommitCoordinator {
                             .build());
         }
         try (var _ = permit.get()) {
-            return new RunCommit(steps, store, clock, nonces, attempt, ending, changes, prepared, patience).run();
+            return new RunCommit(
+                            steps, store, clock, nonces, attempt, ending, changes, prepared, patience, gaveWayAt::add)
+                    .run();
         }
     }
 

@@ -29,6 +29,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.stream.Collectors;
 
@@ -46,7 +47,8 @@ record RunCommit(
         Ending ending,
         ChangeSet changes,
         PreparedChanges prepared,
-        Duration patience) {
+        Duration patience,
+        Consumer<String> gaveWayAt) {
     /** What a command needs beside its step: its addressee, and the tags around both. */
     private static final int MAX_STEP_BYTES = GroupCalls.MAX_COMMAND_BYTES - 1024;
 
@@ -259,6 +261,7 @@ record RunCommit(
             case CommitResult.Conflict(var name) -> Optional.of(new CommitOutcome.Conflict(name));
             case CommitResult.Rejected(var name, var reason) -> Optional.of(afterRejection(name, reason));
             case CommitResult.GaveWay(var name) -> {
+                gaveWayAt.accept(name.toString());
                 store.commits().awaitRounds(name, deadline());
                 yield Optional.empty();
             }

@@ -235,14 +235,14 @@ class OverlaidEffectsTest {
     }
 
     @Test
-    void severalBlindPutsQueueAtTheirLeastKeyAndOneDoesNot() throws Exception {
+    void severalBlindPutsQueueAtEachOfTheirKeysAndOneDoesNot() throws Exception {
         perform(put("box/z", 1));
         attempt.turns().takeForCommit(attempt.overlay().commits(SUCCESS), store);
         assertThat(asked).isEmpty();
 
         perform(put("box/a", 1));
         attempt.turns().takeForCommit(attempt.overlay().commits(SUCCESS), store);
-        assertThat(asked).containsExactly("lookUpInTurn box/a");
+        assertThat(asked).containsExactly("lookUpInTurn box/z", "lookUpInTurn box/a");
     }
 
     @Test
@@ -286,7 +286,7 @@ class OverlaidEffectsTest {
 
         attempt.turns().takeForCommit(attempt.overlay().commits(SUCCESS), store);
 
-        assertThat(asked).containsExactly("lookUpInTurn box/a");
+        assertThat(asked).containsExactly("lookUpInTurn box/a", "lookUpInTurn box/slow");
     }
 
     @Test
