@@ -76,6 +76,21 @@ class TurnsTest extends StoreScenario {
         eventually().until(() -> rig.log.view(ShardView::stagedKeys).isEmpty());
     }
 
+    @Test
+    void onBusyCoresEveryTurnAtASharedKeyReservesIt() {
+        var _ = take(b, 1, false);
+        b.store().endTurn(NAME, 1);
+
+        eventually().until(() -> {
+            IntStream.range(0, 1000)
+                    .forEach(_ -> a.transport()
+                            .lag()
+                            .waitedAtPeer(Duration.ofSeconds(1).toNanos()));
+            var _ = take(c, 2, false);
+            return rig.log.view(ShardView::stagedKeys).stream().anyMatch(key -> key.getReservedFor() == 2);
+        });
+    }
+
     private static KeyState take(Node node, long holder, boolean barsOthers) {
         var turn = new KeyTurn(holder, holder, false, barsOthers);
         while (true) {

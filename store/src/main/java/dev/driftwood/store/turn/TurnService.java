@@ -217,19 +217,28 @@ public final class TurnService {
     }
 
     private interface Wait {
-        TurnAnswer<TurnReply.Builder> at(TurnQueue queue, KeyTurn turn, Supplier<Located> look)
+        TurnAnswer<TurnReply.Builder> at(TurnQueue queue, KeyTurn turn, Function<Boolean, Located> look)
                 throws InterruptedException;
     }
 
     private TurnReply grant(TurnRequest request, RpcCaller caller) throws CallFailed.Refused, InterruptedException {
         return await(
-                request, (queue, turn, look) -> queue.take(turn, look).map(TurnReply.newBuilder()::setKey), caller);
+                request,
+                (queue, turn, look) -> queue.take(turn, () -> look.apply(turn.barsOthers() || isAtRisk(queue)))
+                        .map(TurnReply.newBuilder()::setKey),
+                caller);
+    }
+
+    /** A slow turn that is spoilt wastes seconds of every rival's time, and a reservation costs only one entry. */
+    private boolean isAtRisk(TurnQueue queue) {
+        return leases.isStretched() && queue.isShared();
     }
 
     private TurnReply place(PlaceRequest request, RpcCaller caller) throws CallFailed.Refused, InterruptedException {
         return await(
                 request.getTurn(),
-                (queue, turn, look) -> queue.joinAppends(turn, request, look).map(TurnReply.newBuilder()::setPlace),
+                (queue, turn, look) -> queue.joinAppends(turn, request, () -> look.apply(turn.barsOthers()))
+                        .map(TurnReply.newBuilder()::setPlace),
                 caller);
     }
 
@@ -242,7 +251,7 @@ public final class TurnService {
         var turn =
                 new KeyTurn(request.getHolder(), request.getRank(), request.getHoldsOthers(), request.getBarsOthers());
         try {
-            return switch (wait.at(queues.get(name), turn, () -> lookAsWriter(name, turn, caller))) {
+            return switch (wait.at(queues.get(name), turn, reserves -> lookAsWriter(name, turn, reserves, caller))) {
                 case TurnAnswer.Granted(var reply) -> reply.build();
                 case TurnAnswer.Queued(var isNext) ->
                     TurnReply.newBuilder().setIsNext(isNext).build();
@@ -274,9 +283,9 @@ public final class TurnService {
         return Command.newBuilder().setWrite(write).build();
     }
 
-    private Located lookAsWriter(ObjectName name, KeyTurn turn, RpcCaller caller) {
+    private Located lookAsWriter(ObjectName name, KeyTurn turn, boolean reserves, RpcCaller caller) {
         Deadline deadline = caller.deadline();
-        if (turn.barsOthers()) {
+        if (reserves && lookHere(name).getStaged().getReservedFor() != turn.holder()) {
             propose(name, Command.newBuilder().setReserve(reservation(name, turn.holder())), deadline);
         }
         return rows.lookAsWriter(name, deadline);
