@@ -44,11 +44,13 @@ public final class AttemptHeartbeats {
     private final Set<LocalAttempt> visits = ConcurrentHashMap.newKeySet();
     private final Set<InvocationNumber> due = ConcurrentHashMap.newKeySet();
     private final ContestedFunctions contested = new ContestedFunctions();
+    private final LongRunLimiter longRuns;
     private final ExcusedAttempts excused = new ExcusedAttempts();
 
     public AttemptHeartbeats(
             Transport transport, MapCache maps, WaitingGateways gateways, TaskRunner tasks, WorkerPool workers) {
         this.workers = workers;
+        longRuns = new LongRunLimiter(workers.count());
         this.tasks = tasks;
         this.transport = transport;
         this.maps = maps;
@@ -59,7 +61,7 @@ public final class AttemptHeartbeats {
     void add(LocalAttempt localAttempt) {
         visits.add(localAttempt);
         Attempt attempt = localAttempt.attempt();
-        if (attempt.isAccepted() || !contested.holdsBack(attempt)) {
+        if (attempt.isAccepted() || !holdsBack(attempt)) {
             noteIfDue(localAttempt);
         }
     }
@@ -74,7 +76,9 @@ public final class AttemptHeartbeats {
 
     /** Whether calls of the module with this hash fill this node or its queues for keys, so that an attempt of one may be late to report. */
     boolean isCrowdedBy(String code) {
-        return contested.isContested(code) || workers.crowding().codes().contains(code);
+        return contested.isContested(code)
+                || longRuns.isCrowdedBy(code)
+                || workers.crowding().codes().contains(code);
     }
 
     boolean hasRivals(String code) {
@@ -88,10 +92,13 @@ public final class AttemptHeartbeats {
     /** Call this a few times a second, from one thread. It never waits. */
     public void send(long nowNanos) {
         contested.review(visits, nowNanos);
+        longRuns.review(
+                visits.stream().map(LocalAttempt::attempt).toList(),
+                transport.lag().recent());
         WorkerPool.Crowding crowding = workers.crowding();
         for (LocalAttempt localAttempt : visits) {
             Attempt attempt = localAttempt.attempt();
-            if (!(crowding.holdsBack(attempt) || contested.holdsBack(attempt))
+            if (!(crowding.holdsBack(attempt) || holdsBack(attempt))
                     || attempt.isAccepted()
                     || attempt.task().isPresent()) {
                 noteIfDue(localAttempt);
@@ -115,6 +122,10 @@ public final class AttemptHeartbeats {
         // A home that needs a starved replica starts no attempts, and any other has a leader that is well.
         reports.keySet().removeIf(transport::isStarved);
         reports.forEach((holder, report) -> Thread.startVirtualThread(() -> send(holder, report.build())));
+    }
+
+    private boolean holdsBack(Attempt attempt) {
+        return contested.holdsBack(attempt) || longRuns.holdsBack(attempt);
     }
 
     private List<NodeId> holdersOfHome(InvocationNumber number) {

@@ -52,6 +52,7 @@ public final class AttemptTrace {
     private long readBytesBefore;
     private final Set<NodeId> refusers = new HashSet<>();
     private volatile long reportedAtMicros;
+    private volatile int legs;
     private long cpuNanos;
     private ExecutionLeg leg;
     private QueueObserver queues = (_, _) -> {};
@@ -68,6 +69,7 @@ public final class AttemptTrace {
         this.arrivedBytes = arrivedBytes;
         trace = new ArrayList<>(luggage.getTraceList());
         legsBegun = new HashMap<>(luggage.getLegsBegunMap());
+        legs = legsBegun.values().stream().mapToInt(Integer::intValue).sum();
         beganAtNanos = System.nanoTime() - luggage.getElapsedMicros() * 1000;
         admissionMicros = luggage.getAdmissionMicros();
         readBytesBefore = luggage.getReadBytesBefore();
@@ -108,6 +110,7 @@ public final class AttemptTrace {
     public void restart() {
         trace.clear();
         legsBegun.clear();
+        legs = 0;
         readBytesBefore = 0;
         cpuNanos = 0;
         leg = ExecutionLeg.START;
@@ -162,6 +165,7 @@ public final class AttemptTrace {
 
     private void beginLeg(Effect effect) {
         int ordinal = legsBegun.merge(ExecutionLeg.Kind.of(effect).name(), 1, Integer::sum) - 1;
+        legs = legs() + 1;
         leg = ExecutionLeg.after(effect, ordinal, cpuNanos);
     }
 
@@ -253,6 +257,11 @@ public final class AttemptTrace {
 
     public ExecutionLeg leg() {
         return leg;
+    }
+
+    /** How many effects this run has had, counting a run of reads as one. Any thread may ask. */
+    public int legs() {
+        return legs;
     }
 
     /** On all its earlier legs. */
