@@ -52,6 +52,7 @@ final class AttemptLiveness {
     /** Those of its round's keys whose shards have answered a probe since it was last handled. */
     final Set<KeyHash> answeringKeys = new HashSet<>();
 
+    private boolean hasHomeStalled;
     private long seenAt;
     private long ageNanos;
     private long loggedNanos;
@@ -69,6 +70,7 @@ final class AttemptLiveness {
         heardAt = parent.heardAt;
         isAttemptExcused = parent.isAttemptExcused;
         precedesRestart = parent.precedesRestart;
+        hasHomeStalled = parent.hasHomeStalled;
         seenAt = parent.seenAt;
         ageNanos = parent.ageNanos;
         loggedNanos = parent.loggedNanos;
@@ -104,9 +106,15 @@ final class AttemptLiveness {
             long counted = isReset ? 0 : ageNanos + elapsed;
             ageNanos = Math.clamp(counted, loggedNanos, loggedNanos + MAX_UNLOGGED_NANOS);
         }
+        hasHomeStalled |= unlogged().compareTo(ShardCircuitBreaker.OUTAGE) >= 0;
         if (ofHome != null && (isReset || ofHome.isDisprovedBy(loggedNanos, now))) {
             ofHome = null;
         }
+    }
+
+    /** Whether a silence of its home has used up some of its time. */
+    boolean hasHomeStalled() {
+        return hasHomeStalled;
     }
 
     boolean hasSeenOutageOfHome() {

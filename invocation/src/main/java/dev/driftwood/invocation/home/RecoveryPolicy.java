@@ -88,10 +88,11 @@ record RecoveryPolicy(ShardId home, InvocationRecovery.Surroundings node) {
         boolean isQuiet = node.nanoTime().getAsLong() - liveness.heardAt >= quiet.toNanos();
         boolean isUnblocked = invocation.blocked().stream()
                 .allMatch(at -> node.breaker().probe(new KeyHash(at.getKeyHash())) == Status.ANSWERING);
-        Duration limit = PROMISED_ANSWER.minus(abortReserve(invocation, isStarved));
+        Duration limit = PROMISED_ANSWER.minus(abortReserve(invocation, isStarved, isQuiet));
 
         if (liveness.timeUsed().compareTo(limit) >= 0) {
-            return Optional.of(() -> giveUp(invocation, lateness(invocation, limit, attempts)));
+            boolean wasAShardSlow = isStarved || needsSlowDisk(invocation) || liveness.hasHomeStalled();
+            return Optional.of(() -> giveUp(invocation, lateness(invocation, limit, attempts, wasAShardSlow)));
         } else if (!isQuiet || isStarved) {
             // A starved shard has time only for the commits that end the invocation.
             return Optional.empty();
@@ -110,23 +111,32 @@ record RecoveryPolicy(ShardId home, InvocationRecovery.Surroundings node) {
         return Optional.empty();
     }
 
-    private Duration abortReserve(UnfinishedInvocation invocation, boolean isStarved) {
-        if (isStarved) {
+    /** One that has no attempt and no round in doubt is failed by a single commit, so it can wait longer for a starved shard to recover. */
+    private Duration abortReserve(UnfinishedInvocation invocation, boolean isStarved, boolean isQuiet) {
+        if (isStarved && (invocation.isBound() || !isQuiet)) {
             return SLOWEST_COMMIT.multipliedBy(2);
-        } else if (node.breaker().isOnlySlow(invocation.number().home())
-                || invocation.boundTo().stream().anyMatch(node.breaker()::isOnlySlow)) {
+        } else if (isStarved || needsSlowDisk(invocation)) {
             return SLOW_ABORT_RESERVE;
         }
         Duration withLag = ABORT_RESERVE.plus(node.runner().lag().multipliedBy(LAGS_TO_FAIL));
         return Collections.min(List.of(withLag, SLOW_ABORT_RESERVE));
     }
 
-    private static Fault lateness(UnfinishedInvocation invocation, Duration limit, int attempts) {
+    private boolean needsSlowDisk(UnfinishedInvocation invocation) {
+        return node.breaker().isOnlySlow(invocation.number().home())
+                || invocation.boundTo().stream().anyMatch(node.breaker()::isOnlySlow);
+    }
+
+    /** Most calls with rivals lose a key once, so rivals are blamed only if no shard took the time. */
+    private static Fault lateness(
+            UnfinishedInvocation invocation, Duration limit, int attempts, boolean wasAShardSlow) {
         String late = "it could not be finished within " + limit.toSeconds() + " s: ";
         if (invocation.blocked().isPresent()) {
             return fault(
                     "timed_out",
                     late + "the shard of " + invocation.blocked().get().getName() + " was unavailable");
+        } else if (wasAShardSlow) {
+            return fault("timed_out", late + "a shard that it needs was silent or too slow");
         } else if (!invocation.contestedKey().isEmpty()) {
             return fault("conflict", late + "other writers kept changing " + invocation.contestedKey());
         }

@@ -68,6 +68,23 @@ class SlowShardsTest extends ReviewedHome implements ShardCircuitBreaker.Shards 
         assertThat(entry().hasEnding()).as("it has ended").isTrue();
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void rivalsAreNotBlamedForTheTimeThatAShardTook(boolean isHomeStarved) throws Exception {
+        var _ = homes.propose(
+                accept(FirstStep.newBuilder()), Command.newBuilder().setContestedKey("test/written"));
+        hasRoom = false;
+        reviewUntil(Duration.ofSeconds(1));
+        isStarved = isHomeStarved;
+        isElecting = !isHomeStarved;
+        reviewUntil(Duration.ofSeconds(10));
+        isElecting = false;
+        reviewUntil(InvocationDeadline.PROMISED_ANSWER);
+
+        assertThat(entry().getEnding().getFault().getCode()).isEqualTo("timed_out");
+        assertThat(entry().getEnding().getFault().getMessage()).contains("shard");
+    }
+
     @Test
     void oneWhoseWriteMayHaveAppliedWaitsForItsShardAndThenLogsNothing() throws Exception {
         acceptAndBlock();
@@ -185,6 +202,25 @@ class SlowShardsTest extends ReviewedHome implements ShardCircuitBreaker.Shards 
         isStarved = true;
 
         assertThatItEndsInTimeWithCommitsOf(Duration.ofSeconds(8));
+    }
+
+    @Test
+    void oneWithoutARoundEndsInTimeThereToo() throws Exception {
+        isStarved = true;
+        var _ = accept(FirstStep.newBuilder());
+
+        assertThatItNowEndsInTimeWithCommitsOf(InvocationDeadline.SLOWEST_COMMIT);
+    }
+
+    @Test
+    void andIsRunAgainIfItsNodesRecoverWithinFifteenSeconds() throws Exception {
+        isStarved = true;
+        var _ = accept(FirstStep.newBuilder());
+        reviewUntil(Duration.ofSeconds(15));
+        isStarved = false;
+        reviewUntil(Duration.ofSeconds(16));
+
+        assertThat(started).containsExactly("id");
     }
 
     @Test
