@@ -175,7 +175,9 @@ class DamagedReplicasTest {
             new SavedItems(cluster, 1).dropFromLogs();
             node.append("saved");
             node.stop();
-            overwrite(node, "CURRENT");
+            for (Path file : Damage.filesOf(node, "CURRENT|.*sst")) {
+                Damage.flip(file, 0, 0);
+            }
 
             assertThatThrownBy(() -> node.start().query(ByteString.EMPTY, Duration.ofSeconds(4)))
                     .isInstanceOf(NotApplied.class);

@@ -100,19 +100,24 @@ class LoneReplicaTest {
         saved.assertAllIsMended();
     }
 
-    @ParameterizedTest
-    @ValueSource(strings = {"CURRENT", "MANIFEST.*"})
-    void aStateThatHasLostTheListOfItsFilesKeepsThem(String name) throws Exception {
-        saved.add(3, 2000);
+    @Test
+    void aStateThatHasLostTheNameOfItsManifestIsNotTakenForANewOne() throws Exception {
+        saved.dropFromLogs();
+        node.powerOff();
+        Files.delete(Damage.filesOf(node, "CURRENT").getFirst());
+
+        node.start();
+
+        saved.assertAllIsMended();
+    }
+
+    @Test
+    void aStateWhoseManifestHasLostItsEndKeepsItsFiles() throws Exception {
         saved.dropFromLogs();
         node.powerOff();
         List<Path> files = Damage.filesOf(node, ".*(sst|blob)");
-        Path list = Damage.filesOf(node, name).getFirst();
-        if (name.equals("CURRENT")) {
-            Files.delete(list);
-        } else {
-            Files.write(list, Arrays.copyOf(Files.readAllBytes(list), (int) Files.size(list) - 20));
-        }
+        Path list = Damage.filesOf(node, "MANIFEST.*").getFirst();
+        Files.write(list, Arrays.copyOf(Files.readAllBytes(list), (int) Files.size(list) - 20));
 
         assertStaysClosed();
 
@@ -126,6 +131,17 @@ class LoneReplicaTest {
         Damage.flip(Damage.filesOf(node, "CURRENT").getFirst(), 0, 0);
 
         node.start();
+
+        saved.assertAllIsMended();
+    }
+
+    @Test
+    void aDamagedValueThatTheLogStillHasIsWrittenAgain() throws Exception {
+        saved.dropFromLogs();
+        String item = saved.add(1, 2000).getFirst();
+        saved.closeSegment();
+
+        Damage.find(node, ".*blob", item.substring(0, 12)).flip();
 
         saved.assertAllIsMended();
     }

@@ -5,6 +5,7 @@ import dev.driftwood.base.FileTree;
 import dev.driftwood.net.identity.NodeId;
 import dev.driftwood.replication.ratis.LogSurvey;
 import dev.driftwood.replication.ratis.ReplicaHost;
+import dev.driftwood.replication.state.DamagedReplicaException;
 import dev.driftwood.replication.state.ReplicaDatabase;
 import dev.driftwood.replication.state.StateFolder;
 import dev.driftwood.replication.wire.Applied;
@@ -23,7 +24,7 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.Stream;
 
 /**
- * Makes a sound state where no leader has one to send: from the replica's own log if that is complete, and otherwise from
+ * Makes a sound state where no leader has one to send: from the replica's own log if that reaches back to before the damage, and otherwise from
  * the rows that each holder can still read. The replica keeps its log and its vote.
  *
  * <p>Why this is safe. A state stands only at committed entries, and all states at the same entry have the same rows. Each
@@ -38,6 +39,9 @@ record StateMending(ReplicaHost host, ReplicaFolder folder, OtherHolders others)
         LogSurvey log = folder.log().survey(ReplicaDatabase.NOTHING_APPLIED);
         if (leastIndex < 0 && log.gap().isEmpty() && log.end().index() >= 0) {
             Files.createDirectories(path);
+            return true;
+        }
+        if (leastIndex < 0 && log.firstIndex().isPresent() && rollsBackIn(path)) {
             return true;
         }
         long earliest = Math.max(leastIndex, log.firstIndex().orElse(0) - 1);
@@ -59,6 +63,16 @@ record StateMending(ReplicaHost host, ReplicaFolder folder, OtherHolders others)
             } finally {
                 holders().forEach(holder -> others.ask(holder, CopyLender.GIVE_BACK, loan));
             }
+        }
+    }
+
+    private boolean rollsBackIn(Path path) {
+        try {
+            folder.stateIn(host.memory()).copyTo(path);
+            Applied earlier = new StateFolder(folder.group(), path, host.memory()).rollBackPastDamage();
+            return folder.log().survey(earlier).gap().isEmpty();
+        } catch (IOException | DamagedReplicaException _) {
+            return false;
         }
     }
 

@@ -131,6 +131,13 @@ public final class RocksMemoryBudget implements AutoCloseable {
         return RocksDB.open(withoutCompactions, folder.toString());
     }
 
+    /** Takes a database back to the latest moment of which it still has every file. */
+    void recoverWithoutMissingFiles(Path folder) throws RocksDBException {
+        try (var recovering = new Options(withoutCompactions).setBestEffortsRecovery(true)) {
+            RocksDB.open(recovering, folder.toString()).closeE();
+        }
+    }
+
     RocksDB openReadOnly(Path folder) throws RocksDBException {
         return RocksDB.openReadOnly(options, folder.toString());
     }

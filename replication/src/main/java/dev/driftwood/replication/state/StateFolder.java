@@ -10,6 +10,7 @@ import dev.driftwood.replication.wire.Rows;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Comparator;
 import java.util.List;
 import org.rocksdb.FlushOptions;
 import org.rocksdb.ReadOptions;
@@ -19,7 +20,7 @@ import org.rocksdb.RocksDBException;
 /** A state that may be damaged, as files and as raw rows. Each method throws {@link DamagedReplicaException} if it cannot be opened. */
 public record StateFolder(GroupId group, Path path, RocksMemoryBudget memory) {
     private static final int PAGE_BYTES = 512 << 10;
-    private static final String FILES_OF_ROWS = ".*\\.(sst|blob)";
+    private static final String FILES_OF_ROWS = "[0-9]+\\.(sst|blob)";
 
     /**
      * The entry that it stands at. This changes no file, whereas opening it for writing deletes every file that the manifest
@@ -47,6 +48,37 @@ public record StateFolder(GroupId group, Path path, RocksMemoryBudget memory) {
         }
         for (Path file : filesNamed(FILES_OF_ROWS)) {
             Files.createLink(copy.resolve(file.getFileName()), file);
+        }
+    }
+
+    /** Takes a {@linkplain #copyTo copy} back to before its oldest bad file was written, or else to nothing. Returns where it then stands. */
+    public Applied rollBackPastDamage() throws IOException {
+        List<Path> files = filesNamed(FILES_OF_ROWS).stream()
+                .sorted(Comparator.comparingLong(
+                        file -> Long.parseLong(file.getFileName().toString().replaceAll("\\D", ""))))
+                .toList();
+        int kept = (int) files.stream().takeWhile(StateFolder::isSound).count();
+        // A flush writes its table before the blob files that this points to.
+        while (kept > 0 && kept < files.size() && files.get(kept).toString().endsWith(DatabaseFiles.BLOB_SUFFIX)) {
+            kept--;
+        }
+        for (Path file : files.subList(kept, files.size())) {
+            Files.delete(file);
+        }
+        try {
+            memory.recoverWithoutMissingFiles(path);
+        } catch (RocksDBException e) {
+            throw new DamagedReplicaException("cannot take " + path + " back: " + e);
+        }
+        return applied();
+    }
+
+    private static boolean isSound(Path file) {
+        try {
+            TableScrub.verify(file);
+            return true;
+        } catch (RocksDBException | IOException | DamagedReplicaException _) {
+            return false;
         }
     }
 
