@@ -140,7 +140,7 @@ public final class Gateway implements AutoCloseable {
                                         settings.credentials(),
                                         surveys)
                                 .endpoints(),
-                        new RevivalEndpoints(node.groups(), MonotonicClock.SYSTEM).endpoints(),
+                        new RevivalEndpoints(node.groups(), node.maps(), MonotonicClock.SYSTEM).endpoints(),
                         new NodeEndpoints(node.readiness(), node.scrapeMetrics(), node.functions()::usePlacement)
                                 .endpoints(),
                         new KeyEndpoints(keys, settings.credentials()).endpoints(),

@@ -16,6 +16,7 @@ import dev.driftwood.replication.map.GroupId;
 import dev.driftwood.replication.map.HashRange;
 import dev.driftwood.replication.map.KeyHash;
 import dev.driftwood.replication.map.ShardId;
+import dev.driftwood.replication.ratis.RaftLogFolder;
 import dev.driftwood.replication.ratis.RaftReplica;
 import dev.driftwood.replication.revival.Revival;
 import java.io.IOException;
@@ -81,6 +82,41 @@ class RetiredCopiesTest {
         cluster.want(a, b, c);
         cluster.settle();
         assertThat(c.items()).containsOnly("first", "second", "later");
+    }
+
+    @Test
+    void aDamagedCopyIsPassedOverThoughItsLogIsTheLongest() throws Exception {
+        var saved = new SavedItems(cluster, 3);
+        String item = saved.add(1, 2000).getFirst();
+        saved.dropFromLogs();
+        c.stop();
+        a.save("only in the damaged copies");
+        cluster.close();
+        for (Node node : List.of(a, b)) {
+            Damage.find(node, ".*blob", item.substring(0, 12)).flip();
+        }
+        cluster.retire(a, b, c);
+
+        assertThat(revive()).containsExactly(SHARD);
+
+        assertThat(holderOf(SHARD)).isSameAs(c);
+        assertThat(c.items()).contains(item);
+    }
+
+    @Test
+    void aCopyThatWasDiscardedForAnErrorWhichHasPassedIsUsed() throws Exception {
+        c.stop();
+        a.save("only in the discarded copy");
+        cluster.retire(a, b, c);
+        FileTree.delete(b.folder.resolve("retired"));
+        Path replica = a.folder.resolve("retired/groups/" + SHARD.value());
+        Path discarded = Files.createDirectory(replica.resolve("damaged"));
+        Files.move(replica.resolve("state"), discarded.resolve("state"));
+        Files.move(new RaftLogFolder(SHARD, replica).home(), discarded.resolve("log"));
+
+        assertThat(revive()).containsExactly(SHARD);
+
+        assertThat(holderOf(SHARD).items()).contains("only in the discarded copy");
     }
 
     @Test

@@ -6,6 +6,7 @@ import static org.awaitility.Awaitility.await;
 
 import com.google.protobuf.MessageLite;
 import dev.driftwood.base.Deadline;
+import dev.driftwood.base.FileTree;
 import dev.driftwood.net.identity.NodeId;
 import dev.driftwood.net.transport.CallFailed;
 import dev.driftwood.net.transport.Rpc;
@@ -228,6 +229,7 @@ class RevivalTest {
             LogPosition end = Gates.shutAtEnd(replicaOf(survivor));
             cluster.close();
             Gates.discard(TestCluster.SHARD, survivor.shardFolder(), end);
+            FileTree.delete(survivor.shardFolder().resolve("damaged"));
 
             RevivalPlan plan = survivor.start().reviveWithin(TestCluster.PATIENCE, "n1", "n2");
 

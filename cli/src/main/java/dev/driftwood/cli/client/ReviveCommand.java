@@ -91,6 +91,16 @@ public final class ReviveCommand implements Runnable {
             System.out.println(
                     "No group needs a revival. If a node waits for its witnesses, ./driftwood status says what to do.");
         }
+        for (JsonNode copy : plan.path("damaged")) {
+            System.out.printf(
+                    "%s on %s, which goes up to entry %s, is damaged. %s%n",
+                    copy.path("folder").asText(),
+                    copy.path("node").asText(),
+                    copy.path("last_entry").asText(),
+                    copy.path("is_used").asBoolean()
+                            ? "It is used, since no sound copy is left."
+                            : "It is passed over, and kept.");
+        }
         if (!plan.path("banned").isEmpty()) {
             System.out.println("Banned for good: " + listed(plan.path("banned")));
         }

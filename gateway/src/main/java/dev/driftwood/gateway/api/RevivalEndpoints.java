@@ -11,6 +11,7 @@ import dev.driftwood.replication.Groups;
 import dev.driftwood.replication.NotApplied;
 import dev.driftwood.replication.OutcomeUnknown;
 import dev.driftwood.replication.map.GroupId;
+import dev.driftwood.replication.map.MapCache;
 import dev.driftwood.replication.map.ShardId;
 import dev.driftwood.replication.revival.Revival;
 import dev.driftwood.replication.revival.RevivalPlan;
@@ -20,17 +21,26 @@ import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** For operators: the plan of a revival, and carrying it out. */
-public record RevivalEndpoints(Groups groups, MonotonicClock clock) {
+public record RevivalEndpoints(Groups groups, MapCache maps, MonotonicClock clock) {
     private static final Duration WAIT = Duration.ofSeconds(25);
     private static final AcceptedInputs OPTIONS = AcceptedInputs.NONE.withParameters("dry_run", "empty");
 
     /** @param folder where the copy is in that node's data folder. Null if the group begins empty */
     record Step(String group, String node, @Nullable String folder, String loses) {}
 
-    record Plan(List<String> revived, List<Step> steps, List<String> banned, List<String> withoutCopy) {}
+    /** @param isUsed no sound copy could take its place */
+    record DamagedCopy(String group, String node, String folder, long lastEntry, boolean isUsed) {}
+
+    record Plan(
+            List<String> revived,
+            List<Step> steps,
+            List<String> banned,
+            List<String> withoutCopy,
+            List<DamagedCopy> damaged) {}
 
     public List<Endpoint> endpoints() {
         return List.of(
@@ -63,7 +73,12 @@ public record RevivalEndpoints(Groups groups, MonotonicClock clock) {
 
     private RevivalPlan run(Revival.Request request) throws RequestFailure {
         try {
-            return groups.revive(request, Deadline.after(clock, WAIT));
+            Deadline deadline = Deadline.after(clock, WAIT);
+            RevivalPlan plan = groups.revive(request, deadline);
+            if (!request.isDryRun() && plan.withoutCopy().isEmpty()) {
+                awaitService(plan, deadline);
+            }
+            return plan;
         } catch (IllegalArgumentException e) {
             throw ErrorCode.NO_SUCH_NODE.because(String.valueOf(e.getMessage()));
         } catch (NotApplied e) {
@@ -71,6 +86,19 @@ public record RevivalEndpoints(Groups groups, MonotonicClock clock) {
         } catch (OutcomeUnknown e) {
             throw ErrorCode.OUTCOME_UNKNOWN.because(
                     "Some groups may be revived, but not all. Ask again, which is safe: " + e.getMessage() + ".");
+        }
+    }
+
+    /** Only a group's leader tells the map of its new epoch. */
+    private void awaitService(RevivalPlan plan, Deadline deadline) throws OutcomeUnknown {
+        Predicate<GroupId> serves = group -> maps.current()
+                .group(group)
+                .filter(placed -> placed.votersIndex() >= plan.epoch().firstIndex())
+                .isPresent();
+        deadline.await(() -> plan.revived().stream().allMatch(serves));
+        List<GroupId> silent = plan.revived().stream().filter(serves.negate()).toList();
+        if (!silent.isEmpty()) {
+            throw new OutcomeUnknown(silent + " have been started, but do not serve yet");
         }
     }
 
@@ -87,7 +115,16 @@ public record RevivalEndpoints(Groups groups, MonotonicClock clock) {
                 isDryRun ? List.of() : print(plan.revived()),
                 steps,
                 steps.isEmpty() ? List.of() : print(plan.banned()),
-                print(plan.withoutCopy()));
+                print(plan.withoutCopy()),
+                plan.damaged().stream()
+                        .map(copy -> new DamagedCopy(
+                                copy.group().toString(),
+                                copy.holder().name(),
+                                copy.entry().getFolder(),
+                                copy.end().index(),
+                                plan.sources().anyMatch(copy::equals)))
+                        .sorted(Comparator.comparing(DamagedCopy::group).thenComparing(DamagedCopy::node))
+                        .toList());
     }
 
     private static GroupId groupNamed(String name) throws RequestFailure {

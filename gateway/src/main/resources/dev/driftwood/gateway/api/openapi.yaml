@@ -1122,7 +1122,7 @@ components:
           schema:
             type: object
             additionalProperties: false
-            required: [revived, steps, banned, without_copy]
+            required: [revived, steps, banned, without_copy, damaged]
             properties:
               revived: {type: array, items: {type: string}}
               steps:
@@ -1138,6 +1138,19 @@ components:
                     loses: {type: string}
               banned: {type: array, items: {type: string}}
               without_copy: {type: array, items: {type: string}}
+              damaged:
+                type: array
+                description: Copies that failed their check
+                items:
+                  type: object
+                  additionalProperties: false
+                  required: [group, node, folder, last_entry, is_used]
+                  properties:
+                    group: {type: string}
+                    node: {type: string}
+                    folder: {type: string}
+                    last_entry: {type: integer}
+                    is_used: {type: boolean, description: No sound copy could take its place}
     TriggerFailures:
       description: The failures in the shards that answered
       content:

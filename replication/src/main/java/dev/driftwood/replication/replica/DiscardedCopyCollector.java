@@ -19,6 +19,7 @@ import dev.driftwood.replication.wire.Applied;
 import dev.driftwood.replication.wire.DiskLevel;
 import dev.driftwood.replication.wire.Status;
 import dev.driftwood.replication.wire.StatusRequest;
+import java.io.File;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
@@ -27,7 +28,9 @@ import java.time.Duration;
 import java.time.InstantSource;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -42,6 +45,7 @@ import org.slf4j.LoggerFactory;
  * member notes its cluster in its folder.
  *
  * <p>A copy that was kept for a revival goes as soon as that holds, revived or not: the revival found none that had more.
+ * But it may have passed over one that is damaged, so such a one stays, among the damaged.
  *
  * @param clock only decides when the day is over
  */
@@ -53,6 +57,7 @@ public record DiscardedCopyCollector(
     private static final Logger log = LoggerFactory.getLogger(DiscardedCopyCollector.class);
     private static final Duration KEPT_FOR = Duration.ofDays(1);
     private static final Duration CALL_TIMEOUT = Duration.ofSeconds(2);
+    private static final String BEING_DELETED = "deleting";
     private static final int LEAST_SOUND_COPIES = 2;
 
     @Override
@@ -66,12 +71,11 @@ public record DiscardedCopyCollector(
             for (Path damaged : folder.damagedCopies()) {
                 collect(damaged, List.of(folder));
             }
+            FileTree.delete(folder.path().resolve(BEING_DELETED));
             List<ReplicaFolder> kept = folder.keptCopies();
             if (!kept.isEmpty() && isWhole(folder.group(), true)) {
                 for (ReplicaFolder copy : kept) {
-                    log.info("Deleting {}, since its group is whole", copy.path());
-                    // Half of it must not pass for a copy.
-                    FileTree.delete(Files.move(copy.path(), folder.unusedNameForDamaged()));
+                    release(copy, folder);
                 }
             }
         }
@@ -83,6 +87,17 @@ public record DiscardedCopyCollector(
         }
         if (!Files.exists(clusterFile(stateDir).path())) {
             clusterFile(stateDir).replace(noteOfCluster(map));
+        }
+    }
+
+    private static void release(ReplicaFolder kept, ReplicaFolder folder) throws IOException {
+        File[] files = Objects.requireNonNullElse(kept.state().toFile().listFiles(), new File[0]);
+        if (new CopyVerifier().areSound(Stream.of(files).map(File::toPath).toList(), false)) {
+            log.info("Deleting {}, since its group is whole", kept.path());
+            // Half of it must not pass for a copy.
+            FileTree.delete(Files.move(kept.path(), folder.path().resolve(BEING_DELETED)));
+        } else {
+            Files.move(kept.path(), folder.unusedNameForDamaged());
         }
     }
 

@@ -18,6 +18,7 @@ import dev.driftwood.replication.witness.PromiseVerifier;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 
@@ -77,6 +78,20 @@ record ReplicaFolder(GroupId group, Path path) {
         return copiesNamed(KEPT).stream()
                 .map(kept -> new ReplicaFolder(group, kept))
                 .toList();
+    }
+
+    /** Those that were kept, and those that were discarded, since an error may have passed or have been only in the log. */
+    List<ReplicaFolder> earlierCopies() throws IOException {
+        var copies = new ArrayList<>(keptCopies());
+        for (Path damaged : damagedCopies()) {
+            var copy = new ReplicaFolder(group, damaged);
+            if (Files.isDirectory(damaged.resolve("log"))
+                    && Files.notExists(copy.log().home())) {
+                Files.createSymbolicLink(copy.log().home(), Path.of("log"));
+            }
+            copies.add(copy);
+        }
+        return copies;
     }
 
     private List<Path> copiesNamed(String name) throws IOException {

@@ -1,5 +1,6 @@
 package dev.driftwood.replication.replica;
 
+import com.google.protobuf.BoolValue;
 import com.google.protobuf.Empty;
 import dev.driftwood.base.ChecksummedFile;
 import dev.driftwood.base.Deadline;
@@ -16,6 +17,7 @@ import dev.driftwood.replication.map.ClusterMap;
 import dev.driftwood.replication.map.GroupId;
 import dev.driftwood.replication.ratis.ReplicaHost;
 import dev.driftwood.replication.revival.Revival;
+import dev.driftwood.replication.wire.CopyEntry;
 import dev.driftwood.replication.wire.Fence;
 import dev.driftwood.replication.wire.NodeInventory;
 import dev.driftwood.replication.wire.Restart;
@@ -24,8 +26,11 @@ import dev.driftwood.replication.wire.RollCall;
 import dev.driftwood.replication.wire.RollCallReply;
 import dev.driftwood.replication.witness.WitnessProtocol;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
@@ -47,6 +52,7 @@ public final class RevivalService {
     private final ReplicaHost host;
     private final LocalReplicas replicas;
     private final StoredCopies copies;
+    private final CopyVerifier verifier = new CopyVerifier();
     private final MonotonicClock clock;
 
     /** In the data folder, so that it outlasts this member. */
@@ -77,6 +83,7 @@ public final class RevivalService {
             awaitCheckOfDisk(caller.deadline());
             return inventory();
         });
+        host.transport().serve(Revival.VERIFY, (copy, _) -> BoolValue.of(isSound(copy)));
         host.transport().serve(Revival.FENCE, (order, _) -> fence(order));
         host.transport().serve(Revival.RESTART, (order, caller) -> restart(order, caller.deadline()));
         host.transport().serve(BANNED, (_, caller) -> {
@@ -138,6 +145,18 @@ public final class RevivalService {
                     .setIsWaitingForWitnesses(host.witnesses().waitingFor().isPresent())
                     .build();
         }
+    }
+
+    private boolean isSound(CopyEntry copy) throws IOException, NotApplied {
+        List<Path> files;
+        synchronized (replicas) {
+            files = copies.filesOf(copy);
+        }
+        // It waits for the disk in native code.
+        return CompletableFuture.supplyAsync(
+                        () -> verifier.areSound(files, copy.getIsCurrent()),
+                        Thread.ofPlatform().daemon().name("verify-copy")::start)
+                .join();
     }
 
     private NodeInventory fence(Fence order) throws IOException, NotApplied, Refused {

@@ -13,6 +13,7 @@ import dev.driftwood.replication.ratis.RevivalSteps;
 import dev.driftwood.replication.state.DamagedReplicaException;
 import dev.driftwood.replication.state.ReplicaDatabase;
 import dev.driftwood.replication.state.SplitState;
+import dev.driftwood.replication.state.TableScrub;
 import dev.driftwood.replication.wire.Applied;
 import dev.driftwood.replication.wire.CopyEntry;
 import dev.driftwood.replication.wire.EntryId;
@@ -30,7 +31,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Every copy of a group on this disk: the replicas, the copies that were kept of earlier ones, and what this cluster's
+ * Every copy of a group on this disk: the replicas, the copies that were kept or discarded of earlier ones, and what this cluster's
  * retired members left. The caller holds the lock of the {@link LocalReplicas}.
  */
 record StoredCopies(ReplicaHost host, LocalReplicas replicas) {
@@ -55,6 +56,29 @@ record StoredCopies(ReplicaHost host, LocalReplicas replicas) {
         return inventory;
     }
 
+    /** The files that hold a copy's rows. */
+    List<Path> filesOf(CopyEntry copy) throws IOException, NotApplied {
+        GroupId group = GroupId.of(copy.getGroup());
+        if (copy.getIsCurrent()) {
+            return TableScrub.filesOf(
+                    replicas.opened(group).orElseThrow(() -> changed(copy)).state());
+        }
+        try (var state = ReplicaDatabase.despiteDamage(group, folderOf(copy).state(), host.memory())) {
+            return TableScrub.filesOf(state);
+        }
+    }
+
+    private ReplicaFolder folderOf(CopyEntry setAside) throws IOException, NotApplied {
+        return setAside().stream()
+                .filter(each -> nameOf(each).equals(setAside.getFolder()))
+                .findAny()
+                .orElseThrow(() -> changed(setAside));
+    }
+
+    private static NotApplied changed(CopyEntry copy) {
+        return new NotApplied(copy.getFolder() + " has changed meanwhile");
+    }
+
     /** Makes the state with which the group begins its new epoch. The copy that it comes from is only read. */
     void makeFirstState(Restart order, Path into) throws IOException, NotApplied {
         if (order.hasSource()) {
@@ -70,17 +94,13 @@ record StoredCopies(ReplicaHost host, LocalReplicas replicas) {
 
     private void copy(CopyEntry source, Family family, Path into) throws IOException, NotApplied {
         GroupId from = GroupId.of(source.getGroup());
-        var changed = new NotApplied(source.getFolder() + " has changed meanwhile");
         RevivalSteps.Log entries;
         if (source.getIsCurrent()) {
-            LocalReplica replica = replicas.opened(from).orElseThrow(() -> changed);
+            LocalReplica replica = replicas.opened(from).orElseThrow(() -> changed(source));
             replica.state().copyTo(into);
             entries = RevivalSteps.logOf(replica.raft());
         } else {
-            ReplicaFolder folder = setAside().stream()
-                    .filter(each -> nameOf(each).equals(source.getFolder()))
-                    .findAny()
-                    .orElseThrow(() -> changed);
+            ReplicaFolder folder = folderOf(source);
             FileTree.link(folder.state(), into);
             entries = folder.log()::readEntriesAfter;
         }
@@ -90,7 +110,7 @@ record StoredCopies(ReplicaHost host, LocalReplicas replicas) {
             boolean hasAll = state.lineage().isFrozenFor(first)
                     || state.applied().getIndex() >= source.getEnd().getIndex();
             if (!hasAll || (family.hasRange() && !state.lineage().hasRowsOf(first))) {
-                throw changed;
+                throw changed(source);
             }
             state.flush();
         } catch (DamagedReplicaException e) {
@@ -101,7 +121,7 @@ record StoredCopies(ReplicaHost host, LocalReplicas replicas) {
     private List<ReplicaFolder> setAside() throws IOException {
         var folders = new ArrayList<>(replicas.unreadableFolders());
         for (ReplicaFolder own : ReplicaFolder.allIn(host.identity().stateDir())) {
-            folders.addAll(own.keptCopies());
+            folders.addAll(own.earlierCopies());
         }
         ClusterMap map = host.maps().current();
         List<Path> leftByMembers = host.identity()
@@ -111,7 +131,7 @@ record StoredCopies(ReplicaHost host, LocalReplicas replicas) {
                 for (ReplicaFolder folder : ReplicaFolder.allIn(retired)) {
                     folder.settle();
                     folders.add(folder);
-                    folders.addAll(folder.keptCopies());
+                    folders.addAll(folder.earlierCopies());
                 }
             }
         }
@@ -136,7 +156,7 @@ record StoredCopies(ReplicaHost host, LocalReplicas replicas) {
         if (!folder.hasState()) {
             return Optional.empty();
         }
-        try (var state = new ReplicaDatabase(folder.group(), folder.state(), host.memory())) {
+        try (var state = ReplicaDatabase.despiteDamage(folder.group(), folder.state(), host.memory())) {
             return unlessEmpty(describe(folder, state.applied(), folder.log()::readEntriesAfter));
         } catch (DamagedReplicaException e) {
             log.warn("{} is of no use for a revival: {}", folder.path(), e.getMessage());

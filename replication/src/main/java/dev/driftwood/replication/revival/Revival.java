@@ -3,6 +3,7 @@ package dev.driftwood.replication.revival;
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.joining;
 
+import com.google.protobuf.BoolValue;
 import com.google.protobuf.Empty;
 import com.google.protobuf.MessageLite;
 import dev.driftwood.base.Deadline;
@@ -14,9 +15,11 @@ import dev.driftwood.net.transport.TrafficClass;
 import dev.driftwood.net.transport.Transport;
 import dev.driftwood.replication.NotApplied;
 import dev.driftwood.replication.OutcomeUnknown;
+import dev.driftwood.replication.RecoveryEpoch;
 import dev.driftwood.replication.map.GroupId;
 import dev.driftwood.replication.map.GroupPlacement;
 import dev.driftwood.replication.map.MapCache;
+import dev.driftwood.replication.wire.CopyEntry;
 import dev.driftwood.replication.wire.Fence;
 import dev.driftwood.replication.wire.NodeInventory;
 import dev.driftwood.replication.wire.Restart;
@@ -30,6 +33,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
@@ -43,7 +47,8 @@ import java.util.stream.Collectors;
  *
  * <pre>
  * 1. Attendance   every storage node answers, or is named by the operator
- * 2. Survey       each lists every copy that it has, and the RevivalPlanner picks from them
+ * 2. Survey       each lists every copy that it has, and the RevivalPlanner picks from them. Each
+ *                 pick is read against its checksums, and the plan is made again if one is damaged
  * 3. Fence        each saves the epoch and the ban, and sets its replicas of those groups aside
  * 4. Restart      the plan is made again from what the fences found, and each heir takes up its copy
  * </pre>
@@ -58,6 +63,8 @@ public record Revival(Transport transport, MapCache maps) {
             Rpc.of("revival.roll-call", TrafficClass.CONTROL, RollCall.parser(), RollCallReply.parser());
     public static final Rpc<Empty, NodeInventory> INVENTORY =
             Rpc.of("revival.inventory", TrafficClass.CONTROL, Empty.parser(), NodeInventory.parser());
+    public static final Rpc<CopyEntry, BoolValue> VERIFY =
+            Rpc.of("revival.verify", TrafficClass.CONTROL, CopyEntry.parser(), BoolValue.parser());
     public static final Rpc<Fence, NodeInventory> FENCE =
             Rpc.of("revival.fence", TrafficClass.CONTROL, Fence.parser(), NodeInventory.parser());
     public static final Rpc<Restart, Empty> RESTART =
@@ -74,7 +81,7 @@ public record Revival(Transport transport, MapCache maps) {
     public RevivalPlan run(Request request, Deadline deadline) throws NotApplied, OutcomeUnknown {
         RevivalParticipants attendance = RevivalParticipants.take(transport, maps, request.goneForGood(), deadline);
         RevivalSurvey survey = survey(attendance, INVENTORY, _ -> Empty.getDefaultInstance(), deadline);
-        RevivalPlan plan = RevivalPlanner.plan(survey, survey.nextEpoch(), attendance.banned(), request.mayBeEmpty());
+        RevivalPlan plan = verifiedPlan(survey, survey.nextEpoch(), attendance, request.mayBeEmpty(), deadline);
         List<NodeId> untrusted = plan.steps().stream()
                 .map(RevivalPlan.Step::heir)
                 .filter(heir -> !isExcused(heir, survey, plan))
@@ -89,6 +96,34 @@ public record Revival(Transport transport, MapCache maps) {
             return request.isDryRun() ? plan : apply(plan, survey, attendance, request.mayBeEmpty(), deadline);
         } catch (NotApplied e) {
             throw new OutcomeUnknown(String.valueOf(e.getMessage()));
+        }
+    }
+
+    private RevivalPlan verifiedPlan(
+            RevivalSurvey survey,
+            RecoveryEpoch epoch,
+            RevivalParticipants attendance,
+            Set<GroupId> mayBeEmpty,
+            Deadline deadline)
+            throws NotApplied {
+        var checked = new HashSet<GroupCopy>();
+        var damaged = new HashSet<GroupCopy>();
+        ParallelPeerQuery.Question<GroupCopy, Optional<GroupCopy>> findDamage = copy -> transport
+                        .call(attendance.addressOf(copy.holder()), VERIFY, copy.entry(), deadline)
+                        .getValue()
+                ? Optional.empty()
+                : Optional.of(copy);
+        while (true) {
+            RevivalPlan plan = RevivalPlanner.plan(survey, epoch, attendance.banned(), mayBeEmpty, damaged);
+            List<GroupCopy> unchecked = plan.sources()
+                    .distinct()
+                    .filter(copy -> !checked.contains(copy))
+                    .toList();
+            if (unchecked.isEmpty()) {
+                return plan;
+            }
+            askAll(unchecked, findDamage, GroupCopy::holder, deadline).forEach(found -> found.ifPresent(damaged::add));
+            checked.addAll(unchecked);
         }
     }
 
@@ -119,7 +154,7 @@ public record Revival(Transport transport, MapCache maps) {
                             .build(),
                     deadline);
             // A group that could still go on may have written, or split, until its fence.
-            plan = fenced.isEmpty() ? first : RevivalPlanner.plan(after, first.epoch(), first.banned(), mayBeEmpty);
+            plan = fenced.isEmpty() ? first : verifiedPlan(after, first.epoch(), attendance, mayBeEmpty, deadline);
         } while (!plan.revived().stream().allMatch(group -> fenced.contains(group.value())));
         for (List<RevivalPlan.Step> round : plan.steps().stream()
                 .collect(groupingBy(RevivalPlan.Step::round, TreeMap::new, Collectors.toList()))

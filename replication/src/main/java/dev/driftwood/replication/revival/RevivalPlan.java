@@ -8,6 +8,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /**
  * What a revival does.
@@ -15,8 +16,10 @@ import java.util.Set;
  * @param banned the members that may never take part again, once any step is taken
  * @param steps in the order in which they are taken
  * @param withoutCopy groups that cannot go on, and stay down because no node has anything of them
+ * @param damaged copies that failed their check. One is a source only if its epoch has no sound copy
  */
-public record RevivalPlan(RecoveryEpoch epoch, Set<NodeId> banned, List<Step> steps, List<GroupId> withoutCopy) {
+public record RevivalPlan(
+        RecoveryEpoch epoch, Set<NodeId> banned, List<Step> steps, List<GroupId> withoutCopy, Set<GroupCopy> damaged) {
     /**
      * One group begins the new epoch, with {@code heir} as its only voter.
      *
@@ -32,6 +35,10 @@ public record RevivalPlan(RecoveryEpoch epoch, Set<NodeId> banned, List<Step> st
                             : "every write since it was split off " + copy.group())
                     .orElse("everything");
         }
+    }
+
+    public Stream<GroupCopy> sources() {
+        return steps.stream().flatMap(step -> step.source().stream());
     }
 
     public List<GroupId> revived() {

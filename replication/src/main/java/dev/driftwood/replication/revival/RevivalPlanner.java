@@ -43,12 +43,14 @@ final class RevivalPlanner {
     private final ClusterMap map;
     private final RecoveryEpoch epoch;
     private final Set<GroupId> mayBeEmpty;
+    private final Set<GroupCopy> damaged;
     private final NavigableMap<Long, ShardId> mapped = new TreeMap<>();
     private final NavigableSet<Long> boundaries = new TreeSet<>();
     private final Map<GroupId, RevivalPlan.Step> steps = new LinkedHashMap<>();
     private final List<GroupId> withoutCopy = new ArrayList<>();
 
-    private RevivalPlanner(RevivalSurvey survey, RecoveryEpoch epoch, Set<GroupId> mayBeEmpty) {
+    private RevivalPlanner(RevivalSurvey survey, RecoveryEpoch epoch, Set<GroupId> mayBeEmpty, Set<GroupCopy> damaged) {
+        this.damaged = damaged;
         this.survey = survey;
         this.map = survey.map();
         this.epoch = epoch;
@@ -59,13 +61,18 @@ final class RevivalPlanner {
     }
 
     /** @param mayBeEmpty the groups that begin again with nothing, if no copy of them is left */
-    static RevivalPlan plan(RevivalSurvey survey, RecoveryEpoch epoch, Set<NodeId> banned, Set<GroupId> mayBeEmpty) {
-        var planner = new RevivalPlanner(survey, epoch, mayBeEmpty);
+    static RevivalPlan plan(
+            RevivalSurvey survey,
+            RecoveryEpoch epoch,
+            Set<NodeId> banned,
+            Set<GroupId> mayBeEmpty,
+            Set<GroupCopy> damaged) {
+        var planner = new RevivalPlanner(survey, epoch, mayBeEmpty, damaged);
         planner.visitAll();
         List<RevivalPlan.Step> ordered = planner.steps.values().stream()
                 .sorted(Comparator.comparingInt(RevivalPlan.Step::round))
                 .toList();
-        return new RevivalPlan(epoch, banned, ordered, List.copyOf(planner.withoutCopy));
+        return new RevivalPlan(epoch, banned, ordered, List.copyOf(planner.withoutCopy), Set.copyOf(damaged));
     }
 
     private void visitAll() {
@@ -140,11 +147,12 @@ final class RevivalPlanner {
     }
 
     /**
-     * A later epoch has given up all that it did not begin with. Within one, a shard has a higher number than its ancestors,
+     * A later epoch has given up all that it did not begin with. Within one, sound copies come first. A shard has a higher number than its ancestors,
      * and began with all that they had of its keys. Of copies with the same log, a voter's disk is sure to have the files.
      */
     private Comparator<GroupCopy> byMeritFor(GroupId group) {
         return Comparator.comparingInt(GroupCopy::epoch)
+                .thenComparing(copy -> !damaged.contains(copy))
                 .thenComparingInt(copy -> copy.group().value())
                 .thenComparing(GroupCopy::end)
                 .thenComparing(GroupCopy::holder, byClaimTo(group));

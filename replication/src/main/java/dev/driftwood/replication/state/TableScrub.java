@@ -7,6 +7,7 @@ import dev.driftwood.replication.state.DatabaseFiles.DataFile;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Optional;
 import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.Options;
@@ -45,7 +46,12 @@ public final class TableScrub {
         }
     }
 
-    /** The same as an answer. A database that was condemned passes if the error has. */
+    /** The files that {@link #verify} should be given. */
+    public static List<Path> filesOf(ReplicaDatabase database) throws NotApplied {
+        return database.files().list().stream().map(DataFile::path).toList();
+    }
+
+    /** {@link #verifyAll} as an answer. A database that was condemned passes if the error has. */
     public static boolean passes(ReplicaDatabase database) {
         try {
             verifyAll(database);
