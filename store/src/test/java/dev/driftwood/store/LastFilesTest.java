@@ -7,6 +7,7 @@ import dev.driftwood.store.StoreRig.Node;
 import dev.driftwood.store.shard.ObjectMachine;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -53,6 +54,22 @@ class LastFilesTest extends StoreScenario {
         rig.setRoster(ids(outsider, newcomer));
         eventually().until(() -> !newcomer.groups().isBehind());
         assertThat(newcomer.files()).hasSize(1);
+    }
+
+    @Test
+    void aFileIsNotLostWhileAVotersDiskIsAway() throws IOException {
+        Path file = c.files().getFirst().toPath();
+        Path hidden = Files.move(file, folder.resolve("hidden"));
+        rig.extraDisks = List.of(folder.resolve("unmounted"));
+        c = rig.restart(c);
+        rig.setRoster(ids(c), outsider.id());
+        outsider.store().start();
+
+        eventually().until(outsider.groups()::mayBePromoted);
+        assertThat(outsider.groups().files()).isEqualTo(new FileHoldings(true, 0, false));
+
+        Files.move(hidden, file);
+        eventually().until(() -> outsider.files().size() == 1);
     }
 
     @Test

@@ -28,21 +28,27 @@ record FileCensus(Map<NodeId, String> stillNeeded, Map<NodeId, Integer> lost) {
                 .toList();
     }
 
-    /** @param replies of those emptied nodes that answer. One that is dead can be done without if nobody is looking for a file */
+    /** @param replies of those emptied nodes that answer. One that is dead, or whose disk is, can be done without if nobody else is looking for a file */
     static FileCensus of(ClusterMap map, Map<Member, SyncReply> replies, Absentees rollCall) {
         var stillNeeded = new HashMap<NodeId, String>();
         for (Member leaver : emptiedIn(map)) {
             SyncReply reply = replies.get(leaver);
             if (reply != null && !reply.getFilesAreSpare()) {
                 stillNeeded.put(leaver.id(), "the other holders have yet to confirm each of its files");
-            } else if (reply == null
-                    && leaver.role() == Role.STORAGE
-                    && (!rollCall.getConclusive() || rollCall.getLackingFilesCount() > 0)) {
-                stillNeeded.put(leaver.id(), "it does not answer, and may have files that the other holders lack");
+            } else if ((reply == null ? leaver.role() == Role.STORAGE : reply.getLacksFiles())
+                    && mayOthersLackFiles(leaver, rollCall)) {
+                stillNeeded.put(
+                        leaver.id(),
+                        "it or one of its disks does not answer, and may have files that the other holders lack");
             }
         }
         var lost = new HashMap<NodeId, Integer>();
         rollCall.getLostFilesMap().forEach((node, files) -> lost.put(NodeId.parse(node), files));
         return new FileCensus(stillNeeded, lost);
+    }
+
+    private static boolean mayOthersLackFiles(Member leaver, Absentees rollCall) {
+        return !rollCall.getConclusive()
+                || !rollCall.getLackingFilesList().stream().allMatch(leaver.id().toString()::equals);
     }
 }

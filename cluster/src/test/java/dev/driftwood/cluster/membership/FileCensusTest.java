@@ -47,6 +47,25 @@ class FileCensusTest {
         assertThat(statusOf(Map.of(), ALL_WELL).nodes().getLast().state()).isEqualTo("drained");
     }
 
+    @Test
+    void soIsOneThatCannotReachOneOfItsDisks() {
+        var replies = Map.of(
+                leaver,
+                SyncReply.newBuilder()
+                        .setFilesAreSpare(true)
+                        .setLacksFiles(true)
+                        .build());
+        Absentees.Builder rollCall =
+                ALL_WELL.toBuilder().addLackingFiles(leaver.id().toString());
+        assertThat(statusOf(replies, rollCall.build()).nodes().getLast().state())
+                .isEqualTo("drained");
+
+        rollCall.addLackingFiles(Members.storage(0, 3).id().toString());
+
+        assertThat(statusOf(replies, rollCall.build()).nodes().getLast().state())
+                .isEqualTo("draining");
+    }
+
     private ClusterStatus statusOf(Map<Member, SyncReply> replies, Absentees rollCall) {
         return ClusterStatus.of(
                 map,

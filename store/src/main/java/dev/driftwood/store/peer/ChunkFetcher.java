@@ -180,28 +180,29 @@ public final class ChunkFetcher {
         }
     }
 
-    /** @param isComplete every storage node that is not declared lost has answered */
+    /** @param isComplete every storage node that is not declared lost has answered, for all of its disks */
     public record Search(Set<NodeId> holders, boolean isComplete) {}
 
-    /** Asks every member but these whether it has anything of the file. A compute node may once have stored it. */
+    /** Finds who has anything of the file, besides these nodes. A compute node may once have stored it. */
     public Search searchBeyond(Set<NodeId> asked, StoredFile file) {
         List<Member> others = maps.current().members().stream()
-                .filter(member -> !member.lost()
-                        && !asked.contains(member.id())
-                        && !member.id().equals(transport.self()))
+                .filter(member -> !member.lost() && !member.id().equals(transport.self()))
                 .toList();
         Deadline deadline = Deadline.after(PATIENCE_WITH_A_COPY);
-        Map<NodeId, Status> answers = ParallelPeerQuery.<NodeId, Status>of(
+        Map<NodeId, FileReply> answers = ParallelPeerQuery.<NodeId, FileReply>of(
                         others.stream().map(Member::id).filter(this::isPresent).toList(),
-                        node -> transport
-                                .call(node, FileService.SEEK, file, deadline)
-                                .getStatus())
+                        node -> transport.call(node, FileService.SEEK, file, deadline))
                 .await(_ -> false, deadline);
         return new Search(
-                answers.keySet().stream()
-                        .filter(node -> answers.get(node) != Status.ABSENT)
+                answers.entrySet().stream()
+                        .filter(answer -> !asked.contains(answer.getKey())
+                                && answer.getValue().getStatus() != Status.ABSENT)
+                        .map(Map.Entry::getKey)
                         .collect(Collectors.toSet()),
-                others.stream().allMatch(member -> member.role() != Role.STORAGE || answers.containsKey(member.id())));
+                others.stream()
+                        .filter(member -> member.role() == Role.STORAGE)
+                        .map(member -> answers.get(member.id()))
+                        .allMatch(answer -> answer != null && !answer.getIsADiskAway()));
     }
 
     /** Asks a node that has a cached copy. */

@@ -90,8 +90,17 @@ public final class FileService {
                 (ticket, _) -> DiskProgress.newBuilder()
                         .setSteps(blobStore.progressTowards(ticket))
                         .build());
-        transport.serve(SEEK, (file, _) -> reply(blobStore.isAbsent(file) ? Status.ABSENT : Status.DONE));
+        transport.serve(SEEK, (file, _) -> seek(file));
         transport.serveParcels(PULL, (request, caller) -> pull(request.message(), caller));
+    }
+
+    private FileReply seek(StoredFile file) {
+        long changes = blobStore.disks().changes();
+        return FileReply.newBuilder()
+                .setStatus(blobStore.isAbsent(file) ? Status.ABSENT : Status.DONE)
+                .setIsADiskAway(blobStore.disks().outOfService() > 0
+                        || blobStore.disks().changes() != changes)
+                .build();
     }
 
     private Status push(RpcPayload<PushChunk> chunk) throws CallFailed.Refused {

@@ -52,7 +52,7 @@ final class FileRebuilder {
     /** Unless the file is whole, all of it that could be had is here. */
     enum Outcome {
         WHOLE,
-        /** No voter has the rest, but another node may. */
+        /** No voter has the rest, but another node may, or a disk that is out of service. */
         UNDECIDED,
         LOST
     }
@@ -67,7 +67,9 @@ final class FileRebuilder {
         } catch (IOException _) {
             return Outcome.UNDECIDED;
         }
-        return search.isComplete() && search.holders().stream().allMatch(puller::isPresent)
+        return search.isComplete()
+                        && shelf.disks().outOfService() == 0
+                        && search.holders().stream().allMatch(puller::isPresent)
                 ? Outcome.LOST
                 : Outcome.UNDECIDED;
     }

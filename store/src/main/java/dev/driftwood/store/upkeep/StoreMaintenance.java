@@ -143,7 +143,7 @@ public final class StoreMaintenance implements LostFileListener, AutoCloseable {
                 .map(crews::get)
                 .anyMatch(crew -> crew == null || crew.restock().lacksFiles());
         return new FileHoldings(
-                lacksSome,
+                lacksSome || (drain.hasPassed() && node.shelf().disks().outOfService() > 0),
                 crews.values().stream()
                         .mapToInt(crew -> crew.restock().lostFiles())
                         .sum(),
