@@ -4,6 +4,7 @@ import dev.driftwood.base.Budget;
 import dev.driftwood.base.Deadline;
 import dev.driftwood.base.FatalError;
 import dev.driftwood.base.MonotonicClock;
+import dev.driftwood.base.PeriodicTask;
 import dev.driftwood.base.load.AdmissionController;
 import dev.driftwood.invocation.attempt.AttemptCommitter;
 import dev.driftwood.invocation.attempt.CapturedOutputs;
@@ -17,6 +18,7 @@ import dev.driftwood.invocation.function.FunctionService;
 import dev.driftwood.invocation.function.Functions;
 import dev.driftwood.invocation.home.HomeClient;
 import dev.driftwood.invocation.home.InvocationRecovery;
+import dev.driftwood.invocation.home.LostWriteAudit;
 import dev.driftwood.invocation.home.RecordRetention;
 import dev.driftwood.invocation.home.RoundRecovery;
 import dev.driftwood.invocation.home.RoundStates;
@@ -122,6 +124,7 @@ public final class InvocationService implements AutoCloseable {
     private final SwitchablePlacement placement;
     private final FunctionService functions;
     private final Invocations invocations;
+    private final PeriodicTask audits;
     private final Renditions renditions;
     private final StartUpPreloader warmUp;
     private final SlowStart slowStart;
@@ -226,6 +229,10 @@ public final class InvocationService implements AutoCloseable {
                 announce);
         var ranks = new RankClock(clock, Instant.now());
         rankGossip = new RankClockGossip(ranks, transport, () -> peersOf(cluster), clock);
+        var lostWrites = new LostWriteAudit(
+                cluster.groups()::replicas, cluster.maps()::current, cluster.store()::isLostInARevival, homes, clock);
+        audits = new PeriodicTask("lost-writes", LostWriteAudit.INTERVAL, lostWrites);
+        audits.start();
         invocations = new Invocations(
                 new SendAdmission(
                         transport.self(),
@@ -251,7 +258,8 @@ public final class InvocationService implements AutoCloseable {
                         slowStart::isCold,
                         memory.part("held refusals", memory.capacityBytes() / 16),
                         clock::nanos,
-                        time -> Deadline.after(clock, time).pause(time)));
+                        time -> Deadline.after(clock, time).pause(time)),
+                lostWrites::checked);
         renditions = new Renditions(
                 settings.renditions(),
                 settings.reuse(),
@@ -396,6 +404,7 @@ public final class InvocationService implements AutoCloseable {
     @Override
     public void close() {
         ticker.close();
+        audits.close();
         renditions.close();
         attemptHeartbeats.cancelAll();
         functions.close();

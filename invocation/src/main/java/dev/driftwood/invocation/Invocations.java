@@ -6,10 +6,12 @@ import dev.driftwood.invocation.home.HomeUnreachable;
 import dev.driftwood.invocation.home.InvocationIds;
 import dev.driftwood.invocation.home.RequestDigests;
 import dev.driftwood.invocation.host.ResendThrottle;
+import dev.driftwood.invocation.wire.Entry;
 import dev.driftwood.invocation.wire.Origin;
 import dev.driftwood.replication.liveness.ShardCircuitBreaker;
 import java.time.Duration;
 import java.util.Optional;
+import java.util.function.UnaryOperator;
 
 /** The way in for clients: admits a send, and submits it to its home. */
 public final class Invocations {
@@ -19,8 +21,11 @@ public final class Invocations {
     private final ShardCircuitBreaker breaker;
     private final InvocationIdGenerator newIds;
     private final ResendThrottle refusals;
+    private final UnaryOperator<Entry> audit;
 
-    Invocations(SendAdmission admission, Submitter submitter, ResendThrottle refusals) {
+    /** @param audit corrects an entry whose writes a revival has lost */
+    Invocations(SendAdmission admission, Submitter submitter, ResendThrottle refusals, UnaryOperator<Entry> audit) {
+        this.audit = audit;
         this.admission = admission;
         this.submitter = submitter;
         this.refusals = refusals;
@@ -72,7 +77,7 @@ public final class Invocations {
 
     /** The invocation's record, if any send of the id has been accepted. */
     public Optional<InvocationRecord> find(String id) throws HomeUnreachable {
-        return homes.find(id).map(InvocationRecord::of);
+        return homes.find(id).map(audit).map(InvocationRecord::of);
     }
 
     public InvocationIdGenerator newIds() {
@@ -81,7 +86,8 @@ public final class Invocations {
 
     private InvocationReply submit(SendAdmission.Permit permit, Duration wait) throws HomeUnreachable {
         return switch (submitter.submit(permit, wait)) {
-            case Submitter.Result.Recorded(var entry) -> new InvocationReply.Accepted(InvocationRecord.of(entry));
+            case Submitter.Result.Recorded(var entry) ->
+                new InvocationReply.Accepted(InvocationRecord.of(audit.apply(entry)));
             case Submitter.Result.Denied(var why) -> refuse(Reason.CONFLICT, why);
             case Submitter.Result.Withdrawn(var obstacle) -> {
                 SendAdmission.Rejected rejected = admission.rejectFor(permit.request(), obstacle);
@@ -94,7 +100,7 @@ public final class Invocations {
         var digest = RequestDigests.ofRequest(request.function(), request.arguments());
         return homes.find(request.id())
                 .filter(entry -> entry.getRequestDigest().equals(digest))
-                .map(entry -> new InvocationReply.Accepted(InvocationRecord.of(entry)));
+                .map(entry -> new InvocationReply.Accepted(InvocationRecord.of(audit.apply(entry))));
     }
 
     private InvocationReply refuse(Reason reason, String message) {

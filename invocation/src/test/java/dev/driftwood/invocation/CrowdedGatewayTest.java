@@ -137,6 +137,7 @@ class CrowdedGatewayTest {
                         Tracing.OFF,
                         new SpeculationBudget(),
                         clock),
-                new ResendThrottle(slowStart::isCold, memory, clock::nanos, _ -> {}));
+                new ResendThrottle(slowStart::isCold, memory, clock::nanos, _ -> {}),
+                entry -> entry);
     }
 }

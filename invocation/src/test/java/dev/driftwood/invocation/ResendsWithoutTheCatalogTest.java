@@ -93,7 +93,8 @@ class ResendsWithoutTheCatalogTest implements GroupCalls {
                         new RankClock(clock, Instant.EPOCH),
                         clock),
                 new Submitter(homes, breaker, null, null, null, null, null, new SpeculationBudget(), clock),
-                new ResendThrottle(slowStart::isCold, memory, clock::nanos, _ -> {}));
+                new ResendThrottle(slowStart::isCold, memory, clock::nanos, _ -> {}),
+                entry -> entry);
         return invocations.invoke(
                 new InvocationRequest(id, "count", "{}", Grants.of(Code.getDefaultInstance())), Duration.ZERO);
     }

@@ -72,6 +72,9 @@ public interface ObjectStore extends ObjectCalls {
      */
     boolean looksReplacedHere(ObjectName name, long version);
 
+    /** Whether the write that was given this version is known to be lost. That is no longer known once the key has been forgotten. */
+    boolean isLostInARevival(ObjectName name, long version, Deadline deadline);
+
     /** Says who decides the rounds whose rows this node meets. Call it once, before the node starts. */
     void resolveRoundsAt(RoundHomes homes);
 

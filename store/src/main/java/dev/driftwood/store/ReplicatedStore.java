@@ -327,6 +327,11 @@ public final class ReplicatedStore implements ObjectStore, AutoCloseable {
     }
 
     @Override
+    public boolean isLostInARevival(ObjectName name, long version, Deadline deadline) {
+        return versions.isLostInARevival(name, version, deadline);
+    }
+
+    @Override
     public boolean looksReplacedHere(ObjectName name, long version) {
         return versions.looksReplacedHere(name, version);
     }

@@ -66,7 +66,8 @@ public final class ReviveCommand implements Runnable {
                 done,
                 revived.isEmpty()
                         ? "Nothing was revived."
-                        : "Revived " + revived + ". Each has one copy until it is repaired.");
+                        : "Revived " + revived + ". Each has one copy until it is repaired."
+                                + "\nCalls that have lost some of their writes will be listed as writes_lost by ./driftwood invocations --failed.");
     }
 
     private JsonNode ask(boolean onlyThePlan) {

@@ -253,6 +253,14 @@ public final class HomeClient {
         return commit(number, Command.newBuilder().setEnd(failure), InvocationDeadline.SLOWEST_COMMIT);
     }
 
+    Verdict noteLostWrites(InvocationNumber number, List<String> keys) throws HomeUnreachable {
+        return commit(
+                number,
+                Command.newBuilder()
+                        .setLostWrites(Command.LostWrites.newBuilder().addAllKeys(keys)),
+                CALL_PATIENCE);
+    }
+
     private static InvocationNumber numberOf(Round round) {
         return new InvocationNumber(round.home(), round.series(), round.sequence());
     }

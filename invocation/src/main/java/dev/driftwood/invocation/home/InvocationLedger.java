@@ -1,7 +1,9 @@
 package dev.driftwood.invocation.home;
 
+import dev.driftwood.invocation.wire.AppliedWrite;
 import dev.driftwood.invocation.wire.Command;
 import dev.driftwood.invocation.wire.Counters;
+import dev.driftwood.invocation.wire.Ending;
 import dev.driftwood.invocation.wire.Entry;
 import dev.driftwood.invocation.wire.FirstStep;
 import dev.driftwood.invocation.wire.Request;
@@ -9,7 +11,9 @@ import dev.driftwood.invocation.wire.Stamp;
 import dev.driftwood.invocation.wire.Verdict;
 import dev.driftwood.replication.ApplyContext;
 import dev.driftwood.replication.Table;
+import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Function;
 
 /**
@@ -62,6 +66,7 @@ final class InvocationLedger {
             case ABORT -> step(command, entry -> commits.abort(entry, command.getAbort()));
             case FINISH -> step(command, entry -> commits.finish(entry, command.getFinish()));
             case CONTESTED_KEY -> step(command, entry -> commits.noteContested(entry, command.getContestedKey()));
+            case LOST_WRITES -> noteLostWrites(command);
             case RETRY -> retry(command.getRetry());
             case AGE -> age(command.getAge());
             case BLOCK -> block(command.getBlock());
@@ -77,6 +82,24 @@ final class InvocationLedger {
         return entries.numbered(addressee.getSequence())
                 .filter(entry -> entry.getSeries() == addressee.getSeries() && !LedgerTable.isFromV37(entry))
                 .map(entry -> entry.hasEnding() ? verdict(false, entry) : rule.apply(entry))
+                .orElse(DENIED);
+    }
+
+    /** The only change to an outcome. Its record then lists the writes that are left. */
+    private Verdict noteLostWrites(Command command) {
+        Set<String> lost = Set.copyOf(command.getLostWrites().getKeysList());
+        return entries.numbered(command.getAddressee().getSequence())
+                .filter(entry -> entry.getSeries() == command.getAddressee().getSeries() && entry.hasEnding())
+                .map(entry -> {
+                    List<AppliedWrite> left = entry.getWritesList().stream()
+                            .filter(write -> !lost.contains(write.getKey()))
+                            .toList();
+                    Ending ending = entry.getEnding().toBuilder()
+                            .clearResult()
+                            .setFault(LostWriteAudit.FAULT)
+                            .build();
+                    return verdict(true, entries.amend(entry, ending, left));
+                })
                 .orElse(DENIED);
     }
 

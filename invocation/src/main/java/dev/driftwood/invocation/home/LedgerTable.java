@@ -148,7 +148,18 @@ public class LedgerTable {
 
         /** Replaces an unfinished entry with its ended form. */
         public Entry end(Entry unfinished, Ending ending, List<AppliedWrite> writes) {
-            Request request = unfinished.getRequest();
+            remove(unfinished);
+            return putEnded(unfinished, ending, writes, counters().getPeriod());
+        }
+
+        /** Gives an ended entry another ending. It expires when it would have. */
+        Entry amend(Entry ended, Ending ending, List<AppliedWrite> writes) {
+            count(ended, -1);
+            return putEnded(ended, ending, writes, ended.getEndedInPeriod());
+        }
+
+        private Entry putEnded(Entry entry, Ending ending, List<AppliedWrite> writes, long period) {
+            Request request = entry.getRequest();
             boolean isIndexed = ending.hasFault() && !table.isCommandFromV40OrEarlier();
             if (isIndexed) {
                 FailureIndex.put(
@@ -161,20 +172,19 @@ public class LedgerTable {
                                 .build());
             }
             Entry ended = Entry.newBuilder()
-                    .setSeries(unfinished.getSeries())
-                    .setSequence(unfinished.getSequence())
+                    .setSeries(entry.getSeries())
+                    .setSequence(entry.getSequence())
                     .setRequest(
                             isIndexed || !request.getNotify().isEmpty()
                                     ? request
                                     : request.toBuilder().clearArguments().build())
-                    .setRequestDigest(unfinished.getRequestDigest())
-                    .setAttempts(unfinished.getAttempts())
+                    .setRequestDigest(entry.getRequestDigest())
+                    .setAttempts(entry.getAttempts())
                     .setEnding(ending)
                     .addAllWrites(writes)
-                    .setEndedInPeriod(counters().getPeriod())
+                    .setEndedInPeriod(period)
                     .build();
-            remove(unfinished);
-            table.put(key(ENDED, unfinished.getSequence()), ended.toByteString());
+            table.put(key(ENDED, entry.getSequence()), ended.toByteString());
             count(ended, 1);
             return ended;
         }

@@ -11,6 +11,9 @@ import dev.driftwood.replication.GroupCalls;
 import dev.driftwood.replication.MachineId;
 import dev.driftwood.replication.MemoryTable;
 import dev.driftwood.replication.NotApplied;
+import dev.driftwood.replication.Replica;
+import dev.driftwood.replication.TableView;
+import dev.driftwood.replication.map.GroupId;
 import dev.driftwood.replication.map.GroupRecipient;
 import dev.driftwood.replication.map.HashRange;
 import dev.driftwood.replication.map.Member;
@@ -18,13 +21,14 @@ import dev.driftwood.replication.map.Role;
 import dev.driftwood.replication.map.ShardId;
 import java.util.List;
 import java.util.Set;
+import java.util.function.BiFunction;
 
 /** One table that is the home of every invocation. */
-public final class MemoryHome implements GroupCalls {
+public final class MemoryHome implements GroupCalls, Replica {
     private static final ApplyContext CONTEXT =
             new ApplyContext(new ShardId(1), 0, CommittedMembers.UNKNOWN, HashRange.ALL);
 
-    private final MemoryTable table = new MemoryTable();
+    final MemoryTable table = new MemoryTable();
     private Runnable delay = () -> {};
 
     public HomeClient homes() {
@@ -51,6 +55,31 @@ public final class MemoryHome implements GroupCalls {
         delay = () -> {};
         event.run();
         return new HomeMachine().apply(command, table, CONTEXT);
+    }
+
+    @Override
+    public GroupId group() {
+        return CONTEXT.group();
+    }
+
+    @Override
+    public boolean isLeader() {
+        return true;
+    }
+
+    @Override
+    public long term() {
+        return 1;
+    }
+
+    @Override
+    public ApplyContext context() {
+        return CONTEXT;
+    }
+
+    @Override
+    public <T> T read(MachineId machine, BiFunction<TableView, ApplyContext, T> reader) {
+        return reader.apply(table, CONTEXT);
     }
 
     @Override

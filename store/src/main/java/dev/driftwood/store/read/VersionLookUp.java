@@ -88,6 +88,14 @@ public final class VersionLookUp {
                 .isPresent();
     }
 
+    public boolean isLostInARevival(ObjectName name, long version, Deadline deadline) {
+        return rows
+                .locate(() -> shards.locate(name.hash(), WriteCommands.locateHead(name), deadline), deadline)
+                .getSkippedList()
+                .stream()
+                .anyMatch(skipped -> skipped.getAbove() < version && version < skipped.getBelow());
+    }
+
     private KeyState lookUp(ObjectName name, int callers, Deadline deadline) {
         Locate locate =
                 request(new Pin(name, 0), 0).toBuilder().setCallers(callers).build();

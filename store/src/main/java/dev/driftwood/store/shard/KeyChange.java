@@ -12,6 +12,7 @@ import dev.driftwood.store.object.WriteResult.Reason;
 import dev.driftwood.store.wire.Content;
 import dev.driftwood.store.wire.Expiry;
 import dev.driftwood.store.wire.Precondition;
+import dev.driftwood.store.wire.SkippedNumbers;
 import dev.driftwood.store.wire.Version;
 import dev.driftwood.store.wire.Versioning;
 import dev.driftwood.store.wire.Write;
@@ -245,6 +246,7 @@ final class KeyChange {
         table.put(
                 RowKeys.tombstone(name),
                 withInputs(VersionTimes.timesOf(last.previous()).setNumber(number))
+                        .addAllSkipped(skippedBefore(number))
                         .build()
                         .toByteString());
         retention.expire(Expiry.newBuilder().setTombstone(number));
@@ -257,6 +259,13 @@ final class KeyChange {
             table.delete(RowKeys.tombstone(name));
         }
         return write.getVersion() != 0 ? write.getVersion() : last.nextNumber(shard.era());
+    }
+
+    /** A row that was staged before a revival may still take its old number. */
+    private List<SkippedNumbers> skippedBefore(long number) {
+        return number < firstNumberIn(shard.era()) || table.isCommandFromV40OrEarlier()
+                ? last.previous().getSkippedList()
+                : last.skippedBy(shard.era());
     }
 
     static long firstNumberIn(RecoveryEpoch era) {
@@ -284,9 +293,13 @@ final class KeyChange {
     }
 
     private void makeHead(Version version) {
+        List<SkippedNumbers> skipped = skippedBefore(version.getNumber());
+        Version head = skipped.isEmpty()
+                ? version
+                : version.toBuilder().clearSkipped().addAllSkipped(skipped).build();
         table.put(
                 RowKeys.head(name),
-                new KeyEvents(table, write).written(version, current).toByteString());
+                new KeyEvents(table, write).written(head, current).toByteString());
     }
 
     private ExtentChain chain(long number) {

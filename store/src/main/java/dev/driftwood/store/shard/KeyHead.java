@@ -5,7 +5,10 @@ import dev.driftwood.replication.RecoveryEpoch;
 import dev.driftwood.replication.TableView;
 import dev.driftwood.store.wire.KeyStamp;
 import dev.driftwood.store.wire.ShardStateOrBuilder;
+import dev.driftwood.store.wire.SkippedNumbers;
 import dev.driftwood.store.wire.Version;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;
 
@@ -38,6 +41,20 @@ record KeyHead(Optional<Version> head, Optional<Version> tombstone, Version prev
     /** The writes that a revival lost had numbers too, so each era has its own. */
     long nextNumber(RecoveryEpoch era) {
         return Math.max(previous.getNumber() + 1, KeyChange.firstNumberIn(era));
+    }
+
+    /** The numbers that revivals have jumped over, with those that the next write will. A key that is forgotten keeps only the last. */
+    List<SkippedNumbers> skippedBy(RecoveryEpoch era) {
+        long first = KeyChange.firstNumberIn(era);
+        if (previous.getNumber() + 1 >= first) {
+            return previous.getSkippedList();
+        }
+        var skipped = new ArrayList<>(previous.getSkippedList());
+        skipped.add(SkippedNumbers.newBuilder()
+                .setAbove(previous.getNumber())
+                .setBelow(first)
+                .build());
+        return skipped;
     }
 
     /**

@@ -108,6 +108,7 @@ public final class ShardView {
     private Optional<Version> locateHead(ByteString name, Located.Builder located) {
         KeyHead key = KeyHead.read(table, this::state, name);
         located.setLastNumber(key.lastNumber()).setNextNumber(key.nextNumber(era));
+        key.skippedBy(era).forEach(located::addSkipped);
         KeyRows staged = StagedRows.read(table, name);
         if (!StagedRowConflicts.isEmpty(staged)) {
             located.setStaged(staged.toBuilder().setNameBytes(name));
