@@ -195,9 +195,13 @@ final class KeyChange {
 
     private WriteResult.Written delete() {
         long number = takeNumber();
-        retention.makeWay(last.head(), 0);
+        // A commit deletes a key that it knows to be absent only to raise its number, as for a lock that came and went.
+        boolean removesNothing = write.hasExpected() && last.head().isEmpty() && !table.isCommandFromV40OrEarlier();
+        if (!removesNothing) {
+            retention.makeWay(last.head(), 0);
+        }
         leaveTombstone(number);
-        if (write.getVersioning() == Versioning.UNVERSIONED) {
+        if (removesNothing || write.getVersioning() == Versioning.UNVERSIONED) {
             return new WriteResult.Written(number, 0, "");
         }
         Version marker = stamp(Version.newBuilder().setNumber(number).setIsDeleteMarker(true));
