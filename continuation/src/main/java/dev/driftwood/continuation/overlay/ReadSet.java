@@ -75,6 +75,12 @@ public final class ReadSet {
         return !pages.isEmpty();
     }
 
+    /** Repeats its look-ups, and compares. */
+    public boolean hasAKeyChanged(Function<String, StoredKey> committed) {
+        return sightings.values().stream()
+                .anyMatch(seen -> KeyCommit.checkOf(seen).isOutdatedBy(committed.apply(seen.getKey())));
+    }
+
     /** Repeats its listings, and compares. */
     public boolean hasAPageChanged(Function<Effect.List, EffectAnswer> committed) {
         return pages.stream().anyMatch(page -> page.isOutdatedBy(committed.apply(page.question())));
@@ -124,12 +130,14 @@ public final class ReadSet {
         }
         StoredKey checked = first(key).orElseGet(() -> lookUp(key, committed));
         if (!covering.stream().allMatch(page -> page.agreesWith(key, checked))) {
-            add(Sighting.newBuilder()
-                    .setKey(key)
-                    .setFirst(checked)
-                    .setWasListedOtherwise(true)
-                    .build());
+            noteShownOtherwise(key);
         }
+    }
+
+    /** For a key that the run has looked up, and has been shown in another state too. No check of it will pass. */
+    public void noteShownOtherwise(String key) {
+        sightings.computeIfPresent(
+                key, (_, seen) -> seen.toBuilder().setWasListedOtherwise(true).build());
     }
 
     long heapBytes() {

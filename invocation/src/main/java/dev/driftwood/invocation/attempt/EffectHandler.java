@@ -66,7 +66,7 @@ public record EffectHandler(
     private EffectAnswerer effectsOf(Attempt attempt) {
         Grants grants = Grants.of(attempt.request().getCode());
         EffectAnswerer objects = new AuthorizedEffects(grants, new OverlaidEffects(attempt, grants, store));
-        EffectAnswerer effects = new AppendLineEffects(attempt, new ForkingEffects(attempt, forks, objects));
+        EffectAnswerer effects = new AppendLineEffects(attempt, new ForkingEffects(attempt, forks, store, objects));
         return new RenditionOpeningEffects(
                 attempt,
                 renditions,

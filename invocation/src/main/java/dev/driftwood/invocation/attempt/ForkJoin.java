@@ -5,6 +5,7 @@ import dev.driftwood.continuation.EffectAnswer;
 import dev.driftwood.continuation.Limits;
 import dev.driftwood.continuation.Outcome;
 import dev.driftwood.continuation.Step;
+import dev.driftwood.continuation.wire.Reads;
 import dev.driftwood.invocation.wire.Fault;
 import dev.driftwood.invocation.wire.TaskEnding;
 import dev.driftwood.invocation.wire.TaskOrder;
@@ -15,9 +16,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.NavigableSet;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
 /**
@@ -27,6 +30,10 @@ import java.util.stream.IntStream;
  * <p><b>Why that is safe.</b> Tasks only read, and each starts from the same copy, so none can affect another. The parent
  * takes each task's result together with the versions that led to it, from one run, and its commit checks them. A run
  * that is lost or late has changed nothing, so the task is simply run again.
+ *
+ * <p><b>Why no task has read an older state than an earlier one.</b> Once all have ended, what each but the first has read is read again. If
+ * it is all current, they could have run at that moment. Those that are outdated run again, and the same is done from the first of
+ * them on. If some are outdated even then, the rest do run in turn.
  *
  * <p><b>Why it cannot multiply the load.</b> The runs in flight are together allowed no more CPU time than the invocation
  * has left. If one needs more than its share, the rest run one at a time with all that is left, so at most one limit's worth is
@@ -54,6 +61,7 @@ final class ForkJoin {
     private final NavigableSet<Integer> waiting = new TreeSet<>();
     private final Map<Long, Run> running = new TreeMap<>();
     private final NavigableMap<Integer, TaskEnding> ended = new TreeMap<>();
+    private final Predicate<Reads> areOutdated;
     private final int[] losses;
     private int width;
     private boolean mustStay;
@@ -61,7 +69,8 @@ final class ForkJoin {
     private long effectsLeft;
     private long resultBytesLeft = Effect.Fork.MAX_BYTES_OF_ALL_RESULTS;
 
-    ForkJoin(Attempt parent, Effect.Fork fork, Limits limits, TaskRunner.Copies copies) {
+    ForkJoin(Attempt parent, Effect.Fork fork, Limits limits, TaskRunner.Copies copies, Predicate<Reads> areOutdated) {
+        this.areOutdated = areOutdated;
         this.parent = parent;
         this.copies = copies;
         IntStream.range(0, fork.tasks()).forEach(waiting::add);
@@ -73,6 +82,51 @@ final class ForkJoin {
     }
 
     EffectAnswer.Joined run() throws PermanentFailureException, SupersededException {
+        runWaiting();
+        List<Integer> outdated = outdatedAfter(0);
+        if (!outdated.isEmpty()) {
+            runAgain(outdated);
+            outdated = outdatedAfter(outdated.getFirst());
+        }
+        if (!outdated.isEmpty()) {
+            width = 1;
+            runAgain(List.copyOf(ended.tailMap(outdated.getFirst()).keySet()));
+        }
+        return join();
+    }
+
+    /** No task counts after the first that has failed. */
+    private int lastThatCounts() {
+        return ended.entrySet().stream()
+                .filter(task -> task.getValue().hasFault())
+                .map(Map.Entry::getKey)
+                .findFirst()
+                .orElse(losses.length - 1);
+    }
+
+    private List<Integer> outdatedAfter(int index) {
+        return ended.headMap(lastThatCounts(), true).entrySet().stream()
+                .filter(task -> task.getKey() > index
+                        && areOutdated.test(task.getValue().getReads()))
+                .map(Map.Entry::getKey)
+                .toList();
+    }
+
+    /** The function does not pay for the runs that are dropped. Tasks that a dropped failure had cut off are run too. */
+    private void runAgain(List<Integer> tasks) throws PermanentFailureException, SupersededException {
+        for (int index : tasks) {
+            TaskEnding dropped = Objects.requireNonNull(ended.remove(index));
+            unallottedCpuNanos += dropped.getCpuNanos();
+            effectsLeft += dropped.getEffects();
+            resultBytesLeft += dropped.getResult().size();
+        }
+        IntStream.rangeClosed(0, lastThatCounts())
+                .filter(index -> !ended.containsKey(index))
+                .forEach(waiting::add);
+        runWaiting();
+    }
+
+    private void runWaiting() throws PermanentFailureException, SupersededException {
         while (!waiting.isEmpty() || !running.isEmpty()) {
             if (parent.isCancelled()) {
                 throw new SupersededException("it was cancelled while it waited for its tasks");
@@ -93,7 +147,6 @@ final class ForkJoin {
                 }
             }
         }
-        return join();
     }
 
     private void start(int index) {

@@ -5,6 +5,7 @@ import dev.driftwood.continuation.Effect;
 import dev.driftwood.continuation.EffectAnswer;
 import dev.driftwood.continuation.Step;
 import dev.driftwood.invocation.function.Functions;
+import dev.driftwood.invocation.function.Grants;
 import dev.driftwood.invocation.wire.TaskOrder;
 import dev.driftwood.invocation.wire.TaskReport;
 import dev.driftwood.store.object.StoreException;
@@ -19,7 +20,7 @@ public record Forks(TaskRunner runner) {
     }
 
     /** A task meets a fork only as its first effect, since that is where it was copied. */
-    EffectAnswer answer(Attempt attempt, Effect.Fork fork, Continuation rest)
+    EffectAnswer answer(Attempt attempt, Effect.Fork fork, Continuation rest, StoreEffects store)
             throws PermanentFailureException, SupersededException {
         if (attempt.task().isPresent()) {
             TaskOrder order = attempt.task().get();
@@ -28,7 +29,12 @@ public record Forks(TaskRunner runner) {
         try (TaskRunner.Copies copies = runner.copy(attempt, rest)
                 .orElseThrow(() -> new SupersededException("this node has no memory to fork it"))) {
             return new ForkJoin(
-                            attempt, fork, Functions.limitsOf(attempt.request().getCode()), copies)
+                            attempt,
+                            fork,
+                            Functions.limitsOf(attempt.request().getCode()),
+                            copies,
+                            reads -> store.areOutdated(
+                                    reads, Grants.of(attempt.request().getCode())))
                     .run();
         }
     }

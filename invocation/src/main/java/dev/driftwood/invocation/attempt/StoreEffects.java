@@ -9,6 +9,7 @@ import dev.driftwood.continuation.EffectAnswer;
 import dev.driftwood.continuation.Step;
 import dev.driftwood.continuation.overlay.ReadSegment;
 import dev.driftwood.continuation.overlay.ReadSet;
+import dev.driftwood.continuation.wire.Reads;
 import dev.driftwood.continuation.wire.StoredKey;
 import dev.driftwood.invocation.function.Grants;
 import dev.driftwood.invocation.home.HomeClient;
@@ -145,6 +146,12 @@ public final class StoreEffects {
         } catch (ShardUnavailable _) {
             return false;
         }
+    }
+
+    boolean areOutdated(Reads reads, Grants grants) {
+        var set = new ReadSet();
+        set.join(reads);
+        return set.hasAKeyChanged(this::lookUp) || set.hasAPageChanged(list -> list(list, grants));
     }
 
     /** The answer to a write that no commit could apply. The function need not compute any further to find that out. */

@@ -3,8 +3,10 @@ package dev.driftwood.invocation.attempt;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.protobuf.ByteString;
 import dev.driftwood.continuation.Effect;
 import dev.driftwood.continuation.Limits;
+import dev.driftwood.continuation.Outcome;
 import dev.driftwood.invocation.placement.AttemptTrace;
 import dev.driftwood.invocation.placement.FunctionProfiles;
 import dev.driftwood.invocation.wire.Entry;
@@ -15,6 +17,7 @@ import dev.driftwood.invocation.wire.TaskReport;
 import dev.driftwood.invocation.wire.Verdict;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.Optional;
 import java.util.Queue;
 import org.junit.jupiter.api.Test;
@@ -29,7 +32,7 @@ class ForkJoinTest {
         Attempt parent =
                 Attempt.beginEarly(Request.getDefaultInstance(), new AttemptTrace.Stop("s0", new FunctionProfiles()));
         parent.cancelledWhen(() -> copies.started > 0);
-        var fork = new ForkJoin(parent, new Effect.Fork(Effect.Fork.MAX_TASKS), Limits.DEFAULT, copies);
+        var fork = new ForkJoin(parent, new Effect.Fork(Effect.Fork.MAX_TASKS), Limits.DEFAULT, copies, _ -> false);
 
         assertThatThrownBy(fork::run).isInstanceOf(SupersededException.class);
 
@@ -41,16 +44,53 @@ class ForkJoinTest {
         var copies = new SilentTasks();
         Attempt first =
                 Attempt.beginEarly(Request.getDefaultInstance(), new AttemptTrace.Stop("s0", new FunctionProfiles()));
-        assertThatThrownBy(new ForkJoin(first, new Effect.Fork(1), Limits.DEFAULT, copies)::run)
+        assertThatThrownBy(new ForkJoin(first, new Effect.Fork(1), Limits.DEFAULT, copies, _ -> false)::run)
                 .isInstanceOf(SupersededException.class);
         assertThat(copies.runsThatMayMove).isOne();
 
         var here = new AttemptTrace.Stop("s0", new FunctionProfiles());
         var retry = Verdict.newBuilder().setEntry(Entry.newBuilder().setAttempts(2));
         Attempt shipped = Attempt.unpack(Attempt.begin(retry.build(), here).pack(), 1, here);
-        assertThatThrownBy(new ForkJoin(shipped, new Effect.Fork(WIDTH), Limits.DEFAULT, copies)::run)
+        assertThatThrownBy(new ForkJoin(shipped, new Effect.Fork(WIDTH), Limits.DEFAULT, copies, _ -> false)::run)
                 .isInstanceOf(SupersededException.class);
         assertThat(copies.runsThatMayMove).isOne();
+    }
+
+    /** Each run of a task reads a counter that never rests, and those that overlap read it in reverse. */
+    @Test
+    void noTaskHasReadAnOlderVersionThanAnEarlierOne() throws Exception {
+        var copies = new ReversedTasks();
+        Attempt parent =
+                Attempt.beginEarly(Request.getDefaultInstance(), new AttemptTrace.Stop("s0", new FunctionProfiles()));
+
+        var joined = new ForkJoin(parent, new Effect.Fork(2 * WIDTH), Limits.DEFAULT, copies, _ -> true).run();
+
+        assertThat(joined.tasks())
+                .map(task -> Integer.parseInt(
+                        ((Outcome.Returned) task.outcome()).result().toStringUtf8()))
+                .hasSize(2 * WIDTH)
+                .isSorted();
+    }
+
+    private static final class ReversedTasks extends InstantTasks {
+        private final Deque<TaskOrder> running = new ArrayDeque<>();
+        private int counter;
+
+        @Override
+        public void start(Attempt task) {
+            started++;
+            running.push(task.task().orElseThrow());
+        }
+
+        @Override
+        public Optional<TaskReport> await(Duration patience) {
+            return Optional.ofNullable(running.poll())
+                    .map(order -> TaskReport.newBuilder()
+                            .setRun(order.getRun())
+                            .setEnding(TaskEnding.newBuilder()
+                                    .setResult(ByteString.copyFromUtf8(Integer.toString(++counter))))
+                            .build());
+        }
     }
 
     private static final class SilentTasks extends InstantTasks {
