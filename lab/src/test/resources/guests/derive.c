@@ -27,6 +27,13 @@ static void edit(const char *path) {
   if (file < 0 || write(file, "E", 1) != 1 || close(file)) abort();
 }
 
+// Reads a rendition that this function makes of "test/source" and of another object.
+static void render(const char *further) {
+  char options[300];
+  snprintf(options, sizeof options, "{\"steps\": \"read %s output -\"}", further);
+  length += dw_read(dw_open_rendition(DW_SELF, "test/source", options), 0, learnt + length, 100);
+}
+
 static void run(const char *step, const char *name) {
   char path[200];
   char other[220];
@@ -38,6 +45,8 @@ static void run(const char *step, const char *name) {
   else if (!strcmp(step, "list")) list(name);
   else if (!strcmp(step, "readdir")) read_folder(path);
   else if (!strcmp(step, "put")) dw_put(name, learnt, length, NULL);
+  else if (!strcmp(step, "output")) dw_put(dw_arg_string("output"), learnt, length, NULL);
+  else if (!strcmp(step, "render")) render(name);
   else if (!strcmp(step, "delete")) dw_delete(name);
   else if (!strcmp(step, "lock")) dw_write_if(name, "", 0, DW_IF_ABSENT, NULL);
   else if (!strcmp(step, "edit")) edit(path);

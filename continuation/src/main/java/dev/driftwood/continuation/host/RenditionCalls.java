@@ -26,6 +26,8 @@ final class RenditionCalls {
             }
         }
         String source = SdkCalls.key(environment, call, 2);
+        // It may read any object, and is declined if the function has written that.
+        environment.writeBehind.beforeSdkCall(_ -> true);
         RenditionArguments arguments = RenditionArguments.of(source, text(environment, call, 4, MAX_OPTIONS_BYTES))
                 .orElseThrow(
                         () -> GuestMemory.misuse("options that are not a JSON object, or that name source or output"));

@@ -106,6 +106,12 @@ public final class Overlay {
         return drafts.containsKey(key);
     }
 
+    public boolean hasWrittenWithin(Effect.List list) {
+        String prefix = MergedListing.prefixOf(list);
+        boolean onlyAsksForTheBucket = list.takesAnyEntry() && prefix.indexOf('/') == prefix.length() - 1;
+        return !onlyAsksForTheBucket && drafts.keySet().stream().anyMatch(key -> key.startsWith(prefix));
+    }
+
     /** Whether {@link #locate} is needed for this read. Otherwise it is of a committed version. */
     public boolean covers(Effect.Read read) {
         return drafts.containsKey(read.key())

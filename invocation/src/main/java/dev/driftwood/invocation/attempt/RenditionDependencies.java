@@ -101,11 +101,16 @@ public record RenditionDependencies(StoreEffects store, Function<String, Optiona
                 : digestOf(ask(dependency, grants));
     }
 
-    private EffectAnswer ask(Dependency dependency, Grants grants) {
+    /** For a dependency that is not on a function. */
+    static Effect questionOf(Dependency dependency) {
         Dependency.Listing listing = dependency.getListing();
-        Effect question = dependency.hasListing()
+        return dependency.hasListing()
                 ? new Effect.List(listing.getPrefix(), listing.getAfter(), listing.getLimit(), listing.getAsFolder())
                 : new Effect.Stat(dependency.getKey());
+    }
+
+    private EffectAnswer ask(Dependency dependency, Grants grants) {
+        Effect question = questionOf(dependency);
         try {
             return AuthorizedEffects.deny(question, grants)
                     .orElseGet(() -> question instanceof Effect.List list
@@ -117,7 +122,7 @@ public record RenditionDependencies(StoreEffects store, Function<String, Optiona
     }
 
     /** Cached renditions hold these digests, so a change here computes them all again. */
-    private static ByteString digestOf(EffectAnswer answer) {
+    static ByteString digestOf(EffectAnswer answer) {
         var recorded = RecordedAnswer.newBuilder();
         switch (answer) {
             case EffectAnswer.Found(long version, long size, long modifiedMillis) ->

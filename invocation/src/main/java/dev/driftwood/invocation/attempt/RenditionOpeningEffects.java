@@ -3,6 +3,7 @@ package dev.driftwood.invocation.attempt;
 import dev.driftwood.continuation.Continuation;
 import dev.driftwood.continuation.Effect;
 import dev.driftwood.continuation.EffectAnswer;
+import dev.driftwood.continuation.overlay.Overlay;
 import dev.driftwood.invocation.function.Grants;
 import dev.driftwood.invocation.placement.RenditionKey;
 import dev.driftwood.invocation.wire.CaptureProgress;
@@ -38,7 +39,7 @@ record RenditionOpeningEffects(Attempt attempt, RenditionSource renditions, Effe
         return switch (effect) {
             case Effect.OpenRendition open ->
                 switch (lookUp(open.key(), rest, buffer)) {
-                    case EffectAnswer.Found source -> open(open, source);
+                    case EffectAnswer.Found source -> open(open, source, key -> lookUp(key, rest, buffer));
                     case EffectAnswer.Missing _ -> EffectAnswer.Declined.forLackOf(open.key());
                     case EffectAnswer rejected -> rejected;
                 };
@@ -62,7 +63,11 @@ record RenditionOpeningEffects(Attempt attempt, RenditionSource renditions, Effe
         return known.isPresent() ? known.get() : inner.perform(new Effect.Stat(source), rest, buffer);
     }
 
-    private EffectAnswer open(Effect.OpenRendition open, EffectAnswer.Found source)
+    private interface OwnLookUp {
+        EffectAnswer of(String key) throws PermanentFailureException, SupersededException;
+    }
+
+    private EffectAnswer open(Effect.OpenRendition open, EffectAnswer.Found source, OwnLookUp lookUp)
             throws PermanentFailureException, SupersededException {
         Request request = attempt.request();
         Optional<EffectAnswer> obstacle = open.obstacle(
@@ -85,39 +90,68 @@ record RenditionOpeningEffects(Attempt attempt, RenditionSource renditions, Effe
         if (!grants.mayRead(open.key())) {
             return EffectAnswer.Declined.because("the function " + open.function() + " may not read " + open.key());
         }
-        return await(RenditionOrder.newBuilder()
-                .setCode(grants.applyTo(code.get()))
-                .setArguments(open.arguments().json())
-                .setCapture(OutputCapture.newBuilder()
-                        .setOutput(open.arguments().output())
-                        .setSource(open.key())
-                        .setSourceVersion(source.version())
-                        .setSourceSize(source.size())
-                        .setSourceModifiedMillis(source.modifiedMillis())
-                        .setDepth(request.getCapture().getDepth() + 1)
-                        .setMayReuse(renditions.mayReuse(request))
-                        .setOnlyForSend(renditions.mayReuse(request) ? 0 : request.getSeed()))
-                .build());
+        return await(
+                RenditionOrder.newBuilder()
+                        .setCode(grants.applyTo(code.get()))
+                        .setArguments(open.arguments().json())
+                        .setCapture(OutputCapture.newBuilder()
+                                .setOutput(open.arguments().output())
+                                .setSource(open.key())
+                                .setSourceVersion(source.version())
+                                .setSourceSize(source.size())
+                                .setSourceModifiedMillis(source.modifiedMillis())
+                                .setDepth(request.getCapture().getDepth() + 1)
+                                .setMayReuse(renditions.mayReuse(request))
+                                .setOnlyForSend(renditions.mayReuse(request) ? 0 : request.getSeed()))
+                        .build(),
+                lookUp);
     }
 
-    private EffectAnswer await(RenditionOrder order) throws PermanentFailureException, SupersededException {
+    private EffectAnswer await(RenditionOrder order, OwnLookUp lookUp)
+            throws PermanentFailureException, SupersededException {
         return switch (renditions.open(order, attempt.request())) {
-            case RenditionSource.Opened(var key, var dependencies) -> {
-                dependOn(dependencies);
-                yield new EffectAnswer.Rendition(
-                        key.toString(), order.getCapture().getSourceVersion(), key.size());
-            }
+            case RenditionSource.Opened(var key, var dependencies) ->
+                adopt(dependencies, order, lookUp)
+                        .orElseGet(() -> new EffectAnswer.Rendition(
+                                key.toString(), order.getCapture().getSourceVersion(), key.size()));
             case RenditionSource.Failed(var failure) -> {
                 Fault fault = failure.getFault();
                 if (PermanentFailureException.isForLackOfCpu(fault)
                         || failure.getProgress().getHasTooManyDependencies()) {
                     throw new PermanentFailureException(fault);
                 }
-                dependOn(failure.getProgress().getDependenciesList());
-                yield new EffectAnswer.Declined(fault.getCode(), fault.getMessage());
+                yield adopt(failure.getProgress().getDependenciesList(), order, lookUp)
+                        .orElseGet(() -> new EffectAnswer.Declined(fault.getCode(), fault.getMessage()));
             }
             case RenditionSource.Unavailable(var why) -> throw new SupersededException(why);
         };
+    }
+
+    /** Counts what the other function has read as read by the opener. Returns a refusal if it has missed one of the opener's writes. */
+    private Optional<EffectAnswer> adopt(List<Dependency> dependencies, RenditionOrder order, OwnLookUp lookUp)
+            throws PermanentFailureException, SupersededException {
+        dependOn(dependencies);
+        // An opener that is a rendition itself commits nothing.
+        if (attempt.request().hasCapture()) {
+            return Optional.empty();
+        }
+        Overlay overlay = attempt.overlay();
+        for (Dependency read :
+                dependencies.stream().filter(each -> !each.hasFunction()).toList()) {
+            Effect question = RenditionDependencies.questionOf(read);
+            if (question instanceof Effect.List list
+                    ? overlay.hasWrittenWithin(list)
+                    : overlay.hasWritten(read.getKey())) {
+                return Optional.of(EffectAnswer.Declined.because("the rendition reads " + question.key()
+                        + ", and no other function can see its writes there yet"));
+            }
+            if (question instanceof Effect.Stat(var key)
+                    && Grants.of(order.getCode()).mayRead(key)
+                    && !RenditionDependencies.digestOf(lookUp.of(key)).equals(read.getAnswerDigest())) {
+                overlay.reads().noteShownOtherwise(key);
+            }
+        }
+        return Optional.empty();
     }
 
     private EffectAnswer read(Effect.Read read, ReadBuffer buffer) throws SupersededException {

@@ -37,6 +37,7 @@ class OvertakenCallsTest {
         cluster = new TestCluster(
                 Tripwire.allowIn(LAB.create(ClusterSpec.of(3, 0))).start());
         ok(() -> cluster.client().createBucket("test"));
+        ok(() -> cluster.client().put("test/source", "any"));
         cluster.deployGuest("derive", "derive");
     }
 
@@ -126,6 +127,36 @@ class OvertakenCallsTest {
         assertThat(ok(() -> cluster.client().send("GET", "/" + folder + last + "?tagging"))
                         .text())
                 .contains("keep");
+    }
+
+    @Test
+    void whatARenditionReadIsCheckedIfItsOpenerWritesIt() throws Exception {
+        put("mark", "old");
+        // Once the rendition is kept, it is the opener that comes to a commit.
+        succeed("render ~mark");
+
+        overtaken("render ~mark put ~mark", () -> put("mark", "new"));
+
+        assertThat(cluster.text(folder + "mark")).isEqualTo("new");
+    }
+
+    @Test
+    void aRenditionThatWouldMissItsOpenersWriteIsRejected() {
+        put("mark", "old");
+
+        assertThat(invoke("put ~mark render ~mark").errorCode()).isEqualTo("rejected");
+    }
+
+    @Test
+    void aLockThatCameAndWentLeavesNoDeleteMarker() {
+        String enabled = "<VersioningConfiguration><Status>Enabled</Status></VersioningConfiguration>";
+        ok(() -> cluster.client().createBucket("kept"));
+        ok(() -> cluster.client().send("PUT", "/kept?versioning", BodyPublishers.ofString(enabled)));
+
+        succeed("lock kept/lock put ~out delete kept/lock");
+
+        assertThat(ok(() -> cluster.client().send("GET", "/kept?versions")).text())
+                .doesNotContain("DeleteMarker");
     }
 
     private InvocationReply overtaken(String steps, Runnable meanwhile) throws InterruptedException {
