@@ -60,8 +60,10 @@ record RunCommit(
 
     /** It needs no limit of its own, since home grants no step once it has given up. */
     CommitOutcome run() throws HomeUnreachable {
-        Optional<ObjectName> deciding =
-                changes.inLine().map(ChangeSet.InLine::name).or(this::decidingOutput);
+        Optional<ObjectName> deciding = changes.inLine()
+                .map(ChangeSet.InLine::name)
+                .or(this::decidingAppend)
+                .or(this::decidingOutput);
         deciding.ifPresent(prepared::leaveUnstaged);
         while (true) {
             Optional<CommitOutcome> decision =
@@ -70,6 +72,28 @@ record RunCommit(
                 return decision.get();
             }
         }
+    }
+
+    /** A log that many share would serve one staged round at a time. An append that decides its round needs no row there. */
+    private Optional<ObjectName> decidingAppend() {
+        List<Change> all = changes.changes();
+        List<Change> blind = all.stream()
+                .filter(change -> change.expected().isEmpty() && change.edit() instanceof KeyEdit.Append)
+                .toList();
+        if (blind.size() != 1
+                || all.size() == 1
+                || all.size() > MAX_KEYS_DECIDED_BY_ONE
+                || changes.inputs().checksListings()
+                || inOneEntry().isPresent()) {
+            return Optional.empty();
+        }
+        // If its shard were down, the other keys would be blocked for as long. So that shard must have just answered.
+        store.commits().awaitRounds(blind.getFirst().name(), deadline());
+        return Optional.of(blind.getFirst().name());
+    }
+
+    private boolean needsRows() {
+        return changes.changes().size() > 1 || changes.inputs().checksListings();
     }
 
     /**
@@ -93,7 +117,7 @@ record RunCommit(
         if (inOneEntry.isPresent()) {
             return tryOneEntry(inOneEntry.get());
         }
-        return changes.changes().size() == 1 ? tryDirectRound(prepared.names().getFirst()) : tryStagedRound();
+        return needsRows() ? tryStagedRound() : tryDirectRound(prepared.names().getFirst());
     }
 
     private Optional<Command.End> inOneEntry() {
@@ -179,7 +203,7 @@ record RunCommit(
     private Verdict plan(CommitRound round) throws HomeUnreachable {
         Command.Plan.Builder command =
                 Command.Plan.newBuilder().setNonce(nonces.getAsLong()).setRound(round);
-        if (changes.changes().size() > 1) {
+        if (needsRows()) {
             prepared.forPlanAt(home())
                     .filter(change -> round.getSerializedSize() + change.size() <= MAX_STEP_BYTES)
                     .ifPresent(command::setChange);
@@ -243,7 +267,7 @@ record RunCommit(
     /** Only this coordinator could have committed the round, so it is over whatever home answers. A direct one must be barred. */
     private void abort(Round round, Optional<ObjectName> contested) throws HomeUnreachable {
         var _ = steps.homes().abort(round, round.decidedAt().isPresent(), contested);
-        if (changes.changes().size() > 1) {
+        if (needsRows()) {
             drop(round);
         }
     }

@@ -283,7 +283,7 @@ class CommitCoordinatorTest {
     @Test
     void aRoundThatGivesWayIsPlannedAgainWithoutAnotherRun() throws Exception {
         killAfter(2);
-        assertThatThrownBy(() -> new Run("older").commit(withFirstChecked(2, 0)))
+        assertThatThrownBy(() -> new Run("older").commit(withFirstChecked(3, 0)))
                 .isInstanceOf(Killed.class);
         cluster.beforeEachEntry(_ -> {});
         cluster.clock.sleep(Duration.ofSeconds(1));
@@ -302,7 +302,7 @@ class CommitCoordinatorTest {
     @Test
     void aSendThatMeetsTheRowOfASilentHomeWaitsForThatHome() throws Exception {
         killAfter(2);
-        assertThatThrownBy(() -> new Run("older").commit(withFirstChecked(2, 0)))
+        assertThatThrownBy(() -> new Run("older").commit(withFirstChecked(3, 0)))
                 .isInstanceOf(Killed.class);
         cluster.beforeEachEntry(_ -> {});
         var silent = (RoundHomes)

@@ -28,12 +28,10 @@ import java.util.Set;
  *   <li>Each commit has one moment. No read that began later misses it, and all that it read under a lock was current then.
  *   <li>No output replaces one that was made from a later version of its input.
  * </ul>
- *
- * Blind appends that follow one another may do so in any order.
  */
 final class CommitCheck {
     /** @param inputs the first version that its run opened of each key */
-    private record Maker(Moment moment, boolean isBlindAppend, boolean replaces, Map<String, Long> inputs) {}
+    private record Maker(Moment moment, boolean replaces, Map<String, Long> inputs) {}
 
     /** @param lines those of one key */
     private record Use(String id, String key, List<Line> lines) {
@@ -59,7 +57,7 @@ final class CommitCheck {
                 positions.computeIfAbsent(key, _ -> new HashMap<>()).put(version.number(), at);
                 if (unseenPuts.remove(version.content())) {
                     Moment moment = moments.add(version.content(), version.madeAt(), version.madeAt());
-                    makersOf(key).put(at, new Maker(moment, false, true, Map.of()));
+                    makersOf(key).put(at, new Maker(moment, true, Map.of()));
                 }
             }
         });
@@ -125,11 +123,7 @@ final class CommitCheck {
                     .isEqualTo(made.content().length());
         }
         moment.notAfter(made.madeAt());
-        var maker = new Maker(
-                moment,
-                use.lines().stream().allMatch(Line::isBlindAppend),
-                use.lines().stream().anyMatch(line -> line.kind() == Kind.PUT),
-                inputs);
+        var maker = new Maker(moment, use.lines().stream().anyMatch(line -> line.kind() == Kind.PUT), inputs);
         assertThat(makersOf(use.key()).put(at, maker))
                 .as("version %d of %s has one maker", made.number(), use.key())
                 .isNull();
@@ -181,9 +175,7 @@ final class CommitCheck {
         Maker lastOutput = makerOf(key, 0);
         for (int at = 0; at < makersOf(key).size(); at++) {
             Maker maker = makerOf(key, at);
-            successorsOf(key, at).stream()
-                    .filter(next -> !(maker.isBlindAppend() && next.isBlindAppend()))
-                    .forEach(next -> maker.moment().precedes(next.moment()));
+            successorsOf(key, at).forEach(next -> maker.moment().precedes(next.moment()));
             if (maker.replaces()) {
                 Map<String, Long> earlier = lastOutput.inputs();
                 maker.inputs()
@@ -195,15 +187,9 @@ final class CommitCheck {
         }
     }
 
-    /** Those that follow, as far as the first that has a fixed place. */
+    /** The last version has none. */
     private List<Maker> successorsOf(String key, int at) {
-        List<Maker> next = new ArrayList<>();
-        for (int i = at + 1;
-                i < makersOf(key).size() && (next.isEmpty() || next.getLast().isBlindAppend());
-                i++) {
-            next.add(makerOf(key, i));
-        }
-        return next;
+        return at + 1 < makersOf(key).size() ? List.of(makerOf(key, at + 1)) : List.of();
     }
 
     private int positionOf(String key, long version) {

@@ -28,10 +28,6 @@ record Diary(String text) {
         boolean isWrite() {
             return kind == Kind.PUT || kind == Kind.APPENDED;
         }
-
-        boolean isBlindAppend() {
-            return kind == Kind.APPENDED && version == 0;
-        }
     }
 
     Diary with(Kind kind, String key, long version, long size, String content) {

@@ -28,12 +28,17 @@ public final class StagedRowConflicts {
         return write.hasAppend() && isBlind ? Kind.BLIND_APPEND : Kind.WRITE;
     }
 
-    /** Checks may share a key with checks, and blind appends with blind appends. */
-    static Optional<KeyRows> inTheWayOf(Write write, KeyRows staged) {
+    /**
+     * Only checks may share a key. Rows are applied in any order, so appends that shared one would not land in the order of their commits.
+     *
+     * @param isFromV40 whether blind appends share it all the same
+     */
+    static Optional<KeyRows> inTheWayOf(Write write, KeyRows staged, boolean isFromV40) {
         Kind kind = kindOf(write);
+        boolean mayShare = kind == Kind.CHECK || (kind == Kind.BLIND_APPEND && isFromV40);
         KeyRows.Builder blockers = KeyRows.newBuilder().setName(write.getName());
         staged.getRowsList().stream()
-                .filter(row -> kind == Kind.WRITE || kind != row.getKind() || staged.getRowsCount() >= MAX_ROWS_PER_KEY)
+                .filter(row -> !mayShare || kind != row.getKind() || staged.getRowsCount() >= MAX_ROWS_PER_KEY)
                 .forEach(blockers::addRows);
         if ((kind != Kind.CHECK || staged.getReservationBarsChecks()) && !passesReservation(write, staged)) {
             blockers.setReservedFor(staged.getReservedFor());

@@ -30,7 +30,10 @@ final class WriteGuard {
         if (write.getNoSuchBucket() || !change.isAsExpected()) {
             return Optional.empty();
         }
-        return StagedRowConflicts.inTheWayOf(write, shard.rows().on(write.getNameBytes()))
+        return StagedRowConflicts.inTheWayOf(
+                        write,
+                        shard.rows().on(write.getNameBytes()),
+                        shard.table().isCommandFromV40OrEarlier())
                 .map(rows -> Applied.newBuilder().setBlockedBy(rows))
                 .or(() ->
                         change.newerOutput().map(number -> Applied.newBuilder().setMayBeOlderThan(number)));

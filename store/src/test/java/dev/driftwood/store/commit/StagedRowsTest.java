@@ -3,6 +3,7 @@ package dev.driftwood.store.commit;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.driftwood.base.FormatVersion;
 import dev.driftwood.replication.ApplyContext;
 import dev.driftwood.replication.MemoryTable;
 import dev.driftwood.replication.map.KeyHash;
@@ -165,7 +166,21 @@ class StagedRowsTest extends CommitScenario {
     }
 
     @Test
-    void blindAppendsShareAKeyInEveryPath() {
+    void blindAppendsLandInTheOrderOfTheirCommits() {
+        Round first = committed(blind(LOW, appending("a")), blind(HIGH, appending("a")));
+        Round second = committed(blind(LOW, appending("b")), blind(HIGH, appending("b")));
+        write(LOW, appending("c"));
+        finish(second, LOW, HIGH);
+        finish(first, LOW, HIGH);
+
+        assertThat(read(LOW)).contains("abc");
+        assertThat(read(HIGH)).contains("ab");
+        assertThat(elapsed()).isZero();
+    }
+
+    @Test
+    void blindAppendsOfV40StillShareAKeyInEveryPath() {
+        shards.tableOf(LOW.hash()).takeCommandsFrom(FormatVersion.V40);
         Round first = committed(blind(LOW, appending("a")));
         Round aborted = staged(blind(LOW, appending("never")));
         staged(blind(LOW, appending("open")));

@@ -5,12 +5,16 @@ import dev.driftwood.lab.chaos.check.KeyAccess.Draft;
 import dev.driftwood.lab.chaos.check.KeyAccess.Read;
 import dev.driftwood.lab.chaos.check.KeyAccess.Write;
 import dev.driftwood.lab.chaos.history.Span;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
 
 /**
  * Whether each invocation's writes took effect at one moment. Once anybody has seen one of them, or has written over it, that moment
@@ -32,6 +36,47 @@ final class AtomicityCheck {
                 writes.forEach(write -> endedSooner.put(write, endingAt(seenAt, write)));
             }
         }
+    }
+
+    /** One moment for each commit gives them one order, which the versions of every key must follow. */
+    static List<Violation> orderOf(List<ScriptReplay> commits) {
+        Map<String, List<Write>> writesByKey = commits.stream()
+                .flatMap(commit -> commit.accesses.stream())
+                .filter(Write.class::isInstance)
+                .map(Write.class::cast)
+                .sorted(Comparator.comparingLong(Write::version))
+                .collect(Collectors.groupingBy(Write::key));
+        Map<String, List<Write>> followers = new TreeMap<>();
+        Map<String, Integer> waitsFor = new HashMap<>();
+        for (List<Write> writes : writesByKey.values()) {
+            for (int i = 1; i < writes.size(); i++) {
+                String earlier = writes.get(i - 1).by().name();
+                if (!earlier.equals(writes.get(i).by().name())) {
+                    followers.computeIfAbsent(earlier, _ -> new ArrayList<>()).add(writes.get(i));
+                    waitsFor.merge(writes.get(i).by().name(), 1, Integer::sum);
+                }
+            }
+        }
+        var placed = new ArrayDeque<>(followers.keySet().stream()
+                .filter(id -> !waitsFor.containsKey(id))
+                .toList());
+        while (!placed.isEmpty()) {
+            for (Write next : Objects.requireNonNullElse(followers.remove(placed.remove()), List.<Write>of())) {
+                if (waitsFor.merge(next.by().name(), -1, Integer::sum) == 0) {
+                    placed.add(next.by().name());
+                }
+            }
+        }
+        return followers.values().stream()
+                .flatMap(List::stream)
+                .min(Comparator.comparingLong(write -> write.by().span().end()))
+                .map(write -> new Violation(
+                        Promise.ATOMIC,
+                        write.key(),
+                        write.by().span(),
+                        "the commits around " + write.by().name() + " have different orders in different keys"))
+                .stream()
+                .toList();
     }
 
     /** For a key that is linearizable by itself. */

@@ -76,6 +76,7 @@ public record Verdict(
             List<Violation> alone = KeyCheck.of(key, ofKey);
             violations.addAll(alone.isEmpty() ? atomicity.of(key) : alone);
         });
+        violations.addAll(AtomicityCheck.orderOf(commits));
         violations.addAll(BalanceCheck.of(commits));
         violations.addAll(deployments.conflictsWithoutARival());
         violations.addAll(TriggerCheck.of(calls, accesses));

@@ -64,6 +64,23 @@ class AtomicityChecksTest {
     }
 
     @Test
+    void twoCommitsHaveOneOrderInAllTheirKeys() {
+        for (boolean isOpposite : List.of(false, true)) {
+            Invoke one = probe("one", step(Action.APPEND, "1", DATA), step(Action.APPEND, "1", LOG));
+            Invoke two = probe("two", step(Action.APPEND, "2", DATA), step(Action.APPEND, "2", LOG));
+            long inLog = isOpposite ? 2 : 1;
+            var both = new HandMade();
+            both.call(one, succeeded(one, List.of(saw(1), saw(inLog)), new Write(DATA, 1), new Write(LOG, inLog)), 5);
+            both.call(
+                    two,
+                    succeeded(two, List.of(saw(2), saw(3 - inLog)), new Write(DATA, 2), new Write(LOG, 3 - inLog)),
+                    5);
+
+            assertThat(both.broken().contains(Promise.ATOMIC)).isEqualTo(isOpposite);
+        }
+    }
+
+    @Test
     void norMayAListing() {
         story.call(WRITER, WROTE, 5)
                 .get(MARKER, 1, "marker")
