@@ -2,7 +2,9 @@ package dev.driftwood.store.file;
 
 import dev.driftwood.base.Libc;
 import dev.driftwood.store.wire.Ticket;
+import java.io.Closeable;
 import java.io.IOException;
+import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
@@ -14,6 +16,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.regex.Pattern;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
+import java.util.stream.StreamSupport;
 
 /**
  * Where a {@link BlobStore} keeps what on one disk. Thread-safe.
@@ -52,16 +55,26 @@ final class BlobFolders {
         syncs.sync(this.root.resolve(".."));
     }
 
-    void visit(BlobStore.Visitor visitor) throws IOException, InterruptedException {
-        try (var folders = Files.newDirectoryStream(root, FOLDER_PREFIX + "*")) {
-            for (Path folder : folders) {
-                try (Stream<Path> paths = Files.list(folder)) {
-                    var batches = paths.flatMap(BlobFolders::ticketOf).gather(Gatherers.windowFixed(BATCH));
-                    for (List<Ticket> batch : (Iterable<List<Ticket>>) batches::iterator) {
-                        visitor.see(batch);
-                    }
+    void visit(DiskCalls calls, BlobStore.Visitor visitor) throws IOException, InterruptedException {
+        for (Path folder : calls.get(this::foldersOfFiles)) {
+            @SuppressWarnings("StreamResourceLeak")
+            DirectoryStream<Path> paths = calls.get(() -> Files.newDirectoryStream(folder));
+            try (Closeable _ = () -> calls.run(paths::close)) {
+                var batches = StreamSupport.stream(paths.spliterator(), false)
+                        .flatMap(BlobFolders::ticketOf)
+                        .gather(Gatherers.windowFixed(BATCH))
+                        .iterator();
+                while (calls.get(batches::hasNext)) {
+                    visitor.see(batches.next());
                 }
             }
+        }
+    }
+
+    private List<Path> foldersOfFiles() throws IOException {
+        try (Stream<Path> paths = Files.list(root)) {
+            return paths.filter(path -> path.getFileName().toString().startsWith(FOLDER_PREFIX))
+                    .toList();
         }
     }
 

@@ -86,13 +86,16 @@ public final class BlobStore {
 
     /** Whether the file is here at its full length. Its bytes are not read. */
     public boolean has(StoredFile file) {
-        return pathOf(file.getTicket()).toFile().length() == ChecksummedBlobFormat.lengthOnDisk(file.getSize());
+        Disk disk = disks.holding(file.getTicket());
+        return disk.calls.getOr(0L, disk.folders.pathOf(file.getTicket()).toFile()::length)
+                == ChecksummedBlobFormat.lengthOnDisk(file.getSize());
     }
 
     /** Whether nothing of the file is here, for certain. */
     public boolean isAbsent(StoredFile file) {
         return disks.searchOrderFor(file.getTicket()).stream()
-                .allMatch(disk -> Files.notExists(disk.folders.pathOf(file.getTicket())));
+                .allMatch(
+                        disk -> disk.calls.getOr(false, () -> Files.notExists(disk.folders.pathOf(file.getTicket()))));
     }
 
     public PartialFile draft(Ticket file) throws IOException {
@@ -128,13 +131,14 @@ public final class BlobStore {
             }
             return path;
         };
-        var _ = disk.writers.run(write, ChecksumVerifyingFile::endless, _ -> {});
-        disk.syncs.syncIfDue(path, position, length);
+        var _ = disk.writers.run(write, disk.calls::patience, _ -> {});
+        disk.calls.run(() -> disk.syncs.syncIfDue(path, position, length));
     }
 
     /** Whether chunks of the file were received in the last {@code span}. */
     public boolean isArriving(Ticket ticket, Duration span) {
-        return disks.inService().stream().anyMatch(disk -> changedWithin(disk.folders.chunksOf(ticket), span));
+        return disks.inService().stream()
+                .anyMatch(disk -> disk.calls.getOr(false, () -> changedWithin(disk.folders.chunksOf(ticket), span)));
     }
 
     /** Makes the received chunks a durable file, unless a sound one is here already. */
@@ -145,7 +149,12 @@ public final class BlobStore {
 
     /** Makes a finished draft a durable file, unless a sound one is here already. The draft stays readable. */
     public void seal(StoredFile file, PartialFile draft) throws IOException {
-        install(file, draft.disk(), Files.createLink(draft.disk().folders.unusedDraft(), draft.path()), draft.syncs());
+        Disk disk = draft.disk();
+        install(
+                file,
+                disk,
+                disk.calls.get(() -> Files.createLink(disk.folders.unusedDraft(), draft.path())),
+                draft.syncs());
     }
 
     /** A count that grows while the disk checks or syncs this file, or one that it has to wait for. It never blocks. */
@@ -177,16 +186,18 @@ public final class BlobStore {
     /** A file may have been put here by a copy of the disk, or by a process that died before its last sync. */
     public void makeDurable(StoredFile file) throws IOException {
         Disk disk = disks.holding(file.getTicket());
-        disk.syncs.sync(disk.folders.pathOf(file.getTicket()));
-        disk.folders.syncFolderOf(file.getTicket());
+        disk.calls.run(() -> {
+            disk.syncs.sync(disk.folders.pathOf(file.getTicket()));
+            disk.folders.syncFolderOf(file.getTicket());
+        });
     }
 
     private void install(StoredFile file, Disk disk, Path source, FileSyncs through) throws IOException {
         underSealLock(file.getTicket(), () -> {
             // The source goes under the lock, or a repeated seal could check one file and move another into place.
-            try (Closeable _ = () -> Files.deleteIfExists(source)) {
+            try (Closeable _ = () -> disk.calls.run(() -> Files.deleteIfExists(source))) {
                 if (!confirm(file, System::nanoTime)) {
-                    DraftCheck.verify(disk.writers, source, file, () -> noteStepChecked(file));
+                    disk.calls.run(() -> DraftCheck.verify(disk.writers, source, file, () -> noteStepChecked(file)));
                     place(file, disk, source, through);
                 }
             }
@@ -241,13 +252,15 @@ public final class BlobStore {
     void place(StoredFile file, Disk disk, Path source, FileSyncs through) throws IOException {
         Ticket ticket = file.getTicket();
         Disk before = disks.holding(ticket);
-        through.syncFinished(source);
-        disk.folders.createFolderOf(ticket);
-        Files.move(source, disk.folders.pathOf(ticket), ATOMIC_MOVE);
-        readers.forget(ticket);
-        disk.folders.syncFolderOf(ticket);
+        disk.calls.run(() -> {
+            through.syncFinished(source);
+            disk.folders.createFolderOf(ticket);
+            Files.move(source, disk.folders.pathOf(ticket), ATOMIC_MOVE);
+            readers.forget(ticket);
+            disk.folders.syncFolderOf(ticket);
+        });
         if (before.id() != disk.id()) {
-            Files.deleteIfExists(before.folders.pathOf(ticket));
+            before.calls.run(() -> Files.deleteIfExists(before.folders.pathOf(ticket)));
         }
     }
 
@@ -272,28 +285,29 @@ public final class BlobStore {
     /** Shows every sealed file, a batch at a time. The hashes in one batch are close. */
     public void visit(Visitor visitor) throws IOException, InterruptedException {
         for (Disk disk : disks.inService()) {
-            disk.folders.visit(visitor);
+            disk.folders.visit(disk.calls, visitor);
         }
     }
 
     public boolean delete(Ticket file) throws IOException {
         readers.forget(file);
-        return Files.deleteIfExists(pathOf(file));
+        Disk disk = disks.holding(file);
+        return disk.calls.get(() -> Files.deleteIfExists(disk.folders.pathOf(file)));
     }
 
     /** Deletes the chunks of uploads that have been silent for {@code idle}. One that wakes sends them again. */
     public void dropStalledChunks(Duration idle) throws IOException {
         for (Disk disk : disks.inService()) {
-            dropStalledChunks(disk.folders, idle);
+            dropStalledChunks(disk, idle);
         }
     }
 
-    private void dropStalledChunks(BlobFolders folders, Duration idle) throws IOException {
-        for (Ticket ticket : folders.arriving()) {
+    private void dropStalledChunks(Disk disk, Duration idle) throws IOException {
+        for (Ticket ticket : disk.calls.get(disk.folders::arriving)) {
             ReentrantLock lock = sealLockOf(ticket);
             if (!isArriving(ticket, idle) && lock.tryLock()) {
                 try {
-                    Files.deleteIfExists(folders.chunksOf(ticket));
+                    disk.calls.run(() -> Files.deleteIfExists(disk.folders.chunksOf(ticket)));
                 } finally {
                     lock.unlock();
                 }
@@ -304,8 +318,8 @@ public final class BlobStore {
     /** Takes a file away at once, and returns where it now is. Deleting a large one takes longer. */
     Path detach(Ticket file) throws IOException {
         readers.forget(file);
-        BlobFolders folders = disks.holding(file).folders;
-        return Files.move(folders.pathOf(file), folders.unusedDraft(), ATOMIC_MOVE);
+        Disk disk = disks.holding(file);
+        return disk.calls.get(() -> Files.move(disk.folders.pathOf(file), disk.folders.unusedDraft(), ATOMIC_MOVE));
     }
 
     public Path bookmarkOf(String name) throws IOException {

@@ -87,7 +87,7 @@ public final class ChecksumVerifyingFile {
 
     /** For a caller on another node, which has its own deadline. */
     public void read(long offset, ByteBuffer into) throws IOException {
-        read(offset, into, 0, ChecksumVerifyingFile::endless);
+        read(offset, into, 0, loader.patience());
     }
 
     /**

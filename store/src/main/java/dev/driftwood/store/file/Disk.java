@@ -3,6 +3,7 @@ package dev.driftwood.store.file;
 import dev.driftwood.base.MonotonicClock;
 import dev.driftwood.store.wire.Ticket;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.SplittableRandom;
 
@@ -16,6 +17,7 @@ final class Disk {
     final BlobFolders folders;
     final DiskSpace space;
     final FileSyncs syncs;
+    final DiskCalls calls;
     final DiskScheduler reads;
     final DiskWriters writers = new DiskWriters();
     final SkippableCacheWrites copyWrites = new SkippableCacheWrites(writers);
@@ -23,9 +25,11 @@ final class Disk {
     private final long id;
     private final long capacityBytes;
 
-    Disk(Path root, long id, long reserveBytes, FileSyncs syncs, MonotonicClock clock) throws IOException {
+    Disk(Path root, long id, long reserveBytes, FileSyncs syncs, DiskCalls calls, MonotonicClock clock)
+            throws IOException {
         this.reads = new DiskScheduler(new DiskThreads(), clock::nanos);
         this.id = id;
+        this.calls = calls;
         this.syncs = syncs;
         this.folders = new BlobFolders(root, syncs);
         this.space = new DiskSpace(root, reserveBytes);
@@ -36,6 +40,14 @@ final class Disk {
         return id;
     }
 
+    boolean has(Path file) {
+        return calls.getOr(false, () -> Files.exists(file));
+    }
+
+    long spareBytes() {
+        return calls.getOr(Long.MIN_VALUE, space::spareBytes);
+    }
+
     /** Weighted rendezvous hashing: each disk draws the least for a share of all files that matches its size. */
     double drawFor(Ticket file) {
         return new SplittableRandom(id ^ file.getNonce()).nextExponential() / (double) capacityBytes;
@@ -43,6 +55,6 @@ final class Disk {
 
     /** A file's size is not known when its disk is chosen, so a disk is preferred only while it has a margin above its reserve. */
     boolean hasMargins(int count) {
-        return space.spareBytes() >= count * Math.min(LARGEST_MARGIN_BYTES, capacityBytes / MARGINS_IN_A_DISK);
+        return spareBytes() >= count * Math.min(LARGEST_MARGIN_BYTES, capacityBytes / MARGINS_IN_A_DISK);
     }
 }

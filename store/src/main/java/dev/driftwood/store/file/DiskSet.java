@@ -5,7 +5,6 @@ import dev.driftwood.base.MonotonicClock;
 import dev.driftwood.base.load.DiskLoad;
 import dev.driftwood.store.wire.Ticket;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -45,6 +44,7 @@ public final class DiskSet {
                 new FileSyncs(failure -> {
                     throw FatalError.stop(String.valueOf(failure.getMessage()), failure.getCause());
                 }),
+                DiskCalls.toMainDisk(),
                 clock);
         inService = List.of(main);
         for (Path folder : folders.extra()) {
@@ -141,17 +141,16 @@ public final class DiskSet {
     }
 
     /** A disk that comes back, or a move that was cut short, leaves a file on several disks. Only the first is ever read. */
-    Stream<Path> copiesBehindTheFirst(Ticket file) {
+    Stream<Disk> copiesBehindTheFirst(Ticket file) {
         return rankedFor(file).stream()
-                .map(disk -> disk.folders.pathOf(file))
-                .filter(Files::exists)
+                .filter(disk -> disk.has(disk.folders.pathOf(file)))
                 .skip(1);
     }
 
     private Optional<Disk> find(Ticket file, BiFunction<BlobFolders, Ticket, Path> path) {
         List<Disk> order = searchOrderFor(file);
         return order.stream()
-                .filter(disk -> order.size() == 1 || Files.exists(path.apply(disk.folders, file)))
+                .filter(disk -> order.size() == 1 || disk.has(path.apply(disk.folders, file)))
                 .findFirst();
     }
 
@@ -160,7 +159,7 @@ public final class DiskSet {
         return ranked.stream()
                 .filter(disk -> ranked.size() == 1 || disk.hasMargins(1))
                 .findFirst()
-                .orElseGet(() -> Collections.max(ranked, Comparator.comparingLong(disk -> disk.space.spareBytes())));
+                .orElseGet(() -> Collections.max(ranked, Comparator.comparingLong(Disk::spareBytes)));
     }
 
     /** Where a file that is on {@code current} should be. Another disk needs more room to get it, so that none goes to and fro. */

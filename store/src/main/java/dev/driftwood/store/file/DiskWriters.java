@@ -70,6 +70,10 @@ final class DiskWriters {
         } catch (DiskTooSlowException late) {
             result.completeExceptionally(late);
         }
+        return outcomeOf(result);
+    }
+
+    static <T> T outcomeOf(CompletableFuture<T> result) throws IOException {
         try {
             return result.join();
         } catch (CompletionException e) {

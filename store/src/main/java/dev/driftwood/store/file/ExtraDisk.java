@@ -79,7 +79,8 @@ final class ExtraDisk {
         }
         DiskLabel label = DiskLabel.of(root);
         label.probe();
-        return new Disk(root, label.id(), reserveBytes, new FileSyncs(this::noteFailedSync), clock);
+        return new Disk(
+                root, label.id(), reserveBytes, new FileSyncs(this::noteFailedSync), DiskCalls.toExtraDisk(), clock);
     }
 
     private synchronized void putInService(Disk opened) {
@@ -106,9 +107,11 @@ final class ExtraDisk {
                     "The disk of {} is out of service, and other holders will supply its files: {}",
                     root,
                     why.toString());
+            Optional<Disk> lost = inService();
             disk = null;
             isReported = true;
             onChange.run();
+            lost.ifPresent(gone -> gone.calls.giveUp());
         }
     }
 }

@@ -4,7 +4,6 @@ import dev.driftwood.store.wire.StoredFile;
 import dev.driftwood.store.wire.Ticket;
 import java.io.IOException;
 import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.List;
 
 /** Moves files between a node's disks. A copy is deleted only once another has passed its checksums and is durable. Thread-safe. */
@@ -23,18 +22,18 @@ record FileMover(BlobStore store, DiskSet disks) {
     private void move(StoredFile file, Disk to) throws IOException {
         try (var draft = new PartialFile(to, to.syncs.inBackground())) {
             store.openInBackground(file).copyTo(draft);
-            DraftCheck.verify(to.writers, draft.path(), file, () -> {});
+            to.calls.run(() -> DraftCheck.verify(to.writers, draft.path(), file, () -> {}));
             store.underSealLock(file.getTicket(), () -> store.place(file, to, draft.path(), draft.syncs()));
         }
     }
 
     private void deleteSpareCopies(StoredFile file) throws IOException {
         long changes = disks.changes();
-        List<Path> spare = disks.copiesBehindTheFirst(file.getTicket()).toList();
+        List<Disk> spare = disks.copiesBehindTheFirst(file.getTicket()).toList();
         // If the first copy has gone meanwhile, it is one of the others that has passed.
-        if (store.confirm(file) && !spare.contains(store.pathOf(file.getTicket())) && changes == disks.changes()) {
-            for (Path copy : spare) {
-                Files.deleteIfExists(copy);
+        if (store.confirm(file) && !spare.contains(disks.holding(file.getTicket())) && changes == disks.changes()) {
+            for (Disk disk : spare) {
+                disk.calls.run(() -> Files.deleteIfExists(disk.folders.pathOf(file.getTicket())));
             }
         }
     }

@@ -2,6 +2,7 @@ package dev.driftwood.store.file;
 
 import static dev.driftwood.store.file.ChecksummedBlobFormat.BLOCK_BYTES;
 
+import dev.driftwood.base.Deadline;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
@@ -17,21 +18,23 @@ import java.util.function.Supplier;
  *
  * @param disk where the file is expected
  * @param elsewhere where to look, in turn, if it is not there
+ * @param patience of work that has no deadline of its own
  */
 record FrameLoader(
-        BufferPool pool, DiskScheduler disk, LongAdder bytesRead, Supplier<Iterator<Place>> elsewhere, Opener opener) {
+        BufferPool pool,
+        DiskScheduler disk,
+        LongAdder bytesRead,
+        Supplier<Iterator<Place>> elsewhere,
+        Supplier<Deadline> patience,
+        Opener opener) {
     record Place(DiskScheduler disk, Path path) {}
 
     interface Opener {
         DirectFile open(Path path) throws IOException;
     }
 
-    FrameLoader(BufferPool pool, DiskScheduler disk, LongAdder bytesRead, Supplier<Iterator<Place>> elsewhere) {
-        this(pool, disk, bytesRead, elsewhere, DirectFile::new);
-    }
-
     FrameLoader(BufferPool pool, DiskScheduler disk) {
-        this(pool, disk, new LongAdder(), Collections::emptyIterator);
+        this(pool, disk, new LongAdder(), Collections::emptyIterator, ChecksumVerifyingFile::endless, DirectFile::new);
     }
 
     /** Queues new frames of one file, which are in order. */

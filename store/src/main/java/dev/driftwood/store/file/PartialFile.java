@@ -27,12 +27,12 @@ public final class PartialFile implements AutoCloseable {
         this.path = disk.folders.unusedDraft();
         this.disk = disk;
         this.syncs = syncs;
-        this.channel = FileChannel.open(path, CREATE_NEW, WRITE);
+        this.channel = disk.calls.get(() -> FileChannel.open(path, CREATE_NEW, WRITE));
     }
 
     /** Leaves the buffer's position where it is. */
     public void append(ByteBuffer bytes) throws IOException {
-        disk.space.write(channel, bytes.duplicate(), length);
+        disk.calls.run(() -> disk.space.write(channel, bytes.duplicate(), length));
         length += bytes.remaining();
     }
 
@@ -65,7 +65,7 @@ public final class PartialFile implements AutoCloseable {
 
     /** Call with each range that was appended, if the draft will be sealed here. */
     public void syncIfDue(long position, int length) throws IOException {
-        syncs.syncIfDue(path, position, length);
+        disk.calls.run(() -> syncs.syncIfDue(path, position, length));
     }
 
     /** Fails at once if so many more bytes would not fit. */
@@ -87,7 +87,13 @@ public final class PartialFile implements AutoCloseable {
 
     @Override
     public void close() throws IOException {
-        channel.close();
-        Files.deleteIfExists(path);
+        try {
+            disk.calls.run(() -> {
+                channel.close();
+                Files.deleteIfExists(path);
+            });
+        } catch (DiskTooSlowException _) {
+            // A disk that returns has its drafts deleted.
+        }
     }
 }

@@ -117,7 +117,7 @@ public final class UncachedFile {
                         return direct.read(position, Long.BYTES + 1);
                     }
                 },
-                ChecksumVerifyingFile::endless,
+                loader.patience(),
                 _ -> {});
         if (rest.remaining() != Long.BYTES || rest.getLong() != ChecksummedBlobFormat.FOOTER) {
             throw new DamagedFileException(path, "its footer is wrong, or of an unknown version");
@@ -145,7 +145,7 @@ public final class UncachedFile {
             loader.submitAsOne(run, sums, since.getAsLong());
             try {
                 for (Frame frame : run) {
-                    frame.awaitLoaded(ChecksumVerifyingFile::endless);
+                    frame.awaitLoaded(loader.patience());
                     visitor.see(frame);
                 }
             } finally {

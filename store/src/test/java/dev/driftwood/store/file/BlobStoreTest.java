@@ -122,6 +122,7 @@ class BlobStoreTest {
                 new DiskScheduler(new DiskThreads(), System::nanoTime),
                 new LongAdder(),
                 Collections::emptyIterator,
+                ChecksumVerifyingFile::endless,
                 failing);
         var checked = new ChecksumVerifyingFile(onlyFile(), file, loader, System::nanoTime);
 

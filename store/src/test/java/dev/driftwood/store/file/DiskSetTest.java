@@ -2,17 +2,22 @@ package dev.driftwood.store.file;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
 
 import dev.driftwood.base.VirtualClock;
 import dev.driftwood.store.wire.StoredFile;
 import dev.driftwood.store.wire.Ticket;
 import java.io.IOException;
+import java.io.RandomAccessFile;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -100,6 +105,48 @@ class DiskSetTest {
             assertThat(disk.inService()).isPresent();
             assertThatThrownBy(() -> syncs.sync(second)).hasMessageContaining("an earlier sync has failed");
         }
+    }
+
+    /** Opening a pipe waits in the kernel for its other end, as a call to a silent disk does. */
+    @Test
+    void nobodyGoesOnWaitingForADiskThatHasBeenGivenUp() throws Exception {
+        BlobStore store = open(second);
+        StoredFile file = fill(store).stream()
+                .filter(each -> store.pathOf(each.getTicket()).startsWith(second))
+                .findAny()
+                .orElseThrow();
+        Path silent = store.pathOf(file.getTicket());
+        Files.delete(silent);
+        assertThat(new ProcessBuilder("mkfifo", silent.toString()).start().waitFor())
+                .isZero();
+        var waits = new ArrayList<FutureTask<Boolean>>();
+        for (BlobStore.Step step : List.<BlobStore.Step>of(
+                () -> store.makeDurable(file),
+                () -> store.openInBackground(file).verify(0, 1))) {
+            waits.add(new FutureTask<>(() -> {
+                step.run();
+                return true;
+            }));
+            Thread.ofPlatform().daemon().start(waits.getLast());
+        }
+        await().atMost(Duration.ofMinutes(1))
+                .until(() -> isAnyThreadIn("FileSyncs.sync") && isAnyThreadIn("DirectFile.<init>"));
+
+        Path away = Files.move(second, folder.resolve("away"));
+        store.disks().check().join();
+
+        try {
+            for (FutureTask<Boolean> wait : waits) {
+                assertThatThrownBy(() -> wait.get(30, TimeUnit.SECONDS)).hasCauseInstanceOf(IOException.class);
+            }
+        } finally {
+            new RandomAccessFile(away.resolve(second.relativize(silent)).toFile(), "rw").close();
+        }
+    }
+
+    private static boolean isAnyThreadIn(String method) {
+        return Thread.getAllStackTraces().values().stream()
+                .anyMatch(stack -> Arrays.toString(stack).contains(method));
     }
 
     @Test
