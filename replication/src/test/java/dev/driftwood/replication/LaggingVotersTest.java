@@ -1,6 +1,7 @@
 package dev.driftwood.replication;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.driftwood.net.identity.NodeId;
 import dev.driftwood.net.transport.Tap;
@@ -8,7 +9,9 @@ import dev.driftwood.replication.TestCluster.Node;
 import dev.driftwood.replication.ratis.FollowerPace;
 import dev.driftwood.replication.ratis.RaftReplica;
 import dev.driftwood.replication.replica.Gates;
+import dev.driftwood.testing.ExpectedToFail;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.AfterEach;
@@ -44,8 +47,8 @@ class LaggingVotersTest {
         cluster.runUntil(() -> behind().equals(Set.of(poor.id())));
     }
 
-    @Test
-    void aVoterIsBehindWhileItIsSentTheStateAndNotWhileItKeepsUpWithWrites() throws Exception {
+    /** The transfer gets nowhere until the flag is cleared. */
+    private AtomicBoolean beginAStuckTransfer() throws Exception {
         poor.stop();
         for (int i = 0; i < 8; i++) {
             leader.save("large" + " ".repeat(512 << 10));
@@ -65,6 +68,25 @@ class LaggingVotersTest {
         cluster.publish();
 
         cluster.runUntil(() -> behind().equals(Set.of(poor.id())));
+        return isStuck;
+    }
+
+    @Test
+    @ExpectedToFail(
+            issue = "A shard takes no writes while a holder that it needs is sent its state",
+            with = "a write with two holders up")
+    void aVoterThatIsSentTheStateCountsTowardsAMajority() throws Exception {
+        var _ = beginAStuckTransfer();
+        cluster.node(1).stop();
+
+        assertThat(catchThrowable(() -> leader.append("next", Duration.ofSeconds(5))))
+                .as("the failure of a write with two holders up")
+                .isNull();
+    }
+
+    @Test
+    void aVoterIsBehindWhileItIsSentTheStateAndNotWhileItKeepsUpWithWrites() throws Exception {
+        AtomicBoolean isStuck = beginAStuckTransfer();
 
         isStuck.set(false);
         cluster.runUntil(() -> {

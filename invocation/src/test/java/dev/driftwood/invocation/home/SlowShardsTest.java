@@ -124,6 +124,19 @@ class SlowShardsTest extends ReviewedHome implements ShardCircuitBreaker.Shards 
     }
 
     @Test
+    @ExpectedToFail(
+            issue = "A gateway whose clock is ahead can make an outcome late after a restart",
+            with = "it has ended")
+    void orWhoseGatewayHadAClockThatWasAhead() throws Exception {
+        sentAt = STARTED_AT.plusSeconds(3600);
+        acceptAndBlock();
+        electAfter(Duration.ofSeconds(13));
+        reviewUntil(InvocationDeadline.PROMISED_ANSWER);
+
+        assertThat(entry().hasEnding()).as("it has ended").isTrue();
+    }
+
+    @Test
     void butNotForOneThatWasSentSince() throws Exception {
         electAfter(Duration.ofSeconds(13));
         acceptAndBlock();
@@ -221,6 +234,16 @@ class SlowShardsTest extends ReviewedHome implements ShardCircuitBreaker.Shards 
         reviewUntil(Duration.ofSeconds(16));
 
         assertThat(started).containsExactly("id");
+    }
+
+    @Test
+    @ExpectedToFail(issue = "Starved nodes fail calls that have a majority", with = "the attempts that were started")
+    void orIfTheyStayStarvedAndStillCommitQuickly() throws Exception {
+        isStarved = true;
+        var _ = accept(FirstStep.newBuilder());
+        reviewUntil(InvocationDeadline.PROMISED_ANSWER);
+
+        assertThat(started).as("the attempts that were started").isNotEmpty();
     }
 
     @Test
