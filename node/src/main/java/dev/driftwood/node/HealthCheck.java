@@ -48,16 +48,16 @@ final class HealthCheck implements AutoCloseable {
             return Readiness.JOINING;
         } else if (groups.isWaitingForWitnesses()) {
             return Readiness.WAITING_FOR_WITNESSES;
+        } else if (groups.isStoppedByDamage()) {
+            return Readiness.DAMAGED;
         } else if (!membership.isReady()) {
             return Readiness.STARTING;
         } else if (liveness.isIsolated()) {
             return Readiness.ISOLATED;
         } else if (!groups.isReady()) {
             return Readiness.LEASE_EXPIRED;
-        } else if (!isWarm) {
-            return Readiness.WARMING_UP;
         }
-        return groups.isStoppedByDamage() ? Readiness.DAMAGED : Readiness.READY;
+        return isWarm ? Readiness.READY : Readiness.WARMING_UP;
     }
 
     private void warmUpOnceRunning() {
