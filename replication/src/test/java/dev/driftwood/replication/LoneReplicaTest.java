@@ -3,14 +3,20 @@ package dev.driftwood.replication;
 import static java.nio.file.StandardOpenOption.APPEND;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.google.protobuf.ByteString;
+import dev.driftwood.base.Deadline;
 import dev.driftwood.replication.TestCluster.Node;
+import dev.driftwood.replication.revival.Revival;
+import dev.driftwood.replication.revival.RevivalPlan;
+import dev.driftwood.testing.ExpectedToFail;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -120,7 +126,10 @@ class LoneReplicaTest {
         Files.write(list, Arrays.copyOf(Files.readAllBytes(list), (int) Files.size(list) - 20));
 
         assertStaysClosed();
+        RevivalPlan plan = node.groups()
+                .revive(new Revival.Request(Set.of(), Set.of(), true), Deadline.after(TestCluster.PATIENCE));
 
+        assertThat(plan.withoutCopy()).containsExactly(TestCluster.SHARD);
         assertThat(files).isNotEmpty().allMatch(Files::exists);
     }
 
@@ -172,6 +181,38 @@ class LoneReplicaTest {
         assertThatThrownBy(() -> node.query(ByteString.EMPTY, Duration.ofSeconds(1)))
                 .isInstanceOf(NotApplied.class);
         assertThat(node.groups().holding().isBehind()).isTrue();
+    }
+
+    @Test
+    @ExpectedToFail(
+            issue = "Replacing or deleting a small object that has no sound copy stops its shard",
+            with = "Cannot read from")
+    void aCommandThatDeletesADamagedValueLeavesTheOthersReadable() throws Exception {
+        String item = saved.add(1, 2000).getFirst();
+        saved.dropFromLogs();
+        Damage.find(node, ".*blob", item.substring(0, 12)).flip();
+        var eraser = new Eraser(new MachineId(10));
+        node.groups().register(eraser);
+
+        var _ = catchThrowable(() -> node.groups()
+                .propose(TestCluster.SHARD, eraser.id(), ByteString.EMPTY, Deadline.after(Duration.ofSeconds(15))));
+
+        assertThat(node.query(Lists.HOW_LONG, Duration.ofSeconds(5))).isNotEmpty();
+    }
+
+    /** Deletes every item, as the store deletes the extents of a replaced version. */
+    private record Eraser(MachineId id) implements ReplicatedMachine {
+        @Override
+        public ByteString apply(ByteString command, Table state, ApplyContext context) {
+            Table items = state.of(Lists.ID);
+            items.scanPrefix(ByteString.copyFromUtf8("item/")).forEach(item -> items.delete(item.key()));
+            return command;
+        }
+
+        @Override
+        public ByteString query(ByteString query, TableView state, ApplyContext context) {
+            return query;
+        }
     }
 
     private void assertStaysClosed() throws Exception {

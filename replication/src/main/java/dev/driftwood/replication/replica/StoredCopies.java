@@ -44,6 +44,9 @@ record StoredCopies(ReplicaHost host, LocalReplicas replicas) {
             if (folder.past().isPresent()) {
                 inventory.putFloors(
                         folder.group().value(), idOf(folder.predecessor().end()));
+            } else if (replicas.damaged().contains(folder.group())) {
+                // It may offer no copy, and must not pass for a founder that has yet to begin.
+                inventory.putFloors(folder.group().value(), idOf(new LogPosition(0, 0)));
             }
             Optional<LocalReplica> replica = replicas.opened(folder.group());
             if (replica.isPresent()) {
@@ -63,9 +66,9 @@ record StoredCopies(ReplicaHost host, LocalReplicas replicas) {
             return TableScrub.filesOf(
                     replicas.opened(group).orElseThrow(() -> changed(copy)).state());
         }
-        try (var state = ReplicaDatabase.despiteDamage(group, folderOf(copy).state(), host.memory())) {
-            return TableScrub.filesOf(state);
-        }
+        return copy.getApplied().getIndex() < 0
+                ? List.of()
+                : folderOf(copy).stateIn(host.memory()).filesOfRows();
     }
 
     private ReplicaFolder folderOf(CopyEntry setAside) throws IOException, NotApplied {
@@ -156,8 +159,9 @@ record StoredCopies(ReplicaHost host, LocalReplicas replicas) {
         if (!folder.hasState()) {
             return Optional.empty();
         }
-        try (var state = ReplicaDatabase.despiteDamage(folder.group(), folder.state(), host.memory())) {
-            return unlessEmpty(describe(folder, state.applied(), folder.log()::readEntriesAfter));
+        try {
+            return unlessEmpty(
+                    describe(folder, folder.stateIn(host.memory()).applied(), folder.log()::readEntriesAfter));
         } catch (DamagedReplicaException e) {
             log.warn("{} is of no use for a revival: {}", folder.path(), e.getMessage());
             return Optional.empty();

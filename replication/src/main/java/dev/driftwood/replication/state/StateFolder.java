@@ -40,6 +40,19 @@ public record StateFolder(GroupId group, Path path, RocksMemoryBudget memory) {
         }
     }
 
+    /** Those that its manifest names. This changes no file either. */
+    public List<Path> filesOfRows() {
+        try (var db = memory.openReadOnly(path)) {
+            return db.getLiveFiles(false).files.stream()
+                    .map(name -> name.substring(1))
+                    .filter(name -> name.matches(FILES_OF_ROWS))
+                    .map(path::resolve)
+                    .toList();
+        } catch (RocksDBException e) {
+            throw failure(e);
+        }
+    }
+
     /** Shares what was last flushed with a new folder. If the state is in use, the copy may lack a file, and then does not open. */
     public void copyTo(Path copy) throws IOException {
         Files.createDirectories(copy);
