@@ -162,6 +162,25 @@ class InvocationLedgerTest {
                 .isFalse();
     }
 
+    /** The key's shard has lost the staged row, and so gives it no version. */
+    @Test
+    @ExpectedToFail(
+            issue = "A call that was committing when disks were lost can succeed without all its writes",
+            with = "a failure")
+    void anInvocationWhoseStagedRowARevivalHasLostDoesNotSucceed() {
+        long sequence = accept("id", 1).getEntry().getSequence();
+        Command.Builder plan = planToWrite(sequence, "test/lost").toBuilder();
+        plan.getPlanBuilder().getRoundBuilder().setPhase(CommitRound.Phase.OPEN);
+        apply(plan);
+        apply(to(sequence).setDecide(Command.Decide.getDefaultInstance()));
+
+        Verdict ended = apply(to(sequence)
+                .setFinish(Command.Finish.newBuilder().addVersions(0).addSizes(0)));
+
+        assertThat(ended.getGranted()).isTrue();
+        assertThat(ended.getEntry().getEnding().hasFault()).as("a failure").isTrue();
+    }
+
     private static InvocationLedger revivedFrom(MemoryTable survivor) {
         long index = new RecoveryEpoch(0).next(0).firstIndex();
         return new InvocationLedger(
