@@ -191,6 +191,10 @@ public final class HostState {
         return new Outcome.Succeeded(stdout.text(), stderr.text());
     }
 
+    public boolean isTask() {
+        return effects.isTask();
+    }
+
     /** What a task prints is added to what its parent has printed already. */
     void becomeTask(int index) {
         entropy.branch(effects.performed(), index);

@@ -82,7 +82,8 @@ final class CapturedRun {
                     .setPages(pages())
                     .setOwned(run.environment.capture())
                     .setLimits(toWire(run.limits))
-                    .setCpuNanos(run.cpuNanos);
+                    .setCpuNanos(run.cpuNanos)
+                    .setExcusedNanos(run.excusedNanos);
             switch (run.waiting) {
                 case ResumePoint.InCall(var importIndex, var arguments) ->
                     paused.setCall(
@@ -147,6 +148,7 @@ final class CapturedRun {
         run.sandbox.guest().setGlobals(unboxed(paused.getRegisters().getGlobalsList()));
         run.stack = paused.getRegisters().getStack();
         run.cpuNanos = paused.getCpuNanos();
+        run.excusedNanos = Math.clamp(paused.getExcusedNanos(), 0, run.cpuNanos);
         run.waiting = waitingOf(run.program, paused);
     }
 

@@ -50,6 +50,7 @@ final class FunctionRun {
     ResumePoint waiting = new Exiting();
     ByteString stack = ByteString.EMPTY;
     long cpuNanos;
+    long excusedNanos;
     private @Nullable Effect unwindingFor;
     private long reservedFrameBytes;
     private long reservedSavedStackBytes;
@@ -91,6 +92,7 @@ final class FunctionRun {
         if (answer instanceof EffectAnswer.Task task) {
             limits = limits.withCpu(task.cpuLimit());
             cpuNanos = 0;
+            excusedNanos = 0;
         } else if (answer instanceof EffectAnswer.Joined joined) {
             cpuNanos += joined.cpu().toNanos();
         }
@@ -258,17 +260,28 @@ final class FunctionRun {
             throw new Trap(Trap.Cause.STOPPED);
         }
         CpuTimeWatchdog watchdog = CpuTimeWatchdog.ofThisThread();
-        watchdog.begin(sandbox.guest(), supervisor, limits.cpu().toNanos() - cpuNanos);
+        // A fork shares out real time among its tasks.
+        int slowness = environment.isTask() ? 1 : program.slowness();
+        watchdog.begin(sandbox.guest(), supervisor, cpuNanosLeft(slowness));
         try {
             return work.get();
         } finally {
-            cpuNanos += watchdog.end();
+            long spent = watchdog.end();
+            cpuNanos += spent;
+            excusedNanos += spent - spent / slowness;
         }
+    }
+
+    /** A function's limit is for native code. No engine may pass the highest, for which an invocation's deadline leaves room. */
+    private long cpuNanosLeft(int slowness) {
+        long limit = limits.cpu().toNanos();
+        return Math.min(
+                (limit - cpuNanos + excusedNanos) * slowness, Math.max(limit, Limits.MAX_CPU.toNanos()) - cpuNanos);
     }
 
     /** Only the guest is stopped. A call that has its answer takes it. */
     private void requireCpuLeft() {
-        if (cpuNanos >= limits.cpu().toNanos()) {
+        if (cpuNanosLeft(1) <= 0) {
             throw new Trap(Trap.Cause.STOPPED);
         }
     }
@@ -278,7 +291,7 @@ final class FunctionRun {
             var failure = new Failure(Failed.TRAP, String.valueOf(trap.getMessage()));
             return fail(failure, program.describeStack(trap.guestStack()));
         }
-        if (cpuNanos < limits.cpu().toNanos() || supervisor.isCancelled()) {
+        if (cpuNanosLeft(1) > 0 || supervisor.isCancelled()) {
             return Step.Abandoned.CANCELLED;
         }
         String message = "it used more than " + limits.cpu().toMillis() + " ms of CPU time";

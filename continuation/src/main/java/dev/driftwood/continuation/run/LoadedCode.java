@@ -114,4 +114,8 @@ public final class LoadedCode {
             release();
         }
     }
+
+    int slowness() {
+        return engine.slowness();
+    }
 }

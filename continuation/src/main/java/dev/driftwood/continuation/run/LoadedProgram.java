@@ -237,4 +237,8 @@ final class LoadedProgram implements LoadedFunction {
         HostState.setInputs(owned, inputs);
         return new EncodedContinuation(run.build(), decoded.frame(), decoded.pagesAt());
     }
+
+    int slowness() {
+        return code.slowness();
+    }
 }

@@ -10,6 +10,11 @@ public interface Engine {
     /** Changes whenever code that an earlier release compiled would no longer load. */
     String name();
 
+    /** About how many times the CPU time of native code its guests need, once it is warm. */
+    default int slowness() {
+        return 1;
+    }
+
     /**
      * The slow part, done once for each version of a function. The module has been validated.
      *

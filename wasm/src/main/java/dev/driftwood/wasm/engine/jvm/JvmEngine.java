@@ -91,6 +91,11 @@ public final class JvmEngine implements Engine {
     }
 
     @Override
+    public int slowness() {
+        return 4;
+    }
+
+    @Override
     public String name() {
         return "jvm-12";
     }
