@@ -100,6 +100,10 @@ public sealed interface Effect {
             return takesAnyEntry() || equals(startOf(prefix));
         }
 
+        public boolean asksOnlyForItsBucket() {
+            return takesAnyEntry() && prefix.indexOf('/') == prefix.length() - 1;
+        }
+
         public boolean takesAnyEntry() {
             return equals(anyIn(prefix));
         }

@@ -91,7 +91,7 @@ public final class Overlay {
     }
 
     public EffectAnswer list(Effect.List list, CommittedObjects committed) {
-        Function<Effect.List, EffectAnswer> beneath = asked -> reads.list(asked, !list.isProbe(), committed);
+        Function<Effect.List, EffectAnswer> beneath = asked -> reads.list(asked, list.isProbe(), committed);
         return drafts.isEmpty()
                 ? beneath.apply(list)
                 : new MergedListing(drafts, beneath, committed::isVisible, key -> base(key, committed)).answer(list);
@@ -108,8 +108,7 @@ public final class Overlay {
 
     public boolean hasWrittenWithin(Effect.List list) {
         String prefix = MergedListing.prefixOf(list);
-        boolean onlyAsksForTheBucket = list.takesAnyEntry() && prefix.indexOf('/') == prefix.length() - 1;
-        return !onlyAsksForTheBucket && drafts.keySet().stream().anyMatch(key -> key.startsWith(prefix));
+        return !list.asksOnlyForItsBucket() && drafts.keySet().stream().anyMatch(key -> key.startsWith(prefix));
     }
 
     /** Whether {@link #locate} is needed for this read. Otherwise it is of a committed version. */

@@ -70,7 +70,7 @@ public final class ReadSet {
         return hasListed;
     }
 
-    /** Whether a listing has shown it names, or that there are none. */
+    /** Whether a listing has shown it names, or whether there are any. */
     public boolean hasPages() {
         return !pages.isEmpty();
     }
@@ -108,12 +108,12 @@ public final class ReadSet {
         return found;
     }
 
-    /** @param isShown whether the function will be shown the names */
-    EffectAnswer list(Effect.List list, boolean isShown, CommittedObjects committed) {
+    /** @param isProbe whether the function will be shown no names */
+    EffectAnswer list(Effect.List list, boolean isProbe, CommittedObjects committed) {
         hasListed = true;
         EffectAnswer answer = committed.list(list);
-        if (isShown && answer instanceof EffectAnswer.Listing listing) {
-            add(ShownPage.of(list, listing));
+        if (!list.asksOnlyForItsBucket() && answer instanceof EffectAnswer.Listing listing) {
+            add(ShownPage.of(list, isProbe, listing));
         }
         return answer;
     }

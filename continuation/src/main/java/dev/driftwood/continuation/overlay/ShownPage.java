@@ -11,22 +11,25 @@ import java.util.UUID;
 
 /** What one listing showed of the committed objects. A run may list very many, so each key is kept only as a hash. */
 record ShownPage(ListedPage page) {
-    static ShownPage of(Effect.List list, EffectAnswer.Listing listing) {
+    static ShownPage of(Effect.List list, boolean isProbe, EffectAnswer.Listing listing) {
         var page = ListedPage.newBuilder()
                 .setPrefix(list.prefix())
                 .setAfter(list.after())
                 .setLimit(list.limit())
-                .setAsFolder(list.asFolder());
+                .setAsFolder(list.asFolder())
+                .setIsProbe(isProbe);
         if (list.asFolder()) {
             listing.entries().stream()
-                    .map(entry -> nameIn(list.prefix(), entry.key()))
+                    .map(entry -> isProbe ? entry.key() : nameIn(list.prefix(), entry.key()))
                     .distinct()
                     .forEach(name -> page.addKeyHashes(hashOf(name)));
         } else {
             listing.entries()
                     .forEach(entry -> page.addKeyHashes(hashOf(entry.key())).addVersions(entry.version()));
         }
-        if (listing.entries().size() == list.limit()) {
+        // A folder that exists by a grant hides what is in it.
+        boolean isPartial = isProbe && listing.entries().stream().anyMatch(entry -> entry.version() == 0);
+        if (isPartial || listing.entries().size() == list.limit()) {
             page.setLast(listing.entries().getLast().key());
         }
         return new ShownPage(page.build());
@@ -40,10 +43,16 @@ record ShownPage(ListedPage page) {
     boolean covers(String key) {
         return key.startsWith(MergedListing.prefixOf(question()))
                 && BY_UTF8.compare(key, page.getAfter()) > 0
-                && (!page.hasLast() || BY_UTF8.compare(key, page.getLast()) <= 0)
-                && (!page.getAsFolder()
-                        || key.lastIndexOf('/') < page.getPrefix().length())
-                && !(page.getAsFolder() && key.equals(page.getPrefix()));
+                && (!page.hasLast() || (!page.getIsProbe() && BY_UTF8.compare(key, page.getLast()) <= 0))
+                && !isInAShownFolder(key);
+    }
+
+    private boolean isInAShownFolder(String key) {
+        String name = nameIn(page.getPrefix(), key);
+        return page.getAsFolder()
+                && !page.getIsProbe()
+                && name.endsWith("/")
+                && page.getKeyHashesList().contains(hashOf(name));
     }
 
     /** For a key that it covers. */
@@ -56,10 +65,14 @@ record ShownPage(ListedPage page) {
 
     /** @param now a later answer to its question */
     boolean isOutdatedBy(EffectAnswer now) {
-        return !(now instanceof EffectAnswer.Listing listing && showsTheSameAs(of(question(), listing).page));
+        return !(now instanceof EffectAnswer.Listing listing
+                && showsTheSameAs(of(question(), page.getIsProbe(), listing).page));
     }
 
     private boolean showsTheSameAs(ListedPage other) {
+        if (question().takesAnyEntry()) {
+            return page.getKeyHashesCount() == other.getKeyHashesCount();
+        }
         return page.getKeyHashesList().equals(other.getKeyHashesList())
                 && page.getVersionsList().equals(other.getVersionsList());
     }

@@ -124,6 +124,29 @@ class OverlayTest {
         assertThat(objects.commit(overlay.commits(SUCCESS))).isFalse();
     }
 
+    @ParameterizedTest
+    @CsvSource({"1, b/d/0", "1, b/d/sub/0", "2, b/d/0", "1000, b/d/sub/0"})
+    void aFolderThatWasFoundEmptyCoversEveryKeyInIt(int limit, String key) {
+        var _ = run.answer(new Effect.List("b/d/", "", limit, true));
+
+        objects.put(key, new byte[1]);
+        var _ = run.answer(put(key, ALWAYS));
+
+        assertThat(run.commit(SUCCESS)).isFalse();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"b/d/old, true", "b/elsewhere, false"})
+    void aLockGuardsWhetherAFolderExistsAndNoMore(String earlier, boolean commits) {
+        objects.put(earlier, new byte[1]);
+        var _ = run.answer(put("b/lock", new Condition.IfAbsent()));
+        var _ = run.answer(Effect.List.anyIn("b/d/"));
+
+        objects.put("b/d/new", new byte[1]);
+
+        assertThat(run.commit(SUCCESS)).isEqualTo(commits);
+    }
+
     @Test
     void whatIsOnlyReadIsNotCheckedWithoutALock() {
         var _ = run.answer(new Effect.Open("b/source"));

@@ -114,7 +114,7 @@ record OverlaidEffects(Attempt attempt, Grants grants, StoreEffects store) imple
 
         @Override
         public EffectAnswer list(Effect.List list) {
-            if (!(effect instanceof Effect.List asked && asked.isProbe())) {
+            if (!list.asksOnlyForItsBucket()) {
                 of.attempt.turns().beforeListing(list.prefix(), of.store);
             }
             return of.store.list(list, of.grants);
