@@ -76,7 +76,8 @@ public record StartUpSnapshot(MappedBytes image, Optional<String> problem) {
                         .setPages(
                                 Pages.newBuilder().setMemoryBytes(run.getPages().getMemoryBytes()))
                         .clearLimits()
-                        .clearCpuNanos().clearExcusedNanos());
+                        .clearCpuNanos()
+                        .clearExcusedNanos());
         try {
             // Messages merge when they are concatenated.
             return MappedBytes.writtenBy(out -> {
