@@ -95,9 +95,10 @@ class EverydayUseTest {
 
         ExternalCommand fetch = ExternalCommand.of("curl", "--silent", url.out().strip());
         assertThat(fetch.run()).as("%s", url).isEqualTo("cbf43926");
-        var put = Terminal.command(
-                "put", "notes/forbidden", Checkout.root().resolve("LICENSE").toString());
-        assertThat(TERMINAL.run(put, Map.of("DRIFTWOOD_TOKEN", key.path("token").asText()))
+        var forTheOwner = Terminal.command("key", "list");
+        assertThat(TERMINAL.run(
+                                forTheOwner,
+                                Map.of("DRIFTWOOD_TOKEN", key.path("token").asText()))
                         .status())
                 .as("a key's token counts without --url too")
                 .isNotZero();
