@@ -15,3 +15,5 @@ The mark is an attribute of the version, so any node sees it. A copy to another 
 
 It costs these two tools a look-up for each single delete, and a refusal if they really mean to delete what they changed within two minutes. The window is measured from the version's date, so between nodes whose clocks
 differ by more than that the delete goes through. A program that sends the two requests through an SDK gets what it asks for. `SelfCopyTest` shows it.
+
+A test of this fix found that s5cmd sends `REPLACE` in every move. It names only its SDK, so all programs on version 1 of the SDK for Go are guarded, in batches too. Other tools that move so would have to be added.

@@ -67,7 +67,7 @@ final class DeleteOperations {
         return written.version() == 0 ? response : response.with(ObjectHeaders.VERSION, written.version());
     }
 
-    Response many(String bucket, Request request, Caller caller) throws IOException {
+    Response many(String bucket, Request request, Caller caller, Instant now) throws IOException {
         long mostItems = request.length() < 0 ? MAX_BATCH : Math.min(MAX_BATCH, request.length() / SHORTEST_ITEM_BYTES);
         try (var _ = XmlRequest.admit(
                 storage.acrossShards(), request, mostItems * ITEM_BYTES + bytesWhileDeleting(mostItems))) {
@@ -78,7 +78,7 @@ final class DeleteOperations {
             var result = XmlDocument.of("DeleteResult");
             batch.items().stream()
                     .gather(Gatherers.mapConcurrent(
-                            CONCURRENCY, item -> tryDelete(bucket, item, quiet, caller, deadline)))
+                            CONCURRENCY, item -> tryDelete(bucket, item, quiet, caller, request, now, deadline)))
                     .forEachOrdered(answer -> answer.accept(result));
             return result.toResponse();
         }
@@ -86,13 +86,22 @@ final class DeleteOperations {
 
     /** Returns what adds the key's answer to the reply. */
     private Consumer<XmlDocument> tryDelete(
-            String bucket, Map<String, String> item, boolean quiet, Caller caller, Deadline deadline) {
+            String bucket,
+            Map<String, String> item,
+            boolean quiet,
+            Caller caller,
+            Request request,
+            Instant now,
+            Deadline deadline) {
         String etag = item.get("ETag");
         Condition condition = etag == null ? Condition.ALWAYS : Preconditions.matching(etag);
         try {
             ObjectName name = ObjectName.of(bucket, item.getOrDefault("Key", ""));
             caller.requireWrite(name.toString());
             OptionalLong id = VersionIds.parse(Optional.ofNullable(item.get("VersionId")));
+            if (id.isEmpty() && etag == null) {
+                new SelfMoveGuard(storage.store()).admitDeleteInBatch(name, request, now, deadline);
+            }
             WriteResult.Written written =
                     delete(name, Preconditions.permitted(condition, name, caller), id, caller, deadline);
             return quiet ? _ -> {} : result -> addDeleted(result, item, written);

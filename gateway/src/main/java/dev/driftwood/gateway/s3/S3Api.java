@@ -220,7 +220,7 @@ public final class S3Api implements Api {
             case LIST_OBJECTS -> listings.version1(bucket, request.target());
             case LIST_OBJECTS_V2 -> listings.version2(bucket, request.target());
             case LIST_OBJECT_VERSIONS -> listings.objectVersions(bucket, request.target(), caller);
-            case DELETE_OBJECTS -> deletes.many(bucket, request, caller);
+            case DELETE_OBJECTS -> deletes.many(bucket, request, caller, clock.instant());
             case GET_OBJECT, HEAD_OBJECT -> downloads.serve(resource.object(), request, caller);
             case GET_OBJECT_TAGGING -> TagOperations.get(open(resource, request, caller));
             case PUT_OBJECT_TAGGING -> tags.put(resource.object(), request, caller);

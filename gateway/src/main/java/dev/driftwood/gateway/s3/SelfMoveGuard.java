@@ -29,6 +29,9 @@ record SelfMoveGuard(ObjectStore store) {
     /** How version 2 of the AWS CLI names its command, in its later and its earlier releases. */
     private static final Pattern MOVE_COMMAND = Pattern.compile("\\bcommand[#/]s3\\.mv\\b");
 
+    /** s5cmd names only its SDK. */
+    private static final String S5CMD = "aws-sdk-go/1.";
+
     /** The attributes for the version that a copy onto itself makes. */
     static Map<String, String> admitCopy(Request request) throws RequestFailure {
         if (MOVE_COMMAND.matcher(request.header("User-Agent").orElse("")).find()) {
@@ -48,7 +51,14 @@ record SelfMoveGuard(ObjectStore store) {
             throw ErrorCode.INVALID_REQUEST.because(
                     "This tool has just copied the object onto itself, and a move onto itself would delete the object."
                             + " It is kept, with its new metadata. To delete it, wait " + WINDOW.toMinutes()
-                            + " minutes, or use DeleteObjects.");
+                            + " minutes, or use another tool.");
+        }
+    }
+
+    /** Only s5cmd ends a move with a batch. The others send one to empty a folder. */
+    void admitDeleteInBatch(ObjectName name, Request request, Instant now, Deadline deadline) throws RequestFailure {
+        if (silentMoverOf(request).equals(S5CMD)) {
+            admitDelete(name, request, now, deadline);
         }
     }
 
@@ -73,6 +83,9 @@ record SelfMoveGuard(ObjectStore store) {
         String agent = request.header("User-Agent").orElse("");
         if (agent.isEmpty() && request.header("Authorization").orElse("").startsWith("AWS")) {
             return "s3cmd";
+        }
+        if (agent.startsWith(S5CMD)) {
+            return S5CMD;
         }
         return agent.startsWith("aws-cli/1.") ? "aws-cli/1" : "";
     }

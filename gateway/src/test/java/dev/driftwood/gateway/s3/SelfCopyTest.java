@@ -117,7 +117,11 @@ class SelfCopyTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"User-Agent, aws-cli/1.45.11, 400", "Authorization, AWS4-HMAC-SHA256, 400", "User-Agent, s3fs/1.90, 204"
+    @CsvSource({
+        "User-Agent, aws-cli/1.45.11, 400",
+        "User-Agent, aws-sdk-go/1.44.298, 400",
+        "Authorization, AWS4-HMAC-SHA256, 400",
+        "User-Agent, s3fs/1.90, 204"
     })
     void aToolThatDoesNotSayWhenItMovesIsRefusedTheDeleteThatFollows(String header, String value, int status)
             throws IOException {
