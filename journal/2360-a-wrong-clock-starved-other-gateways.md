@@ -11,6 +11,9 @@
 
 The request carries that clock's offset from its date. A stored request has none, so its rounds keep their names.
 
+With the clock 60 s behind, the two clients of that gateway then had 21 calls served and the four others 43, each within 1.2 s. With it ahead, no call was refused or failed, but that gateway's calls took 3.7 s.
+They had their turns, and were stopped while they computed, and run again by their homes. We think that libfaketime moves the clock of a thread's CPU time too, and did not confirm it.
+
 **Test.** `RankClockTest`.
 
 **Cost.** One field in a stored request, the call `rank.exchange`, and one such message a second from each node, over the connections by which the map spreads.
