@@ -123,6 +123,7 @@ class RealProgramsTest {
     private static List<String> writtenKeys(Result result) {
         return result.effects().stream()
                 .filter(Effect.Mutation.class::isInstance)
+                .filter(write -> !(write instanceof Effect.Delete delete && delete.isOfUnsavedFile()))
                 .map(Effect::key)
                 .toList();
     }
