@@ -91,13 +91,10 @@ static AVFrame *decode_next(clip *self, const framing *framing, wanted_frame tim
   return decode_until(&self->decoding, times->pts, framing);
 }
 
-// The plan is made for square pixels, as a player shows them, and then put back into stored ones. `frame` may be NULL.
-static resizing plan_for(const container *file, AVFrame *frame, const framing *framing) {
-  AVRational shape = av_guess_sample_aspect_ratio(file->demuxer, file->track, frame);
-  double stretch = shape.num > 0 ? av_q2d(shape) : 1;
-  int width = frame != NULL ? frame->width : file->track->codecpar->width;
-  int height = frame != NULL ? frame->height : file->track->codecpar->height;
-  resizing plan = plan_resizing(width * stretch, height, track_orientation(file->track), framing);
+// The plan is made for square pixels, as a player shows them, and then put back into stored ones.
+static resizing plan_for(const container *file, frame_shape shape, const framing *framing) {
+  double stretch = av_q2d(shape.pixel);
+  resizing plan = plan_resizing(shape.width * stretch, shape.height, track_orientation(file->track), framing);
   plan.x = (span){plan.x.start / stretch, plan.x.end / stretch};
   return plan;
 }
@@ -124,22 +121,22 @@ bool clip_next(clip *self, const framing *framing, clip_frame *result) {
   if (frame == NULL) return false;
   result->at_ms = times[0].at_ms;
   result->duration_ms = FFMAX(1, times[1].at_ms - (self->frames_given == 0 ? self->at_ms : result->at_ms));
-  resizing plan = with_first_size(self, plan_for(&self->file, frame, framing));
+  resizing plan = with_first_size(self, plan_for(&self->file, shape_of_frame(&self->file, frame), framing));
   result->picture = frame_to_picture(&self->file, frame, alpha_of(self, frame), plan);
   av_frame_free(&frame);
   picture_turn_upright(&result->picture, track_orientation(self->file.track));
   return true;
 }
 
-static resizing plan_for_planes(const container *file, AVFrame *frame, const framing *framing) {
-  resizing plan = plan_for(file, frame, framing);
+static resizing plan_for_planes(const container *file, frame_shape shape, const framing *framing) {
+  resizing plan = plan_for(file, shape, framing);
   plan.width = FFMAX(LEAST_PLANES_SIDE, plan.width / 2 * 2);
   plan.height = FFMAX(LEAST_PLANES_SIDE, plan.height / 2 * 2);
   return plan;
 }
 
-frame_size clip_planes_size(const container *file, int max_side) {
-  resizing plan = plan_for_planes(file, NULL, &(framing){.max_side = max_side});
+frame_size clip_planes_size(const container *file, frame_shape shape, int max_side) {
+  resizing plan = plan_for_planes(file, shape, &(framing){.max_side = max_side});
   return track_orientation(file->track).transpose ? (frame_size){plan.height, plan.width} : (frame_size){plan.width, plan.height};
 }
 
@@ -149,7 +146,7 @@ bool clip_next_planes(clip *self, const framing *framing, clip_planes *result) {
   if (frame == NULL) return false;
   result->start = times[0].at_ticks;
   result->end = times[1].at_ticks;
-  resizing plan = with_first_size(self, plan_for_planes(&self->file, frame, framing));
+  resizing plan = with_first_size(self, plan_for_planes(&self->file, shape_of_frame(&self->file, frame), framing));
   frame_to_planes(&self->file, frame, alpha_of(self, frame), plan, &self->recolouring, result->planes);
   av_frame_free(&frame);
   for (int c = 0; c < RGB; c++) picture_turn_upright(&result->planes[c], track_orientation(self->file.track));

@@ -3,6 +3,7 @@
 // Times count from the clip's first frame. A frame is the one that was asked for, or else the function fails.
 #pragma once
 
+#include "clip/frame_shape.h"
 #include "clip/timeline.h"
 
 typedef struct clip clip;
@@ -49,5 +50,5 @@ typedef struct {
   int width, height;
 } frame_size;
 
-// The size that such a frame will have, as far as the header tells.
-frame_size clip_planes_size(const container *file, int max_side);
+// The size that such a frame will have.
+frame_size clip_planes_size(const container *file, frame_shape shape, int max_side);

@@ -22,7 +22,7 @@ static const uint8_t *next_unit(const AVPacket *packet, const uint8_t *from) {
   return NULL;
 }
 
-static const uint8_t *first_unit(const AVPacket *packet, bool is_wanted(const uint8_t *)) {
+const uint8_t *first_unit(const AVPacket *packet, bool is_wanted(const uint8_t *)) {
   const uint8_t *unit = packet->data;
   while ((unit = next_unit(packet, unit)) != NULL && !is_wanted(unit)) continue;
   return unit;

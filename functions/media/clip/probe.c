@@ -3,6 +3,7 @@
 #include "clip/alpha.h"
 #include "clip/broadcast.h"
 #include "clip/container.h"
+#include "clip/frame_shape.h"
 #include "clip/joins.h"
 
 // Enough for a parser to see a few frames of MP3 or ADTS, whose files have no header.
@@ -30,10 +31,10 @@ static const char *codec_of(const AVStream *track) {
   return avcodec_descriptor_get(codec) == NULL ? "unknown" : avcodec_get_name(codec);
 }
 
-static void describe_video(clip_info *info, const container *file, AVStream *track) {
-  AVRational shape = av_guess_sample_aspect_ratio(file->demuxer, track, NULL);
-  int width = track->codecpar->width, height = track->codecpar->height;
-  if (shape.num > 0) width = FFMIN(INT_MAX, av_rescale(width, shape.num, shape.den));
+static void describe_video(clip_info *info, container *file) {
+  frame_shape shape = read_frame_shape(file);
+  const AVStream *track = file->track;
+  int width = FFMIN(INT_MAX, av_rescale(shape.width, shape.pixel.num, shape.pixel.den)), height = shape.height;
   bool is_sideways = track_orientation(track).transpose;
   info->video_codec = codec_of(track);
   info->has_alpha = track_has_alpha(track);
@@ -118,7 +119,6 @@ clip_info clip_probe(reader source) {
   container_select(&file, video ?: sound);
 
   clip_info info = {.duration_ms = container_is(&file, "matroska") && begins_late(&file) ? 0 : container_declared_ms(&file)};
-  if (video != NULL) describe_video(&info, &file, video);
   if (sound != NULL) {
     info.sound_codec = codec_of(sound);
     info.sample_rate = sound->codecpar->sample_rate;
@@ -139,6 +139,7 @@ clip_info clip_probe(reader source) {
   } else if (info.duration_ms == 0) {
     info.duration_ms = container_measure_ms(&file);
   }
+  if (file.track->codecpar->codec_type == AVMEDIA_TYPE_VIDEO) describe_video(&info, &file);
   container_close(&file);
   return info;
 }

@@ -42,15 +42,16 @@ buffer list_variants(timeline *clip, segments keyframes, int max_side, int64_t v
   buffer text = {0};
   buffer_print(&text, "#EXTM3U\n#EXT-X-VERSION:3\n#EXT-X-INDEPENDENT-SEGMENTS\n");
   segments copied = segments_to_copy(clip, keyframes);
+  frame_shape shape = read_frame_shape(clip->file);
   const AVCodecParameters *codec = clip->file->track->codecpar;
   variant latest = {.bits_per_second = INT64_MAX};
-  if (copied.count > 0 && FFMAX(codec->width, codec->height) <= (max_side ?: MAX_MOVIE_SIDE)) {
-    latest = (variant){COPIED_VARIANT, codec->width, codec->height, peak_bits_per_second(copied), codec->extradata + 1};
+  if (copied.count > 0 && FFMAX(shape.width, shape.height) <= (max_side ?: MAX_MOVIE_SIDE)) {
+    latest = (variant){COPIED_VARIANT, shape.width, shape.height, peak_bits_per_second(copied), codec->extradata + 1};
     add_variant(&text, latest, has_sound, version);
   }
   for (size_t i = 0; i < FF_ARRAY_ELEMS(LADDER); i++) {
     int side = FFMIN(LADDER[i], max_side ?: USUAL_MAX_SIDE);
-    frame_size size = clip_planes_size(clip->file, side);
+    frame_size size = clip_planes_size(clip->file, shape, side);
     variant next = {side, size.width, size.height, h264_bits_per_second(size.width, size.height), HIGH_PROFILE_AT_LEVEL_4};
     // A variant is of use only if it is smaller than the one before it, and needs clearly fewer bits.
     if (next.width == latest.width || next.bits_per_second * 5 / 4 > latest.bits_per_second) continue;

@@ -2,6 +2,7 @@
 
 #include "clip/descriptions.h"
 #include "clip/frame_header.h"
+#include "clip/frame_shape.h"
 #include "picture/tone_mapping.h"
 
 enum { USUAL_MS = 2000, SHORTEST_MS = 1500, SHORTEST_LAST_MS = 500 };
@@ -86,9 +87,13 @@ static bool is_playable(AVStream *track) {
   }
   int profile = codec->extradata[PROFILE_AT];
   orientation turn = track_orientation(track);
-  AVRational shape = track->sample_aspect_ratio;
   return (profile == BASELINE || profile == MAIN || profile == HIGH) && !turn.mirror_x && !turn.mirror_y && !turn.transpose &&
-         (shape.num == 0 || shape.num == shape.den) && !needs_tone_mapping(codec->color_primaries, codec->color_trc);
+         !needs_tone_mapping(codec->color_primaries, codec->color_trc);
+}
+
+static bool has_square_pixels(container *file) {
+  AVRational pixel = read_frame_shape(file).pixel;
+  return pixel.num == pixel.den;
 }
 
 // An encoder closes all of its groups of pictures or none, so one keyframe after the first tells.
@@ -106,7 +111,7 @@ segments segments_to_copy(timeline *clip, segments keyframes) {
   int64_t video_ms = av_rescale_q(track->duration, track->time_base, (AVRational){1, 1000});
   bool fits = longest_segment_ms(copied) <= LONGEST_COPIED_MS && video_ms > clip->declared_ms - SHORTEST_LAST_MS;
   for (int i = 0; i < copied.count; i++) fits &= copied.cuts[i + 1].bytes_before - copied.cuts[i].bytes_before <= MOST_COPIED_BYTES;
-  if (fits && can_start_at_each_keyframe(clip->file, copied)) return copied;
+  if (fits && has_square_pixels(clip->file) && can_start_at_each_keyframe(clip->file, copied)) return copied;
   free(copied.cuts);
   return (segments){0};
 }

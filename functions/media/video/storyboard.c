@@ -12,8 +12,9 @@ enum { USUAL_FRAME_MS = 33, LONGEST_USUAL_GROUP_MS = 10000 };
 
 static int64_t divide_up(int64_t total, int64_t each) { return (total + each - 1) / each; }
 
-storyboard_layout storyboard_lay_out(const container *file, segments keyframes, int max_side) {
-  storyboard_layout self = {keyframes.cuts[keyframes.count].at_ms, .tile = clip_planes_size(file, max_side), .max_side = max_side};
+storyboard_layout storyboard_lay_out(container *file, segments keyframes, int max_side) {
+  frame_shape shape = read_frame_shape(file);
+  storyboard_layout self = {keyframes.cuts[keyframes.count].at_ms, .tile = clip_planes_size(file, shape, max_side), .max_side = max_side};
   self.tile_ms = FFMAX(SHORTEST_TILE_MS, 1000 * divide_up(self.length_ms, MOST_TILES * INT64_C(1000)));
   self.tiles = divide_up(self.length_ms, self.tile_ms);
   int64_t group_ms = FFMIN(longest_segment_ms(keyframes), LONGEST_USUAL_GROUP_MS);

@@ -11,7 +11,7 @@ typedef struct {
   int max_side;
 } storyboard_layout;
 
-storyboard_layout storyboard_lay_out(const container *file, segments keyframes, int max_side);
+storyboard_layout storyboard_lay_out(container *file, segments keyframes, int max_side);
 
 // Its links are like those of video/playlists.h.
 buffer storyboard_cues(storyboard_layout layout, int64_t version);

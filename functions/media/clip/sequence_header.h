@@ -1,0 +1,12 @@
+// Reads the shape of frames from the headers that begin a sequence of them. FFmpeg tells it only through its decoders, which `probe`
+// does not hold. Each function changes what the header states, and returns false if there is none among the bytes.
+#pragma once
+
+#include "clip/frame_shape.h"
+
+bool read_h264_shape(const AVPacket *bytes, frame_shape *shape);
+
+// Also for MPEG-1.
+bool read_mpeg2_shape(const AVPacket *bytes, frame_shape *shape);
+
+bool read_mpeg4_shape(const AVPacket *bytes, frame_shape *shape);
