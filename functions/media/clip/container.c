@@ -236,18 +236,22 @@ static bool is_cut_avi(container *self) {
   return at > self->stream.end;
 }
 
-bool container_read(container *self, AVPacket *packet) {
+// The next packet of the selected track or of the other one.
+static bool read_either(container *self, const AVStream *other, AVPacket *packet) {
   bool is_mp4 = container_is(self, "mov"), is_avi = container_is(self, "avi");
   do {
     av_packet_unref(packet);
     int status = av_read_frame(self->demuxer, packet);
     if (status == AVERROR_EOF && !(is_mp4 && is_cut_mp4(self)) && !(is_avi && is_cut_avi(self))) return false;
     container_check(self, status);
-  } while (packet->stream_index != self->track->index || packet->size == 0 || FFMAX(0, packet->pos) < self->sought_position);
+  } while ((packet->stream_index != self->track->index && packet->stream_index != other->index) || packet->size == 0 ||
+           FFMAX(0, packet->pos) < self->sought_position);
   self->sought_position = 0;
   if ((is_mp4 || is_avi) && (packet->flags & AV_PKT_FLAG_CORRUPT)) reader_fail_truncated(&self->source);
   return true;
 }
+
+bool container_read(container *self, AVPacket *packet) { return read_either(self, self->track, packet); }
 
 void container_peek(container *self, int64_t at, uint8_t *to, int count) {
   memset(to, 0, count);
@@ -266,17 +270,23 @@ int64_t container_declared_ms(const container *self) {
   return longest > 0 || self->demuxer->duration <= 0 ? longest : av_rescale(self->demuxer->duration, 1000, AV_TIME_BASE);
 }
 
-int64_t container_measure_ms(container *self) {
+time_span container_measure(container *self) {
+  AVStream *sound = container_find_track(self, AVMEDIA_TYPE_AUDIO, NULL) ?: self->track;
+  sound->discard = AVDISCARD_DEFAULT;
   AVPacket *packet = av_packet_alloc();
-  int64_t first = INT64_MAX, end = INT64_MIN;
-  while (container_read(self, packet)) {
+  time_span span = {INT64_MAX, INT64_MIN};
+  while (read_either(self, sound, packet)) {
     if (packet->pts == AV_NOPTS_VALUE) continue;
-    first = FFMIN(first, packet->pts);
-    end = FFMAX(end, av_sat_add64(packet->pts, packet->duration));
+    AVRational unit = self->demuxer->streams[packet->stream_index]->time_base;
+    span.start_us = FFMIN(span.start_us, av_rescale_q(packet->pts, unit, AV_TIME_BASE_Q));
+    span.end_us = FFMAX(span.end_us, av_rescale_q(av_sat_add64(packet->pts, packet->duration), unit, AV_TIME_BASE_Q));
   }
   av_packet_free(&packet);
-  return first > end ? 0 : av_rescale_q(av_sat_sub64(end, first), self->track->time_base, (AVRational){1, 1000});
+  container_select(self, self->track);
+  return span;
 }
+
+int64_t span_ms(time_span span) { return av_rescale(FFMAX(0, av_sat_sub64(span.end_us, span.start_us)), 1, 1000); }
 
 const uint8_t *track_side_data(const AVStream *track, enum AVPacketSideDataType type) {
 #if LIBAVFORMAT_VERSION_MAJOR < 61

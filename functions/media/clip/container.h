@@ -76,8 +76,16 @@ void container_peek(container *self, int64_t at, uint8_t *to, int count);
 // How long the header says that the longest track lasts, or 0 if it does not say.
 int64_t container_declared_ms(const container *self);
 
-// A browser's recorder, or a program that wrote to a pipe, never went back to put the length in the header. This reads the rest of the selected track.
-int64_t container_measure_ms(container *self);
+// On the clock that a clip's tracks share.
+typedef struct {
+  int64_t start_us, end_us;
+} time_span;
+
+int64_t span_ms(time_span span);
+
+// A browser's recorder, or a program that wrote to a pipe, never went back to put the length in the header. This reads the rest of
+// the selected track, and of the sound, which may outlast it.
+time_span container_measure(container *self);
 
 // A block of the track's side data, or NULL.
 const uint8_t *track_side_data(const AVStream *track, enum AVPacketSideDataType type);

@@ -137,7 +137,7 @@ clip_info clip_probe(reader source) {
   } else if (is_broadcast(&file)) {
     info.duration_ms = broadcast_measure(&file).ms;
   } else if (info.duration_ms == 0) {
-    info.duration_ms = container_measure_ms(&file);
+    info.duration_ms = span_ms(container_measure(&file));
   }
   if (file.track->codecpar->codec_type == AVMEDIA_TYPE_VIDEO) describe_video(&info, &file);
   container_close(&file);

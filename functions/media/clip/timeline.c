@@ -296,6 +296,10 @@ static bool seek_and_read_through(timeline *self, excerpt *excerpt, int64_t firs
 static int64_t find_end_ms(const timeline *self, const excerpt *excerpt, int64_t at_ms) {
   if (self->has_clock_jumped) broadcast_fail_joined(self->file);
   int64_t end_ms = self->declared_ms;
+  if (end_ms == 0 && excerpt->packet_count > 0 && container_find_track(self->file, AVMEDIA_TYPE_AUDIO, NULL) != NULL) {
+    container_seek(self->file, excerpt->packets[0]->pts);
+    end_ms = span_ms((time_span){self->start_us, container_measure(self->file).end_us});
+  }
   for (int i = 0; i < excerpt->packet_count && !is_cut_up(self); i++) {
     const AVPacket *packet = excerpt->packets[i];
     if (is_visible(packet)) end_ms = FFMAX(end_ms, in_milliseconds(self, packet->pts + packet->duration - self->start));

@@ -307,14 +307,29 @@ static void open_decoder(sound *self) {
   self->converter = swr_alloc();
 }
 
-sound *sound_open(reader source) {
+static void release(sound *self) {
+  free(self->edits.pieces);
+  swr_free(&self->converter);
+  av_frame_free(&self->block);
+  av_frame_free(&self->decoded);
+  av_packet_free(&self->packet);
+  avcodec_free_context(&self->decoder);
+  container_close(&self->file);
+  free(self->silence);
+  free(self);
+}
+
+sound *sound_open_unless_empty(reader source) {
   sound *self = dw_alloc(sizeof *self);
   container_open(&self->file, source, "WAV, FLAC, MP3, AAC, Ogg, AIFF, CAF, AC-3, AMR or a clip");
   open_decoder(self);
   self->block_start = UNKNOWN;
 
   // Only the first samples tell for sure where the track begins, and at which rate: AAC's header may give half of it.
-  if (!decode(self)) dw_fail("bad_media", "%s is truncated, or holds no sound", source.key);
+  if (!decode(self)) {
+    release(self);
+    return NULL;
+  }
   require_usual_format(self);
   self->rate = self->decoded->sample_rate;
   self->channels = FFMIN(self->decoded->ch_layout.nb_channels, STEREO);
@@ -327,6 +342,12 @@ sound *sound_open(reader source) {
     self->block_start = frames_in(self, self->origin);
     self->origin = 0;
   }
+  return self;
+}
+
+sound *sound_open(reader source) {
+  sound *self = sound_open_unless_empty(source);
+  if (self == NULL) dw_fail("bad_media", "%s is truncated, or holds no sound", source.key);
   return self;
 }
 
@@ -428,14 +449,6 @@ sound_block sound_next(sound *self) {
 int64_t sound_close(sound *self) {
   int64_t given = is_cut_up(self) ? self->shown - self->shown_start : self->position - self->start;
   int64_t decoded_ms = (given * 1000 + self->rate / 2) / self->rate;
-  free(self->edits.pieces);
-  swr_free(&self->converter);
-  av_frame_free(&self->block);
-  av_frame_free(&self->decoded);
-  av_packet_free(&self->packet);
-  avcodec_free_context(&self->decoder);
-  container_close(&self->file);
-  free(self->silence);
-  free(self);
+  release(self);
   return decoded_ms;
 }

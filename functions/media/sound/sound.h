@@ -12,8 +12,9 @@ typedef struct {
   int frames;
 } sound_block;
 
-// Takes over the reader. One excerpt must then be chosen.
+// Takes over the reader. One excerpt must then be chosen. A track without a sample fails the first call, and gives NULL in the second.
 sound *sound_open(reader source);
+sound *sound_open_unless_empty(reader source);
 
 // Times count from the track's first sample. The excerpt ends early if the track does. The first call fails the function if
 // nothing is left of it then.

@@ -8,6 +8,7 @@
 #include <libswresample/swresample.h>
 
 #include "io/ffmpeg.h"
+#include "sound/decoders.h"
 #include "sound/sound.h"
 
 enum { PACKET_FRAMES = 1024, LEAD_FRAMES = 6 * PACKET_FRAMES, TAIL_FRAMES = 3 * PACKET_FRAMES };
@@ -64,12 +65,29 @@ static AVFrame *decode_range(sound *source, AVCodecContext *encoder, int64_t fir
   return range;
 }
 
+static sound *open_sound(const timeline *video) {
+  if (container_find_track(video->file, AVMEDIA_TYPE_AUDIO, NULL) == NULL) return NULL;
+  return sound_open_unless_empty(reader_share(&video->file->source));
+}
+
+bool lacks_sound_decoder(const timeline *video) {
+  const AVStream *track = container_find_track(video->file, AVMEDIA_TYPE_AUDIO, find_sound_decoder);
+  return track != NULL && find_sound_decoder(track->codecpar->codec_id) == NULL;
+}
+
+bool segments_have_sound(const timeline *video) {
+  sound *source = lacks_sound_decoder(video) ? NULL : open_sound(video);
+  if (source == NULL) return false;
+  sound_close(source);
+  return true;
+}
+
 static int64_t next_packet_start(int64_t frame) { return (frame + PACKET_FRAMES - 1) / PACKET_FRAMES * PACKET_FRAMES; }
 
 // A packet begins at `origin`, which is the result's time zero. A decoder needs the packet before it too.
 static coded_track encode(const timeline *video, int64_t origin, int64_t start, int64_t end) {
-  if (container_find_track(video->file, AVMEDIA_TYPE_AUDIO, NULL) == NULL) return (coded_track){0};
-  sound *source = sound_open(reader_share(&video->file->source));
+  sound *source = open_sound(video);
+  if (source == NULL) return (coded_track){0};
   AVCodecContext *encoder = new_encoder(source);
   int rate = encoder->sample_rate;
   int64_t kept_start = start == origin ? -PACKET_FRAMES : next_packet_start(av_rescale(start - origin, rate, TICKS_PER_SECOND));
@@ -108,4 +126,6 @@ coded_track aac_of_excerpt(const timeline *video, int64_t start, int64_t end) {
   return track;
 }
 
-coded_track aac_of_segment(const timeline *video, int64_t start, int64_t end) { return encode(video, 0, start, end); }
+coded_track aac_of_segment(const timeline *video, int64_t start, int64_t end) {
+  return lacks_sound_decoder(video) ? (coded_track){0} : encode(video, 0, start, end);
+}

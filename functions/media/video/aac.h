@@ -11,4 +11,8 @@ coded_track aac_of_excerpt(const timeline *video, int64_t start, int64_t end);
 // For a segment of a stream. The packets keep the clip's times, and follow on from those of the segment before without a gap.
 coded_track aac_of_segment(const timeline *video, int64_t start, int64_t end);
 
+// A stream leaves out sound that it has no decoder for, and its playlist says so. A file of its own fails.
+bool lacks_sound_decoder(const timeline *video);
+bool segments_have_sound(const timeline *video);
+
 enum { AAC_BITS_PER_CHANNEL_SECOND = 64000 };

@@ -38,9 +38,10 @@ static void add_variant(buffer *text, variant added, bool has_sound, int64_t ver
 
 buffer list_variants(timeline *clip, segments keyframes, int max_side, int64_t version) {
   static const uint8_t HIGH_PROFILE_AT_LEVEL_4[] = {100, 0, 40};
-  bool has_sound = container_find_track(clip->file, AVMEDIA_TYPE_AUDIO, NULL) != NULL;
+  bool has_sound = segments_have_sound(clip);
   buffer text = {0};
   buffer_print(&text, "#EXTM3U\n#EXT-X-VERSION:3\n#EXT-X-INDEPENDENT-SEGMENTS\n");
+  if (lacks_sound_decoder(clip)) buffer_print(&text, "# The sound is left out, since this build has no decoder for it.\n");
   segments copied = segments_to_copy(clip, keyframes);
   frame_shape shape = read_frame_shape(clip->file);
   const AVCodecParameters *codec = clip->file->track->codecpar;

@@ -29,7 +29,7 @@ segments segments_between_keyframes(timeline *clip) {
   container *file = clip->file;
   if (clip->declared_ms == 0) {
     container_rewind(file);
-    clip->declared_ms = container_measure_ms(file);
+    clip->declared_ms = span_ms((time_span){clip->start_us, container_measure(file).end_us});
   }
   int64_t end_ms = FFMAX(1, clip->declared_ms), bytes = 0;
   if (end_ms > MAX_HOURS * INT64_C(3600000)) dw_fail("too_large", "%s is too large: it lasts over %d hours", file->source.key, MAX_HOURS);
