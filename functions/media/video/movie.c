@@ -7,9 +7,6 @@
 
 enum { STREAM_FRAMES_PER_SECOND = 30 };
 
-// A frame of ordinary video stays no longer than this. Players take a longer wait within a stream for a hole, and stall.
-enum { LONGEST_USUAL_FRAME = 100 * TICKS_PER_MS };
-
 typedef struct {
   int64_t start, end;  // In ticks.
   bool is_segment;

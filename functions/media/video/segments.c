@@ -91,6 +91,19 @@ static bool is_playable(AVStream *track) {
          !needs_tone_mapping(codec->color_primaries, codec->color_trc);
 }
 
+// Only an encoder can repeat a frame that stays.
+static bool has_frames_throughout(const timeline *clip) {
+  AVStream *track = clip->file->track;
+  int64_t last_appears = 0;
+  for (int i = 1; i < avformat_index_get_entries_count(track) && !is_hidden(track, i); i++) {
+    int64_t since_first = av_sat_sub64(avformat_index_get_entry(track, i)->timestamp, avformat_index_get_entry(track, 0)->timestamp);
+    int64_t appears = av_rescale_q(since_first, track->time_base, (AVRational){1, TICKS_PER_SECOND});
+    if (av_sat_sub64(appears, last_appears) > LONGEST_USUAL_FRAME + TICKS_PER_MS) return false;
+    last_appears = appears;
+  }
+  return last_appears > 0 && last_appears / TICKS_PER_MS > clip->declared_ms - SHORTEST_LAST_MS;
+}
+
 static bool has_square_pixels(container *file) {
   AVRational pixel = read_frame_shape(file).pixel;
   return pixel.num == pixel.den;
@@ -108,8 +121,7 @@ segments segments_to_copy(timeline *clip, segments keyframes) {
   AVStream *track = clip->file->track;
   if (keyframes.cuts->position == NO_KEYFRAME || !is_playable(track) || count_descriptions(clip->file) > 1) return (segments){0};
   segments copied = regroup(keyframes, false);
-  int64_t video_ms = av_rescale_q(track->duration, track->time_base, (AVRational){1, 1000});
-  bool fits = longest_segment_ms(copied) <= LONGEST_COPIED_MS && video_ms > clip->declared_ms - SHORTEST_LAST_MS;
+  bool fits = longest_segment_ms(copied) <= LONGEST_COPIED_MS && has_frames_throughout(clip);
   for (int i = 0; i < copied.count; i++) fits &= copied.cuts[i + 1].bytes_before - copied.cuts[i].bytes_before <= MOST_COPIED_BYTES;
   if (fits && has_square_pixels(clip->file) && can_start_at_each_keyframe(clip->file, copied)) return copied;
   free(copied.cuts);

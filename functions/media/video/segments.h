@@ -6,6 +6,9 @@
 
 enum { NO_KEYFRAME = -1 };
 
+// A frame of ordinary video stays no longer than this. Players take a longer wait within a stream for a hole, and stall.
+enum { LONGEST_USUAL_FRAME = 100 * TICKS_PER_MS };
+
 typedef struct {
   int64_t at_ms;         // At a keyframe it may be off by a few frames, since the index says only when that is decoded.
   int64_t position;      // Of its keyframe in the file, or NO_KEYFRAME.
