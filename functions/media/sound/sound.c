@@ -25,6 +25,9 @@ enum { LEAST_LOSSY_SEEK_MS = 5000, LEAST_LOSSLESS_SEEK_MS = 1000 };
 // By this many frames a lossy format's timestamps and length may be off although nothing is missing.
 enum { LOSSY_SLACK_FRAMES = 4096 };
 
+// MPEG's unit of time does not divide every rate.
+enum { ROUNDING_FRAMES = 2 };
+
 enum { SILENT_BLOCK_FRAMES = 4096 };
 
 static const int64_t UNKNOWN = INT64_MIN;
@@ -40,7 +43,7 @@ struct sound {
   double gain;  // Or 0.
   SwrContext *converter;
   int rate, channels, first_block_frames;
-  bool is_lossless, has_sought, may_be_empty;
+  bool is_lossless, has_sought, has_drifted, is_for_video;
   int64_t origin;                // The timestamp of the first sample.
   int64_t start, position, end;  // Of the excerpt, and of the next frame to give.
   AVFrame *block;                // The latest sound that was decoded, in the format that we give.
@@ -57,6 +60,8 @@ struct sound {
 
 int sound_rate(const sound *self) { return self->rate; }
 int sound_channels(const sound *self) { return self->channels; }
+bool sound_has_drifted(const sound *self) { return self->has_drifted; }
+sound_mark sound_latest_mark(const sound *self) { return (sound_mark){self->decoded->pts, self->block_start}; }
 
 static int64_t frames_in(const sound *self, int64_t time) {
   return av_rescale_q(time, self->file.track->time_base, (AVRational){1, self->rate});
@@ -183,10 +188,12 @@ static void take_decoded(sound *self) {
   int64_t stamped = self->decoded->pts == AV_NOPTS_VALUE ? counted : place_of(self, self->decoded->pts);
   // A short pause before the excerpt must count, as it would have if we had found our place by seeking.
   bool is_before_excerpt = self->start > 0 && self->position == self->start;
-  bool has_gap = counted != UNKNOWN && stamped > counted + slack_frames(self) / (is_before_excerpt ? 3 : 1);
+  bool keeps_short_pauses = is_before_excerpt || (self->is_for_video && !self->is_lossless);
+  bool has_gap = counted != UNKNOWN && stamped > counted + slack_frames(self) / (keeps_short_pauses ? 3 : 1);
   if (has_gap && container_is(&self->file, "flac")) container_fail_corrupt(&self->file, "a part of its sound is missing");
   bool has_pause = has_gap && (container_is(&self->file, "mov") || container_is(&self->file, "matroska") || is_broadcast(&self->file));
   self->block_start = counted == UNKNOWN || has_pause ? stamped : counted;
+  self->has_drifted |= av_sat_sub64(FFMAX(stamped, self->block_start), FFMIN(stamped, self->block_start)) > ROUNDING_FRAMES;
   convert(self);
 }
 
@@ -203,7 +210,7 @@ static void check_end(sound *self) {
 
 static void start_past_end(sound *self) {
   if (is_cut_short(&self->file)) reader_fail_truncated(&self->file.source);
-  if (!self->may_be_empty) dw_fail("bad_arguments", "the argument \"start_ms\" is past the end of %s", self->file.source.key);
+  if (!self->is_for_video) dw_fail("bad_arguments", "the argument \"start_ms\" is past the end of %s", self->file.source.key);
   self->end = self->position;
 }
 
@@ -374,8 +381,8 @@ void sound_choose(sound *self, int64_t start_ms, int64_t length_ms) {
   go_to_start(self);
 }
 
-void sound_choose_what_exists(sound *self, int64_t start_ms, int64_t length_ms) {
-  self->may_be_empty = true;
+void sound_choose_for_video(sound *self, int64_t start_ms, int64_t length_ms) {
+  self->is_for_video = true;
   sound_choose(self, start_ms, length_ms);
 }
 

@@ -12,14 +12,19 @@ typedef struct {
   int frames;
 } sound_block;
 
+// Where a packet's sound was put, in frames. Its timestamp names the packet, whichever excerpt it is decoded for.
+typedef struct {
+  int64_t timestamp, position;
+} sound_mark;
+
 // Takes over the reader. One excerpt must then be chosen. A track without a sample fails the first call, and gives NULL in the second.
 sound *sound_open(reader source);
 sound *sound_open_unless_empty(reader source);
 
 // Times count from the track's first sample. The excerpt ends early if the track does. The first call fails the function if
-// nothing is left of it then.
+// nothing is left of it then. The second is for sound that goes with video, and keeps shorter pauses too.
 void sound_choose(sound *self, int64_t start_ms, int64_t length_ms);
-void sound_choose_what_exists(sound *self, int64_t start_ms, int64_t length_ms);
+void sound_choose_for_video(sound *self, int64_t start_ms, int64_t length_ms);
 
 // Multiplies the samples by `gain`, or by less in a passage that would be clipped.
 void sound_amplify(sound *self, double gain);
@@ -34,6 +39,12 @@ int sound_channels(const sound *self);
 
 // Lends the excerpt's next block until the next call. It has no frames at the end.
 sound_block sound_next(sound *self);
+
+// Of the packet that was decoded last.
+sound_mark sound_latest_mark(const sound *self);
+
+// Whether counting samples has put a packet elsewhere than its timestamp says. An excerpt that begins later may then disagree.
+bool sound_has_drifted(const sound *self);
 
 // Returns how many milliseconds were decoded.
 int64_t sound_close(sound *self);

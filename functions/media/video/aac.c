@@ -1,31 +1,21 @@
 // Each packet of AAC overlaps the next by half. So all segments divide the sound into packets at the same samples, and each
 // encodes a few packets on both sides of its own, which it drops. Two encoders then agree on the shape of the overlap
 // between them (journal 1964).
+//
+// They must also hear the same there. A segment finds its start by a timestamp and then counts samples, and in a recording the two
+// drift apart. So it takes what it shares with the next segment as that one will, and stretches its own middle to meet it.
 
 #include "video/aac.h"
 
 #include <libavutil/opt.h>
-#include <libswresample/swresample.h>
 
 #include "io/ffmpeg.h"
 #include "sound/decoders.h"
-#include "sound/sound.h"
+#include "video/passage.h"
 
 enum { PACKET_FRAMES = 1024, LEAD_FRAMES = 6 * PACKET_FRAMES, TAIL_FRAMES = 3 * PACKET_FRAMES };
+enum { SHARED_FRAMES = LEAD_FRAMES + TAIL_FRAMES, MOST_DRIFT_FRAMES = 8 * PACKET_FRAMES };
 enum { CD_RATE = 44100, VIDEO_RATE = 48000, STEREO = 2 };
-
-// Every usual rate has a whole number of samples in this time.
-enum { EXACT_STEP_MS = 40 };
-
-static AVFrame *new_samples(const AVCodecContext *encoder, int frames) {
-  AVFrame *samples = av_frame_alloc();
-  samples->format = encoder->sample_fmt;
-  samples->ch_layout = encoder->ch_layout;
-  samples->nb_samples = frames;
-  check_encoding(av_frame_get_buffer(samples, 0));
-  av_samples_set_silence(samples->data, 0, frames, encoder->ch_layout.nb_channels, samples->format);
-  return samples;
-}
 
 static AVCodecContext *new_encoder(const sound *source) {
   if (IS_LEFT_OUT(aac)) dw_fail("bad_arguments", "this build leaves out AAC, which that format needs");
@@ -38,31 +28,6 @@ static AVCodecContext *new_encoder(const sound *source) {
   check_encoding(av_opt_set(encoder->priv_data, "aac_coder", "fast", 0));
   check_encoding(avcodec_open2(encoder, NULL, NULL));
   return encoder;
-}
-
-// The frames from `first` to just before `end`, which are at the encoder's rate, and count from the sound's own first one.
-static AVFrame *decode_range(sound *source, AVCodecContext *encoder, int64_t first, int64_t end) {
-  AVFrame *range = new_samples(encoder, end - first);
-  if (end <= 0) return range;
-  int rate = encoder->sample_rate;
-  int64_t start_ms = FFMAX(0, first) * 1000 / rate / EXACT_STEP_MS * EXACT_STEP_MS;
-  sound_choose_what_exists(source, start_ms, end * 1000 / rate + EXACT_STEP_MS - start_ms);
-  SwrContext *converter = NULL;
-  check_encoding(swr_alloc_set_opts2(&converter, &encoder->ch_layout, encoder->sample_fmt, rate, &encoder->ch_layout,
-                                     AV_SAMPLE_FMT_S16, sound_rate(source), 0, NULL));
-  check_encoding(swr_init(converter));
-  int64_t position = start_ms * rate / 1000;
-  for (sound_block block; (block = sound_next(source)).frames > 0;) {
-    AVFrame *part = new_samples(encoder, swr_get_out_samples(converter, block.frames));
-    int count = swr_convert(converter, part->data, part->nb_samples, (const uint8_t *[]){(const uint8_t *)block.samples}, block.frames);
-    check_encoding(count);
-    int64_t from = FFMAX(position, first), to = FFMIN(position + count, end);
-    if (from < to) av_samples_copy(range->data, part->data, from - first, from - position, to - from, sound_channels(source), range->format);
-    position += count;
-    av_frame_free(&part);
-  }
-  swr_free(&converter);
-  return range;
 }
 
 static sound *open_sound(const timeline *video) {
@@ -85,7 +50,8 @@ bool segments_have_sound(const timeline *video) {
 static int64_t next_packet_start(int64_t frame) { return (frame + PACKET_FRAMES - 1) / PACKET_FRAMES * PACKET_FRAMES; }
 
 // A packet begins at `origin`, which is the result's time zero. A decoder needs the packet before it too.
-static coded_track encode(const timeline *video, int64_t origin, int64_t start, int64_t end) {
+static coded_track encode(const timeline *video, int64_t start, int64_t end, bool is_segment) {
+  int64_t origin = is_segment ? 0 : start;
   sound *source = open_sound(video);
   if (source == NULL) return (coded_track){0};
   AVCodecContext *encoder = new_encoder(source);
@@ -93,14 +59,19 @@ static coded_track encode(const timeline *video, int64_t origin, int64_t start, 
   int64_t kept_start = start == origin ? -PACKET_FRAMES : next_packet_start(av_rescale(start - origin, rate, TICKS_PER_SECOND));
   int64_t kept_end = next_packet_start(av_rescale(end - origin, rate, TICKS_PER_SECOND)), first = kept_start - LEAD_FRAMES;
   int64_t shift = av_rescale(origin, rate, TICKS_PER_SECOND) + av_rescale(av_sat_sub64(video->start_us, sound_start_us(source)), rate, AV_TIME_BASE);
-  AVFrame *range = decode_range(source, encoder, first + shift, kept_end + TAIL_FRAMES + shift);
-  sound_close(source);
+  int length = kept_end + TAIL_FRAMES - first;
+  passage heard = passage_decode(source, encoder, first + shift, length + (is_segment ? MOST_DRIFT_FRAMES : 0));
+  if (is_segment && heard.has_drifted && length > 2 * SHARED_FRAMES) {
+    passage next = passage_decode(open_sound(video), encoder, kept_end - LEAD_FRAMES + shift, SHARED_FRAMES);
+    passage_lead_into(&heard, encoder, SHARED_FRAMES, length - SHARED_FRAMES, &next);
+    passage_free(&next);
+  }
 
   coded_track track = track_new(rate);
   check_encoding(avcodec_parameters_from_context(track.codec, encoder));
-  for (int at = 0; at < range->nb_samples; at += PACKET_FRAMES) {
+  for (int at = 0; at < length; at += PACKET_FRAMES) {
     AVFrame *samples = new_samples(encoder, PACKET_FRAMES);
-    av_samples_copy(samples->data, range->data, 0, at, PACKET_FRAMES, encoder->ch_layout.nb_channels, range->format);
+    av_samples_copy(samples->data, heard.samples->data, 0, at, PACKET_FRAMES, encoder->ch_layout.nb_channels, samples->format);
     samples->pts = first + at;
     check_encoding(avcodec_send_frame(encoder, samples));
     av_frame_free(&samples);
@@ -113,13 +84,13 @@ static coded_track encode(const timeline *video, int64_t origin, int64_t start, 
       av_packet_free(&packet);
     }
   }
-  av_frame_free(&range);
+  passage_free(&heard);
   avcodec_free_context(&encoder);
   return track;
 }
 
 coded_track aac_of_excerpt(const timeline *video, int64_t start, int64_t end) {
-  coded_track track = encode(video, start, start, end);
+  coded_track track = encode(video, start, end, false);
   if (track.codec == NULL) return track;
   AVPacket *last = ((AVPacket **)track.packets.bytes)[track_count(&track) - 1];
   last->duration = av_rescale(end - start, track.units_per_second, TICKS_PER_SECOND) - last->pts;
@@ -127,5 +98,5 @@ coded_track aac_of_excerpt(const timeline *video, int64_t start, int64_t end) {
 }
 
 coded_track aac_of_segment(const timeline *video, int64_t start, int64_t end) {
-  return lacks_sound_decoder(video) ? (coded_track){0} : encode(video, 0, start, end);
+  return lacks_sound_decoder(video) ? (coded_track){0} : encode(video, start, end, true);
 }
