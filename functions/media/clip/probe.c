@@ -5,6 +5,7 @@
 #include "clip/container.h"
 #include "clip/frame_shape.h"
 #include "clip/joins.h"
+#include "sound/frames.h"
 
 // Enough for a parser to see a few frames of MP3 or ADTS, whose files have no header.
 enum { PARSED_BYTES = 16 << 10 };
@@ -89,6 +90,7 @@ static void describe_raw_stream(clip_info *info, container *file) {
   }
   av_packet_free(&packet);
   if (info->sample_rate <= 0 || samples <= 0) container_fail_corrupt(file, "it holds no sound");
+  if (container_is(file, "mp3")) info->duration_ms = mp3_played_ms(file, info->sample_rate) ?: info->duration_ms;
   if (info->duration_ms > 0) return;
   info->duration_ms = av_rescale(goes_on ? avio_size(file->input) - first_byte : bytes, samples * 1000, bytes * info->sample_rate);
   info->duration_is_estimate = goes_on;

@@ -119,6 +119,13 @@ static void find_padding(frames *self, container *file) {
   self->padding_start = self->padding_end - (big16(name + PADDING_AT) & 0xFFF) + DECODERS_DELAY;
 }
 
+int64_t mp3_played_ms(container *file, int rate) {
+  frames found = {0};
+  find_padding(&found, file);
+  int64_t delay = av_rescale_q(FFMAX(0, file->track->start_time), file->track->time_base, (AVRational){1, rate});
+  return av_rescale(FFMAX(0, FFMIN(found.padding_start, found.padding_end) - delay), 1000, rate);
+}
+
 static int take_bits(const uint8_t *bytes, int first, int count) {
   return big32(bytes + first / 8) << first % 8 >> (32 - count);
 }

@@ -16,3 +16,6 @@ typedef struct {
 
 // Reads the next frame, as container_read does. Fails the function if a part of the sound is missing before it, or at the end.
 bool frames_read(frames *self, container *file, AVPacket *packet);
+
+// An MP3's length without its encoder's delay and padding, or 0 if no tag states them. The demuxer loses its place.
+int64_t mp3_played_ms(container *file, int rate);
