@@ -24,6 +24,20 @@ static const matrix FROM_BT709 = {{1, 0, 0}, {0, 1, 0}, {0, 0, 1}};
 static const matrix FROM_BT2020 = {{1.6605f, -0.5876f, -0.0728f}, {-0.1246f, 1.1329f, -0.0083f}, {-0.0182f, -0.1006f, 1.1187f}};
 static const matrix FROM_P3 = {{1.2249f, -0.2249f, 0}, {-0.0421f, 1.0421f, 0}, {-0.0196f, -0.0786f, 1.0983f}};
 
+// The rest of H.273's. A white other than D65 is adapted by Bradford's method.
+static const struct {
+  int primaries;
+  matrix to_bt709;
+} RARE_GAMUTS[] = {
+    {4, {{1.4862f, -0.4036f, -0.0826f}, {-0.0251f, 0.9540f, 0.0711f}, {-0.0272f, -0.0441f, 1.0713f}}},   // BT.470 M
+    {5, {{1.0440f, -0.0440f, 0}, {0, 1, 0}, {0, 0.0118f, 0.9882f}}},                                     // BT.470 B and G
+    {6, {{0.9395f, 0.0502f, 0.0103f}, {0.0178f, 0.9658f, 0.0164f}, {-0.0016f, -0.0044f, 1.0060f}}},      // BT.601
+    {7, {{0.9395f, 0.0502f, 0.0103f}, {0.0178f, 0.9658f, 0.0164f}, {-0.0016f, -0.0044f, 1.0060f}}},      // SMPTE 240
+    {8, {{1.3462f, -0.3392f, -0.0070f}, {-0.0474f, 1.0661f, -0.0187f}, {-0.0217f, -0.0613f, 1.0830f}}},  // Film
+    {10, {{3.1467f, -1.6665f, -0.4802f}, {-0.9955f, 1.9558f, 0.0398f}, {0.0636f, -0.2146f, 1.1510f}}},   // XYZ
+    {22, {{1.0253f, -0.0265f, 0.0013f}, {0.0194f, 0.9480f, 0.0326f}, {-0.0018f, -0.0014f, 1.0032f}}},    // EBU 3213
+};
+
 struct tone_mapping {
   const matrix *to_bt709;
   bool is_hlg;
@@ -35,6 +49,9 @@ struct tone_mapping {
 
 static const matrix *matrix_for(int primaries, int transfer) {
   if (primaries == BT2020_PRIMARIES || (primaries == UNSPECIFIED_CODE_POINT && is_hdr(transfer))) return &FROM_BT2020;
+  for (size_t i = 0; is_hdr(transfer) && i < sizeof RARE_GAMUTS / sizeof *RARE_GAMUTS; i++) {
+    if (RARE_GAMUTS[i].primaries == primaries) return &RARE_GAMUTS[i].to_bt709;
+  }
   return primaries == DCI_P3_PRIMARIES || primaries == DISPLAY_P3_PRIMARIES ? &FROM_P3 : &FROM_BT709;
 }
 
