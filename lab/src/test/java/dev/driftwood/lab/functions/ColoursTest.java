@@ -67,6 +67,22 @@ class ColoursTest {
         assertSamePatches(shown("thumbnail", "hdr.png"), asAClip(transfer, ""));
     }
 
+    /** zimg converts the same light to BT.2020, but does not adapt the white of 4 and 8. */
+    @ParameterizedTest
+    @ValueSource(bytes = {4, 5, 6, 7, 8, 22})
+    void hdrWithRarePrimariesKeepsItsColours(byte primaries) {
+        bench.shell("convert -size 32x32 xc:'rgb(50%,36%,36%)' xc:'rgb(44%,50%,36%)' +append -strip PNG48:rare.png");
+        bench.ffmpeg("-i rare.png -vf format=gbrp16,zscale=tin=16:t=16:p=9:pin=" + primaries
+                + ",format=gbrp16 -pix_fmt rgb48be usual.ppm");
+        bench.shell("convert usual.ppm -strip PNG48:usual.png");
+        bench.derive(
+                "rare.png", "rare.png", png -> Forgery.pngWithChunk(png, "cICP", new byte[] {primaries, PQ, 0, 1}));
+        bench.derive("usual.png", "usual.png", png -> Forgery.pngWithChunk(png, "cICP", new byte[] {9, PQ, 0, 1}));
+
+        assertThat(shown("thumbnail", "rare.png").likenessDb(shown("thumbnail", "usual.png")))
+                .isGreaterThan(primaries == 4 || primaries == 8 ? 33 : 46);
+    }
+
     @Test
     void andItsStatedPeakCountsAsAClipsDoes() {
         byte[] light = ByteBuffer.allocate(8).putInt(250 * 10_000).array();

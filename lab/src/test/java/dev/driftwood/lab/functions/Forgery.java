@@ -202,6 +202,15 @@ final class Forgery {
         return ByteBuffer.wrap(file).put((int) (file.length * from), noise).array();
     }
 
+    /** An MP4 or AVI whose own headers say nothing of the shape of its pixels. */
+    static byte[] withoutPixelShape(byte[] clip) {
+        return new String(clip, ISO_8859_1)
+                .replace("pasp", "free")
+                .replace("vprp", "JUNK")
+                .replaceFirst("(?s)(tkhd.{76}).{8}", "$1" + "\0".repeat(8))
+                .getBytes(ISO_8859_1);
+    }
+
     private static byte[] insert(byte[] file, int at, byte[] added) {
         var joined = ByteBuffer.allocate(file.length + added.length);
         return joined.put(file, 0, at)

@@ -1,11 +1,11 @@
 package dev.driftwood.lab.functions;
 
+import static dev.driftwood.lab.functions.Player.linksIn;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
 import dev.driftwood.lab.media.synthesis.Photos;
-import java.io.ByteArrayOutputStream;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
@@ -27,10 +27,12 @@ class PlayableClipsTest {
     private static final String X265 = "-c:v libx265 -preset ultrafast -x265-params log-level=none:pools=none";
 
     private static Workbench bench;
+    private static Player player;
 
     @BeforeAll
     static void makeClip(@TempDir Path folder) {
         bench = new Workbench(folder);
+        player = new Player(bench);
         Photos.writeForViewing(bench.file("landscape.jpg"), 2, 480);
         bench.ffmpeg("-i landscape.jpg -vf drawbox=40:30:120:200:white:fill,scale=192:128 -q:v 2 scene.jpg");
         bench.ffmpeg(SWEEP + SCROLLING + " -t 7 -g 25 -sc_threshold 0 clip.mp4");
@@ -42,15 +44,6 @@ class PlayableClipsTest {
 
     private static Pixels frame(String clip, int number) {
         return bench.render("-i " + clip + " -vf 'select=eq(n\\," + number + ")'");
-    }
-
-    private static double[] timesOf(String clip, String track) {
-        return bench.ffprobe(clip, "packet=pts_time -select_streams " + track)
-                .lines()
-                .filter(line -> !line.isBlank())
-                .mapToDouble(line -> Double.parseDouble(line.replace(",", "")))
-                .sorted()
-                .toArray();
     }
 
     /** A gap or a click spoils the few milliseconds that hold it. AAC itself dips to about 20 dB. */
@@ -120,7 +113,7 @@ class PlayableClipsTest {
     void anMp4KeepsAllFramesUnlessTheyComeTooFast(String rate, int fps, int frames) {
         bench.ffmpeg("-f lavfi -i testsrc=s=64x48:d=2.5:r=" + rate + " paced.mkv");
         mp4("paced.mkv", "'max_side': 64, 'length_ms': 2000, 'fps': " + fps).printed();
-        assertThat(timesOf("out.mp4", "v")).hasSize(frames);
+        assertThat(player.timesOf("out.mp4", "v")).hasSize(frames);
     }
 
     /** The native build has OpenH264's own assembly. Turning moves a picture's parts by every fraction of a pixel. */
@@ -130,47 +123,6 @@ class PlayableClipsTest {
         bench.ffmpeg("-i landscape.jpg -vf 'format=yuv420p,drawgrid=w=61:h=47:t=3:c=red,loop=-1:1," + filter
                 + ",rotate=n/97,crop=328:200' -frames:v 12 -crf 10 -colorspace bt709 turning.mkv");
         bench.runLikeNative("preview", "'source': 'b/turning.mkv', 'max_side': 328, 'length_ms': 1000", "out.mp4");
-    }
-
-    /** Follows a link as the gateway would, and leaves the rendition in the file {@code got}. */
-    private static Workbench.Ran follow(String source, String link) {
-        String options = link.replaceAll("#.*", "")
-                .replaceAll("[?&]format=(\\w+)", ", 'format': '$1'")
-                .replaceAll("&(\\w+)=", ", '$1': ");
-        return bench.run("stream", "'source': 'b/" + source + "', 'output': 'b/got'" + options);
-    }
-
-    private static String text(String source, String link) {
-        assertThat(follow(source, link).contentTypes())
-                .singleElement()
-                .asString()
-                .endsWith("; links=renditions");
-        return new String(bench.read("got"), ISO_8859_1);
-    }
-
-    private static List<String> linksIn(String text) {
-        return text.lines().filter(line -> line.startsWith("?")).toList();
-    }
-
-    /** Joins the segments of the first variant as {@code whole.ts}, and returns its link. */
-    private static String watch(String source) {
-        String variant = linksIn(text(source, "?format=m3u8")).getFirst();
-        var whole = new ByteArrayOutputStream();
-        for (String segment : linksIn(text(source, variant))) {
-            assertThat(follow(source, segment).contentTypes()).containsExactly("video/mp2t");
-            assertThat(bench.ffprobe("got", "packet=flags -select_streams v")).startsWith("K");
-            whole.writeBytes(bench.read("got"));
-        }
-        bench.write("whole.ts", whole.toByteArray());
-        return variant;
-    }
-
-    /** From the first frame on. */
-    private static double[] soundtrackOf(String clip, double firstFrame) {
-        return Sounds.listen(
-                bench,
-                clip + " -copyts",
-                "asetpts=PTS-" + firstFrame + "/TB,aresample=192000:first_pts=0:min_comp=0:min_hard_comp=9");
     }
 
     @ParameterizedTest
@@ -188,9 +140,9 @@ class PlayableClipsTest {
     void theSegmentsHoldEachFrameOnceAndSoundWithoutAGap(boolean isCopied, String encoding) {
         bench.ffmpeg(SWEEP + SCROLLING + " -t 9 " + encoding + " source");
 
-        assertThat(watch("source").contains("variant=0&")).isEqualTo(isCopied);
+        assertThat(player.watch("source").contains("variant=0&")).isEqualTo(isCopied);
 
-        double[] times = timesOf("whole.ts", "v");
+        double[] times = player.timesOf("whole.ts", "v");
         assertThat(times).hasSize(225);
         for (int i = 0; i < times.length; i++) {
             assertThat(times[i] - times[0]).isCloseTo(i * 0.04, within(1e-4));
@@ -199,15 +151,17 @@ class PlayableClipsTest {
             frame("whole.ts", number).assertLooksLike(frame("source", number));
         }
         assertSameSoundThroughout(
-                soundtrackOf("whole.ts", times[0]), soundtrackOf("source", timesOf("source", "v")[0]), 8950);
+                player.soundtrackOf("whole.ts", times[0]),
+                player.soundtrackOf("source", player.timesOf("source", "v")[0]),
+                8950);
     }
 
     @Test
     void soundThatBeginsLateAndEndsEarlyKeepsItsPlaceAmidSilence() {
         bench.ffmpeg("-itsoffset 2.5 -t 1 " + SWEEP + "-i clip.mp4 -map 0:a -map 1:v -c:v copy -c:a flac brief.mkv");
-        watch("brief.mkv");
+        player.watch("brief.mkv");
 
-        double[] heard = soundtrackOf("whole.ts", timesOf("whole.ts", "v")[0]);
+        double[] heard = player.soundtrackOf("whole.ts", player.timesOf("whole.ts", "v")[0]);
         for (int ms : List.of(0, 2440, 2510, 3480, 3560, 6900)) {
             double peak = Arrays.stream(heard, ms * Sounds.SAMPLES_PER_MS, (ms + 10) * Sounds.SAMPLES_PER_MS)
                     .max()
@@ -226,9 +180,9 @@ class PlayableClipsTest {
     void aStreamLastsFromTheFirstFrameToTheEnd(int seconds, String making) {
         bench.ffmpeg(making + " late");
 
-        watch("late");
+        player.watch("late");
 
-        assertThat(timesOf("whole.ts", "v")).hasSize(175);
+        assertThat(player.timesOf("whole.ts", "v")).hasSize(175);
         assertThat(bench.run("probe", "'source': 'b/late'")
                         .result()
                         .path("duration_ms")
@@ -239,22 +193,24 @@ class PlayableClipsTest {
     @Test
     void aFrameThatStaysIsRepeatedSoThatPlayersFindNoHole() {
         bench.ffmpeg("-t 5 " + SWEEP + "-i scene.jpg -pix_fmt yuv420p cover.mp4");
-        watch("cover.mp4");
-        assertThat(timesOf("whole.ts", "v").length).isBetween(50, 53);
+        player.watch("cover.mp4");
+        assertThat(player.timesOf("whole.ts", "v").length).isBetween(50, 53);
     }
 
     @Test
     void aLargeClipHasSeveralSizesAndASegmentReadsOnlyItsOwnPart() {
-        bench.ffmpeg("-f lavfi -i testsrc2=s=1920x1080:d=1:r=5 -preset ultrafast -crf 10 second.mp4");
+        bench.ffmpeg("-f lavfi -i testsrc2=s=1920x1080:d=1:r=10 -preset ultrafast -crf 10 second.mp4");
         bench.ffmpeg("-stream_loop 59 -i second.mp4 -c copy minute.mp4");
         bench.rotate("minute.mp4", 90, "upright.mp4");
 
-        assertThat(text("minute.mp4", "?format=m3u8")).containsSubsequence("1920x1080", "variant=0", "480x270");
-        assertThat(text("upright.mp4", "?format=m3u8"))
+        assertThat(player.text("minute.mp4", "?format=m3u8")).containsSubsequence("1920x1080", "variant=0", "480x270");
+        assertThat(player.text("upright.mp4", "?format=m3u8"))
                 .containsSubsequence("720x1280", "480x854", "270x480")
                 .doesNotContain("variant=0", "mp4a");
-        assertThat(linksIn(text("upright.mp4", "?format=m3u8&variant=480"))).hasSize(30);
-        assertThat(follow("upright.mp4", "?format=ts&variant=480&segment=20").bytesRead())
+        assertThat(linksIn(player.text("upright.mp4", "?format=m3u8&variant=480")))
+                .hasSize(30);
+        assertThat(player.follow("upright.mp4", "?format=ts&variant=480&segment=20")
+                        .bytesRead())
                 .isLessThan(bench.read("upright.mp4").length / 4);
         bench.shell("rm minute.mp4 upright.mp4");
     }
@@ -263,11 +219,12 @@ class PlayableClipsTest {
     @CsvSource({"25, 25", "250, 0"})
     void aStoryboardHasAFrameForEachCue(int framesPerKeyframe, int framesIntoCue) {
         bench.ffmpeg(SCROLLING + " -t 14 -sc_threshold 0 -g " + framesPerKeyframe + " long.mp4");
-        String cues = text("long.mp4", "?format=vtt&max_side=192");
+        String cues = player.text("long.mp4", "?format=vtt&max_side=192");
 
         assertThat(cues).startsWith("WEBVTT\n\n00:00:00.000 --> 00:00:02.000\n").contains("12.000 --> 00:00:14.000");
         assertThat(linksIn(cues)).hasSize(7).last().asString().endsWith("#xywh=192,128,192,128");
-        assertThat(follow("long.mp4", linksIn(cues).getLast()).contentTypes()).containsExactly("image/jpeg");
+        assertThat(player.follow("long.mp4", linksIn(cues).getLast()).contentTypes())
+                .containsExactly("image/jpeg");
         bench.render("-i got -vf crop=192:128:192:128").assertLooksLike(frame("long.mp4", 300 + framesIntoCue));
     }
 
@@ -280,6 +237,6 @@ class PlayableClipsTest {
         "?format=mpd, bad_arguments, format"
     })
     void whatNoPlaylistOfThisVersionLinksToIsRefused(String link, String code, String cause) {
-        follow("clip.mp4", link).assertFailedWithoutWriting(code, cause);
+        player.follow("clip.mp4", link).assertFailedWithoutWriting(code, cause);
     }
 }

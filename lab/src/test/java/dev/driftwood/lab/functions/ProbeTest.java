@@ -57,6 +57,47 @@ class ProbeTest {
         assertThat(result.path("channels").asInt()).isEqualTo(2);
     }
 
+    @ParameterizedTest
+    @CsvSource({
+        "-c:v libx264 -f mpegts",
+        "-c:v libx264 -profile:v baseline -f mpegts",
+        "-c:v libx264 -flags +ildct -pix_fmt yuv422p10 -f mpegts",
+        "-pix_fmt yuv444p -x264-params cqm=jvt -f mp4",
+        "-c:v libx265 -x265-params log-level=none:pools=none -f mpegts",
+        "-c:v libx265 -x265-params log-level=none:pools=none -f mp4",
+        "-c:v mpeg2video -f vob",
+        "-c:v mpeg1video -f mpeg",
+        "-c:v mpeg4 -f mp4",
+        "-c:v mpeg4 -f avi",
+        "-c:v mjpeg -f avi",
+        "-c:v h263 -s 176x144 -f 3gp"
+    })
+    void pixelsHaveTheShapeThatOnlyTheVideoItselfStates(String encoding) {
+        bench.ffmpeg("-f lavfi -i testsrc=s=100x72:d=1,format=yuv420p -aspect 16:9 " + encoding + " stated");
+        bench.derive("stated", "x", Forgery::withoutPixelShape);
+        bench.ffmpeg("-i x -vf 'scale=round(iw*sar):ih' -frames:v 1 square.png");
+
+        assertThat(size(attempt().result()))
+                .isNotIn("100x72", "176x144")
+                .isEqualTo(bench.ffprobe("square.png", "stream=width,height").replace(',', 'x'));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"h264, libx264", "hevc, libx265 -x265-params log-level=none:pools=none"})
+    void whatTheVideoItselfCropsAwayDoesNotCount(String codec, String encoder) {
+        bench.ffmpeg(VIDEO + "-c:v " + encoder + " whole.mp4");
+        bench.ffmpeg(
+                "-i whole.mp4 -c copy -bsf:v " + codec + "_metadata=crop_left=8:crop_right=12:crop_top=4 -f mp4 x");
+        assertThat(size(probe("clip", "mp4"))).isEqualTo("76x60");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"8000", "44100"})
+    void anMp3sDelayAndPaddingDoNotCount(int rate) {
+        bench.ffmpeg("-f lavfi -i sine=d=3:r=" + rate + " -f mp3 x");
+        assertThat(probe("sound", "mp3").path("duration_ms").asInt()).isEqualTo(3000);
+    }
+
     @Test
     void aClipThatWasRecordedSidewaysHasItsUprightSize() {
         bench.ffmpeg(VIDEO + "stored.mp4");
