@@ -260,7 +260,7 @@ static bool read_through(timeline *self, excerpt *excerpt, int64_t first, int64_
     }
     excerpt->packets[excerpt->packet_count++] = packet;
     if (!visible) continue;
-    bool is_in_place = most_later == 0 || packet->pts == self->start;
+    bool is_in_place = most_later == 0 || packet->pts == self->start || read_frame_header(self->file->track->codecpar, packet).is_idr;
     if (packet->pts == first && first == last && (is_in_place || times_go_back(excerpt))) return true;
     if (packet->pts > last && ++later > most_later) return true;
   }
