@@ -5,7 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.driftwood.continuation.Outcome;
 import dev.driftwood.lab.media.synthesis.Recordings;
+import dev.driftwood.testing.ExpectedToFail;
 import dev.driftwood.tooling.Json;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
@@ -253,6 +255,23 @@ class TranscodeTest {
         attempt("zeroed", "'start_ms': 0").assertFailedWithoutWriting("bad_media", "truncated");
         bench.write("padded", Arrays.copyOf(whole, whole.length + 1000));
         assertThat(transcode("padded", "'output': 'b/out.mp3'")).isCloseTo(1000, within(100L));
+    }
+
+    @Test
+    @ExpectedToFail(
+            issue = "Slight damage to a JPEG or to the end of an MP3 can pass unnoticed",
+            with = "zeroed, and passed")
+    void anMp3WhoseZerosBeginBetweenTwoFramesFails() {
+        bench.ffmpeg("-i tune.wav -t 1 -f mp3 -write_xing 0 whole");
+        List<Integer> starts = startsOfFrames("whole");
+        byte[] zeroed = bench.read("whole");
+        Arrays.fill(zeroed, starts.get(starts.size() - 3), zeroed.length, (byte) 0);
+        bench.write("zeroed", zeroed);
+
+        assertThat(bench.run("transcode", "'source': 'b/zeroed', 'output': 'b/out.mp3'")
+                        .outcome())
+                .withFailMessage("three frames were zeroed, and passed")
+                .isInstanceOf(Outcome.Failed.class);
     }
 
     private static List<Integer> startsOfFrames(String file) {
@@ -542,6 +561,31 @@ class TranscodeTest {
                 .isEqualTo(1000);
     }
 
+    @Test
+    @ExpectedToFail(issue = "Some damaged recordings are just like whole ones", with = "the hole passed")
+    void evenIfSilenceWouldLookTheSame() {
+        assertThat(attemptWithAHole(PADDED_NARROW_VORBIS).outcome())
+                .withFailMessage("the hole passed")
+                .isInstanceOf(Outcome.Failed.class);
+    }
+
+    @Test
+    @ExpectedToFail(issue = "Some damaged recordings are just like whole ones", with = "the zeros passed")
+    void orIfTheZerosLieWithinOnePacket() {
+        bench.ffmpeg("-i tune.wav -t 4 -c:a libopus -b:a 256k whole.mp4");
+        int packet = Integer.parseInt(
+                bench.shell("ffprobe -v error -show_entries packet=pos -of default=nk=1:nw=1 whole.mp4 | sed -n 100p")
+                        .strip());
+        byte[] file = bench.read("whole.mp4");
+        Arrays.fill(file, packet + 50, packet + 250, (byte) 0);
+        bench.write("holed", file);
+
+        assertThat(bench.run("transcode", "'source': 'b/holed', 'output': 'b/out.mp3'")
+                        .outcome())
+                .withFailMessage("the zeros passed")
+                .isInstanceOf(Outcome.Failed.class);
+    }
+
     private static Workbench.Ran attemptWithAHole(String codec) {
         bench.ffmpeg("-i tune.wav -t 4 -movflags faststart -c:a " + codec + " whole.mp4");
         byte[] file = bench.read("whole.mp4");
@@ -565,6 +609,18 @@ class TranscodeTest {
         bench.ffmpeg("-f lavfi -i anullsrc=d=2 -movflags faststart -c:a " + codec + " silent.mp4");
 
         assertThat(transcode("silent.mp4", "'output': 'b/out.mp3'")).isBetween(1980L, 2020L);
+    }
+
+    @Test
+    @ExpectedToFail(issue = "Silence that is nothing but zeros gets an MP4 refused", with = "silence was refused")
+    void evenIfItsPacketsAreNothingButZeros() {
+        bench.ffmpeg("-f lavfi -i anullsrc=d=2:r=8000:cl=mono -movflags faststart"
+                + " -c:a libvorbis -b:a 24k -minrate 24k -maxrate 24k silent.mp4");
+
+        assertThat(bench.run("transcode", "'source': 'b/silent.mp4', 'output': 'b/out.mp3'")
+                        .outcome())
+                .withFailMessage("silence was refused")
+                .isNotInstanceOf(Outcome.Failed.class);
     }
 
     @Test
@@ -605,6 +661,14 @@ class TranscodeTest {
     @CsvSource({"2200000000, always", "3221225472, always", "4200000000, always", "3000000000, never"})
     void oneThatClaimsASizeBetweenThoseWasCutShort(long size, String rf64) {
         transcodeWavThatClaims(size, rf64).assertFailedWithoutWriting("bad_media", "truncated");
+    }
+
+    @Test
+    @ExpectedToFail(issue = "Some damaged recordings are just like whole ones", with = "the cut passed")
+    void aWavOfJustTwoGibibytesThatWasCutShortFails() {
+        assertThat(transcodeWavThatClaims(1L << 31, "never").outcome())
+                .withFailMessage("the cut passed")
+                .isInstanceOf(Outcome.Failed.class);
     }
 
     /** It has one second of sound. */

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.driftwood.continuation.Outcome;
 import dev.driftwood.lab.media.synthesis.Photos;
+import dev.driftwood.testing.ExpectedToFail;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.charset.StandardCharsets;
@@ -122,6 +123,13 @@ class UnusualPicturesTest {
         }
     }
 
+    @Test
+    @ExpectedToFail(issue = "Some filler gets a JPEG refused", with = "extraneous bytes")
+    void longFillerChangesNothingInAnArithmeticJpegOfNoise() {
+        bench.shell("cjpeg -arithmetic noisy.ppm >whole; (head -c -2 whole; seq 2000; tail -c 2 whole) >filled");
+        thumbnail("filled", "'max_side': 20").assertLooksLike(thumbnail("whole", "'max_side': 20"));
+    }
+
     /** The decoder takes the filler for the zeros that the encoder left out, so it is not harmless. */
     @Test
     void anArithmeticJpegWhosePictureIsChangedByFillerFails() {
@@ -170,11 +178,25 @@ class UnusualPicturesTest {
         assertFailsWhereverDjpegReportsDamage(options);
     }
 
+    @Test
+    @ExpectedToFail(
+            issue = "Slight damage to a JPEG or to the end of an MP3 can pass unnoticed",
+            with = "garbled, and passed")
+    void everyGarbledJpegThatDjpegReportsFails() {
+        assertFailsWhereverDjpegReportsDamage("-progressive");
+    }
+
     /** By chance, each of these letters is a whole block. */
     @ParameterizedTest
     @ValueSource(strings = {"ZZ", "JZJZ"})
     void aLittleTextOrOneByteOverAndOverIsFiller(String filler) {
         assertToleratesAsFiller(filler);
+    }
+
+    @Test
+    @ExpectedToFail(issue = "Some filler gets a JPEG refused", with = "extraneous bytes")
+    void fillerMayBeAWholeBlockByChance() {
+        assertToleratesAsFiller("Z");
     }
 
     /** The four blocks of this picture fill their last byte. */
