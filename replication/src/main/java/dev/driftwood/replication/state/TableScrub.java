@@ -10,6 +10,8 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
 import org.rocksdb.BlockBasedTableConfig;
+import org.rocksdb.BloomFilter;
+import org.rocksdb.LRUCache;
 import org.rocksdb.Options;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.SstFileReader;
@@ -19,6 +21,8 @@ import org.rocksdb.SstFileReader;
  * disk holds, and a slow disk does not keep the database from closing.
  */
 public final class TableScrub {
+    private static final long CACHE_BYTES = 1 << 20;
+
     private TableScrub() {}
 
     /** See {@link dev.driftwood.replication.Replica#scrubTableFile}. */
@@ -84,7 +88,14 @@ public final class TableScrub {
     /** Reads one of a database's files against its checksums. Opening the database checks those that hold no rows. */
     public static void verify(Path file) throws RocksDBException, IOException {
         if (file.toString().endsWith(".sst")) {
-            try (var options = new Options().setTableFormatConfig(new BlockBasedTableConfig().setNoBlockCache(true));
+            // The partitions of a filter are checked only as they are loaded into a cache.
+            try (var filter = new BloomFilter();
+                    var cache = new LRUCache(CACHE_BYTES);
+                    var options = new Options()
+                            .setTableFormatConfig(new BlockBasedTableConfig()
+                                    .setBlockCache(cache)
+                                    .setFilterPolicy(filter)
+                                    .setCacheIndexAndFilterBlocks(true));
                     var reader = new SstFileReader(options)) {
                 reader.open(file.toString());
                 reader.verifyChecksum();

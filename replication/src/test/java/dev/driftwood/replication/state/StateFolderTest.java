@@ -65,8 +65,7 @@ class StateFolderTest {
 
     @ParameterizedTest
     @ValueSource(strings = {"*.sst", "*.blob"})
-    void whereverABitFlipsAPageSkipsNoRowAndAScrubFindsWhatCutsItShort(String kind, @TempDir Path path)
-            throws Exception {
+    void whereverABitFlipsAPageSkipsNoRowAndAScrubFindsIt(String kind, @TempDir Path path) throws Exception {
         var random = new Random(1);
         Rows.Builder all = Rows.newBuilder().setIsLast(true);
         for (int bytes : new int[] {10, RocksMemoryBudget.LEAST_BLOB_BYTES, 20}) {
@@ -92,9 +91,9 @@ class StateFolderTest {
                 assertThat(page.getRowsList()).isEqualTo(all.getRowsList().subList(0, page.getRowsCount()));
                 if (!page.equals(all.build())) {
                     assertThat(page.getIsLast()).isFalse();
-                    assertThatThrownBy(() -> TableScrub.verify(file), "byte %d", offset)
-                            .matches(DamagedReplicaException::isProvedBy);
                 }
+                assertThatThrownBy(() -> TableScrub.verify(file), "byte %d", offset)
+                        .matches(DamagedReplicaException::isProvedBy);
                 Damage.flip(file, offset, bit);
             }
         }
