@@ -17,6 +17,7 @@ We ran the same campaign on three cores, and logged each acceptance, turn and st
 
 **Result.** One campaign ran with these rules, on three cores of a busier host. It passed, with 323 of 323, as the one before had with 467 of 467. So a gain is not shown. It still had 26 such losses.
 Five calls failed around the power cut, which the checker excuses: retries on cold nodes needed more than their 18 s, and one call was accepted before its code had loaded. The known issue stays.
+A further campaign, on four cores beside a build, passed with 516 of 516 and had 16 such losses.
 
 **Wrong guesses.** We expected live rounds that were aborted after their second, and dead holders that kept their stretched leases. The trace had no abort, and its slowest calls waited for no dead holder.
 
