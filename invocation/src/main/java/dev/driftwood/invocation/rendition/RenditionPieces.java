@@ -43,7 +43,7 @@ final class RenditionPieces {
 
     private final InvocationService.Cluster cluster;
     private final MonotonicClock clock;
-    private final SingleFlight<RenditionOrder, RenditionPiece> fetches = new SingleFlight<>(MAX_FETCHES);
+    private final PieceFetches fetches = new PieceFetches(MAX_FETCHES);
 
     /** So that a viral rendition is not served by its owner alone. They expire, so that the owner still sees it used. */
     private final Cache<PieceKey, RenditionPiece> copies;
@@ -77,8 +77,7 @@ final class RenditionPieces {
         // A piece that has the ETag which was asked for can never be out of date.
         Predicate<RenditionPiece> isAsAsked =
                 piece -> piece.getHeader().getEtag().equals(etag);
-        RenditionPiece fetched =
-                fetches.run(order.toBuilder().clearTraceparent().clearAccount().build(), () -> fetch(order), isAsAsked);
+        RenditionPiece fetched = fetches.run(order, () -> fetch(order), isAsAsked);
         if (isAsAsked.test(fetched)) {
             copies.put(new PieceKey(etag, isWhole(fetched) ? 0 : order.getOffset()), fetched);
         }
@@ -102,7 +101,7 @@ final class RenditionPieces {
 
     private RenditionPiece fetch(RenditionOrder order) throws RenditionException {
         Deadline deadline = Deadline.after(clock, Renderer.LONGEST);
-        boolean isFirst = order.getOffset() == 0 || order.getOffset() == HEADER_ONLY;
+        boolean isFirst = PieceFetches.isFirst(order);
         for (NodeId owner : candidatesFor(order)) {
             try {
                 RenditionReply reply =
