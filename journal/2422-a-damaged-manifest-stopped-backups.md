@@ -4,6 +4,6 @@
 
 **Cause.** A run read the newest manifest for its cluster's id.
 
-**Fix.** It names the damage, and goes on to an older one. `--keep` still removes nothing while a backup that it should keep is damaged, and exits with 1 after making the new one.
+**Fix.** It names the damage, and goes on to an older one. `--keep` does not count such a backup. The first fix left `--keep` failing, which the tester's script showed.
 
 **Test.** `BackupTest`. **Cost.** None.

@@ -153,7 +153,7 @@ class BackupTest {
 
         Files.delete(large);
         Files.writeString(fileWhere(file -> file.getName().startsWith("manifest")), "rotten");
-        assertThat(backUp().path("copied_bytes").asInt()).isEqualTo(LARGE.length);
+        assertThat(backUp("--keep", "7").path("copied_bytes").asInt()).isEqualTo(LARGE.length);
         assertThat(NEW.succeeds("restore", "--verify", "--from", FOLDER.toString())
                         .out())
                 .contains("is whole");

@@ -78,10 +78,12 @@ public final class BackupCommand implements Runnable {
         var kept = new ArrayList<Backups.Manifest>();
         var unwanted = new ArrayList<String>();
         for (String name : backups.names().reversed()) {
-            backups.manifestFileOf(name)
-                    .filter(_ -> kept.size() < keep)
-                    .map(backups::read)
-                    .ifPresentOrElse(kept::add, () -> unwanted.add(name));
+            if (kept.size() == keep || backups.manifestFileOf(name).isEmpty()) {
+                unwanted.add(name);
+            } else {
+                // A damaged one does not count, and stays until enough sound ones are newer.
+                backups.soundManifestFileOf(name).map(backups::read).ifPresent(kept::add);
+            }
         }
         for (String name : unwanted) {
             backups.remove(name, kept);
