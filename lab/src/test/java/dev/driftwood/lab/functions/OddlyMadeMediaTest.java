@@ -137,11 +137,14 @@ class OddlyMadeMediaTest {
     @ValueSource(strings = {"129:64", "64:32", "256:128"})
     void anAlphaPlaneOfAnotherSizeIsStretchedOverItsColours(String size) {
         bench.ffmpeg(
-                "-f lavfi -i color=white:s=128x64:d=0.04 -f lavfi -i color=white:s=64x64:d=0.04,format=gray,pad=128:64,scale=%s -map 0 -map 1 -c:v libaom-av1 -cpu-used 8 -color_range:v:1 pc half.avif"
+                "-f lavfi -i color=white:s=128x64:d=0.04 -f lavfi -i color=white:s=64x64:d=0.04,format=rgb24,pad=128:64,scale=%s:flags=neighbor,format=gray -map 0 -map 1 -c:v libaom-av1 -cpu-used 8 -color_range:v:1 pc half.avif"
                         .formatted(size));
 
         picture("thumbnail", "half.avif", "");
 
-        bench.over("black", "out.png").assertLooksLike(bench.render("-f lavfi -i color=white:s=64x64,pad=128:64"));
+        bench.over("black", "out.png")
+                .assertLooksLike(bench.render(
+                        "-f lavfi -i color=white:s=64x64,format=rgb24,pad=128:64,scale=%s:flags=neighbor,scale=128:64"
+                                .formatted(size)));
     }
 }
