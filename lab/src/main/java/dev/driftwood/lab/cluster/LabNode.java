@@ -238,6 +238,11 @@ public final class LabNode {
         Folders.delete(dataDir());
     }
 
+    /** What an operator does to found another cluster on this node. */
+    public void deleteFoundingMark() {
+        Folders.delete(folder.configFile(member).resolveSibling(name() + ".founded"));
+    }
+
     /** Copies its disk file by file, even while it runs, into a new folder beside it. */
     public Path copyData() {
         Path copy = folder.home(member).resolve("copy-" + System.nanoTime());

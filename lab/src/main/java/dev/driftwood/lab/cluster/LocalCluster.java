@@ -200,6 +200,7 @@ public final class LocalCluster implements AutoCloseable {
     public void discard() {
         killAll();
         nodes().forEach(LabNode::wipe);
+        nodes().forEach(LabNode::deleteFoundingMark);
         Folders.replace(folder.unfoundedMark(), "");
     }
 

@@ -35,6 +35,7 @@ class RetiredFilesTest {
         Files.move(member.resolve("identity"), away.resolve("identity"));
         Files.move(data.resolve("map"), away.resolve("map"));
 
+        node.deleteFoundingMark();
         node.start().foundCluster();
         node.awaitReady();
         eventually().until(() -> new Holder(node).files().isEmpty());
