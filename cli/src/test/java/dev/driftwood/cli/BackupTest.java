@@ -11,6 +11,7 @@ import dev.driftwood.client.Response;
 import dev.driftwood.lab.client.Retrying;
 import dev.driftwood.lab.cluster.ClusterSpec;
 import dev.driftwood.lab.cluster.LocalCluster;
+import dev.driftwood.testing.ExpectedToFail;
 import dev.driftwood.tooling.Checkout;
 import dev.driftwood.tooling.Folders;
 import dev.driftwood.tooling.Json;
@@ -425,6 +426,26 @@ class BackupTest {
         source.deploy("restored", module).orThrow();
 
         assertThat(source.send("GET", "/v1/functions/restored").text()).contains("plain/logs/");
+    }
+
+    @Test
+    @Order(13)
+    @ExpectedToFail(
+            issue = "Undeleting hides an object whose versions up to that time are all gone",
+            with = "the object that existed then")
+    void undeleteHidesNoObjectThatExistedAtThatTime() {
+        String id =
+                source.put("kept/h/pruned", "then").header("x-amz-version-id").orElseThrow();
+        Instant then = Instant.now();
+        await().until(() -> Instant.now().isAfter(then.plusMillis(1)));
+        source.put("kept/h/pruned", "now").orThrow();
+        source.send("DELETE", "/kept/h/pruned?versionId=" + id).orThrow();
+
+        var _ = OLD.run(Terminal.command("undelete", "kept/h/", "--at", then.toString()), Map.of());
+
+        assertThat(source.get("kept/h/pruned").status())
+                .as("the object that existed then")
+                .isEqualTo(200);
     }
 
     private static List<JsonNode> firstPageOf(String bucketAndQuery) {

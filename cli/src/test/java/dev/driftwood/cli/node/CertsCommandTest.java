@@ -1,7 +1,6 @@
 package dev.driftwood.cli.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -21,7 +20,7 @@ class CertsCommandTest {
         Files.move(dir.resolve("issued.txt"), dir.resolve("lost"));
         certs("s1=host", "s2=host");
 
-        assertThatThrownBy(() -> certs("--revoke", "s1", "--revoke", "s2")).hasMessageContaining("still valid");
+        certs("--revoke", "s1", "--revoke", "s2");
 
         try (var list = Files.newInputStream(dir.resolve("revoked.pem"))) {
             assertThat(((X509CRL) CertificateFactory.getInstance("X.509").generateCRL(list)).getRevokedCertificates())

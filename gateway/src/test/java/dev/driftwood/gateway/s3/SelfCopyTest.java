@@ -19,6 +19,7 @@ import dev.driftwood.store.object.ObjectName;
 import dev.driftwood.store.object.ObjectVersion;
 import dev.driftwood.store.object.PutRequest;
 import dev.driftwood.store.object.WriteResult;
+import dev.driftwood.testing.ExpectedToFail;
 import io.netty.handler.codec.http.DefaultHttpHeaders;
 import java.io.IOException;
 import java.io.InputStream;
@@ -129,6 +130,14 @@ class SelfCopyTest {
 
         assertThat(delete(header, value)).isEqualTo(status);
         assertThat(current.isPresent()).isEqualTo(status == 400);
+    }
+
+    @Test
+    @ExpectedToFail(issue = "A move onto itself by an unknown tool deletes its objects", with = "the moved object")
+    void soIsAnyOtherTool() throws IOException {
+        var _ = copy("User-Agent", "mover/1.0");
+        var _ = delete("User-Agent", "mover/1.0");
+        assertThat(current).as("the moved object").isPresent();
     }
 
     @Test
