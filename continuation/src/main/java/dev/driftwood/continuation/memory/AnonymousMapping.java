@@ -13,7 +13,7 @@ import java.lang.invoke.MethodHandle;
 import java.lang.ref.Cleaner;
 
 /** Private, zeroed address space that costs memory only where it is written. Unmapped when closed or unreachable. */
-final class AnonymousMapping implements AutoCloseable {
+public final class AnonymousMapping implements AutoCloseable {
     /** A multiple of every page size that Linux uses. */
     static final long KERNEL_PAGE_BYTES = 64 << 10;
 
@@ -38,7 +38,7 @@ final class AnonymousMapping implements AutoCloseable {
     private final MemorySegment bytes;
     private final Cleaner.Cleanable unmapping;
 
-    AnonymousMapping(long length) {
+    public AnonymousMapping(long length) {
         long address = map(0, length, MAP_PRIVATE_ANONYMOUS_NORESERVE, -1, 0);
         bytes = MemorySegment.ofAddress(address).reinterpret(length, Arena.ofAuto(), null);
         unmapping = CLEANER.register(bytes.scope(), () -> unmap(address, length));
@@ -64,7 +64,7 @@ final class AnonymousMapping implements AutoCloseable {
         }
     }
 
-    MemorySegment bytes() {
+    public MemorySegment bytes() {
         return bytes;
     }
 

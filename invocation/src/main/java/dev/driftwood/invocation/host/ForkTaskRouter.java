@@ -3,6 +3,7 @@ package dev.driftwood.invocation.host;
 import dev.driftwood.base.Budget;
 import dev.driftwood.base.Deadline;
 import dev.driftwood.continuation.Continuation;
+import dev.driftwood.continuation.memory.AnonymousMapping;
 import dev.driftwood.invocation.attempt.Attempt;
 import dev.driftwood.invocation.attempt.TaskRunner;
 import dev.driftwood.invocation.home.InvocationRecovery;
@@ -16,8 +17,6 @@ import dev.driftwood.net.transport.CallFailed;
 import dev.driftwood.net.transport.Rpc;
 import dev.driftwood.net.transport.TrafficClass;
 import dev.driftwood.net.transport.Transport;
-import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufAllocator;
 import java.lang.foreign.MemorySegment;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -94,7 +93,10 @@ public final class ForkTaskRouter implements TaskRunner {
         private final List<Long> runs = new ArrayList<>();
         private final GuestMemoryLease lodger;
         private final BlockingListener.Stall awaiting;
-        private final ByteBuf buffer;
+
+        /** An allocator would keep these pages after the fork, outside every budget. */
+        private final AnonymousMapping mapping;
+
         private final MemorySegment encoded;
         private final long bytesOfACopy;
 
@@ -102,8 +104,8 @@ public final class ForkTaskRouter implements TaskRunner {
             this.lodger = lodger;
             inbox = new TaskInbox(lodger);
             bytesOfACopy = Math.max(size, rest.residentBytes());
-            buffer = ByteBufAllocator.DEFAULT.directBuffer(size, size);
-            encoded = MemorySegment.ofBuffer(buffer.nioBuffer(0, size));
+            mapping = new AnonymousMapping(size);
+            encoded = mapping.bytes();
             awaiting = lodger.awaitTasks();
             try {
                 rest.encodeTo(encoded);
@@ -162,7 +164,7 @@ public final class ForkTaskRouter implements TaskRunner {
             runs.forEach(inboxesByRun::remove);
             inbox.close();
             awaiting.close();
-            buffer.release();
+            mapping.close();
             lodger.release(encoded.byteSize());
         }
     }
