@@ -25,11 +25,13 @@ import dev.driftwood.store.wire.BucketRecord;
 import dev.driftwood.store.wire.Command;
 import dev.driftwood.store.wire.IndexCommand;
 import dev.driftwood.store.wire.IndexMode;
+import dev.driftwood.testing.ExpectedToFail;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.Random;
 import java.util.concurrent.FutureTask;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -88,6 +90,24 @@ class IndexedListingTest extends ListingScenario {
         shards.interceptor = (_, machine, _) -> assertThat(machine).isNotEqualTo(IndexMachine.ID);
 
         put("busy");
+    }
+
+    @Test
+    @ExpectedToFail(
+            issue = "A call that writes thousands of objects to an indexed bucket can time out",
+            with = "commands to the index")
+    void aCommitAddsItsNamesToTheIndexInBatches() {
+        indexEverything();
+        var edit = new KeyEdit.Put(List.of(new ContentPiece.Bytes(ByteString.EMPTY)), Metadata.NONE);
+        List<Change> changes = numbered("new/", 50).stream()
+                .map(key -> new Change(name(key), Optional.empty(), edit, 0))
+                .toList();
+        var commands = new AtomicInteger();
+        shards.interceptor = (_, machine, _) -> commands.addAndGet(machine.equals(IndexMachine.ID) ? 1 : 0);
+
+        var _ = store.commits().prepare(ChangeSet.of(changes), deadline());
+
+        assertThat(commands.get()).as("commands to the index").isLessThan(changes.size());
     }
 
     @Test

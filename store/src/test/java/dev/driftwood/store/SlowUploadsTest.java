@@ -1,0 +1,69 @@
+package dev.driftwood.store;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import dev.driftwood.base.Deadline;
+import dev.driftwood.store.object.Condition;
+import dev.driftwood.store.object.Metadata;
+import dev.driftwood.store.object.PutRequest;
+import dev.driftwood.store.shard.ObjectMachine;
+import dev.driftwood.testing.ExpectedToFail;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.SequenceInputStream;
+import java.nio.ByteBuffer;
+import java.nio.channels.Channels;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.Test;
+
+class SlowUploadsTest extends StoreScenario {
+    /** How many uploads the memory of one of the rig's nodes has room for. */
+    private static final int PLACES = 72;
+
+    private final AtomicInteger waiting = new AtomicInteger();
+    private final CompletableFuture<Boolean> hangUp = new CompletableFuture<>();
+
+    @Test
+    @ExpectedToFail(issue = "Many slow uploads make accepted calls fail", with = "too many uploads under way")
+    void clientsUploadsLeaveRoomForAFunctionsWrite() {
+        var request = new PutRequest(NAME, Metadata.NONE, Condition.ALWAYS);
+        byte[] written = StoreRig.random(300_000);
+        try (var clients = Executors.newCachedThreadPool()) {
+            try {
+                for (int i = 0; i < PLACES; i++) {
+                    var start = new ByteArrayInputStream(new byte[ObjectMachine.MAX_INLINE_EXTENT_BYTES + 1]);
+                    var body = Channels.newChannel(new SequenceInputStream(start, new SlowRest()));
+                    var _ = clients.submit(() -> a.store().put(request, body, StoreRig.PATIENCE));
+                }
+                eventually().until(() -> waiting.get() == PLACES);
+
+                var piece = a.store().upload(NAME, ByteString.copyFrom(written), Deadline.after(Duration.ofSeconds(2)));
+
+                ByteBuffer read = ByteBuffer.wrap(new byte[written.length]);
+                a.store().readUploaded(piece, 0, read, StoreRig.deadline());
+                assertThat(read.array()).isEqualTo(written);
+            } finally {
+                hangUp.complete(true);
+            }
+        }
+    }
+
+    private final class SlowRest extends InputStream {
+        @Override
+        public int read() throws IOException {
+            waiting.incrementAndGet();
+            hangUp.join();
+            throw new IOException("the client hung up");
+        }
+
+        @Override
+        public int read(byte[] into, int offset, int length) throws IOException {
+            return read();
+        }
+    }
+}
