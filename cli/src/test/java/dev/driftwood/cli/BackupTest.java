@@ -77,6 +77,11 @@ class BackupTest {
                 .orThrow();
         // More than a page has.
         IntStream.range(0, 300).forEach(i -> source.put("kept/log", "line " + i).orThrow());
+        source.put("kept/gap", "first").orThrow();
+        String removed =
+                source.put("kept/gap", "second").header("x-amz-version-id").orElseThrow();
+        source.put("kept/gap", "third").orThrow();
+        source.send("DELETE", "/kept/gap?versionId=" + removed).orThrow();
         source.put(ODD_KEY, "hidden").orThrow();
         source.delete(ODD_KEY).orThrow();
         source.put("plain/in/large", LARGE, "Content-Type", "image/x", "x-amz-meta-by", "Ann", "x-amz-tagging", "a=b")
@@ -228,6 +233,8 @@ class BackupTest {
                 ((ObjectNode) firstPageOf("plain").getFirst()).put("key", "late"),
                 "highest",
                 0,
+                "replaced_millis",
+                0,
                 "follows",
                 0));
         assertThat(target.send("POST", "/v1/backup/versions/plain", BodyPublishers.ofString(late))
@@ -296,7 +303,8 @@ class BackupTest {
         long follows = 0;
 
         for (JsonNode version : firstPageOf("kept?prefix=late").reversed()) {
-            String line = Json.compact(Map.of("version", version, "highest", 0, "follows", follows));
+            String line =
+                    Json.compact(Map.of("version", version, "highest", 0, "replaced_millis", 0, "follows", follows));
             follows = Retrying.untilOk(
                             Duration.ofMinutes(1),
                             () -> source.send("POST", "/v1/backup/versions/late", BodyPublishers.ofString(line)))
@@ -448,6 +456,18 @@ class BackupTest {
                 .isEqualTo(200);
     }
 
+    @Test
+    @Order(14)
+    void aBackupWithADamagedListTakesNoSoundOnesPlace() throws IOException {
+        String sound = backUp("--keep", "1").path("backup").asText();
+        String damaged = backUp().path("backup").asText();
+        Files.writeString(fileWhere(file -> file.getPath().contains(damaged + "/versions-")), "rotten");
+
+        var _ = backUp("--keep", "2");
+
+        OLD.succeeds("restore", "--verify", "--backup", sound, "--from", FOLDER.toString());
+    }
+
     private static List<JsonNode> firstPageOf(String bucketAndQuery) {
         return Retrying.untilOk(
                         Duration.ofMinutes(1), () -> source.send("GET", "/v1/backup/versions/" + bucketAndQuery))
@@ -475,7 +495,7 @@ class BackupTest {
                         NodeClient.path(bucket + "/" + version.path("key").asText()) + "?versionId=" + id);
                 all.add(((ObjectNode) version)
                         .put("bytes", bytes.ok() ? Arrays.hashCode(bytes.body()) : bytes.status())
-                        .remove(List.of("version_id", "number", "noncurrent_millis")));
+                        .remove(List.of("version_id", "number")));
             }
         } while (page.path("more").asBoolean());
         return all;

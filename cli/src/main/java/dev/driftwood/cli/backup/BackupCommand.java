@@ -82,7 +82,10 @@ public final class BackupCommand implements Runnable {
                 unwanted.add(name);
             } else {
                 // A damaged one does not count, and stays until enough sound ones are newer.
-                backups.soundManifestFileOf(name).map(backups::read).ifPresent(kept::add);
+                backups.soundManifestFileOf(name)
+                        .map(backups::read)
+                        .filter(backups::hasSoundListsAndModules)
+                        .ifPresent(kept::add);
             }
         }
         for (String name : unwanted) {

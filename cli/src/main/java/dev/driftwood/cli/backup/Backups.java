@@ -83,13 +83,22 @@ record Backups(Storage storage) {
 
     /** Nothing if it is damaged either, so that a new backup can always be made. */
     Optional<SavedFile> soundManifestFileOf(String backup) throws IOException {
-        Optional<SavedFile> manifest = manifestFileOf(backup);
+        return manifestFileOf(backup).filter(this::isSound);
+    }
+
+    /** Its content is shared with other backups, and is not read. */
+    boolean hasSoundListsAndModules(Manifest manifest) {
+        return Stream.concat(manifest.lists().stream(), manifest.modules().values().stream())
+                .allMatch(this::isSound);
+    }
+
+    private boolean isSound(SavedFile file) {
         try {
-            manifest.ifPresent(file -> file.copyTo(storage, OutputStream.nullOutputStream()));
-            return manifest;
+            file.copyTo(storage, OutputStream.nullOutputStream());
+            return true;
         } catch (CommandException damage) {
             System.err.println("driftwood: " + damage.getMessage());
-            return Optional.empty();
+            return false;
         }
     }
 

@@ -116,8 +116,18 @@ record RestoreRun(Nodes nodes, Backups backups, String name, Backups.Manifest ma
         for (int i = 0; i < versions.size(); i++) {
             SavedVersion next = versions.get(i);
             if (i >= present.size()) {
-                BodyPublisher body =
-                        body(Map.of("version", next.version(), "follows", follows, "highest", highest), next.content());
+                long replaced = i == 0 ? 0 : versions.get(i - 1).version().noncurrentMillis();
+                BodyPublisher body = body(
+                        Map.of(
+                                "version",
+                                next.version(),
+                                "follows",
+                                follows,
+                                "highest",
+                                highest,
+                                "replaced_millis",
+                                replaced),
+                        next.content());
                 Response reply =
                         nodes.send(node -> Nodes.forBytes(node, next.version().size())
                                 .send("POST", "/v1/backup/versions" + NodeClient.path(next.bucket()), body));

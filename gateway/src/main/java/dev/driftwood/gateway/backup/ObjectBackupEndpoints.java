@@ -49,8 +49,9 @@ public record ObjectBackupEndpoints(ObjectStore store) {
     /**
      * @param follows the number of the version that was restored before it, or 0 for a key's oldest
      * @param highest of the numbers that the backup has for this key
+     * @param replacedMillis when the version that it follows stopped being current, or 0
      */
-    record Restoration(VersionDescription version, long follows, long highest) {}
+    record Restoration(VersionDescription version, long follows, long highest, long replacedMillis) {}
 
     record Page(List<VersionDescription> versions, boolean more, String after, long before) {}
 
@@ -194,7 +195,8 @@ public record ObjectBackupEndpoints(ObjectStore store) {
                                             unchanged.get(),
                                             Math.max(
                                                     unchanged.get().since().nextVersion(),
-                                                    wanted.highest() + SKIPPED_NUMBERS)),
+                                                    wanted.highest() + SKIPPED_NUMBERS),
+                                            wanted.replacedMillis()),
                             Channels.newChannel(call.request().body()),
                             Api.PATIENCE)
                     : new WriteResult.ConditionFailed(true);

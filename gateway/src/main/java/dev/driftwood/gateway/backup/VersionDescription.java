@@ -42,13 +42,18 @@ record VersionDescription(
                 version.metadata().user());
     }
 
-    PutRequest toPut(String bucket, Condition condition, long newNumber) {
+    PutRequest toPut(String bucket, Condition condition, long newNumber, long replacedMillis) {
         return new PutRequest(
                 ObjectName.of(bucket, key),
                 new Metadata(contentType, metadata),
                 condition,
                 Map::of,
                 Optional.of(new Original(
-                        etag, Instant.ofEpochMilli(modifiedMillis), versionId != 0, isDeleteMarker, newNumber)));
+                        etag,
+                        Instant.ofEpochMilli(modifiedMillis),
+                        versionId != 0,
+                        isDeleteMarker,
+                        newNumber,
+                        replacedMillis)));
     }
 }

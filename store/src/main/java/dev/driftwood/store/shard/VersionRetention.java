@@ -56,7 +56,9 @@ record VersionRetention(ShardUpdate shard, Write write) {
 
     void displace(Version replaced, long nextChain) {
         if (isVisible(replaced) && (replaced.getIsVersioned() || write.getVersioning() == Versioning.ENABLED)) {
-            long since = Math.max(write.getModifiedMillis(), Math.max(replaced.getModifiedMillis(), 1));
+            long since = Math.max(
+                    write.getReplacedMillis() != 0 ? write.getReplacedMillis() : write.getModifiedMillis(),
+                    Math.max(replaced.getModifiedMillis(), 1));
             keep(replaced.toBuilder()
                     .setNoncurrentMillis(since)
                     .setNoncurrentAt(new VersionAges(shard.state()).stamp())

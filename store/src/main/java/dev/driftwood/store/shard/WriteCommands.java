@@ -74,6 +74,7 @@ public final class WriteCommands {
         request.original()
                 .ifPresent(original -> write.setIsRestored(true)
                         .setVersion(original.newNumber())
+                        .setReplacedMillis(original.replacedMillis())
                         .setModifiedMillis(original.modified().toEpochMilli())
                         .setHasNoId(!original.hasId()));
         request.original().filter(Original::isDeleteMarker).ifPresent(_ -> write.setDelete(true));
