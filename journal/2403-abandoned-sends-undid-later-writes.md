@@ -9,6 +9,7 @@ After a restore, ten objects that had been deleted came back in the same way.
 
 **Fix.** Each such write names the version or delete marker that it follows, and the shard checks the key's stamp, as it does for a function's commit. A restored write also looks for the restore's end, after it has taken the stamp.
 `If-Match` would not do: the same bytes, or the same absence, can return.
+A test of the fix found that restores then hung: the shard took a restored marker on an absent key, which now had a stamp, for a lock that came and went. It no longer does.
 
 **Test.** `BackupTest.whatUndeleteGaveUpOnUndoesNoLaterWrite`, and a late send after its restore.
 

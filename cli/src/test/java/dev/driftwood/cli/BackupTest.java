@@ -82,7 +82,9 @@ class BackupTest {
                 source.put("kept/gap", "second").header("x-amz-version-id").orElseThrow();
         source.put("kept/gap", "third").orThrow();
         source.send("DELETE", "/kept/gap?versionId=" + removed).orThrow();
+        source.delete(ODD_KEY).orThrow();
         source.put(ODD_KEY, "hidden").orThrow();
+        source.delete(ODD_KEY).orThrow();
         source.delete(ODD_KEY).orThrow();
         source.put("plain/in/large", LARGE, "Content-Type", "image/x", "x-amz-meta-by", "Ann", "x-amz-tagging", "a=b")
                 .orThrow();

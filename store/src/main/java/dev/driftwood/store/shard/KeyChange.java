@@ -196,7 +196,10 @@ final class KeyChange {
     private WriteResult.Written delete() {
         long number = takeNumber();
         // A commit deletes a key that it knows to be absent only to raise its number, as for a lock that came and went.
-        boolean removesNothing = write.hasExpected() && last.head().isEmpty() && !table.isCommandFromV40OrEarlier();
+        boolean removesNothing = write.hasExpected()
+                && !write.getIsRestored()
+                && last.head().isEmpty()
+                && !table.isCommandFromV40OrEarlier();
         if (!removesNothing) {
             retention.makeWay(last.head(), 0);
         }
