@@ -22,22 +22,29 @@ final class FoundingMark {
 
     private final Path path;
     private final String subject;
+    private final List<Address> seeds;
     private final AtomicBoolean isWritten = new AtomicBoolean();
 
     FoundingMark(Path path, List<Address> seeds) {
         this.subject = "The seeds " + seeds;
+        this.seeds = seeds;
         this.path = path;
     }
 
     /** The file's name, unless it is absent or speaks of other seeds. */
     Optional<String> find() {
         try {
-            return Files.exists(path) && Files.readString(path).startsWith(subject)
+            return Files.exists(path) && isAboutTheseSeeds(Files.readString(path))
                     ? Optional.of(path.toString())
                     : Optional.empty();
         } catch (IOException _) {
             return Optional.of(path.toString());
         }
+    }
+
+    /** A list that has been edited since is still that of the same cluster. */
+    private boolean isAboutTheseSeeds(String text) {
+        return text.startsWith(subject) || seeds.stream().anyMatch(seed -> text.contains(seed.toString()));
     }
 
     void follow(ClusterMap map) {

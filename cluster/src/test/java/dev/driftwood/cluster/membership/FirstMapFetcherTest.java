@@ -103,7 +103,7 @@ class FirstMapFetcherTest {
         await().atMost(PATIENCE)
                 .until(() -> IntStream.of(1, 2, 3).mapToObj(this::markOf).allMatch(Files::exists));
         old.forEach(Node::close);
-        List<Node> empty = List.of(start(1, 1, 2, 3), start(2, 1, 2, 3), start(3, 1, 2, 3));
+        List<Node> empty = List.of(start(1, 1, 3, 2), start(2, 1, 3, 2), start(3, 1, 3, 2));
 
         for (int host = 1; host <= 3; host++) {
             assertThatThrownBy(() -> init(empty.getLast()))
