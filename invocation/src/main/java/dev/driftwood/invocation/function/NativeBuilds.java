@@ -23,10 +23,12 @@ import dev.driftwood.store.object.StoreException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
@@ -188,16 +190,29 @@ final class NativeBuilds {
         String engine = compilers.getFirst().status().getEngine();
         var failures = new ArrayList<String>();
         ModuleRecord module = FunctionCatalog.require(catalog.lastKnown().get(MODULES, hash), hash);
+        var tried = new HashSet<NodeId>();
         while (!isSettled(module, engine)) {
-            if (failures.size() == compilers.size() || deadline.hasPassed()) {
+            // A node that was away at the first survey may be back by now.
+            Optional<NodeId> next = firstUntried(compilers, tried)
+                    .or(() -> firstUntried(
+                            bestCompilers(survey(hash, Integer.MAX_VALUE).getOrDefault(engine, List.of())), tried));
+            if (next.isEmpty() || tried.size() == MAX_COMPILERS_TRIED || deadline.hasPassed()) {
                 throw new StoreException.Unavailable(
                         "the module was not compiled: " + String.join("; ", failures), null);
             }
-            NodeId compiler = compilers.get(failures.size()).node();
+            NodeId compiler = next.get();
+            tried.add(compiler);
             failures.add("on " + compiler.name() + ", " + watch(compiler, hash, progress, deadline));
             module = recordOf(hash);
         }
         return module;
+    }
+
+    private static Optional<NodeId> firstUntried(List<Candidate> compilers, Set<NodeId> tried) {
+        return compilers.stream()
+                .map(Candidate::node)
+                .filter(node -> !tried.contains(node))
+                .findFirst();
     }
 
     /** Returns once the compiler is no longer working on the module, with the reason in case it has not succeeded. */
