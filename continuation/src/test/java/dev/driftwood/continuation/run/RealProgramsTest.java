@@ -77,7 +77,7 @@ class RealProgramsTest {
                 nil\t/tmp/nothing: No such file or directory\t44
                 false\ttrue\t1970
                 """);
-        assertThat(writtenKeys(moved)).containsExactly("b/greeting");
+        assertThat(writtenKeys(moved)).containsExactly("b/greeting", "b/greeting.part");
         assertThat(objects.get("b/greeting").orElseThrow()).asString(UTF_8).isEqualTo("hello, world");
     }
 
@@ -123,7 +123,6 @@ class RealProgramsTest {
     private static List<String> writtenKeys(Result result) {
         return result.effects().stream()
                 .filter(Effect.Mutation.class::isInstance)
-                .filter(write -> !(write instanceof Effect.Delete delete && delete.isOfUnsavedFile()))
                 .map(Effect::key)
                 .toList();
     }
