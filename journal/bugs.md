@@ -21,6 +21,120 @@ Each entry says how a bug showed, its cause, its fix, its test and its cost. The
 | [2010](2010-a-disk-that-died-in-a-sync-never-returned.md) | A disk that died in a sync never returned |
 | [2011](2011-what-a-check-of-the-newest-features-found.md) | Six faults in the newest features |
 | [2171](2171-a-sweep-between-two-counts.md) | A sweep between two counts |
+| [2200](2200-the-sdk-overtook-open-files.md) | The SDK overtook open files |
+| [2201](2201-listings-hid-lost-updates.md) | Listings hid lost updates |
+| [2202](2202-a-delete-was-dropped.md) | A delete was dropped |
+| [2203](2203-a-write-in-between-let-an-older-output-in.md) | A write in between let an older output in |
+| [2204](2204-a-listing-was-no-input.md) | A listing was no input |
+| [2205](2205-an-output-was-labelled-with-its-first-look.md) | An output was labelled with its maker's first look |
+| [2206](2206-a-commit-landed-in-a-new-bucket.md) | A commit landed in a new bucket of the same name |
+| [2207](2207-a-rename-dropped-metadata.md) | A rename or an edit dropped an object's metadata |
+| [2208](2208-a-lock-did-not-guard-listings.md) | A lock did not guard what was listed |
+| [2209](2209-a-busy-input-froze-an-output.md) | A busy input froze an output of many |
+| [2210](2210-blind-appends-landed-in-opposite-orders.md) | Blind appends landed in opposite orders |
+| [2211](2211-locks-left-delete-markers.md) | Locks left delete markers |
+| [2212](2212-a-rendition-missed-its-openers-write.md) | A rendition missed its opener's write |
+| [2213](2213-a-later-task-read-an-older-version.md) | A later task read an older version |
+| [2214](2214-a-missing-folder-was-in-no-record.md) | A missing folder was in no record |
+| [2215](2215-the-jvm-engine-got-no-more-cpu-time.md) | The JVM engine got no more CPU time than native code |
+| [2240](2240-an-error-of-io-discarded-the-last-replicas.md) | An error of I/O at a replica's opening discarded it, on every holder |
+| [2241](2241-rot-in-an-old-log-discarded-a-sound-state.md) | Rot in entries that nobody needed discarded a sound state |
+| [2242](2242-a-lone-node-went-back-in-silence.md) | A lone node cut off saved writes, and served old values |
+| [2243](2243-a-blob-files-header-was-not-checked.md) | A flipped bit in a blob file's header spread to every replica |
+| [2244](2244-scattered-damage-stopped-a-shard.md) | One flipped bit on each of three disks stopped a shard |
+| [2245](2245-passing-read-errors-stopped-shards.md) | Read errors that passed stopped shards until a restart |
+| [2246](2246-a-refused-write-wedged-its-node.md) | A write that was refused during a long append wedged its node |
+| [2247](2247-a-stalled-disk-took-every-carrier-thread.md) | A stalled disk took every carrier thread |
+| [2248](2248-a-bad-sector-blocked-repair.md) | A bad sector in a file's last copy blocked its shard's repair |
+| [2249](2249-a-silent-disk-kept-its-callers.md) | A silent disk was given up, and kept every thread that had touched it |
+| [2250](2250-a-closed-replica-passed-for-starting.md) | A node with a closed replica said that it was starting |
+| [2251](2251-revive-took-a-damaged-shard-for-a-new-one.md) | `revive` took a damaged shard for one that had yet to begin |
+| [2252](2252-replacing-a-damaged-value-stops-its-shard.md) | Replacing a value that has no sound copy stops its shard |
+| [2253](2253-a-tables-filter-was-not-checked.md) | Damage to a table's filter passed every check |
+| [2280](2280-a-lost-deletion-came-back.md) | A deletion that a revival had lost came back |
+| [2281](2281-one-node-believed-in-a-lost-bucket.md) | One node went on believing in a lost bucket |
+| [2282](2282-a-drained-node-had-the-last-files.md) | A node that was "drained" had the last copy of files |
+| [2283](2283-settled-while-a-holder-lacked-files.md) | The cluster was settled while a holder lacked files |
+| [2284](2284-revive-picked-a-damaged-copy.md) | `revive` picked a damaged copy, and overlooked sound ones |
+| [2285](2285-a-disk-that-was-away-lost-its-files.md) | The files of a disk that was away counted as lost |
+| [2286](2286-lost-code-could-not-be-deployed-again.md) | Code that a revival had lost could not be deployed again |
+| [2287](2287-init-on-empty-seeds.md) | `init` on empty seeds founded a second cluster |
+| [2288](2288-trust-was-the-advice-for-every-wait.md) | `trust` was the advice for every wait |
+| [2289](2289-a-record-said-succeeded-of-lost-writes.md) | A record said `succeeded` of writes that a revival had lost |
+| [2320](2320-a-copy-onto-itself-undid-tags.md) | A copy onto itself undid confirmed tags |
+| [2321](2321-a-move-onto-itself-deleted-objects.md) | A move onto itself deleted its objects |
+| [2322](2322-a-certified-name-chose-the-bucket.md) | A name in the certificate sent requests to another bucket |
+| [2323](2323-ages-are-counted-by-shards.md) | Wrong wall clocks made lifecycle rules delete new objects |
+| [2324](2324-an-abort-outlived-its-rule.md) | An abort outlived its lifecycle rule |
+| [2325](2325-a-mistyped-date-expired-everything.md) | A mistyped date expired everything |
+| [2326](2326-version-2-left-parameters-unsigned.md) | Signature Version 2 left the JSON API's parameters unsigned |
+| [2327](2327-a-new-authority-forgave-a-stolen-node.md) | A new authority's list forgave a stolen node |
+| [2328](2328-revoking-by-name.md) | A revocation missed certificates that its folder did not know |
+| [2329](2329-a-variable-became-the-token.md) | A variable became the owner's token |
+| [2330](2330-run-wrote-through-a-link-that-it-did-not-read.md) | `run` wrote through a link that it did not read |
+| [2331](2331-a-failed-run-had-saved-some-writes.md) | A failed `run` had saved some writes |
+| [2332](2332-build-overwrote-its-source.md) | `build` overwrote its source |
+| [2333](2333-up-replaced-a-users-function.md) | `up` replaced a user's function |
+| [2334](2334-commands-ignored-the-users-token.md) | Commands ignored the user's token |
+| [2335](2335-an-expiry-in-milliseconds.md) | An expiry in milliseconds never came |
+| [2336](2336-secrets-as-editors-save-them.md) | Secrets as editors save them |
+| [2337](2337-an-argument-given-twice.md) | An argument that was given twice was taken |
+| [2338](2338-version-2-cannot-show-its-life.md) | A URL of Version 2 cannot show how long it was signed for |
+| [2339](2339-an-upload-forgot-its-checksum.md) | A multipart upload forgot the checksum that it was asked for |
+| [2340](2340-an-unpadded-checksum.md) | A checksum without padding made an object unreadable |
+| [2341](2341-s3cmds-copies-were-refused.md) | s3cmd's copies were refused |
+| [2342](2342-a-tracking-parameter-broke-a-link.md) | A tracking parameter broke a link |
+| [2343](2343-a-form-stored-its-variable.md) | A form stored `${filename}` |
+| [2344](2344-a-proxys-header-broke-signatures.md) | A proxy's header broke signatures |
+| [2345](2345-auto-sent-photos-as-png.md) | `format=auto` sent photos as PNG |
+| [2346](2346-s3cmd-was-told-access-denied.md) | s3cmd reported a bad value as "access denied" |
+| [2360](2360-a-wrong-clock-starved-other-gateways.md) | A gateway's wrong clock starved rivals for a key |
+| [2361](2361-readers-under-locks-shut-out-writers.md) | Readers under locks shut out a key's writers |
+| [2362](2362-rivals-at-a-shared-output-took-no-turns.md) | Rivals at a shared output took no turns |
+| [2363](2363-slow-turns-were-spoilt.md) | Writers who take no turns spoilt slow turns |
+| [2364](2364-calls-with-many-effects-failed-together.md) | Calls with many effects were accepted, and failed together |
+| [2365](2365-a-starved-shard-failed-calls-early.md) | A starved shard failed calls early, and rivals were blamed for slow shards |
+| [2400](2400-v40-was-refused.md) | Folders of format V40 were refused, and its log entries had other effects |
+| [2401](2401-pruning-deleted-kept-content.md) | `backup --keep` deleted content of the backup that it kept |
+| [2402](2402-two-backups-were-mixed.md) | A restore mixed two backups |
+| [2403](2403-abandoned-sends-undid-later-writes.md) | Sends that `undelete` and `restore` had given up on undid later writes |
+| [2404](2404-rules-ran-during-a-restore.md) | Lifecycle rules ran during a restore, which could then not be resumed |
+| [2405](2405-scripts-differed-from-node.md) | Scripts' globals and modules differed from Node's |
+| [2406](2406-times-in-the-order-of-decoding.md) | `preview` gave another frame of a clip that was copied from AVI |
+| [2407](2407-a-crop-on-the-left.md) | What a stream crops on its left was shown |
+| [2408](2408-rgb-clips-had-a-path-of-their-own.md) | An RGB clip's limited range was ignored |
+| [2409](2409-small-mp3s-had-no-tag.md) | An MP3 below 64 kbit/s was late, and too long |
+| [2410](2410-alpha-of-another-size.md) | A HEIC or AVIF whose alpha has another size was refused |
+| [2411](2411-a-stray-byte-in-a-gif.md) | A GIF was refused for a stray byte after its last frame |
+| [2412](2412-a-rate-was-forgotten.md) | A trigger's rate was forgotten whenever its queue was empty |
+| [2413](2413-a-hanging-receiver-took-all-the-room.md) | A receiver that began to hang held up other servers' notices |
+| [2414](2414-two-ways-to-write-a-number.md) | The two client libraries wrote equal values differently |
+| [2415](2415-a-preset-put-during-its-deletion.md) | A preset that was put during its deletion left the old one served |
+| [2416](2416-undelete-guessed.md) | `undelete` guessed when the version of that time was gone |
+| [2417](2417-a-restore-gave-ids-out-again.md) | A restore gave the old ids to other versions |
+| [2418](2418-margins-turned-a-jpeg-into-a-png.md) | Margins turned a JPEG into a PNG at imgproxy's URLs |
+| [2419](2419-existing-on-a-running-trigger.md) | `existing` on a running trigger acted twice on every version |
+| [2420](2420-a-job-took-an-undeleted-object.md) | A job took an object that was made after it, once that was undeleted |
+| [2421](2421-a-restore-dropped-grants.md) | A restore dropped the grants of a function whose code it lacked |
+| [2422](2422-a-damaged-manifest-stopped-backups.md) | A damaged manifest stopped every later backup |
+| [2423](2423-no-delete-marker-on-full-disks.md) | On full disks, a delete in a bucket with versioning got 507 |
+| [2424](2424-renditions-were-cut-short.md) | Under load, renditions got 200 and were cut short |
+| [2440](2440-wide-pixels-were-missed-without-a-frame.md) | Wide pixels and crops were missed where no frame was decoded |
+| [2441](2441-probe-counted-an-mp3s-delay.md) | `probe` counted an MP3's delay and padding |
+| [2442](2442-a-sound-track-failed-every-segment.md) | A sound track failed every segment, or lost its end |
+| [2443](2443-copied-stills-stalled-players.md) | Copied video with long frames stalled players |
+| [2444](2444-sound-jumped-between-segments.md) | Sound was repeated or skipped between segments |
+| [2445](2445-parts-of-media-that-were-dropped.md) | Rare primaries in HDR, and other parts that were dropped |
+| [2446](2446-a-keyframe-read-the-frames-after-it.md) | A preview of a keyframe read the frames after it |
+| [2470](2470-large-results-kill-a-node.md) | A burst of large results kills a node |
+| [2471](2471-slow-uploads-fail-accepted-calls.md) | Slow uploads make accepted calls fail |
+| [2472](2472-forks-swelled-a-node.md) | Forks took a node past its memory |
+| [2473](2473-one-large-call-times-out.md) | One call within the limits times out on an idle cluster |
+| [2474](2474-names-are-announced-one-by-one.md) | A call that writes 9,000 objects to an indexed bucket times out |
+| [2490](2490-eased-tests-read-again.md) | Eased tests, read again |
+| [2425](2425-a-deployment-asked-for-compilers-once.md) | A deployment looked for compilers only once |
+| [2426](2426-an-edited-list-of-seeds.md) | An edited list of seeds voided the founding mark |
+| [2427](2427-the-suite-needed-vips.md) | The suite needed a program that it did not install |
 
 ## Saved data: consensus, old disks and full disks
 

@@ -70,6 +70,7 @@ public enum FormatVersion {
     V40("49cb47b81855", "Blob files, states that travel as files, lifecycle rules, tags, checksums, and turns by age"),
     V41("59f5448e71b9", "Versions, indexes, walks, notices, presets, several disks, and a range of formats"),
     V42("b3f2bf2efe28", "Appends that only catch up, acceptance that awaits a commit, and the wait for admission"),
+    V43("5000e25deda2", "Commands' formats, one record of reads, ages of versions, mended states, and lost writes"),
     ;
 
     /** Each was a release's, so every later release opens what it stored. None is ever removed. */
