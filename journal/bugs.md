@@ -135,6 +135,7 @@ Each entry says how a bug showed, its cause, its fix, its test and its cost. The
 | [2425](2425-a-deployment-asked-for-compilers-once.md) | A deployment looked for compilers only once |
 | [2426](2426-an-edited-list-of-seeds.md) | An edited list of seeds voided the founding mark |
 | [2427](2427-the-suite-needed-vips.md) | The suite needed a program that it did not install |
+| [2428](2428-a-test-stopped-a-node-before-its-first-entry.md) | A test of revivals stopped a node before its first entry |
 
 ## Saved data: consensus, old disks and full disks
 

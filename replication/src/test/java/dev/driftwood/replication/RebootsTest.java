@@ -25,6 +25,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -357,6 +358,11 @@ class RebootsTest {
             Node third = cluster.node(2);
             leader.save("first");
             cluster.runUntil(() -> third.localItems().contains("first"));
+            // An empty log is no copy, and the other shards elect their first leaders in their own time.
+            cluster.runUntil(() -> Stream.of(new ShardId(1001), new ShardId(1002))
+                    .allMatch(shard -> third.replica(shard)
+                            .filter(replica -> replica.context().index() >= 0)
+                            .isPresent()));
             third.stop();
             node.stop();
             Path copy = copy(node.folder, folder.resolve("copy"));
