@@ -76,7 +76,7 @@ final class Node implements AutoCloseable {
                 identity,
                 transport,
                 maps,
-                config.membership().seeds(),
+                config.witnesses(),
                 liveness,
                 meters,
                 config.memory().bytesFor(MemoryShare.CONSENSUS),

@@ -6,7 +6,6 @@ import dev.driftwood.base.MonotonicClock;
 import dev.driftwood.base.PeriodicTask;
 import dev.driftwood.net.identity.Identity;
 import dev.driftwood.net.identity.NodeId;
-import dev.driftwood.net.transport.Address;
 import dev.driftwood.net.transport.Transport;
 import dev.driftwood.replication.liveness.PeerSuspicion;
 import dev.driftwood.replication.map.ClusterMap;
@@ -82,7 +81,7 @@ public final class RatisGroups implements Groups, AutoCloseable {
             Identity identity,
             Transport transport,
             MapCache maps,
-            List<Address> seeds,
+            Witnesses.Settings witnessing,
             PeerSuspicion liveness,
             MeterRegistry metrics,
             long memoryBytes,
@@ -92,7 +91,7 @@ public final class RatisGroups implements Groups, AutoCloseable {
                 identity,
                 transport,
                 maps,
-                seeds,
+                witnessing,
                 liveness,
                 metrics,
                 memoryBytes,
@@ -101,25 +100,11 @@ public final class RatisGroups implements Groups, AutoCloseable {
                         transport.lag()::recent, new RecentBacklog(transport::ownBacklog, MonotonicClock.SYSTEM)));
     }
 
-    /** For a node that is given its maps, and so has no seeds. */
     RatisGroups(
             Identity identity,
             Transport transport,
             MapCache maps,
-            PeerSuspicion liveness,
-            MeterRegistry metrics,
-            long memoryBytes,
-            long diskReserveBytes,
-            BatchingPolicy batching)
-            throws IOException {
-        this(identity, transport, maps, List.of(), liveness, metrics, memoryBytes, diskReserveBytes, batching);
-    }
-
-    RatisGroups(
-            Identity identity,
-            Transport transport,
-            MapCache maps,
-            List<Address> seeds,
+            Witnesses.Settings witnessing,
             PeerSuspicion liveness,
             MeterRegistry metrics,
             long memoryBytes,
@@ -129,7 +114,7 @@ public final class RatisGroups implements Groups, AutoCloseable {
         Map<GroupId, LocalReplica> running = new ConcurrentHashMap<>();
         Set<GroupId> unreadable = ConcurrentHashMap.newKeySet();
         var witnesses = new Witnesses(
-                identity, transport, maps, seeds, () -> LocalReplicas.progressOf(running.values(), unreadable));
+                identity, transport, maps, witnessing, () -> LocalReplicas.progressOf(running.values(), unreadable));
         var memory = new RocksMemoryBudget(memoryBytes, System::nanoTime);
         var reserve = new DiskReserve(identity.stateDir(), diskReserveBytes);
         host = new ReplicaHost(

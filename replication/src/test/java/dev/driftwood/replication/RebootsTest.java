@@ -427,8 +427,12 @@ class RebootsTest {
     }
 
     private static String answerOf(Node node) {
+        return answerOf(node, LIMBO);
+    }
+
+    static String answerOf(Node node, Duration patience) {
         try {
-            return node.query(ByteString.EMPTY, LIMBO);
+            return node.query(ByteString.EMPTY, patience);
         } catch (NotApplied _) {
             return "";
         }

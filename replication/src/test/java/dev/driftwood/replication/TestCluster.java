@@ -29,6 +29,7 @@ import dev.driftwood.replication.revival.RevivalPlan;
 import dev.driftwood.replication.wire.Pulse;
 import dev.driftwood.replication.wire.Rest;
 import dev.driftwood.replication.witness.UntilRebootFile;
+import dev.driftwood.replication.witness.Witnesses;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -322,7 +323,15 @@ final class TestCluster implements AutoCloseable {
             var transport = new Transport(identity.id(), settings, maps, metrics);
             var liveness = new PeerSuspicion(transport, maps);
             var groups = new RatisGroups(
-                    identity, transport, maps, seeds, liveness, metrics, MEMORY_BYTES, 0, batching.apply(transport));
+                    identity,
+                    transport,
+                    maps,
+                    new Witnesses.Settings(seeds, outsideCounter()),
+                    liveness,
+                    metrics,
+                    MEMORY_BYTES,
+                    0,
+                    batching.apply(transport));
             address = transport.address();
             UntilRebootFile.pathOf(identity.id().toString()).toFile().deleteOnExit();
             retired = false;
@@ -358,6 +367,10 @@ final class TestCluster implements AutoCloseable {
 
         NodeId id() {
             return life().identity.id();
+        }
+
+        Path outsideCounter() {
+            return folder.resolveSibling(name + ".counter");
         }
 
         Path shardFolder() {

@@ -1,10 +1,9 @@
 package dev.driftwood.replication;
 
 import static dev.driftwood.replication.OldDisksTest.copy;
-import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
+import static dev.driftwood.replication.RestoredImagesTest.restore;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.driftwood.base.FileTree;
 import dev.driftwood.replication.TestCluster.Node;
 import dev.driftwood.replication.witness.UntilRebootFile;
 import dev.driftwood.testing.ExpectedToFail;
@@ -84,7 +83,7 @@ class WitnessLimitsTest {
 
     @Test
     @ExpectedToFail(
-            issue = "Two kinds of restore cannot be caught while all who know better are down",
+            issue = "A whole machine that is restored cannot be caught while all who know better are down",
             with = "what was saved")
     void aMachineWhoseMemoryWentBackWithItsDiskLosesNothing() throws Exception {
         try (var cluster = new TestCluster(folder, 3)) {
@@ -105,83 +104,6 @@ class WitnessLimitsTest {
             node.start();
 
             assertThat(cluster.node(2).start().items()).as("what was saved").contains("second");
-        }
-    }
-
-    @Test
-    @ExpectedToFail(
-            issue = "Two kinds of restore cannot be caught while all who know better are down",
-            with = "what was saved")
-    void aNodeThatIsRestoredTogetherWithItsWitnessLosesNothing() throws Exception {
-        try (var cluster = fourNodes()) {
-            List<Node> restored = List.of(cluster.node(1), cluster.node(3));
-            cluster.node(0).save("first");
-            cluster.close();
-            for (Node node : restored) {
-                copy(node.folder, folder.resolve("copy-" + node.id()));
-                node.start();
-            }
-            cluster.node(0).start();
-            cluster.settle();
-            cluster.node(0).save("second");
-            cluster.cutPower();
-
-            for (Node node : restored) {
-                restore(node, folder.resolve("copy-" + node.id()));
-                node.start();
-            }
-
-            assertThat(cluster.node(2).start().items()).as("what was saved").contains("second");
-        }
-    }
-
-    /** That is just like a power cut at the time of the image, in which one disk broke. */
-    @Test
-    @ExpectedToFail(
-            issue = "Two kinds of restore cannot be caught while all who know better are down",
-            with = "what was saved")
-    void aNodeThatIsRestoredWhileItsWitnessLosesItsDiskLosesNothing() throws Exception {
-        try (var cluster = new TestCluster(folder, 3)) {
-            cluster.settle();
-            Node leader = cluster.node(0);
-            Node node = cluster.node(1);
-            Node third = cluster.node(2);
-            leader.save("first");
-            third.stop();
-            node.stop();
-            Path copy = copy(node.folder, folder.resolve("copy"));
-            cluster.runUntil(node.start().groups()::isReady);
-            leader.save("second");
-            cluster.close();
-            node.powerOff();
-            restore(node, copy);
-            FileTree.delete(leader.folder);
-            leader.start();
-            node.start();
-
-            assertThat(third.start().items()).as("what was saved").contains("second");
-        }
-    }
-
-    @Test
-    @ExpectedToFail(
-            issue = "Two kinds of restore cannot be caught while all who know better are down",
-            with = "what was saved")
-    void anImageFromBeforeTheClusterGrewLosesNothingThoughItNamesNoSeeds() throws Exception {
-        try (var cluster = new TestCluster(folder, 1)) {
-            cluster.settle();
-            Node first = cluster.node(0);
-            first.save("first");
-            first.stop();
-            Path disk = copy(first.folder, folder.resolve("copy"));
-            cluster.want(first.start(), cluster.startAnother(), cluster.startAnother());
-            cluster.settle();
-            first.save("second");
-            cluster.cutPower();
-
-            restore(first, disk);
-
-            assertThat(first.start().items()).as("what was saved").contains("second");
         }
     }
 
@@ -213,15 +135,5 @@ class WitnessLimitsTest {
         } catch (GroupFailure e) {
             throw new AssertionError("a majority serves", e);
         }
-    }
-
-    /** As from an image of the file system, in which the ledger is still the same file. */
-    private void restore(Node node, Path copy) throws IOException {
-        Path ledger = Path.of("members", node.id().toString(), "ledger");
-        Path kept = Files.move(node.folder.resolve(ledger), folder.resolve("ledger"));
-        FileTree.delete(node.folder);
-        copy(copy, node.folder);
-        Files.move(kept, node.folder.resolve(ledger), REPLACE_EXISTING);
-        Files.write(node.folder.resolve(ledger), Files.readAllBytes(copy.resolve(ledger)));
     }
 }

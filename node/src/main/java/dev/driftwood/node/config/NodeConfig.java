@@ -19,6 +19,7 @@ import dev.driftwood.net.transport.Address;
 import dev.driftwood.net.transport.ClusterSecret;
 import dev.driftwood.net.transport.Transport;
 import dev.driftwood.replication.map.Role;
+import dev.driftwood.replication.witness.Witnesses;
 import dev.driftwood.store.StoreSettings;
 import dev.driftwood.store.file.DiskFolders;
 import dev.driftwood.wasm.engine.aot.NativeEngine;
@@ -42,6 +43,7 @@ public record NodeConfig(
         boolean logsJson,
         Transport.Settings transport,
         Membership.Settings membership,
+        Witnesses.Settings witnesses,
         StoreSettings store,
         InvocationService.Settings functions,
         Gateway.Settings gateway) {
@@ -81,6 +83,7 @@ public record NodeConfig(
                 dataDir.resolve("objects"),
                 file.optional(Setting.DISKS, text -> SettingParsers.folders(text, file::resolve))
                         .orElse(List.of()));
+        Membership.Settings membership = membership(file, name, disks);
         return new NodeConfig(
                 name,
                 dataDir,
@@ -88,7 +91,8 @@ public record NodeConfig(
                 file.valueOr("info", Setting.LOG_LEVEL, SettingParsers.oneOf(Level.class)),
                 file.valueOr("off", Setting.LOG_JSON, SettingParsers::onOrOff),
                 transport,
-                membership(file, name, disks),
+                membership,
+                new Witnesses.Settings(membership.seeds(), outsideTheData(file, name + ".counter")),
                 store(file, disks, memory),
                 functions(file, dataDir, memory),
                 gateway(file, name, encryption, peerAddress, memory));
@@ -105,13 +109,13 @@ public record NodeConfig(
                 file.optional(Setting.SHARDS, SettingParsers::count),
                 file.valueOr("10m", Setting.LOST_AFTER, SettingParsers::duration),
                 () -> capacity.orElseGet(disks::capacityBytes),
-                foundingMark(file, name));
+                outsideTheData(file, name + ".founded"));
     }
 
     /** It is beside the settings, except under systemd, which keeps those read-only. */
-    private static Path foundingMark(ConfigFile file, String name) {
+    private static Path outsideTheData(ConfigFile file, String name) {
         String provided = System.getenv("CACHE_DIRECTORY");
-        return file.resolve(provided == null ? "." : provided.split(":", -1)[0]).resolve(name + ".founded");
+        return file.resolve(provided == null ? "." : provided.split(":", -1)[0]).resolve(name);
     }
 
     private static StoreSettings store(ConfigFile file, DiskFolders disks, MemoryPlan memory) throws BadConfiguration {

@@ -43,7 +43,7 @@ final class BootRecord {
     Ledger notingCopy(Ledger found) {
         boolean isCopy = found.getCounter() > 0
                 && lastRound(found).isEmpty()
-                && node.isCopy(OwnLedger.FILE, found.getBirthmark());
+                && (node.isCopy(OwnLedger.FILE, found.getBirthmark()) || found.getCounter() < node.counterOutside());
         return isCopy
                 ? found.toBuilder()
                         .clearBirthmark()

@@ -63,7 +63,10 @@ final class OwnLedger {
     /** The counter is shown only once {@code onSynced} has passed it to {@link #show}, which it may do under a lock. */
     void syncNextCounter(WitnessConfiguration witnesses, LongConsumer onSynced) {
         long next = counter + 1;
-        sync(marked(witnesses.encode(generation, next), node.birthmarkOf(FILE)), () -> onSynced.accept(next));
+        sync(marked(witnesses.encode(generation, next), node.birthmarkOf(FILE)), () -> {
+            node.noteCounterOutside(next);
+            onSynced.accept(next);
+        });
     }
 
     void show(long syncedCounter) {

@@ -46,6 +46,7 @@ final class RealWitnessEnvironment implements WitnessEnvironment, AutoCloseable 
     private final List<Address> seeds;
     private final Supplier<List<Progress>> replicas;
     private final UntilRebootFile bootFile;
+    private final OutsideCounter outsideCounter;
     private final Map<String, DoubleBufferedFile> registers = new ConcurrentHashMap<>();
 
     /** Shared by whatever runs the protocol's code, so that closing can wait for its writes. */
@@ -57,17 +58,18 @@ final class RealWitnessEnvironment implements WitnessEnvironment, AutoCloseable 
             Identity identity,
             Transport transport,
             MapCache maps,
-            List<Address> seeds,
+            Witnesses.Settings settings,
             Supplier<List<Progress>> replicas)
             throws IOException {
         this.identity = identity;
         this.transport = transport;
         this.maps = maps;
-        this.seeds = seeds;
+        this.seeds = settings.seeds();
         this.replicas = replicas;
         this.bootFile = new UntilRebootFile(identity.id());
         Files.createDirectories(identity.stateDir().resolve(WitnessService.FOLDER));
         ChecksummedFile.syncFolder(identity.stateDir());
+        this.outsideCounter = new OutsideCounter(settings.outsideCounter(), identity.id());
         identity.onRetirement(() -> {
             isOpen = false;
             synchronized (bootFile) {
@@ -98,6 +100,7 @@ final class RealWitnessEnvironment implements WitnessEnvironment, AutoCloseable 
         try {
             registers.values().forEach(DoubleBufferedFile::close);
             registers.clear();
+            outsideCounter.close();
             synchronized (bootFile) {
                 bootFile.close();
             }
@@ -209,6 +212,16 @@ final class RealWitnessEnvironment implements WitnessEnvironment, AutoCloseable 
     @Override
     public boolean isCopy(String file, long birthmark) {
         return !birthmark(file).fits(birthmark);
+    }
+
+    @Override
+    public long counterOutside() {
+        return outsideCounter.found();
+    }
+
+    @Override
+    public void noteCounterOutside(long synced) {
+        outsideCounter.note(synced);
     }
 
     private FileIdentity birthmark(String file) {

@@ -68,6 +68,14 @@ public interface WitnessEnvironment {
         return false;
     }
 
+    /** A counter that an earlier process gave to {@link #noteCounterOutside}, usually the last, or 0. */
+    default long counterOutside() {
+        return 0;
+    }
+
+    /** Repeats the ledger's counter where an image of the disk does not reach. Never blocks. */
+    default void noteCounterOutside(long synced) {}
+
     /** The value that was last synced under this name. */
     Optional<byte[]> read(String file);
 

@@ -36,6 +36,9 @@ public final class Witnesses implements AutoCloseable {
     private static final Duration WATCH_INTERVAL = Duration.ofMillis(800);
     private static final Duration WARNING_INTERVAL = Duration.ofSeconds(10);
 
+    /** @param outsideCounter a file outside the data folder: see {@link OutsideCounter} */
+    public record Settings(List<Address> seeds, Path outsideCounter) {}
+
     private final Identity identity;
     private final RealWitnessEnvironment node;
     private final WitnessProtocol protocol;
@@ -48,15 +51,11 @@ public final class Witnesses implements AutoCloseable {
 
     /** Starts serving as a witness of others. {@code replicas} gives the progress of those that are running. */
     public Witnesses(
-            Identity identity,
-            Transport transport,
-            MapCache maps,
-            List<Address> seeds,
-            Supplier<List<Progress>> replicas)
+            Identity identity, Transport transport, MapCache maps, Settings settings, Supplier<List<Progress>> replicas)
             throws IOException {
         this.identity = identity;
         this.refusedPeers = transport.refusedPeers();
-        this.node = new RealWitnessEnvironment(identity, transport, maps, seeds, replicas);
+        this.node = new RealWitnessEnvironment(identity, transport, maps, settings, replicas);
         // The file is made now, so that a disk which fills up later has room for it.
         node.create(OwnLedger.FILE);
         this.protocol = new WitnessProtocol(node);
