@@ -1,4 +1,4 @@
-/** An accepted invocation. After "failed", only the listed writes happened, and no other ever will. */
+/** An accepted invocation. After "failed" it has written nothing, unless its code is "writes_lost". */
 export interface Invocation {
   id: string;
   state: "succeeded" | "failed" | "pending";

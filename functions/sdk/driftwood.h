@@ -236,8 +236,8 @@ static inline dw_info dw_write_typed(const char *key, const void *bytes, size_t 
 }
 
 /*
- * The cheapest way to write a result. It tells the function nothing, so it needs no look-up and never waits for another
- * writer. The new version is in the invocation's record. `content_type` may be NULL.
+ * The cheapest way to write a result. It tells the function nothing, so it needs no look-up and
+ * returns at once. The new version is in the invocation's record. `content_type` may be NULL.
  */
 static inline void dw_put(const char *key, const void *bytes, size_t length, const char *content_type) {
   if (content_type == NULL) {
