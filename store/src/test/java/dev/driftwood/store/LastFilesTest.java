@@ -101,6 +101,34 @@ class LastFilesTest extends StoreScenario {
     }
 
     @Test
+    void theFilesOfADiskThatComesBackDuringADrainAreOfferedToo() throws IOException {
+        Path file = c.files().getFirst().toPath();
+        Path extra = Files.createDirectory(folder.resolve("extra"));
+        rig.extraDisks = List.of(extra);
+        c = rig.restart(c);
+        Path moved = extra.toFile().listFiles()[0].toPath().resolve(c.objects().relativize(file));
+        Files.move(file, Files.createDirectories(moved.getParent()).resolve(file.getFileName()));
+        Path unmounted = Files.move(extra, folder.resolve("unmounted"));
+        c = rig.restart(c);
+        rig.drain(c);
+        rig.setRoster(ids(outsider));
+        c.store().start();
+        var whileAway = new FileHoldings(true, 0, true);
+        eventually().until(() -> c.groups().files().equals(whileAway));
+
+        Files.move(unmounted, extra);
+
+        assertThat(eventually()
+                        .until(c.groups()::files, files -> !files.equals(whileAway))
+                        .areAllSpare())
+                .isFalse();
+        outsider.store().start();
+        eventually().until(() -> c.groups().files().areAllSpare());
+        c.kill();
+        assertThat(outsider.read(NAME)).isEqualTo(CONTENT);
+    }
+
+    @Test
     void aHolderIsBehindFromItsStartUntilItHasTheFilesThatItMissed() {
         rig.setRoster(ids(c, outsider));
         var wasBehind = new CopyOnWriteArrayList<>(List.of(outsider.groups().isBehind()));

@@ -1,11 +1,13 @@
 package dev.driftwood.store.upkeep;
 
 import dev.driftwood.base.PeriodicTask;
+import dev.driftwood.store.file.DiskSet;
 import dev.driftwood.store.wire.Ticket;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.atomic.AtomicBoolean;
 
 /**
@@ -14,32 +16,34 @@ import java.util.concurrent.atomic.AtomicBoolean;
  */
 final class DrainCheck implements PeriodicTask.Round {
     private static final Duration RETRY_PAUSE = Duration.ofSeconds(1);
-    private static final int NEVER = -1;
 
     private final StoreMaintenance.Node node;
     private final LastCopyHandoff offers;
 
-    /** A later revival may have lost the copies that the check counted on. */
-    private volatile int passedAfterRevival = NEVER;
+    private volatile Optional<Premises> passed = Optional.empty();
+
+    /** A pass lasts only as long as these do. A revival may lose the copies that it counted on, and a disk brings files that it never saw. */
+    record Premises(int lastRevival, long changesOfDisks, int disksAway) {}
 
     DrainCheck(StoreMaintenance.Node node, LastCopyHandoff offers) {
         this.node = node;
         this.offers = offers;
     }
 
-    boolean hasPassed() {
-        return isDue() && passedAfterRevival == node.shards().lastRevival();
+    /** Present once every file on the disks that are in service is spare. */
+    Optional<Premises> pass() {
+        return passed.filter(then -> isDue() && then.equals(premises()));
     }
 
     @Override
     public void run() throws IOException, InterruptedException {
         if (!isDue()) {
-            passedAfterRevival = NEVER;
-        } else if (!hasPassed()) {
-            int revival = node.shards().lastRevival();
+            passed = Optional.empty();
+        } else if (pass().isEmpty()) {
+            Premises before = premises();
             var areAllSpare = new AtomicBoolean(true);
             node.shelf().visit(batch -> areAllSpare.set(areAllSpare.get() && awaitSpare(batch)));
-            passedAfterRevival = areAllSpare.get() ? revival : NEVER;
+            passed = areAllSpare.get() ? Optional.of(before) : Optional.empty();
         }
     }
 
@@ -55,6 +59,11 @@ final class DrainCheck implements PeriodicTask.Round {
             Thread.sleep(RETRY_PAUSE);
         }
         return false;
+    }
+
+    private Premises premises() {
+        DiskSet disks = node.shelf().disks();
+        return new Premises(node.shards().lastRevival(), disks.changes(), disks.outOfService());
     }
 
     private boolean isDue() {

@@ -25,6 +25,7 @@ import java.time.Duration;
 import java.time.InstantSource;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
@@ -142,12 +143,13 @@ public final class StoreMaintenance implements LostFileListener, AutoCloseable {
         boolean lacksSome = node.shards().here().stream()
                 .map(crews::get)
                 .anyMatch(crew -> crew == null || crew.restock().lacksFiles());
+        Optional<DrainCheck.Premises> drained = drain.pass();
         return new FileHoldings(
-                lacksSome || (drain.hasPassed() && node.shelf().disks().outOfService() > 0),
+                lacksSome || drained.filter(pass -> pass.disksAway() > 0).isPresent(),
                 crews.values().stream()
                         .mapToInt(crew -> crew.restock().lostFiles())
                         .sum(),
-                drain.hasPassed());
+                drained.isPresent());
     }
 
     @Override
