@@ -82,9 +82,18 @@ public record ChecksummedFile(Path path, int format, List<Integer> otherFormats)
 
     /** Returns once the new contents would survive a power cut. If it fails, the old or the new contents remain. */
     public void replace(byte[] contents) throws IOException {
+        replaceWhole(path, framed(contents));
+    }
+
+    /** For contents that can be made again. A failure or a power cut may leave the file damaged. */
+    public void overwriteWithoutSync(byte[] contents) throws IOException {
+        Files.write(path, framed(contents));
+    }
+
+    private byte[] framed(byte[] contents) {
         var file = ByteBuffer.allocate(contents.length + 2 * Integer.BYTES);
         file.putInt(format).put(contents).putInt(checksum(file.array(), file.position()));
-        replaceWhole(path, file.array());
+        return file.array();
     }
 
     /** The same for a file that has a layout of its own. */

@@ -1,5 +1,7 @@
 package dev.driftwood.replication;
 
+import dev.driftwood.replication.replica.Gates;
+import dev.driftwood.base.FileTree;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 
@@ -53,6 +55,15 @@ public final class Damage {
             file.seek(offset);
             file.write(original ^ (1 << bit));
         }
+    }
+
+    /** From now on its state has no parity and can make none, so that a flipped bit stands for damage of any size. */
+    static void removeParity(Node node) throws Exception {
+        Path parity = node.shardFolder().resolve("state/parity");
+        var _ = Gates.whileNoParityIsMade(node.replica().orElseThrow(), () -> {
+            FileTree.delete(parity);
+            return Files.createFile(parity);
+        });
     }
 
     /** Every read of the file fails until the result is closed. */

@@ -173,6 +173,7 @@ class DamagedReplicasTest {
             cluster.settle();
             Node node = cluster.node(0);
             new SavedItems(cluster, 1).dropFromLogs();
+            Damage.removeParity(node);
             node.append("saved");
             node.stop();
             for (Path file : Damage.filesOf(node, "CURRENT|.*sst")) {

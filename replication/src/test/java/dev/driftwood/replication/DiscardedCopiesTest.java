@@ -68,6 +68,7 @@ class DiscardedCopiesTest {
             String item = saved.add(1, 2000).getFirst();
             saved.dropFromLogs();
             for (Node node : saved.holders()) {
+                Damage.removeParity(node);
                 Damage.find(node, ".*blob", item.substring(0, 12)).flip();
             }
             Path copy = aged(Files.createDirectory(cluster.node(0).shardFolder().resolve("damaged")));

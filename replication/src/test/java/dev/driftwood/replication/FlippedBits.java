@@ -39,6 +39,9 @@ abstract class FlippedBits {
             var saved = new SavedItems(cluster, 3);
             saved.add(40, 40 << 10);
             saved.dropFromLogs();
+            for (Node node : saved.holders()) {
+                Damage.removeParity(node);
+            }
             saved.add(40, 40 << 10);
             cluster.cutPower();
 

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import dev.driftwood.replication.TestCluster.Node;
 import dev.driftwood.replication.replica.Gates;
-import dev.driftwood.testing.ExpectedToFail;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -88,6 +87,7 @@ class LastCopiesTest {
             List<String> items = saved.add(3, 2000);
             saved.dropFromLogs();
             for (Node node : saved.holders()) {
+                Damage.removeParity(node);
                 saved.add(1, 10);
                 Gates.flush(node.replica().orElseThrow());
             }
@@ -112,6 +112,7 @@ class LastCopiesTest {
             saved.dropFromLogs();
             var places = new ArrayList<Damage.Place>();
             for (Node node : saved.holders()) {
+                Damage.removeParity(node);
                 places.add(Damage.find(node, ".*blob", item.substring(0, 12)));
                 places.getLast().flip();
             }
@@ -126,9 +127,6 @@ class LastCopiesTest {
     }
 
     @Test
-    @ExpectedToFail(
-            issue = "Damage that hides the same keys on every holder stops their shard",
-            with = "Cannot read from")
     void statesWhoseManifestsAreEachDamagedElsewhereAreMended() throws Exception {
         try (var cluster = new TestCluster(folder, 3)) {
             var saved = new SavedItems(cluster, 3);

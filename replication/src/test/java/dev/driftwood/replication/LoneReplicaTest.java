@@ -108,6 +108,7 @@ class LoneReplicaTest {
 
     @Test
     void aStateThatHasLostTheNameOfItsManifestIsNotTakenForANewOne() throws Exception {
+        Damage.removeParity(node);
         saved.dropFromLogs();
         node.powerOff();
         Files.delete(Damage.filesOf(node, "CURRENT").getFirst());
@@ -119,6 +120,7 @@ class LoneReplicaTest {
 
     @Test
     void aStateWhoseManifestHasLostItsEndKeepsItsFiles() throws Exception {
+        Damage.removeParity(node);
         saved.dropFromLogs();
         node.powerOff();
         List<Path> files = Damage.filesOf(node, ".*(sst|blob)");
@@ -135,6 +137,7 @@ class LoneReplicaTest {
 
     @Test
     void aStateThatDoesNotOpenIsMadeAgainFromACompleteLog() throws Exception {
+        Damage.removeParity(node);
         saved.add(3, 100);
         node.powerOff();
         Damage.flip(Damage.filesOf(node, "CURRENT").getFirst(), 0, 0);
@@ -146,6 +149,7 @@ class LoneReplicaTest {
 
     @Test
     void aDamagedValueThatTheLogStillHasIsWrittenAgain() throws Exception {
+        Damage.removeParity(node);
         saved.dropFromLogs();
         String item = saved.add(1, 2000).getFirst();
         saved.closeSegment();
@@ -169,6 +173,7 @@ class LoneReplicaTest {
 
     @Test
     void aDamagedValueFailsOnlyTheReadsThatNeedIt() throws Exception {
+        Damage.removeParity(node);
         String item = saved.add(1, 2000).getFirst();
         saved.dropFromLogs();
         int length = node.length();
@@ -188,6 +193,7 @@ class LoneReplicaTest {
             issue = "Replacing or deleting a small object that has no sound copy stops its shard",
             with = "Cannot read from")
     void aCommandThatDeletesADamagedValueLeavesTheOthersReadable() throws Exception {
+        Damage.removeParity(node);
         String item = saved.add(1, 2000).getFirst();
         saved.dropFromLogs();
         Damage.find(node, ".*blob", item.substring(0, 12)).flip();

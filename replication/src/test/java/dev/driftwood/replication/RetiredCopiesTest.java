@@ -89,6 +89,8 @@ class RetiredCopiesTest {
         var saved = new SavedItems(cluster, 3);
         String item = saved.add(1, 2000).getFirst();
         saved.dropFromLogs();
+        Damage.removeParity(a);
+        Damage.removeParity(b);
         c.stop();
         a.save("only in the damaged copies");
         cluster.close();

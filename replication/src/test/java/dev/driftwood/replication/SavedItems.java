@@ -52,6 +52,7 @@ final class SavedItems {
         for (Node node : holders) {
             Gates.compact(node.replica().orElseThrow());
             cluster.runUntil(() -> !TestCluster.hasFirstSegment(node));
+            cluster.runUntil(() -> node.replica().filter(Gates::isCovered).isPresent());
         }
     }
 

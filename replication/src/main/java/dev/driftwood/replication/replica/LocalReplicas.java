@@ -186,6 +186,13 @@ public final class LocalReplicas implements AutoCloseable {
         return isUnreadable(group);
     }
 
+    /** Changes the files of a replica unless it has been closed. */
+    synchronized void whileOpen(LocalReplica replica, FileChange change) throws IOException {
+        if (isCurrent(replica)) {
+            change.make();
+        }
+    }
+
     boolean isUnreadable(GroupId group) {
         return !closed && unreadable.contains(group);
     }

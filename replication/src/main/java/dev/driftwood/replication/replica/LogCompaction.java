@@ -68,6 +68,7 @@ final class LogCompaction {
         if (entries > 0 && (grown || (due.hasPassed() && !hasSlowDisk))) {
             flushAndTrim();
         }
+        var _ = state.parity().catchUp();
         if (keepsLongerTail) {
             raft.shrinkLogCache();
         }

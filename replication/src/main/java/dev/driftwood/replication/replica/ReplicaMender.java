@@ -6,9 +6,11 @@ import dev.driftwood.base.MonotonicClock;
 import dev.driftwood.replication.map.GroupId;
 import dev.driftwood.replication.ratis.ReplicaHost;
 import dev.driftwood.replication.state.DamagedReplicaException;
+import dev.driftwood.replication.state.StateParity;
 import dev.driftwood.replication.state.TableScrub;
 import dev.driftwood.replication.wire.Applied;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Collections;
@@ -22,12 +24,16 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Keeps trying to get this node's damaged replicas back, each on a thread of its own. An error may pass, and every other copy
  * may be damaged too, so no step gives anything up before what replaces it has been read. The upkeep's thread owns it.
  */
 final class ReplicaMender implements AutoCloseable {
+    private static final Logger log = LoggerFactory.getLogger(ReplicaMender.class);
+
     private static final Duration FIRST_PAUSE = Duration.ofMillis(200);
     private static final Duration LONGEST_PAUSE = Duration.ofSeconds(15);
 
@@ -43,6 +49,12 @@ final class ReplicaMender implements AutoCloseable {
     /** @param next completes with when the next one is due */
     private record Attempt(Duration pause, Future<Deadline> next) {}
 
+    /** Work that reads a whole state. It is given a folder to work in, and returns whether it has mended anything. */
+    @FunctionalInterface
+    private interface LongStep {
+        boolean runIn(Path scratch) throws IOException;
+    }
+
     private final ReplicaHost host;
     private final LocalReplicas replicas;
     private final MonotonicClock clock;
@@ -51,6 +63,7 @@ final class ReplicaMender implements AutoCloseable {
     private final CopyLender lender;
     private final Map<GroupId, Attempt> attempts = new HashMap<>();
     private final Map<GroupId, Deadline> nextNewState = new ConcurrentHashMap<>();
+    private final Map<GroupId, Deadline> nextUseOfParity = new ConcurrentHashMap<>();
     private final ExecutorService threads = Executors.newThreadPerTaskExecutor(
             Thread.ofPlatform().name("replica-mending").daemon().factory());
 
@@ -117,7 +130,7 @@ final class ReplicaMender implements AutoCloseable {
         if (new ReplicaRebuild(replicas, others).run()) {
             return;
         }
-        if (TableScrub.passes(replica.state())) {
+        if (TableScrub.passes(replica.state()) || restoreFiles(replica)) {
             replicas.reopen(replica);
         } else if (hasWaited
                 && !replaceState(replica.folder(), others, -1)
@@ -133,7 +146,11 @@ final class ReplicaMender implements AutoCloseable {
                 && replicas.openIfReadable(folder.group())) {
             return;
         }
-        if (!new ReplicaRebuild(replicas, others).run() && hasWaited) {
+        if (new ReplicaRebuild(replicas, others).run()
+                || (restoreFiles(folder) && replicas.openIfReadable(folder.group()))) {
+            return;
+        }
+        if (hasWaited) {
             // If it is the log that is damaged, only a later state helps.
             var _ = replaceState(
                     folder, others, state.map(own -> own.getIndex() + 1).orElse(-1L));
@@ -148,19 +165,53 @@ final class ReplicaMender implements AutoCloseable {
         }
     }
 
-    private boolean replaceState(ReplicaFolder folder, OtherHolders others, long leastIndex) throws IOException {
-        Deadline began = Deadline.after(clock, Duration.ZERO);
-        if (!nextNewState.getOrDefault(folder.group(), began).hasPassed()) {
+    private boolean restoreFiles(LocalReplica open) {
+        var parity = new StateParity(open.folder().state());
+        return useParity(open.group(), made -> {
+            List<Path> restored = parity.restoreRowsIn(made);
+            replicas.whileOpen(open, () -> parity.adopt(restored));
+            return !restored.isEmpty();
+        });
+    }
+
+    private boolean restoreFiles(ReplicaFolder closed) {
+        var parity = new StateParity(closed.state());
+        return useParity(closed.group(), made -> {
+            List<Path> restored = parity.restoreIn(made);
+            return !restored.isEmpty() && replicas.whileUnreadable(closed.group(), () -> parity.adopt(restored));
+        });
+    }
+
+    /** The state may be replaced meanwhile, and a disk that fails this may still allow the other ways. */
+    private boolean useParity(GroupId group, LongStep step) {
+        try {
+            return unlessResting(nextUseOfParity, group, step);
+        } catch (IOException | UncheckedIOException e) {
+            log.warn("Cannot restore the files of {} from their parity: {}", group, e.toString());
             return false;
         }
-        Path made = scratch.resolve(Integer.toString(folder.group().value()));
+    }
+
+    private boolean replaceState(ReplicaFolder folder, OtherHolders others, long leastIndex) throws IOException {
+        return unlessResting(
+                nextNewState,
+                folder.group(),
+                made -> new StateMending(host, folder, others).makeIn(made, leastIndex)
+                        && replicas.replacer().replaceState(folder, made));
+    }
+
+    private boolean unlessResting(Map<GroupId, Deadline> rests, GroupId group, LongStep step) throws IOException {
+        Deadline began = Deadline.after(clock, Duration.ZERO);
+        if (!rests.getOrDefault(group, began).hasPassed()) {
+            return false;
+        }
+        Path made = scratch.resolve(Integer.toString(group.value()));
         try {
-            return new StateMending(host, folder, others).makeIn(made, leastIndex)
-                    && replicas.replacer().replaceState(folder, made);
+            return step.runIn(made);
         } finally {
             FileTree.delete(made);
-            nextNewState.put(
-                    folder.group(),
+            rests.put(
+                    group,
                     Deadline.after(
                             clock,
                             Duration.ofNanos(clock.nanos() - began.nanoTime()).multipliedBy(REST_OVER_WORK)));

@@ -1,5 +1,6 @@
 package dev.driftwood.replication.state;
 
+import java.io.IOException;
 import static com.google.protobuf.UnsafeByteOperations.unsafeWrap;
 
 import com.google.protobuf.ByteString;
@@ -63,6 +64,8 @@ public final class ReplicaDatabase implements AutoCloseable {
     private final ReadOptions latest = new ReadOptions();
     private final DatabaseHandle handle;
     private final DatabaseFiles files;
+    private final Path path;
+    private final ParityWriter parity;
     private final RowCache rows;
     private final boolean bearsDamage;
     private volatile Consumer<ShardId> beforeDroppingChild = _ -> {};
@@ -98,9 +101,15 @@ public final class ReplicaDatabase implements AutoCloseable {
         }
         handle = new DatabaseHandle(group, db);
         files = new DatabaseFiles(handle, folder, memory.pacer());
+        path = folder;
+        parity = new ParityWriter(handle, new StateParity(folder), memory.parityPacer());
         try {
             Applied applied = appliedIn(db, group);
+            new StateParity(folder).keepOnly(Set.copyOf(ParityWriter.namesOf(db.getLiveFiles(false))));
             mark = new Mark(group, applied, rosterOf(applied));
+        } catch (IOException | RocksDBException e) {
+            db.close();
+            throw DamagedReplicaException.shownBy(e, "cannot open the state of " + group);
         } catch (RuntimeException e) {
             db.close();
             throw e;
@@ -133,6 +142,10 @@ public final class ReplicaDatabase implements AutoCloseable {
 
     public DatabaseFiles files() {
         return files;
+    }
+
+    public ParityWriter parity() {
+        return parity;
     }
 
     public boolean isDamaged() {
@@ -251,6 +264,9 @@ public final class ReplicaDatabase implements AutoCloseable {
         try (var _ = new Still();
                 var checkpoint = Checkpoint.create(db)) {
             checkpoint.createCheckpoint(folder.toString());
+            new StateParity(path).shareWith(folder);
+        } catch (IOException _) {
+            // The copy makes its own parity.
         } catch (RocksDBException e) {
             throw condemn(handle.failedWrite(e));
         }

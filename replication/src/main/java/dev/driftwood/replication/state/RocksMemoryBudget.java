@@ -40,12 +40,15 @@ public final class RocksMemoryBudget implements AutoCloseable {
     /** Most commands first ask for a key that is not there, to see whether they are a repeat. */
     private static final double FILTER_SHARE_OF_WRITE_BUFFER = 1.0 / 128;
 
-    private static final long TABLE_FILE_BYTES = 16 << 20;
+    static final long TABLE_FILE_BYTES = 16 << 20;
     /** A table file goes to the disk in such steps, so that no log's sync finds the whole of it there. */
     private static final long UNSYNCED_BYTES = 256 << 10;
 
     /** Nearly twenty times what a busy node stores. */
     private static final long REWRITTEN_BYTES_A_SECOND = 32 << 20;
+
+    /** How fast files are read for their parity. Only those of a state that has just arrived or been upgraded have to wait. */
+    private static final long COVERED_BYTES_A_SECOND = 2 * REWRITTEN_BYTES_A_SECOND;
 
     private static final int BUDGET_OVER_ROWS = 8;
     private static final int MOST_ROW_BYTES = 1 << 30;
@@ -67,12 +70,14 @@ public final class RocksMemoryBudget implements AutoCloseable {
     private final Options options;
     private final Options withoutCompactions;
     private final RewritePacer pacer;
+    private final RewritePacer parityPacer;
 
     /** The group's log is the write-ahead log: what a crash takes from the state is applied again. */
     private final WriteOptions unlogged = new WriteOptions().setDisableWAL(true);
 
     public RocksMemoryBudget(long bytes, LongSupplier nanoTime) {
         pacer = new RewritePacer(REWRITTEN_BYTES_A_SECOND, nanoTime);
+        parityPacer = new RewritePacer(COVERED_BYTES_A_SECOND, nanoTime);
         int rowBytes = (int) Math.min(bytes / BUDGET_OVER_ROWS, MOST_ROW_BYTES);
         rows = new RowRing(rowBytes);
         cache = new LRUCache(bytes - rowBytes, CACHE_SHARD_BITS);
@@ -144,6 +149,10 @@ public final class RocksMemoryBudget implements AutoCloseable {
 
     RewritePacer pacer() {
         return pacer;
+    }
+
+    RewritePacer parityPacer() {
+        return parityPacer;
     }
 
     WriteOptions unlogged() {

@@ -34,7 +34,7 @@ public final class StateCheckpoint implements AutoCloseable {
         database.copyTo(folder);
         try (var _ = memory.openReadOnly(folder);
                 var files = Files.list(folder)) {
-            return files.sorted().toList();
+            return files.filter(file -> !Files.isDirectory(file)).sorted().toList();
         } catch (RocksDBException failure) {
             throw TableScrub.failureOfCheck(folder, failure, database);
         }

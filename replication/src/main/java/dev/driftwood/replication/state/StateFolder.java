@@ -20,7 +20,7 @@ import org.rocksdb.RocksDBException;
 /** A state that may be damaged, as files and as raw rows. Each method throws {@link DamagedReplicaException} if it cannot be opened. */
 public record StateFolder(GroupId group, Path path, RocksMemoryBudget memory) {
     private static final int PAGE_BYTES = 512 << 10;
-    private static final String FILES_OF_ROWS = "[0-9]+\\.(sst|blob)";
+    static final String FILES_OF_ROWS = "[0-9]+\\.(sst|blob)";
 
     /**
      * The entry that it stands at. This changes no file, whereas opening it for writing deletes every file that the manifest
@@ -43,8 +43,7 @@ public record StateFolder(GroupId group, Path path, RocksMemoryBudget memory) {
     /** Those that its manifest names. This changes no file either. */
     public List<Path> filesOfRows() {
         try (var db = memory.openReadOnly(path)) {
-            return db.getLiveFiles(false).files.stream()
-                    .map(name -> name.substring(1))
+            return ParityWriter.namesOf(db.getLiveFiles(false)).stream()
                     .filter(name -> name.matches(FILES_OF_ROWS))
                     .map(path::resolve)
                     .toList();
@@ -70,7 +69,7 @@ public record StateFolder(GroupId group, Path path, RocksMemoryBudget memory) {
                 .sorted(Comparator.comparingLong(
                         file -> Long.parseLong(file.getFileName().toString().replaceAll("\\D", ""))))
                 .toList();
-        int kept = (int) files.stream().takeWhile(StateFolder::isSound).count();
+        int kept = (int) files.stream().takeWhile(TableScrub::isSound).count();
         // A flush writes its table before the blob files that this points to.
         while (kept > 0 && kept < files.size() && files.get(kept).toString().endsWith(DatabaseFiles.BLOB_SUFFIX)) {
             kept--;
@@ -84,15 +83,6 @@ public record StateFolder(GroupId group, Path path, RocksMemoryBudget memory) {
             throw new DamagedReplicaException("cannot take " + path + " back: " + e);
         }
         return applied();
-    }
-
-    private static boolean isSound(Path file) {
-        try {
-            TableScrub.verify(file);
-            return true;
-        } catch (RocksDBException | IOException | DamagedReplicaException _) {
-            return false;
-        }
     }
 
     /** One page. It ends before the first row that cannot be read, or that damage may hide. */

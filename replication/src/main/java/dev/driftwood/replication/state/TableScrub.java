@@ -35,6 +35,7 @@ public final class TableScrub {
                 .findFirst();
         if (next.isPresent()) {
             check(next.get(), database);
+            database.parity().revisit(next.get().path().getFileName().toString());
         }
         return next.map(file -> new TableFile(file.number(), file.bytes()));
     }
@@ -83,6 +84,15 @@ public final class TableScrub {
         return DamagedReplicaException.isProvedBy(failure)
                 ? database.failedRead(DamagedReplicaException.shownBy(failure, path + " fails its check"))
                 : new NotApplied("cannot check " + path + ": " + failure.getMessage());
+    }
+
+    static boolean isSound(Path file) {
+        try {
+            verify(file);
+            return true;
+        } catch (RocksDBException | IOException | DamagedReplicaException _) {
+            return false;
+        }
     }
 
     /** Reads one of a database's files against its checksums. Opening the database checks those that hold no rows. */

@@ -45,9 +45,24 @@ public final class Gates {
         }
     }
 
+    public static <T> T whileNoParityIsMade(Replica replica, Callable<T> action) throws Exception {
+        synchronized (((LocalReplica) replica).state().parity()) {
+            return action.call();
+        }
+    }
+
     /** Puts all of its state in a table's file. */
     public static void flush(Replica replica) throws NotApplied {
         ((LocalReplica) replica).state().flush();
+    }
+
+    /** Whether every file of its state has its parity by now. */
+    public static boolean isCovered(Replica replica) {
+        try {
+            return ((LocalReplica) replica).state().parity().catchUp();
+        } catch (NotApplied _) {
+            return false;
+        }
     }
 
     /** Returns the name of the table's file. */
