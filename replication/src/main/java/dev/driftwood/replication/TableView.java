@@ -8,7 +8,29 @@ import java.util.Optional;
  * them: they must not be kept, or used from another thread.
  */
 public interface TableView {
-    record Entry(ByteString key, ByteString value) {}
+    /**
+     * A scan gives the key of a row even if its value, of 1 KiB or more, is damaged on this node.
+     *
+     * @param loss what asking for such a value throws
+     */
+    record Entry(ByteString key, ByteString value, Optional<RuntimeException> loss) {
+        public Entry(ByteString key, ByteString value) {
+            this(key, value, Optional.empty());
+        }
+
+        @Override
+        public ByteString value() {
+            if (loss.isPresent()) {
+                throw loss.get();
+            }
+            return value;
+        }
+
+        /** Other replicas may have it. So a command that asks must do just what it would do for any long value. */
+        public boolean hasLostValue() {
+            return loss.isPresent();
+        }
+    }
 
     Optional<ByteString> get(ByteString key);
 

@@ -1,12 +1,12 @@
 package dev.driftwood.replication;
 
-import dev.driftwood.replication.replica.Gates;
-import dev.driftwood.base.FileTree;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 
+import dev.driftwood.base.FileTree;
 import dev.driftwood.replication.TestCluster.Node;
 import dev.driftwood.replication.ratis.RaftLogFolder;
+import dev.driftwood.replication.replica.Gates;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.file.Files;

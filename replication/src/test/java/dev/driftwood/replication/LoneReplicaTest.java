@@ -10,7 +10,6 @@ import dev.driftwood.base.Deadline;
 import dev.driftwood.replication.TestCluster.Node;
 import dev.driftwood.replication.revival.Revival;
 import dev.driftwood.replication.revival.RevivalPlan;
-import dev.driftwood.testing.ExpectedToFail;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -189,9 +188,6 @@ class LoneReplicaTest {
     }
 
     @Test
-    @ExpectedToFail(
-            issue = "Replacing or deleting a small object that has no sound copy stops its shard",
-            with = "Cannot read from")
     void aCommandThatDeletesADamagedValueLeavesTheOthersReadable() throws Exception {
         Damage.removeParity(node);
         String item = saved.add(1, 2000).getFirst();
@@ -206,11 +202,53 @@ class LoneReplicaTest {
         assertThat(node.query(Lists.HOW_LONG, Duration.ofSeconds(5))).isNotEmpty();
     }
 
+    @Test
+    void aCommandThatNeedsADamagedValueIsRefusedAndTheOthersGoOn() throws Exception {
+        Damage.removeParity(node);
+        String item = saved.add(1, 2000).getFirst();
+        saved.dropFromLogs();
+        int length = node.length();
+        Damage.find(node, ".*blob", item.substring(0, 12)).flip();
+        var eraser = new Eraser(new MachineId(10));
+        node.groups().register(eraser);
+
+        assertThatThrownBy(() -> node.groups()
+                        .propose(
+                                TestCluster.SHARD,
+                                eraser.id(),
+                                Eraser.READ_FIRST,
+                                Deadline.after(TestCluster.PATIENCE)))
+                .isInstanceOf(NotApplied.class)
+                .hasMessageContaining("that is damaged");
+
+        assertThat(node.append("later")).isEqualTo(length + 1);
+    }
+
+    @Test
+    void aStateIsSoundAgainOnceItsDamagedValueHasBeenDeleted() throws Exception {
+        Damage.removeParity(node);
+        String item = saved.add(1, 2000).getFirst();
+        saved.dropFromLogs();
+        Damage.find(node, ".*blob", item.substring(0, 12)).flip();
+        var eraser = new Eraser(new MachineId(10));
+        node.groups().register(eraser);
+
+        var _ = node.groups()
+                .propose(TestCluster.SHARD, eraser.id(), ByteString.EMPTY, Deadline.after(TestCluster.PATIENCE));
+
+        cluster.runUntil(
+                () -> SavedItems.passesScrub(node) && !node.groups().holding().isBehind());
+        assertThat(node.localItems()).isEmpty();
+    }
+
     /** Deletes every item, as the store deletes the extents of a replaced version. */
     private record Eraser(MachineId id) implements ReplicatedMachine {
+        static final ByteString READ_FIRST = ByteString.copyFromUtf8("item/000000001");
+
         @Override
         public ByteString apply(ByteString command, Table state, ApplyContext context) {
             Table items = state.of(Lists.ID);
+            var _ = items.get(command);
             items.scanPrefix(ByteString.copyFromUtf8("item/")).forEach(item -> items.delete(item.key()));
             return command;
         }

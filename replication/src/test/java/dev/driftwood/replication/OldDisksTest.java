@@ -22,6 +22,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.FutureTask;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -317,7 +318,7 @@ class OldDisksTest {
         var replica = (LocalReplica) node.replica().orElseThrow();
         var applying = new CompletableFuture<Void>();
         var closing = new CompletableFuture<Void>();
-        node.groups().register(new Rotten(applying, closing));
+        node.groups().register(new Rotten(new AtomicBoolean(), applying, closing));
         var deadline = Deadline.after(TestCluster.PATIENCE);
         Thread.startVirtualThread(new FutureTask<>(
                 () -> node.groups().propose(TestCluster.SHARD, Rotten.ID, ByteString.EMPTY, deadline)));
@@ -336,7 +337,8 @@ class OldDisksTest {
                 .anyMatch(stack -> Arrays.toString(stack).matches(".*Thread.join.*stopAndJoin.*"));
     }
 
-    private record Rotten(CompletableFuture<Void> applying, CompletableFuture<Void> closing)
+    /** It passes the trial that a sole voter gives each command. */
+    private record Rotten(AtomicBoolean wasTried, CompletableFuture<Void> applying, CompletableFuture<Void> closing)
             implements ReplicatedMachine {
         static final MachineId ID = new MachineId(10);
 
@@ -347,6 +349,9 @@ class OldDisksTest {
 
         @Override
         public ByteString apply(ByteString command, Table state, ApplyContext context) {
+            if (!wasTried.getAndSet(true)) {
+                return command;
+            }
             applying.complete(null);
             closing.join();
             throw new DamagedReplicaException("a bad checksum");

@@ -368,6 +368,19 @@ public final class LocalReplica implements Replica {
             return CompletableFuture.failedFuture(
                     new NotApplied("the leader of " + group() + " cannot reach its witnesses"));
         }
+        if (!state.bearsDamage() && context().roster().voters().size() > 1) {
+            return append(batch);
+        }
+        // No other replica could carry on if this one met damage.
+        if (applied().getIndex() >= raft.end().index()) {
+            return new TrialRun(state, host.machines(), this::append).commit(batch);
+        }
+        return state.bearsDamage()
+                ? CompletableFuture.failedFuture(new NotApplied("the leader of " + group() + " has entries to apply"))
+                : append(batch);
+    }
+
+    private CompletableFuture<List<Reply>> append(Batch batch) {
         long start = System.nanoTime();
         return raft.leadership().commit(batch, roundGapFor(batch)).thenApply(results -> {
             Duration took = Duration.ofNanos(System.nanoTime() - start);

@@ -82,6 +82,11 @@ final class PendingWrites implements AutoCloseable {
         return value;
     }
 
+    /** Whether {@link #get} would answer without the database. */
+    boolean knows(byte[] key) {
+        return known.containsKey(unsafeWrap(key));
+    }
+
     void noteRead(byte[] key, int valueBytes) {
         if (valueBytes >= RocksMemoryBudget.LEAST_BLOB_BYTES) {
             blobsRead.put(unsafeWrap(key), valueBytes);

@@ -1,6 +1,5 @@
 package dev.driftwood.replication.state;
 
-import java.io.IOException;
 import static com.google.protobuf.UnsafeByteOperations.unsafeWrap;
 
 import com.google.protobuf.ByteString;
@@ -19,10 +18,12 @@ import dev.driftwood.replication.wire.Applied;
 import dev.driftwood.replication.wire.Command;
 import dev.driftwood.replication.wire.Family;
 import dev.driftwood.replication.wire.Reply;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.Set;
 import java.util.concurrent.locks.Lock;
 import java.util.function.BiFunction;
@@ -213,6 +214,42 @@ public final class ReplicaDatabase implements AutoCloseable {
             commit(pending, next);
         }
         return replies;
+    }
+
+    /**
+     * Applies the commands as the next entry, and throws their effects away. Returns the place of the first that needs a damaged
+     * row. No entry may be applied meanwhile.
+     *
+     * @throws NotApplied if the damage is news, so that the state may yet be mended
+     */
+    public OptionalInt firstToMeetDamage(List<Command> commands, MachineRegistry machines) throws NotApplied {
+        var next = new Mark(
+                group,
+                applied().toBuilder().setIndex(applied().getIndex() + 1).build(),
+                context().roster());
+        int place = 0;
+        handle.acquire();
+        try (var pending = new PendingWrites(db)) {
+            for (; place < commands.size() && !pending.isFull(); place++) {
+                Command command = commands.get(place);
+                if (command.getMachine() != SplitState.SPLIT_STEP
+                        && next.lineage().turnAway(command).isEmpty()) {
+                    pending.hold(run(command, pending, next.context, machines)
+                            .getResult()
+                            .size());
+                }
+            }
+            return OptionalInt.empty();
+        } catch (DamagedReplicaException e) {
+            if (!bearsDamage) {
+                throw condemn(e);
+            }
+            return OptionalInt.of(place);
+        } catch (RuntimeException | Error e) {
+            throw FatalError.stop("cannot apply a command after " + context(), e);
+        } finally {
+            handle.release();
+        }
     }
 
     private Reply run(Command command, PendingWrites pending, ApplyContext context, MachineRegistry machines) {

@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.NoSuchElementException;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksDB;
@@ -137,6 +138,40 @@ final class RocksTable implements Table, AutoCloseable {
         }
     }
 
+    private @Nullable Entry firstDespiteLostValues(byte[] from, byte[] to) {
+        for (byte[] place = from; ; ) {
+            try {
+                return firstBetween(place, to);
+            } catch (DamagedReplicaException damage) {
+                if (!LostValueSearch.isAboutAValue(damage)) {
+                    throw damage;
+                }
+                byte[] lost =
+                        new LostValueSearch(db, reading).findFirst(place, to).orElseThrow(() -> damage);
+                Entry earlier = firstBetween(place, lost);
+                if (earlier != null) {
+                    return earlier;
+                }
+                ByteString key = unsafeWrap(lost, 1, lost.length - 1);
+                if (pending == null || !pending.knows(lost)) {
+                    return new Entry(key, ByteString.EMPTY, Optional.of(damage));
+                }
+                Optional<ByteString> written = get(key);
+                if (written.isPresent()) {
+                    return new Entry(key, written.get());
+                }
+                place = LostValueSearch.successorOf(lost);
+            }
+        }
+    }
+
+    private @Nullable Entry firstBetween(byte[] from, byte[] to) {
+        try (var cursor = new Cursor(from, to)) {
+            cursor.iterator.seek(from);
+            return cursor.current();
+        }
+    }
+
     private byte[] stored(ByteString key) {
         checkOpen();
         return storedKey(machine, key);
@@ -221,11 +256,12 @@ final class RocksTable implements Table, AutoCloseable {
     private final class Scan implements Iterator<Entry> {
         private final Cursor cursor;
         private @Nullable Entry next;
+        private boolean hasCursorFailed;
 
         Scan(Cursor cursor) {
             this.cursor = cursor;
             cursor.iterator.seek(cursor.from);
-            next = cursor.current();
+            next = currentOrFirstFrom(() -> cursor.from);
         }
 
         @Override
@@ -241,9 +277,22 @@ final class RocksTable implements Table, AutoCloseable {
             }
             checkOpen();
             cursor.revealWrites();
-            cursor.iterator.next();
-            next = cursor.current();
+            if (!hasCursorFailed) {
+                cursor.iterator.next();
+            }
+            next = currentOrFirstFrom(() -> LostValueSearch.successorOf(stored(entry.key())));
             return entry;
+        }
+
+        private @Nullable Entry currentOrFirstFrom(Supplier<byte[]> place) {
+            try {
+                if (!hasCursorFailed) {
+                    return cursor.current();
+                }
+            } catch (DamagedReplicaException _) {
+                hasCursorFailed = true;
+            }
+            return firstDespiteLostValues(place.get(), cursor.to);
         }
     }
 }

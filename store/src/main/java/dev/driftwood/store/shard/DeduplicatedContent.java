@@ -20,7 +20,8 @@ final class DeduplicatedContent {
     /** Returns what an extent keeps. If {@code shared} has no bytes, they must be kept already. */
     static Shared retain(Table table, Shared shared) {
         long sharers = sharers(table, shared);
-        if (sharers == 0) {
+        // The bytes that are kept may have rotted.
+        if (sharers == 0 || (!shared.getBytes().isEmpty() && !table.isCommandFromV40OrEarlier())) {
             table.put(RowKeys.sharedBytes(shared.getSha256()), shared.getBytes());
         }
         table.put(RowKeys.sharers(shared.getSha256()), RowKeys.number(sharers + 1));

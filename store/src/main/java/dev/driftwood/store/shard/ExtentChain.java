@@ -98,6 +98,10 @@ record ExtentChain(Table table, ShardState.Builder state, ByteString name, long 
 
     static void drop(Table table, TableView.Entry row) {
         table.delete(row.key());
+        // Only an inline extent is long, and that one holds nothing else.
+        if (row.hasLostValue()) {
+            return;
+        }
         Extent extent = RowDecoder.parse(row.value(), Extent.parser());
         if (extent.hasFile()) {
             ContentReferences.release(table, extent.getFile());
