@@ -174,7 +174,7 @@ public final class InvocationService implements AutoCloseable {
                 () -> guestMemoryPool.hasRoom() && workers.hasRoomToWait() && store.hasRoomToWait(settings.cores()),
                 new HotObjects(heat),
                 metrics);
-        var completionNotifier = new CompletionNotifier(transport, ended -> {
+        var completionNotifier = new CompletionNotifier(transport, memory, ended -> {
             admission.learnFrom(ended);
             statistics.countEnded(ended);
         });

@@ -132,7 +132,7 @@ class CrowdedGatewayTest {
                         breaker,
                         host,
                         claims,
-                        new CompletionNotifier(transport, _ -> {}),
+                        new CompletionNotifier(transport, new Budget("endings", 1 << 20), _ -> {}),
                         null,
                         Tracing.OFF,
                         new SpeculationBudget(),

@@ -188,6 +188,8 @@ public final class HostState {
         } catch (Failure unsaved) {
             return fail(unsaved, "");
         }
+        // A byte that is not UTF-8 becomes a character of two.
+        reservation.takeOnHeap((long) Character.BYTES * (stdout.size() + stderr.size()));
         return new Outcome.Succeeded(stdout.text(), stderr.text());
     }
 

@@ -58,7 +58,11 @@ public record EffectHandler(
                 step = turn(attempt, () -> store.readOn(attempt, rest.resume(answer)));
             }
         }
-        Step.Finished end = attempt.requireFinished(step);
+        var memory = new AttemptMemory(attempt);
+        // An outcome that was shared with it has had no turn.
+        Step last = memory.payFor(step);
+        memory.refuseIfShort();
+        Step.Finished end = attempt.requireFinished(last);
         outputs.complete(attempt, end.outcome());
         return Optional.of(end);
     }
@@ -151,7 +155,7 @@ public record EffectHandler(
 
     /** Runs guest code until its next step. */
     public Step turn(Attempt attempt, Supplier<Step> guest) {
-        Step next = guests.run(attempt, () -> passLooks(attempt, guest.get()));
+        Step next = guests.run(attempt, () -> new AttemptMemory(attempt).payFor(passLooks(attempt, guest.get())));
         attempt.journey().reached(next);
         return next;
     }

@@ -8,6 +8,7 @@ import dev.driftwood.base.MonotonicClock;
 import dev.driftwood.invocation.home.HomeClient;
 import dev.driftwood.invocation.home.HomeUnreachable;
 import dev.driftwood.invocation.home.InvocationDeadline;
+import dev.driftwood.invocation.home.InvocationIds;
 import dev.driftwood.invocation.wire.Blocked;
 import dev.driftwood.invocation.wire.Command;
 import dev.driftwood.invocation.wire.Ending;
@@ -42,6 +43,10 @@ public final class CommitCoordinator {
     private static final long SLOWEST_BYTES_A_SECOND = 4 << 20;
 
     private static final int RIVALS_KEYS_REMEMBERED = 1024;
+
+    /** Has a send refused because this node is too busy for it. */
+    public static final Blocked HELD_BACK =
+            Blocked.newBuilder().setIsOverloaded(true).setWasHeldBack(true).build();
 
     private final HomeSteps steps;
     private final ObjectCalls store;
@@ -136,23 +141,52 @@ public final class CommitCoordinator {
         Optional<CommitAdmission.Permit> permit =
                 admission.admit(prepared.shards(), changes.changes().size(), attempt.isAccepted());
         if (permit.isEmpty()) {
-            return stop(
-                    attempt,
-                    Blocked.newBuilder()
-                            .setIsOverloaded(true)
-                            .setWasHeldBack(true)
-                            .build());
+            return stop(attempt, HELD_BACK);
         }
         try (var _ = permit.get()) {
-            return new RunCommit(
-                            steps, store, clock, nonces, attempt, ending, changes, prepared, patience, gaveWayAt::add)
-                    .run();
+            return inItsTurn(
+                    attempt,
+                    ending,
+                    new RunCommit(
+                                    steps,
+                                    store,
+                                    clock,
+                                    nonces,
+                                    attempt,
+                                    ending,
+                                    changes,
+                                    prepared,
+                                    patience,
+                                    gaveWayAt::add)::run);
         }
     }
 
     private CommitOutcome end(CommittingAttempt attempt, Ending ending) throws HomeUnreachable {
-        return HomeSteps.conclusionOf(
-                steps.end(attempt, Command.End.newBuilder().setEnding(ending).build()));
+        return inItsTurn(
+                attempt,
+                ending,
+                () -> HomeSteps.conclusionOf(steps.end(
+                        attempt, Command.End.newBuilder().setEnding(ending).build())));
+    }
+
+    private interface Commit {
+        CommitOutcome run() throws HomeUnreachable;
+    }
+
+    private CommitOutcome inItsTurn(CommittingAttempt attempt, Ending ending, Commit commit) throws HomeUnreachable {
+        int bytes = ending.getSerializedSize();
+        Optional<CommitAdmission.Permit> permit = admission.admitEnding(bytes, attempt.isAccepted());
+        if (permit.isEmpty()) {
+            return stop(attempt, HELD_BACK);
+        }
+        try (var _ = permit.get()) {
+            // It would keep its permit for all of its patience, while endings for other homes wait.
+            if (bytes > CommitAdmission.SMALL_ENDING_BYTES
+                    && breaker.isOpen(InvocationIds.homeOf(attempt.request().getId()))) {
+                throw new StoreException.Unavailable("its home is unavailable", null);
+            }
+            return commit.run();
+        }
     }
 
     private CommitOutcome stop(CommittingAttempt attempt, Blocked at) throws HomeUnreachable {

@@ -1,7 +1,9 @@
 package dev.driftwood.invocation.host;
 
 import com.google.protobuf.Empty;
+import dev.driftwood.base.Budget;
 import dev.driftwood.base.Deadline;
+import dev.driftwood.continuation.RunSupervisor;
 import dev.driftwood.invocation.wire.Entry;
 import dev.driftwood.invocation.wire.Request;
 import dev.driftwood.net.identity.NodeId;
@@ -24,17 +26,25 @@ public final class CompletionNotifier {
             Rpc.of("invocation.ended", TrafficClass.CONTROL, Entry.parser(), Empty.parser());
     private static final Duration PATIENCE = Duration.ofSeconds(1);
 
+    /** What is charged for a waiting client covers such an entry. */
+    private static final int UNCHARGED_BYTES = 8 << 10;
+
     private final Transport transport;
+    private final Budget memory;
     private final Map<SendId, Waiter> waiters = new ConcurrentHashMap<>();
 
-    /** @param onEnded is told of each ending that comes here, whether or not its client still waits */
-    public CompletionNotifier(Transport transport, Consumer<Entry> onEnded) {
+    /**
+     * @param memory pays for a large ending until its waiter is closed
+     * @param onEnded is told of each ending that comes here, whether or not its client still waits
+     */
+    public CompletionNotifier(Transport transport, Budget memory, Consumer<Entry> onEnded) {
+        this.memory = memory;
         this.transport = transport;
         transport.serve(ENDED, (entry, _) -> {
             onEnded.accept(entry);
             Waiter waiter = waiters.get(SendId.of(entry.getRequest()));
             if (waiter != null) {
-                waiter.ending.offer(entry);
+                waiter.deliver(entry);
             }
             return Empty.getDefaultInstance();
         });
@@ -59,8 +69,21 @@ public final class CompletionNotifier {
         private final SendId send;
         private final BlockingQueue<Entry> ending = new ArrayBlockingQueue<>(1);
 
+        private Optional<Budget.Lease> paid = Optional.empty();
+        private boolean isClosed;
+
         private Waiter(SendId send) {
             this.send = send;
+        }
+
+        /** An ending that finds no memory is dropped, and the waiter asks home for it. */
+        private synchronized void deliver(Entry ended) {
+            if (isClosed || paid.isPresent()) {
+                return;
+            }
+            int bytes = ended.getSerializedSize();
+            paid = memory.tryTake(bytes > UNCHARGED_BYTES ? (long) RunSupervisor.HEAP_WEIGHT * bytes : 0);
+            paid.ifPresent(_ -> ending.offer(ended));
         }
 
         public Optional<Entry> await(Deadline deadline) throws InterruptedException {
@@ -80,7 +103,9 @@ public final class CompletionNotifier {
         }
 
         @Override
-        public void close() {
+        public synchronized void close() {
+            isClosed = true;
+            paid.ifPresent(Budget.Lease::close);
             waiters.remove(send);
         }
     }

@@ -34,6 +34,7 @@ public final class GuestMemoryLease implements RunSupervisor, AutoCloseable {
     private long drawnBytes;
     private long spareBytes;
     private long answerBytes;
+    private long outcomeBytes;
     private volatile long bufferBytes;
     private volatile boolean cancelled;
     private volatile boolean evicted;
@@ -101,6 +102,28 @@ public final class GuestMemoryLease implements RunSupervisor, AutoCloseable {
         boolean isHeld = takeSpare(weighed) || keep(guestMemoryPool.tryTakeRemainder(weighed), weighed);
         answerBytes += isHeld ? weighed : 0;
         return isHeld;
+    }
+
+    /**
+     * Pays for an outcome of this size, in place of any earlier one, until this is closed. The run has just given its memory back,
+     * and the outcome is on the heap already, so this does not wait. If there is no room, the run counts as evicted.
+     */
+    public synchronized boolean tryHoldOutcome(long bytes) {
+        long more = HEAP_WEIGHT * bytes - outcomeBytes;
+        if (more <= 0) {
+            release(-more);
+        } else if (!keep(guestMemoryPool.tryTakeRemainder(more), more)) {
+            evict();
+            return false;
+        }
+        outcomeBytes += more;
+        guestMemoryPool.countOutcomes(more);
+        return true;
+    }
+
+    /** Whether it holds an outcome, and outcomes that wait for their commits hold too much of the budget. */
+    public synchronized boolean holdsOneOfTooManyOutcomes() {
+        return outcomeBytes > 0 && guestMemoryPool.hasTooManyOutcomes();
     }
 
     /** Waits, as for more memory, until it uses none of the shares that are kept free. */
@@ -183,6 +206,7 @@ public final class GuestMemoryLease implements RunSupervisor, AutoCloseable {
 
     @Override
     public synchronized void close() {
+        var _ = tryHoldOutcome(0);
         release(drawnBytes - spareBytes);
     }
 }

@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.LongSupplier;
 import java.util.stream.Collectors;
@@ -32,6 +33,9 @@ public final class GuestMemoryPool implements AutoCloseable {
     private static final double KEPT_FROM_LARGE = 0.15;
     private static final double KEPT_FROM_NEWCOMERS = 0.10;
 
+    /** The rest is for running functions, and for the outcomes of calls that can no longer be refused. */
+    private static final double OUTCOMES_SHARE = 0.4;
+
     /** Continuations that have been parked for a while are spilled, unasked, until this much is free. */
     private static final double COMFORTABLY_FREE = 0.25;
 
@@ -52,6 +56,7 @@ public final class GuestMemoryPool implements AutoCloseable {
 
     private final Set<GuestMemoryLease> parents = ConcurrentHashMap.newKeySet();
 
+    private final AtomicLong outcomesBytes = new AtomicLong();
     private final Thread reliever =
             Thread.ofPlatform().daemon().name("continuation-spiller").unstarted(this::relieve);
     private volatile boolean closed;
@@ -118,6 +123,14 @@ public final class GuestMemoryPool implements AutoCloseable {
         } finally {
             waiting.remove(lodger);
         }
+    }
+
+    void countOutcomes(long moreBytes) {
+        outcomesBytes.addAndGet(moreBytes);
+    }
+
+    boolean hasTooManyOutcomes() {
+        return !fits(outcomesBytes.get(), 1 - OUTCOMES_SHARE);
     }
 
     BlockingListener.Stall awaitTasks(GuestMemoryLease parent) {
