@@ -41,7 +41,13 @@ import java.util.function.Supplier;
 public final class ObjectWriter {
     private static final WriteResult NO_SUCH_BUCKET = new WriteResult.Rejected(Reason.NO_SUCH_BUCKET);
 
+    /** One part in so many of the uploads' memory is kept from streamed bodies. */
+    private static final int MEMORY_OVER_KEPT = 9;
+
     private final UploadResources uploads;
+
+    /** A sender decides how long its upload lasts. Accepted calls, whose bytes are all here, must not have to wait for that. */
+    private final Budget memoryForStreams;
 
     /** Slow senders must leave room for files, which are charged less. */
     private final Budget memoryForTheLog;
@@ -64,7 +70,9 @@ public final class ObjectWriter {
         this.leasedCatalog = leasedCatalog;
         this.uploads = uploads;
         long capacity = uploads.memory().capacityBytes();
-        this.memoryForTheLog = uploads.memory().part("inline puts", capacity / 2, capacity / 8);
+        this.memoryForStreams =
+                uploads.memory().part("streamed puts", capacity - capacity / MEMORY_OVER_KEPT, 2 * capacity / 3);
+        this.memoryForTheLog = memoryForStreams.part("inline puts", capacity / 2, capacity / 8);
         this.tickets = new UploadTicketIssuer(uploads.shards(), ticketLife);
         this.buckets = buckets;
         this.wallClock = wallClock;
@@ -85,7 +93,7 @@ public final class ObjectWriter {
     /** Returns once a quorum has synced the file. The holder that it did not wait for may still finish. */
     Content.Builder upload(KeyHash key, Consumer<ReplicatedUpload> fill, Deadline deadline) {
         ProgressDeadline patience = ProgressDeadline.until(deadline);
-        try (var _ = reserveMemory(patience);
+        try (var _ = reserveMemory(uploads.memory(), patience);
                 RetryingCommit commit = begin(key, patience)) {
             ReplicatedUpload upload = commit.beginUpload();
             fill.accept(upload);
@@ -148,7 +156,7 @@ public final class ObjectWriter {
                 return putInline(request, start.bytes(), pass.get(), patience);
             }
             start.release();
-            try (var _ = reserveMemory(patience)) {
+            try (var _ = reserveMemory(memoryForStreams, patience)) {
                 return putFile(request, start, body, sendersClock, pass.get(), patience);
             }
         }
@@ -211,7 +219,7 @@ public final class ObjectWriter {
             if (bytes.size() <= MAX_INLINE_BYTES) {
                 return commit.write(write, pass);
             }
-            try (var _ = reserveMemory(patience)) {
+            try (var _ = reserveMemory(uploads.memory(), patience)) {
                 commit.upload(bytes);
                 return commit.write(write, pass);
             }
@@ -244,9 +252,8 @@ public final class ObjectWriter {
         return new RetryingCommit(uploads, tickets, deduplicator, rows, key, patience);
     }
 
-    private Budget.Lease reserveMemory(ProgressDeadline patience) {
-        return uploads.memory()
-                .take(SpoolFile.STEPS_IN_MEMORY * SpoolFile.stepBytes(uploads.memory()), patience.deadline())
+    private Budget.Lease reserveMemory(Budget memory, ProgressDeadline patience) {
+        return memory.take(SpoolFile.STEPS_IN_MEMORY * SpoolFile.stepBytes(uploads.memory()), patience.deadline())
                 .orElseThrow(() -> new StoreException.Unavailable("this node has too many uploads under way", null));
     }
 
