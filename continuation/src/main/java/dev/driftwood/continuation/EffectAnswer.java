@@ -1,5 +1,6 @@
 package dev.driftwood.continuation;
 
+import com.google.protobuf.ByteString;
 import java.lang.foreign.MemorySegment;
 import java.time.Duration;
 import java.util.List;
@@ -41,6 +42,13 @@ public sealed interface EffectAnswer {
 
         public Bytes(MemorySegment borrowed) {
             this(borrowed.byteSize(), (offset, into) -> into.copyFrom(borrowed.asSlice(offset, into.byteSize())));
+        }
+
+        public static Bytes of(ByteString bytes) {
+            return new Bytes(
+                    bytes.size(),
+                    (offset, into) -> bytes.substring((int) offset, (int) (offset + into.byteSize()))
+                            .copyTo(into.asByteBuffer()));
         }
 
         public Bytes followedBy(Bytes next) {

@@ -101,18 +101,22 @@ final class EffectSuspender {
     /** The effect is built only once it is paid for, because that copies its bytes. */
     EffectAnswer mutate(long bytes, Supplier<Effect.Mutation> mutation) {
         requireWritable(0);
-        return save(bytes, mutation);
+        return change(bytes, bytes, mutation);
     }
 
-    /** As {@link #mutate}, for bytes that have been written to a file already, perhaps by a task's parent. */
+    /** As {@link #mutate}, for bytes that have been written to a file already, perhaps by a task's parent. The file has paid for them. */
     EffectAnswer save(long bytes, Supplier<Effect.Mutation> mutation) {
+        return change(bytes, bytes % OutputBuffer.PIECE_BYTES, mutation);
+    }
+
+    private EffectAnswer change(long bytes, long copiedBytes, Supplier<Effect.Mutation> mutation) {
         if (arrived == null) {
             requireMore(1);
             requireWithinWriteLimit(bytes);
-            reservation.takeOnHeap(bytes);
+            reservation.takeOnHeap(copiedBytes);
         }
         EffectAnswer answer = answerTo(mutation.get());
-        reservation.giveBackOnHeap(bytes);
+        reservation.giveBackOnHeap(copiedBytes);
         performed++;
         writtenBytes += bytes;
         return unlessRejected(answer);

@@ -38,12 +38,7 @@ final class ForkCalls {
             return task.index();
         }
         List<Step.Finished> tasks = ((EffectAnswer.Joined) answer).tasks();
-        long resultBytes = tasks.stream()
-                .mapToLong(task -> task.outcome() instanceof Outcome.Returned ended
-                        ? ended.result().size()
-                        : 0)
-                .sum();
-        environment.joined.makeRoom((int) Math.min(resultBytes, Effect.Fork.MAX_BYTES_OF_ALL_RESULTS));
+
         long at = 0;
         for (Step.Finished task : tasks) {
             lengths.put32(at, join(environment, task));
@@ -62,7 +57,7 @@ final class ForkCalls {
                     throw tooLarge("its tasks return", Effect.Fork.MAX_BYTES_OF_ALL_RESULTS);
                 }
                 environment.print(MemorySegment.ofArray(stdout.toByteArray()));
-                environment.joined.write(environment.joined.size(), MemorySegment.ofArray(result.toByteArray()));
+                environment.joined.write(environment.joined.size(), result);
                 yield result.size();
             }
             // The task's own message would name only its share of the limit.
@@ -76,7 +71,8 @@ final class ForkCalls {
 
     /** Moves the results of the last fork into memory, end to end. */
     static long takeResults(HostState environment, Arguments call) {
-        environment.memory.bytes(call.u32(0), environment.joined.size()).copyFrom(environment.joined.contents());
+        int size = environment.joined.size();
+        environment.joined.read(0, size).copyTo(environment.memory.bytes(call.u32(0), size));
         environment.joined.free();
         return 0;
     }

@@ -111,14 +111,14 @@ public final class HostState {
                 .setWriteBehind(writeBehind.toWire())
                 .setNamespace(namespace.toWire())
                 .addAllLookUps(lookUps.toWire())
-                .setStdout(stdout.copy())
-                .setStderr(stderr.copy())
+                .setStdout(stdout.snapshot())
+                .setStderr(stderr.snapshot())
                 .putAllDescriptors(descriptors.toWire())
                 .addAllWindows(readAhead.toWire())
                 .setMayHaveMappedAWrite(views.mayHaveMappedAWrite())
                 .setMayReuse(mayReuse)
                 .setIsTask(effects.isTask())
-                .setJoined(joined.copy())
+                .setJoined(joined.snapshot())
                 .setEffects(effects.performed())
                 .setWrittenBytes(effects.writtenBytes())
                 .build();
@@ -206,7 +206,7 @@ public final class HostState {
     }
 
     Outcome.Returned returning(ByteString result) {
-        return new Outcome.Returned(result, stdout.copy(), stderr.text());
+        return new Outcome.Returned(result, stdout.snapshot(), stderr.text());
     }
 
     /** Its memory and its scratch files share one limit. */

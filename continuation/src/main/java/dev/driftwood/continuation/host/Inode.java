@@ -77,7 +77,7 @@ final class Inode {
                 .setChange(change)
                 .setFirstSize(firstSize)
                 .setGrowsByAppends(growsByAppends)
-                .setDraft(draft.copy());
+                .setDraft(draft.snapshot());
         if (pin != null) {
             state.setPinned(true).setVersion(pin.version()).setSize(pin.size());
         }
@@ -147,13 +147,13 @@ final class Inode {
         long draftStart = isWhole() ? 0 : pin(environment).size();
         long from = Math.clamp(offset - draftStart, 0, draft.size());
         long storedBytes = Math.clamp(draftStart - offset, 0, length);
-        MemorySegment drafted = draft.contents().asSlice(from, Math.min(length - storedBytes, draft.size() - from));
+        EffectAnswer.Bytes drafted = draft.read(from, Math.min(length - storedBytes, draft.size() - from));
         if (storedBytes == 0) {
-            return new EffectAnswer.Bytes(drafted);
+            return drafted;
         }
         environment.writeBehind.beforeRead();
         EffectAnswer.Bytes stored = environment.readAhead.read(pin(environment), offset, storedBytes);
-        return drafted.byteSize() == 0 ? stored : stored.followedBy(new EffectAnswer.Bytes(drafted));
+        return drafted.length() == 0 ? stored : stored.followedBy(drafted);
     }
 
     void write(HostState environment, long offset, List<MemorySegment> pieces, long length) {
@@ -201,7 +201,7 @@ final class Inode {
     void load(EffectAnswer.Bytes stored) {
         assert change == Change.NONE : "loading would overwrite unsaved changes";
         draft.resize(stored.length());
-        stored.copyTo(draft.contents());
+        draft.write(0, stored);
         change = Change.EDITED;
     }
 
@@ -240,17 +240,17 @@ final class Inode {
         }
     }
 
-    /** The effect that saves it. Building it copies the draft. It is blind if nothing will be pinned to its result. */
+    /** The effect that saves it. It shares its bytes with the draft. It is blind if nothing will be pinned to its result. */
     Effect.Mutation mutation(boolean isBlind, boolean keepsReplaced, Optional<String> movedFrom) {
         assert change != Change.NONE : name + " has nothing to save";
         if (change == Change.APPENDED) {
-            return new Effect.Append(name, draft.copy(), isBlind);
+            return new Effect.Append(name, draft.snapshot(), isBlind);
         }
         Condition condition = change == Change.REPLACED
                 ? new Condition.Always()
                 : Objects.requireNonNullElse(pin, PinnedVersion.none(name)).isCurrent();
         Optional<String> continues = change == Change.EDITED ? Optional.of(name) : movedFrom;
-        return new Effect.Write(name, draft.copy(), condition, Optional.empty(), isBlind, keepsReplaced, continues);
+        return new Effect.Write(name, draft.snapshot(), condition, Optional.empty(), isBlind, keepsReplaced, continues);
     }
 
     /** Whether all that it asks of the store is that the object exists, whoever made it. */
@@ -309,10 +309,8 @@ final class Inode {
         if (storedBytes > 0) {
             environment.writeBehind.beforeRead();
             EffectAnswer.Bytes stored = environment.effects.read(base.read(0, storedBytes));
-            int appendedBytes = draft.size();
-            draft.resize(storedBytes + appendedBytes);
-            MemorySegment.copy(draft.contents(), 0, draft.contents(), storedBytes, appendedBytes);
-            stored.copyTo(draft.contents());
+            draft.write(storedBytes, draft.snapshot());
+            draft.write(0, stored);
         }
         change = Change.EDITED;
     }

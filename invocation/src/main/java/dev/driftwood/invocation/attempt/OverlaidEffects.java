@@ -55,11 +55,7 @@ record OverlaidEffects(Attempt attempt, Grants grants, StoreEffects store) imple
                     switch (part) {
                         case ReadSegment.Stored(var stored) -> store.read(stored, attempt, buffer);
                         case ReadSegment.Uploaded uploaded -> store.read(uploaded, buffer);
-                        case ReadSegment.Held(var bytes) ->
-                            new EffectAnswer.Bytes(
-                                    bytes.size(),
-                                    (offset, into) -> bytes.substring((int) offset, (int) (offset + into.byteSize()))
-                                            .copyTo(into.asByteBuffer()));
+                        case ReadSegment.Held(var bytes) -> EffectAnswer.Bytes.of(bytes);
                     });
         }
         return parts.stream().reduce(EffectAnswer.Bytes::followedBy).orElseThrow();
