@@ -230,6 +230,7 @@ public final class Attempt implements CommittingAttempt {
     Attempt branch(TaskOrder order) {
         var branched = new Attempt(null, request, overlay.branch(), journey.branch(order));
         branched.task = order;
+        branched.isRetry = isRetry;
         // Its bytes are the parent's, which has paid for them.
         branched.paidOverlayBytes = branched.overlay.heapBytes();
         return branched;

@@ -3,6 +3,8 @@ package dev.driftwood.invocation.attempt;
 import dev.driftwood.continuation.Outcome;
 import dev.driftwood.continuation.Step;
 import dev.driftwood.invocation.commit.CommitCoordinator;
+import dev.driftwood.invocation.memory.GuestMemoryLease;
+import java.util.Optional;
 
 /** What an attempt pays for once its run has ended, and what becomes of it if this node has no memory for it. */
 record AttemptMemory(Attempt attempt) {
@@ -29,6 +31,14 @@ record AttemptMemory(Attempt attempt) {
                         .filter(lease -> lease.wasEvicted() || lease.holdsOneOfTooManyOutcomes())
                         .isPresent()) {
             throw new ShardUnavailable(CommitCoordinator.HELD_BACK);
+        }
+    }
+
+    /** For an attempt that has had to stop. The first may have met a smaller node than its home, which starts all later ones. */
+    void failIfItCanNeverFit() throws PermanentFailureException {
+        Optional<GuestMemoryLease.Excess> excess = attempt.lodger().flatMap(GuestMemoryLease::excess);
+        if (excess.isPresent() && attempt.isRetry()) {
+            throw PermanentFailureException.tooLargeForNode(excess.get());
         }
     }
 

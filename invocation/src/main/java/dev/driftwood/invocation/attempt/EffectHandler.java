@@ -67,6 +67,16 @@ public record EffectHandler(
         return Optional.of(end);
     }
 
+    private Optional<Step.Finished> handleWithinMemory(Attempt attempt, Step first)
+            throws PermanentFailureException, SupersededException {
+        try {
+            return handle(attempt, first);
+        } catch (SupersededException stopped) {
+            new AttemptMemory(attempt).failIfItCanNeverFit();
+            throw stopped;
+        }
+    }
+
     private EffectAnswerer effectsOf(Attempt attempt) {
         Grants grants = Grants.of(attempt.request().getCode());
         EffectAnswerer objects = new AuthorizedEffects(grants, new OverlaidEffects(attempt, grants, store));
@@ -95,7 +105,7 @@ public record EffectHandler(
      */
     public Optional<Entry> run(Attempt attempt, Step first, Supplier<Step> afresh) {
         if (attempt.task().isPresent()) {
-            forks.runTask(attempt, () -> handle(attempt, first));
+            forks.runTask(attempt, () -> handleWithinMemory(attempt, first));
             return Optional.empty();
         }
         attempt.reportLongWaitsTo(key -> committer.noteLongWait(attempt, key));
@@ -120,7 +130,7 @@ public record EffectHandler(
     private CommitOutcome runOnce(Attempt attempt, Step first) throws SupersededException, HomeUnreachable {
         boolean hasMoved = false;
         try {
-            Optional<Step.Finished> end = handle(attempt, first);
+            Optional<Step.Finished> end = handleWithinMemory(attempt, first);
             hasMoved = end.isEmpty();
             return hasMoved
                     ? new CommitOutcome.Stopped("it has moved")

@@ -159,8 +159,9 @@ final class ForkJoin {
                 .setIsAwaited(parent.journey().isAwaited())
                 .build();
         unallottedCpuNanos -= order.getCpuLimitNanos();
-        running.put(order.getRun(), new Run(order, copies.nanoTime()));
+        // Copying a large heap takes long, and the task cannot be heard from meanwhile.
         copies.start(parent.branch(order));
+        running.put(order.getRun(), new Run(order, copies.nanoTime()));
     }
 
     private void hear(TaskReport report) throws PermanentFailureException, SupersededException {

@@ -1,6 +1,7 @@
 package dev.driftwood.invocation.attempt;
 
 import dev.driftwood.continuation.Outcome;
+import dev.driftwood.invocation.memory.GuestMemoryLease;
 import dev.driftwood.invocation.wire.Fault;
 import dev.driftwood.store.object.StoreException;
 
@@ -34,6 +35,17 @@ final class PermanentFailureException extends Exception {
                 SLOW_ENGINE,
                 "it reached its CPU limit on the JVM engine, which ran it in place of native code because "
                         + fallbackReason);
+    }
+
+    static PermanentFailureException tooLargeForNode(GuestMemoryLease.Excess excess) {
+        String message =
+                "it needs at least %d MiB for its heap, files and tasks, and its node has %d MiB for one call; raise the nodes' setting `memory`"
+                        .formatted(Math.ceilDiv(excess.neededBytes(), 1 << 20), excess.mostBytes() >> 20);
+        return new PermanentFailureException(Fault.newBuilder()
+                .setCode(Outcome.Failed.MEMORY_LIMIT)
+                .setMessage(message)
+                .setOfFunction(true)
+                .build());
     }
 
     static PermanentFailureException diskFull(StoreException.DiskFull full) {

@@ -1,5 +1,6 @@
 package dev.driftwood.invocation.host;
 
+import dev.driftwood.continuation.ContinuationBytes;
 import dev.driftwood.continuation.InvalidContinuationException;
 import dev.driftwood.continuation.LoadedFunction;
 import dev.driftwood.continuation.Step;
@@ -170,7 +171,7 @@ public final class AttemptExecutor implements InvocationRecovery.Runner {
     }
 
     /** Restores the task's copy before it returns, so the encoded form is only borrowed. */
-    void startTask(Attempt task, MemorySegment encoded, GuestMemoryLease parent) {
+    void startTask(Attempt task, ContinuationBytes encoded, GuestMemoryLease parent) {
         LocalAttempt visit = visit(task, parent.newTask(task::heapBytes));
         try {
             Step copy = modules.load(task.request().getCode()).function().restore(encoded, visit.lodger());

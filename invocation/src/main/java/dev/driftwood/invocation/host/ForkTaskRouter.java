@@ -3,6 +3,7 @@ package dev.driftwood.invocation.host;
 import dev.driftwood.base.Budget;
 import dev.driftwood.base.Deadline;
 import dev.driftwood.continuation.Continuation;
+import dev.driftwood.continuation.ContinuationBytes;
 import dev.driftwood.continuation.memory.AnonymousMapping;
 import dev.driftwood.invocation.attempt.Attempt;
 import dev.driftwood.invocation.attempt.TaskRunner;
@@ -17,7 +18,6 @@ import dev.driftwood.net.transport.CallFailed;
 import dev.driftwood.net.transport.Rpc;
 import dev.driftwood.net.transport.TrafficClass;
 import dev.driftwood.net.transport.Transport;
-import java.lang.foreign.MemorySegment;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -61,11 +61,34 @@ public final class ForkTaskRouter implements TaskRunner {
         host = node;
     }
 
+    /** A large parent waits on disk, and its tasks are copied from there, so that the fork needs its heap once and not three times. */
     @Override
     public Optional<Copies> copy(Attempt parent, Continuation rest) {
         int size = rest.encodedBytes();
+        long bytesOfACopy = Math.max(size, rest.residentBytes());
         GuestMemoryLease lodger = parent.lodger().orElseThrow();
-        return lodger.tryReserve(size) ? Optional.of(new EncodedCopies(rest, size, lodger)) : Optional.empty();
+        boolean isLarge = bytesOfACopy > memory.capacityBytes() / BUDGET_OVER_COPIES;
+        Optional<ContinuationBytes> onDisk = isLarge ? GuestMemoryLease.spill(rest) : Optional.empty();
+        if (onDisk.isPresent()) {
+            lodger.keepsForTasks(0);
+            return Optional.of(new EncodedCopies(onDisk.get(), bytesOfACopy, lodger, () -> {}));
+        } else if (!lodger.tryReserve(size)) {
+            return Optional.empty();
+        }
+        lodger.keepsForTasks(size + (isLarge ? rest.residentBytes() : 0));
+        // An allocator would keep these pages after the fork, outside every budget.
+        var mapping = new AnonymousMapping(size);
+        var copies = new EncodedCopies(ContinuationBytes.of(mapping.bytes()), bytesOfACopy, lodger, () -> {
+            mapping.close();
+            lodger.release(size);
+        });
+        try {
+            rest.encodeTo(mapping.bytes());
+            return Optional.of(copies);
+        } catch (RuntimeException e) {
+            copies.close();
+            throw e;
+        }
     }
 
     @Override
@@ -94,25 +117,17 @@ public final class ForkTaskRouter implements TaskRunner {
         private final GuestMemoryLease lodger;
         private final BlockingListener.Stall awaiting;
 
-        /** An allocator would keep these pages after the fork, outside every budget. */
-        private final AnonymousMapping mapping;
-
-        private final MemorySegment encoded;
+        private final ContinuationBytes encoded;
         private final long bytesOfACopy;
+        private final Runnable freeEncoded;
 
-        EncodedCopies(Continuation rest, int size, GuestMemoryLease lodger) {
+        EncodedCopies(ContinuationBytes encoded, long bytesOfACopy, GuestMemoryLease lodger, Runnable freeEncoded) {
+            this.encoded = encoded;
+            this.bytesOfACopy = bytesOfACopy;
             this.lodger = lodger;
+            this.freeEncoded = freeEncoded;
             inbox = new TaskInbox(lodger);
-            bytesOfACopy = Math.max(size, rest.residentBytes());
-            mapping = new AnonymousMapping(size);
-            encoded = mapping.bytes();
             awaiting = lodger.awaitTasks();
-            try {
-                rest.encodeTo(encoded);
-            } catch (RuntimeException e) {
-                close();
-                throw e;
-            }
         }
 
         @Override
@@ -164,8 +179,7 @@ public final class ForkTaskRouter implements TaskRunner {
             runs.forEach(inboxesByRun::remove);
             inbox.close();
             awaiting.close();
-            mapping.close();
-            lodger.release(encoded.byteSize());
+            freeEncoded.run();
         }
     }
 }

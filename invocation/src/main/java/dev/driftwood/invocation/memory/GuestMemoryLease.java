@@ -1,6 +1,8 @@
 package dev.driftwood.invocation.memory;
 
 import dev.driftwood.base.Budget;
+import dev.driftwood.continuation.Continuation;
+import dev.driftwood.continuation.ContinuationBytes;
 import dev.driftwood.continuation.Effect;
 import dev.driftwood.continuation.LoadedFunction;
 import dev.driftwood.continuation.RunSupervisor;
@@ -23,6 +25,8 @@ public final class GuestMemoryLease implements RunSupervisor, AutoCloseable {
 
     private static final AtomicLong SERIALS = new AtomicLong();
 
+    public record Excess(long neededBytes, long mostBytes) {}
+
     private record Drawn(Budget.Lease lease, long bytes) {}
 
     private final GuestMemoryPool guestMemoryPool;
@@ -36,6 +40,8 @@ public final class GuestMemoryLease implements RunSupervisor, AutoCloseable {
     private long answerBytes;
     private long outcomeBytes;
     private volatile long bufferBytes;
+    private volatile long keptForTasksBytes;
+    private volatile @Nullable Excess excess;
     private volatile boolean cancelled;
     private volatile boolean evicted;
 
@@ -63,6 +69,36 @@ public final class GuestMemoryLease implements RunSupervisor, AutoCloseable {
     /** Until this is closed, its memory will not come free unless its tasks get theirs, on whichever node they are. */
     public BlockingListener.Stall awaitTasks() {
         return guestMemoryPool.awaitTasks(this);
+    }
+
+    /** Moves a continuation that was {@linkplain #park parked} to disk, if that has room. Its bytes last until it is resumed or closed. */
+    public static Optional<ContinuationBytes> spill(Continuation rest) {
+        return rest instanceof ParkedContinuation parked
+                ? parked.spillForOwner().map(SpillFolder.Spill::read)
+                : Optional.empty();
+    }
+
+    /** So much of its memory cannot be spilled before the tasks of its present fork have ended. */
+    public void keepsForTasks(long bytes) {
+        keptForTasksBytes = bytes;
+    }
+
+    /** What would be taken even if its call had the node to itself. */
+    long bytesWhenAlone() {
+        return tiedBytes() + (parent == null ? 0 : parent.bytesBesideATask());
+    }
+
+    private synchronized long bytesBesideATask() {
+        return keptForTasksBytes + answerBytes;
+    }
+
+    /** Present if it was refused more memory than this node could ever give one call. */
+    public Optional<Excess> excess() {
+        return Optional.ofNullable(excess);
+    }
+
+    void noteExcess(Excess noted) {
+        excess = noted;
     }
 
     /** The same step, but its continuation and all that follow may be spilled while they wait. */

@@ -24,7 +24,7 @@ import java.util.stream.Stream;
  * fork is evicted whole. Large heaps leave a share free, so that they never starve
  * small functions.
  *
- * <p>A huge heap is never spilled. It would be in memory twice while it was written, and push all else out of the page
+ * <p>A huge heap is never spilled for another call. It would be in memory twice while it was written, and push all else out of the page
  * cache, only to let in another that would go the same way. Huge heaps take turns instead.
  */
 public final class GuestMemoryPool implements AutoCloseable {
@@ -101,9 +101,13 @@ public final class GuestMemoryPool implements AutoCloseable {
 
     Optional<Budget.Lease> take(GuestMemoryLease lodger, long bytes) {
         Optional<Budget.Lease> lease = tryTake(lodger, bytes);
-        boolean couldFit = fits(lodger.bytes() + bytes, KEPT_FROM_LARGE);
-        if (lease.isPresent() || !couldFit) {
+        if (lease.isPresent()) {
             return lease;
+        }
+        long neededBytes = lodger.bytesWhenAlone() + bytes;
+        if (!fits(neededBytes, KEPT_FROM_LARGE)) {
+            lodger.noteExcess(new GuestMemoryLease.Excess(neededBytes, bytesBeside(KEPT_FROM_LARGE)));
+            return Optional.empty();
         }
         waiting.put(lodger, bytes);
         try (var _ = stalls.begin()) {
@@ -197,7 +201,11 @@ public final class GuestMemoryPool implements AutoCloseable {
     }
 
     private boolean fits(long bytes, double shareKept) {
-        return (double) bytes <= (double) budget.capacityBytes() * (1 - shareKept);
+        return bytes <= bytesBeside(shareKept);
+    }
+
+    private long bytesBeside(double shareKept) {
+        return (long) ((double) budget.capacityBytes() * (1 - shareKept));
     }
 
     BlockingListener stalls() {

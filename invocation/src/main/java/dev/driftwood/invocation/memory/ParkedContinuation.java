@@ -102,6 +102,17 @@ final class ParkedContinuation implements Continuation {
         }
     }
 
+    /** Spills it, after any other thread that is at it. Returns its file, which lasts until it is resumed or closed. Only its owner may call this. */
+    Optional<SpillFolder.Spill> spillForOwner() {
+        lock.lock();
+        try {
+            var _ = spill();
+            return state instanceof OnDisk(var spill, var _) ? Optional.of(spill) : Optional.empty();
+        } finally {
+            lock.unlock();
+        }
+    }
+
     private boolean moveToDisk(Continuation rest, Budget.Lease remainder) {
         guestMemoryPool.remove(this);
         try {

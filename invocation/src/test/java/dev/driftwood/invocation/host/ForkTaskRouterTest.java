@@ -5,10 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.driftwood.base.Budget;
 import dev.driftwood.continuation.Continuation;
+import dev.driftwood.continuation.Effect;
 import dev.driftwood.continuation.EffectAnswer;
 import dev.driftwood.continuation.ResourceUsage;
 import dev.driftwood.continuation.Step;
 import dev.driftwood.invocation.LoneTransport;
+import dev.driftwood.invocation.Reserving;
 import dev.driftwood.invocation.attempt.Attempt;
 import dev.driftwood.invocation.memory.GuestMemoryLease;
 import dev.driftwood.invocation.memory.GuestMemoryPool;
@@ -17,7 +19,6 @@ import dev.driftwood.invocation.placement.AttemptTrace;
 import dev.driftwood.invocation.placement.FunctionProfiles;
 import dev.driftwood.invocation.wire.Request;
 import dev.driftwood.net.transport.Transport;
-import dev.driftwood.testing.ExpectedToFail;
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
 import java.nio.file.Path;
@@ -41,7 +42,7 @@ class ForkTaskRouterTest {
 
     @SuppressWarnings("NullAway") // No task is started, so the executor is never used.
     ForkTaskRouterTest(@TempDir Path folder) throws IOException {
-        pool = new GuestMemoryPool(budget, new SpillFolder(folder, 0), () -> () -> {});
+        pool = new GuestMemoryPool(budget, new SpillFolder(folder, 1 << 20), () -> () -> {});
         lease = pool.newLodger(1, () -> 0);
         parent.lodgeWith(lease);
         router.startOn(new AttemptExecutor(null, null, null, pool, null, null, null, _ -> {}));
@@ -65,10 +66,14 @@ class ForkTaskRouterTest {
     }
 
     @Test
-    @ExpectedToFail(issue = "A fork with a large heap times out", with = "held before any task starts")
-    void aParentAndItsCopyAreNotBothInMemory() {
-        try (var _ = router.copy(parent, new PausedParent()).orElseThrow()) {
-            assertThat(budget.usedBytes()).as("held before any task starts").isLessThan(2L * HEAP_BYTES);
+    void aLargeParentLeavesAllTheMemoryToItsTasks() {
+        Step parked = lease.park(
+                new Step.Yielded(new Effect.Fork(2), new Reserving(lease, budget.capacityBytes() / 2)),
+                Reserving.NEVER_RESTORED);
+
+        try (Continuation rest = ((Step.Yielded) parked).rest();
+                var _ = router.copy(parent, rest).orElseThrow()) {
+            assertThat(budget.usedBytes()).as("held before any task starts").isZero();
         }
     }
 
