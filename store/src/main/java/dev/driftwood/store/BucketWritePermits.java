@@ -94,8 +94,8 @@ final class BucketWritePermits implements BucketGate {
         }
 
         @Override
-        public void announce(String name, Deadline deadline) {
-            indexes.announce(name, record, revision.getRevision(), deadline);
+        public void announce(List<String> names, Deadline deadline) {
+            indexes.announce(names, record, revision.getRevision(), deadline);
         }
 
         @Override
@@ -141,7 +141,7 @@ final class BucketWritePermits implements BucketGate {
         }
 
         @Override
-        public void announce(String name, Deadline deadline) {}
+        public void announce(List<String> names, Deadline deadline) {}
 
         @Override
         public Optional<SegmentRevision> admittedBy() {

@@ -51,8 +51,9 @@ public final class Committer implements Commits {
         var inputs = new InputVersions(set, rows, shards);
         var kept = new KeptMetadata(set, rows, shards, deadline);
         Map<String, Long> bucketIds = set.inputs().bucketIds();
+        WriteEncoder ofTheSet = encoder.forAllOf(set.changes(), deadline);
         List<ChangeSender.Pending> changes = shards.inParallel(set.changes(), change -> {
-            WriteEncoder.Encoded encoded = encoder.encode(change, set.causes(), deadline);
+            WriteEncoder.Encoded encoded = ofTheSet.encode(change, set.causes(), deadline);
             inputs.noteIn(change.name(), encoded.write().setTurnHolder(set.turnHolder()));
             kept.noteIn(change, encoded.write());
             refuseIfInAnotherBucket(change.name(), encoded.write(), bucketIds);

@@ -9,6 +9,11 @@ import java.util.List;
 public interface WriteEncoder {
     Encoded encode(Change change, List<Long> causes, Deadline deadline);
 
+    /** An encoder for just these changes, which may do once for all what each of them needs. */
+    default WriteEncoder forAllOf(List<Change> changes, Deadline deadline) {
+        return this;
+    }
+
     /** The id that a write to this bucket would be given now, or 0 if it would get none. */
     default long bucketId(String bucket, Deadline deadline) {
         return 0;

@@ -77,28 +77,41 @@ public final class BucketIndexes {
         return predatesRevival(index) ? IndexRecord.State.RETIRING : index.getState();
     }
 
-    /** Call it before a write that this revision of the catalog has admitted, with the bucket's entry in that revision. */
-    public void announce(String name, BucketRecord bucket, long revision, Deadline deadline) {
+    /**
+     * Call it before writes that this revision of the catalog has admitted, with their bucket's entry in that revision.
+     *
+     * @param names at least one
+     */
+    public void announce(List<String> names, BucketRecord bucket, long revision, Deadline deadline) {
         Concurrently.forEach(
                 bucket.getIndexesList().stream()
-                        .map(record -> open(BucketIds.bucketOf(name), record))
-                        .filter(index -> index.covers(name))
+                        .map(record -> open(BucketIds.bucketOf(names.getFirst()), record))
+                        .filter(index -> names.stream().anyMatch(index::covers))
                         .toList(),
                 MAX_FOLDER_SHAPES,
-                index -> announce(name, index, revision, deadline));
+                index -> announce(names, index, revision, deadline));
     }
 
-    private void announce(String name, NameIndex index, long revision, Deadline deadline) {
-        var announcement = new Announcement(name, index.id().getGeneration(), revision);
-        if (announced.contains(announcement)) {
+    private void announce(List<String> names, NameIndex index, long revision, Deadline deadline) {
+        List<Announcement> due = names.stream()
+                .filter(index::covers)
+                .map(name -> new Announcement(name, index.id().getGeneration(), revision))
+                .filter(announcement -> !announced.contains(announcement))
+                .toList();
+        if (due.isEmpty()) {
             return;
         }
         try {
-            index.add(List.of(ByteString.copyFromUtf8(name)), revision, deadline);
-            if (announced.size() >= MAX_REMEMBERED) {
+            index.add(
+                    due.stream()
+                            .map(each -> ByteString.copyFromUtf8(each.name()))
+                            .toList(),
+                    revision,
+                    deadline);
+            if (announced.size() + due.size() > MAX_REMEMBERED) {
                 announced.clear();
             }
-            announced.add(announcement);
+            due.stream().limit(MAX_REMEMBERED).forEach(announced::add);
         } catch (IndexGone gone) {
             // A reader may go on trusting the index for as long as the catalog has it.
             while (!isDropped(index.id(), catalog.latest(deadline))) {

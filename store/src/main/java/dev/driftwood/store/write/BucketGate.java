@@ -26,8 +26,8 @@ public interface BucketGate {
         /** What the write shows to its shard. The system's bucket needs nothing. */
         Optional<SegmentRevision> admittedBy();
 
-        /** Adds the name to the bucket's indexes. No write may be sent with this pass before that. */
-        void announce(String name, Deadline deadline);
+        /** Adds the names to the bucket's indexes. No write of one may be sent with this pass before that. */
+        void announce(List<String> names, Deadline deadline);
 
         /** For an answer that no shard's fence has checked. It needs a lease on the catalog. */
         boolean bucketStillExists(Deadline deadline);

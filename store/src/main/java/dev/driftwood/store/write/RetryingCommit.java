@@ -179,7 +179,7 @@ final class RetryingCommit implements AutoCloseable {
 
     /** Even without a bucket the write goes to the log, which alone knows whether an earlier send of it applied. */
     static void show(Optional<Pass> pass, Write.Builder write, Deadline deadline) {
-        pass.ifPresent(admitted -> admitted.announce(write.getName(), deadline));
+        pass.ifPresent(admitted -> admitted.announce(List.of(write.getName()), deadline));
         pass.flatMap(Pass::admittedBy).ifPresentOrElse(write::setAdmittedBy, write::clearAdmittedBy);
         write.setBucketId(pass.map(Pass::bucketId).orElse(0L));
         write.setVersioning(pass.map(Pass::versioning)

@@ -1,6 +1,9 @@
 package dev.driftwood.store.write;
 
 import static dev.driftwood.store.shard.ObjectMachine.MAX_INLINE_BYTES;
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.mapping;
+import static java.util.stream.Collectors.toList;
 
 import com.google.protobuf.ByteString;
 import dev.driftwood.base.Deadline;
@@ -22,7 +25,9 @@ import dev.driftwood.store.wire.Write;
 import dev.driftwood.store.write.BucketGate.Pass;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
@@ -61,10 +66,27 @@ public final class UploadingEncoder implements WriteEncoder {
 
     @Override
     public Encoded encode(Change change, List<Long> causes, Deadline deadline) {
+        return forAllOf(List.of(change), deadline).encode(change, causes, deadline);
+    }
+
+    @Override
+    public WriteEncoder forAllOf(List<Change> changes, Deadline deadline) {
+        Map<String, Pass> passes = new HashMap<>();
+        changes.stream()
+                .filter(change -> !(change.edit() instanceof KeyEdit.None))
+                .map(Change::name)
+                .collect(groupingBy(ObjectName::bucket, mapping(ObjectName::toString, toList())))
+                .forEach((bucket, names) -> buckets.admit(bucket, deadline)
+                        .ifPresent(pass -> passes.put(bucket, new SharedPass(pass, names))));
+        return (change, causes, itsDeadline) -> encode(
+                change, causes, Optional.ofNullable(passes.get(change.name().bucket())), itsDeadline);
+    }
+
+    private Encoded encode(Change change, List<Long> causes, Optional<Pass> pass, Deadline deadline) {
         var encoded = new EncodedChange(
                 change.name().hash(), WriteCommands.change(change, causes, writer.dateFor(change.name(), deadline)));
         if (!(change.edit() instanceof KeyEdit.None)) {
-            encoded.admit(buckets.admit(change.name().bucket(), deadline), deadline);
+            encoded.admit(pass, deadline);
             writer.notifying(change.name(), encoded.write);
             encoded.place(deadline);
         }

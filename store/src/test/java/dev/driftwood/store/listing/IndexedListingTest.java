@@ -25,7 +25,6 @@ import dev.driftwood.store.wire.BucketRecord;
 import dev.driftwood.store.wire.Command;
 import dev.driftwood.store.wire.IndexCommand;
 import dev.driftwood.store.wire.IndexMode;
-import dev.driftwood.testing.ExpectedToFail;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -93,9 +92,6 @@ class IndexedListingTest extends ListingScenario {
     }
 
     @Test
-    @ExpectedToFail(
-            issue = "A call that writes thousands of objects to an indexed bucket can time out",
-            with = "commands to the index")
     void aCommitAddsItsNamesToTheIndexInBatches() {
         indexEverything();
         var edit = new KeyEdit.Put(List.of(new ContentPiece.Bytes(ByteString.EMPTY)), Metadata.NONE);
@@ -117,8 +113,8 @@ class IndexedListingTest extends ListingScenario {
         shards.down.remove(shards.shardOf(name("second").hash()));
         BucketRecord bucket = listings.indexes().describe(BUCKET, deadline()).orElseThrow();
 
-        assertThatThrownBy(() ->
-                        listings.indexes().announce("box/second", bucket, 1, Deadline.after(Duration.ofMillis(100))))
+        assertThatThrownBy(() -> listings.indexes()
+                        .announce(List.of("box/second"), bucket, 1, Deadline.after(Duration.ofMillis(100))))
                 .isInstanceOfSatisfying(
                         StoreException.Unavailable.class,
                         failure -> assertThat(shards.shardOf(OtherShardSilent.behind(failure)
