@@ -4,6 +4,8 @@
 
 **Cause.** Functions' writes and clients' uploads share one budget in `ObjectWriter`, of about 80 places. An upload above 64 KiB/s keeps its place to its end, and admission does not see that budget.
 
-**Open.** No fix was tried, for want of time. Keeping a part for functions would leave fewer places for clients. Holding a step's memory only while it has bytes in it would not.
+**Fix.** Streamed bodies, whose senders decide how long they last, may hold only eight ninths of that budget. Writes whose bytes are all on the node may use all of it.
 
-**Test.** `SlowUploadsTest`, expected to fail.
+**Rejected.** Holding a step's memory only while it has bytes in it gains little: a slow sender's step always has some, and it is the only one of the four that is on the heap.
+
+**Test.** `SlowUploadsTest`. **Cost.** A node of 1 GiB takes 72 clients' uploads at once, and took 81.

@@ -4,6 +4,15 @@
 
 **Causes,** by reading. `OutputBuffer` grows by half, even past the limit, and pays four times its capacity. A fork has its parent, the encoded copy and a task in memory at once. Either way the budget refuses, and the call is tried again until its time is up.
 
-**Open.** No fix was tried, for want of time. Keep a draft in pieces, release the parent's pages while its copy exists, and end a call that can never fit as `memory_limit`.
+**Fixes.**
 
-**Tests.** `OutputBufferTest` and `ForkTaskRouterTest.aParentAndItsCopyAreNotBothInMemory`, expected to fail. They show the causes on a small scale.
+- A draft is kept in pieces of 64 KiB, which its write and its capture share until one changes. A file costs four times its size, and cost up to ten.
+- A parent that holds over an eighth of the budget is spilled at its fork, and its tasks are restored from that file. Releasing only the parent's pages would have left two heaps, and so a limit of 250 MiB. Without room on the disk, the fork stays in memory.
+- The pool notes when a run asks for more than a call could have on an idle node, counting what its parent cannot spill. A later attempt then fails as `memory_limit`, with both sizes.
+  The first only stops, since its node may be smaller than its home's, where such a call succeeded before.
+
+On nodes of 2 GiB, a file of 64 MiB beside a heap of 200 MiB took 1.0 s, and forks with 200 and 500 MiB took 1.1 and 4.9 s. That file beside 450 MiB got `memory_limit` after 2.9 s.
+
+**Tests.** `LargeCallTest`, `OutputBufferTest` and `ForkTaskRouterTest.aLargeParentLeavesAllTheMemoryToItsTasks`.
+
+**Cost.** A large fork writes its heap to a file, and reads it once for each task and once more. A call that can never fit runs twice.

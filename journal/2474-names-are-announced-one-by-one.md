@@ -4,6 +4,6 @@
 
 **Cause,** by reading. `UploadingEncoder` announces each name by itself, though `NameIndex.add` takes batches. `BucketIndexes` remembers only 2,048 names, so each attempt starts over.
 
-**Open.** No fix was tried, for want of time. A commit should announce its names in one batch for each bucket.
+**Fix.** A commit's writes to one bucket share one pass (`SharedPass`), which announces all their names together. If a shard fences that pass, it is renewed once, and the names are again announced together.
 
-**Test.** `IndexedListingTest.aCommitAddsItsNamesToTheIndexInBatches`, expected to fail.
+**Test.** `IndexedListingTest.aCommitAddsItsNamesToTheIndexInBatches`. **Cost.** None is known.

@@ -1,5 +1,19 @@
 package dev.driftwood.invocation.attempt;
 
+import dev.driftwood.replication.map.KeyHash;
+import dev.driftwood.net.transport.Transport;
+import dev.driftwood.invocation.wire.Entry;
+import dev.driftwood.invocation.home.InvocationNumber;
+import dev.driftwood.invocation.host.CompletionNotifier;
+import dev.driftwood.invocation.LoneTransport;
+import dev.driftwood.continuation.ResourceUsage;
+import dev.driftwood.continuation.Step;
+import dev.driftwood.base.Deadline;
+import org.junit.jupiter.api.AfterEach;
+import java.util.List;
+import java.time.Duration;
+import static org.awaitility.Awaitility.await;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.driftwood.base.Budget;
@@ -18,19 +32,86 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class ResultMemoryTest {
+    private static final Step.Finished LARGE = printing(250_000);
+
+    private final Budget budget = new Budget("functions", 100 << 20);
+    private final GuestMemoryPool pool;
+
+    ResultMemoryTest(@TempDir Path folder) throws IOException {
+        pool = new GuestMemoryPool(budget, new SpillFolder(folder, 0), () -> () -> {});
+    }
+
+    @AfterEach
+    void close() {
+        pool.close();
+    }
+
     @Test
-    @ExpectedToFail(issue = "A burst of large results can kill a node", with = "paid for the result")
-    void aResultThatWaitsForItsCommitIsPaidFor(@TempDir Path folder) throws IOException {
-        var budget = new Budget("functions", 100 << 20);
-        Attempt attempt =
-                Attempt.beginEarly(Request.getDefaultInstance(), new AttemptTrace.Stop("s0", new FunctionProfiles()));
-        try (var pool = new GuestMemoryPool(budget, new SpillFolder(folder, 0), () -> () -> {});
-                GuestMemoryLease lease = pool.newLodger(0, attempt::heapBytes)) {
-            attempt.lodgeWith(lease);
+    void aResultThatWaitsForItsCommitIsPaidFor() {
+        Attempt attempt = lodged();
 
-            Ending ending = attempt.ending(new Outcome.Succeeded("x".repeat(250_000), ""));
+        assertThat(turn(attempt, LARGE)).isEqualTo(LARGE);
 
-            assertThat(budget.usedBytes()).as("paid for the result").isGreaterThanOrEqualTo(ending.getSerializedSize());
+        Ending ending = attempt.ending(LARGE.outcome());
+        assertThat(budget.usedBytes()).as("paid for the result").isGreaterThanOrEqualTo(ending.getSerializedSize());
+        attempt.lodger().orElseThrow().close();
+        assertThat(budget.usedBytes()).isZero();
+    }
+
+    @Test
+    void withoutRoomALargeResultIsDroppedAndASmallOneKept() {
+        try (var _ = budget.tryTake(budget.capacityBytes()).orElseThrow()) {
+            assertThat(turn(lodged(), LARGE)).isEqualTo(Step.Abandoned.OUT_OF_BUDGET);
+            assertThat(turn(lodged(), printing(1000))).isEqualTo(printing(1000));
         }
+    }
+
+    @Test
+    void newCallsAreRefusedWhileThereIsStillRoomForTheResultsOfAcceptedOnes() {
+        while (budget.usedBytes() < budget.capacityBytes() / 2) {
+            long before = budget.usedBytes();
+            assertThat(turn(lodged(), LARGE)).isEqualTo(LARGE);
+            assertThat(budget.usedBytes()).isGreaterThan(before);
+        }
+        Attempt last = lodged();
+        assertThat(turn(last, LARGE)).isEqualTo(LARGE);
+        var memory = new AttemptMemory(last);
+
+        assertThatCode(memory::refuseIfShort).isInstanceOf(ShardUnavailable.class);
+        last.acceptedAs(new InvocationNumber(new KeyHash(0), 1, 1));
+        assertThatCode(memory::refuseIfShort).doesNotThrowAnyException();
+    }
+
+    @Test
+    void aResultThatWaitsForItsClientsThreadIsPaidFor() throws IOException {
+        Request request = Request.newBuilder().setGateway(LoneTransport.SELF.toString()).build();
+        Entry ended = Entry.newBuilder().setRequest(request).setEnding(Ending.newBuilder().setResult("x".repeat(20_000))).build();
+        try (Transport transport = LoneTransport.open()) {
+            var notifier = new CompletionNotifier(transport, budget, _ -> {});
+            try (CompletionNotifier.Waiter waiter = notifier.expect(request)) {
+                Deadline.after(Duration.ofMinutes(1)).await(() -> {
+                    notifier.announce(ended);
+                    return waiter.hasEndedBy(Deadline.after(Duration.ofSeconds(1)));
+                });
+
+                assertThat(budget.usedBytes()).isGreaterThanOrEqualTo(ended.getSerializedSize());
+            }
+            assertThat(budget.usedBytes()).isZero();
+        }
+    }
+
+    private Attempt lodged() {
+        Attempt attempt = AttemptsAtKeys.fresh();
+        attempt.lodgeWith(pool.newLodger(0, attempt::heapBytes));
+        return attempt;
+    }
+
+    @SuppressWarnings("NullAway") // A turn needs only the executor.
+    private static Step turn(Attempt attempt, Step step) {
+        return new EffectHandler(null, null, (_, guest) -> guest.get(), null, null, null, null, null, null).turn(attempt, () -> step);
+    }
+
+    private static Step.Finished printing(int chars) {
+        return new Step.Finished(new Outcome.Succeeded("\ufffd".repeat(chars), ""), new ResourceUsage(Duration.ZERO, 0, 0, List.of()));
     }
 }

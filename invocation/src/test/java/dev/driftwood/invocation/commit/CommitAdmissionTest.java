@@ -1,5 +1,8 @@
 package dev.driftwood.invocation.commit;
 
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Supplier;
+import java.util.Optional;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
@@ -34,9 +37,33 @@ class CommitAdmissionTest {
         assertThat(List.copyOf(began)).hasSameSizeAs(waiting).isSorted();
     }
 
+    @Test
+    void largeEndingsWaitForThoseUnderWayAndAreRefusedBehindTooMany() throws InterruptedException {
+        int bytes = CommitAdmission.MAX_RUNNING_ENDING_BYTES;
+        CommitAdmission.Permit running = admission.admitEnding(bytes, false).orElseThrow();
+        var began = new AtomicInteger();
+        List<Thread> waiting = IntStream.range(0, CommitAdmission.MAX_WAITING_ENDING_BYTES / bytes)
+                .mapToObj(_ -> startWaiting(() -> admission.admitEnding(bytes, false), began::incrementAndGet))
+                .toList();
+
+        assertThat(admission.admitEnding(bytes, false)).isEmpty();
+        assertThat(admission.admitEnding(CommitAdmission.SMALL_ENDING_BYTES, false)).isPresent();
+        assertThat(began).hasValue(0);
+
+        running.close();
+        for (Thread thread : waiting) {
+            thread.join();
+        }
+        assertThat(began).hasValue(waiting.size());
+    }
+
     private Thread startWaiting(boolean isAccepted, Runnable commit) {
+        return startWaiting(() -> admission.admit(SHARDS, 0, isAccepted), commit);
+    }
+
+    private static Thread startWaiting(Supplier<Optional<CommitAdmission.Permit>> admit, Runnable commit) {
         Thread thread = Thread.ofPlatform().daemon().start(() -> {
-            try (var _ = admission.admit(SHARDS, 0, isAccepted).orElseThrow()) {
+            try (var _ = admit.get().orElseThrow()) {
                 commit.run();
             }
         });

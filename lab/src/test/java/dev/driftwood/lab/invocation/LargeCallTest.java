@@ -1,0 +1,52 @@
+package dev.driftwood.lab.invocation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.driftwood.client.InvocationReply;
+import dev.driftwood.lab.cluster.ClusterFixture;
+import dev.driftwood.lab.cluster.ClusterSpec;
+import java.util.Map;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+
+/** Each call has an idle node to itself, which can give it about 240 MiB. */
+class LargeCallTest {
+    @RegisterExtension
+    static final ClusterFixture LAB = new ClusterFixture();
+
+    private static TestCluster cluster;
+
+    @BeforeAll
+    static void start() {
+        cluster = TestCluster.on(LAB.start(ClusterSpec.of(1, 0).withSetting("memory", "1g").withJvmOptions("-XX:MaxRAM=1g")));
+        cluster.deployGuest("hoard", "hoard");
+        cluster.deployGuest("heavy_fork", "heavy_fork");
+    }
+
+    @Test
+    void aFileNeedsNoRoomForASecondCopy() {
+        InvocationReply reply = invoke("file", "hoard", Map.of("key", "test/file", "mib", 40, "as_file", 1));
+
+        assertThat(reply.succeeded()).as("%s", reply).isTrue();
+    }
+
+    @Test
+    void aForkNeedsRoomForOnlyOneOfItsHeaps() {
+        InvocationReply reply = invoke("fork", "heavy_fork", Map.of("live_state_kib", 130 << 10));
+
+        assertThat(reply.succeeded()).as("%s", reply).isTrue();
+    }
+
+    @Test
+    void aCallThatCanNeverFitIsToldSo() {
+        InvocationReply reply = invoke("huge", "heavy_fork", Map.of("live_state_kib", 400 << 10));
+
+        assertThat(reply.errorCode()).as("%s", reply).isEqualTo("memory_limit");
+        assertThat(reply.errorMessage()).contains("its node has");
+    }
+
+    private static InvocationReply invoke(String id, String function, Object arguments) {
+        return cluster.invoke(cluster.nodes().node("s0"), id, function, arguments);
+    }
+}
