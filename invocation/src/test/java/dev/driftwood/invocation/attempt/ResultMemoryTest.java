@@ -1,33 +1,28 @@
 package dev.driftwood.invocation.attempt;
 
-import dev.driftwood.replication.map.KeyHash;
-import dev.driftwood.net.transport.Transport;
-import dev.driftwood.invocation.wire.Entry;
-import dev.driftwood.invocation.home.InvocationNumber;
-import dev.driftwood.invocation.host.CompletionNotifier;
-import dev.driftwood.invocation.LoneTransport;
-import dev.driftwood.continuation.ResourceUsage;
-import dev.driftwood.continuation.Step;
-import dev.driftwood.base.Deadline;
-import org.junit.jupiter.api.AfterEach;
-import java.util.List;
-import java.time.Duration;
-import static org.awaitility.Awaitility.await;
-import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 
 import dev.driftwood.base.Budget;
+import dev.driftwood.base.Deadline;
 import dev.driftwood.continuation.Outcome;
-import dev.driftwood.invocation.memory.GuestMemoryLease;
+import dev.driftwood.continuation.ResourceUsage;
+import dev.driftwood.continuation.Step;
+import dev.driftwood.invocation.LoneTransport;
+import dev.driftwood.invocation.home.InvocationNumber;
+import dev.driftwood.invocation.host.CompletionNotifier;
 import dev.driftwood.invocation.memory.GuestMemoryPool;
 import dev.driftwood.invocation.memory.SpillFolder;
-import dev.driftwood.invocation.placement.AttemptTrace;
-import dev.driftwood.invocation.placement.FunctionProfiles;
 import dev.driftwood.invocation.wire.Ending;
+import dev.driftwood.invocation.wire.Entry;
 import dev.driftwood.invocation.wire.Request;
-import dev.driftwood.testing.ExpectedToFail;
+import dev.driftwood.net.transport.Transport;
+import dev.driftwood.replication.map.KeyHash;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -84,8 +79,12 @@ class ResultMemoryTest {
 
     @Test
     void aResultThatWaitsForItsClientsThreadIsPaidFor() throws IOException {
-        Request request = Request.newBuilder().setGateway(LoneTransport.SELF.toString()).build();
-        Entry ended = Entry.newBuilder().setRequest(request).setEnding(Ending.newBuilder().setResult("x".repeat(20_000))).build();
+        Request request =
+                Request.newBuilder().setGateway(LoneTransport.SELF.toString()).build();
+        Entry ended = Entry.newBuilder()
+                .setRequest(request)
+                .setEnding(Ending.newBuilder().setResult("x".repeat(20_000)))
+                .build();
         try (Transport transport = LoneTransport.open()) {
             var notifier = new CompletionNotifier(transport, budget, _ -> {});
             try (CompletionNotifier.Waiter waiter = notifier.expect(request)) {
@@ -108,10 +107,12 @@ class ResultMemoryTest {
 
     @SuppressWarnings("NullAway") // A turn needs only the executor.
     private static Step turn(Attempt attempt, Step step) {
-        return new EffectHandler(null, null, (_, guest) -> guest.get(), null, null, null, null, null, null).turn(attempt, () -> step);
+        return new EffectHandler(null, null, (_, guest) -> guest.get(), null, null, null, null, null, null)
+                .turn(attempt, () -> step);
     }
 
     private static Step.Finished printing(int chars) {
-        return new Step.Finished(new Outcome.Succeeded("\ufffd".repeat(chars), ""), new ResourceUsage(Duration.ZERO, 0, 0, List.of()));
+        return new Step.Finished(
+                new Outcome.Succeeded("\ufffd".repeat(chars), ""), new ResourceUsage(Duration.ZERO, 0, 0, List.of()));
     }
 }

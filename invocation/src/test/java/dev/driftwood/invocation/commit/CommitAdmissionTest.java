@@ -1,13 +1,13 @@
 package dev.driftwood.invocation.commit;
 
-import java.util.concurrent.atomic.AtomicInteger;
-import java.util.function.Supplier;
-import java.util.Optional;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -47,7 +47,8 @@ class CommitAdmissionTest {
                 .toList();
 
         assertThat(admission.admitEnding(bytes, false)).isEmpty();
-        assertThat(admission.admitEnding(CommitAdmission.SMALL_ENDING_BYTES, false)).isPresent();
+        assertThat(admission.admitEnding(CommitAdmission.SMALL_ENDING_BYTES, false))
+                .isPresent();
         assertThat(began).hasValue(0);
 
         running.close();
