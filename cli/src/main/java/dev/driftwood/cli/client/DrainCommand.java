@@ -8,6 +8,7 @@ import dev.driftwood.cluster.membership.ClusterStatus;
 import dev.driftwood.tooling.CommandException;
 import dev.driftwood.tooling.Json;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -50,11 +51,11 @@ public final class DrainCommand implements Runnable {
             output.print(new Result(name, "cancelled"), name + " is not draining, and takes its share of replicas.");
             return;
         }
-        Optional<ClusterStatus.Node> holding = stillHolding(client);
+        Optional<String> holding = stillHolding(client);
         String reported = "";
         while (!async && holding.isPresent()) {
-            if (!describe(holding.get()).equals(reported)) {
-                reported = describe(holding.get());
+            if (!holding.get().equals(reported)) {
+                reported = holding.get();
                 System.err.println("driftwood: " + reported);
             }
 
@@ -68,8 +69,8 @@ public final class DrainCommand implements Runnable {
         }
     }
 
-    private String describe(ClusterStatus.Node node) {
-        String holds = name + " still holds " + (node.replicas() > 0 ? node.replicas() + " replicas" : "data");
+    private static String describe(ClusterStatus.Node node) {
+        String holds = node.name() + " still holds " + (node.replicas() > 0 ? node.replicas() + " replicas" : "data");
         return node.drainObstacles().isEmpty()
                 ? holds
                 : holds + ". It waits because " + String.join("; ", node.drainObstacles());
@@ -77,8 +78,32 @@ public final class DrainCommand implements Runnable {
 
     private record Result(String name, String state) {}
 
-    /** The map may forget a node as soon as it is drained. */
-    private Optional<ClusterStatus.Node> stillHolding(NodeClient client) {
+    private Optional<String> stillHolding(NodeClient client) {
+        return obstacleIn(statusFrom(client), name);
+    }
+
+    /** A node that the map has forgotten cannot be asked for its files, so the others must be known to have all of theirs. */
+    static Optional<String> obstacleIn(ClusterStatus status, String name) {
+        List<ClusterStatus.Node> listed =
+                status.nodes().stream().filter(node -> node.name().equals(name)).toList();
+        if (!listed.isEmpty()) {
+            return listed.stream()
+                    .filter(node -> !node.state().equals("drained"))
+                    .findFirst()
+                    .map(DrainCommand::describe);
+        }
+        int lostFiles = StatusCommand.lostFilesIn(status);
+        if (lostFiles > 0) {
+            throw new CommandException(
+                    "%s is no longer a member, and may have the only copies of %d or more lost files. Keep its disks, start it, and drain it again."
+                            .formatted(name, lostFiles));
+        }
+        return status.settled()
+                ? Optional.empty()
+                : Optional.of(name + " is no longer a member, and may be needed until the cluster is settled");
+    }
+
+    private ClusterStatus statusFrom(NodeClient client) {
         try {
             String reply = client.send("GET", "/v1/cluster").orThrow().text();
             ClusterStatus status = Json.parse(reply, ClusterStatus.class);
@@ -86,9 +111,7 @@ public final class DrainCommand implements Runnable {
                 throw new CommandException(
                         "The node that answered has not joined the cluster, and cannot say what " + name + " holds.");
             }
-            return status.nodes().stream()
-                    .filter(node -> node.name().equals(name) && !node.state().equals("drained"))
-                    .findFirst();
+            return status;
         } catch (CommandException | RequestException e) {
             throw new CommandException(e.getMessage() + "\nThe drain goes on. Follow it with ./driftwood status.", e);
         }

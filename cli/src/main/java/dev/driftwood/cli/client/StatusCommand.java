@@ -96,10 +96,7 @@ public final class StatusCommand implements Runnable {
         if (status.shards() == 0) {
             return "This node has not joined a cluster yet. Its log says what it is waiting for.";
         }
-        int lostFiles = status.nodes().stream()
-                .mapToInt(ClusterStatus.Node::lostFiles)
-                .max()
-                .orElse(0);
+        int lostFiles = lostFilesIn(status);
         String shards = status.settled()
                 ? (lostFiles == 0 ? "All are whole, and none is moving." : "All have their nodes, and none is moving.")
                 : "Not settled: %d groups miss a node, and %d are moving."
@@ -118,10 +115,18 @@ public final class StatusCommand implements Runnable {
                             : " Not every group is known to have a leader yet, or a move or split is about to begin.";
         }
         if (lostFiles > 0) {
-            shards += " Lost files: %d or more. Their objects cannot be read whole, so write them again or delete them."
-                    .formatted(lostFiles);
+            shards +=
+                    " Lost files: %d or more. Their objects cannot be read whole. Start any former node that still has its disks, or else write them again or delete them."
+                            .formatted(lostFiles);
         }
         return "%d shards. %s The map is on %s."
                 .formatted(status.shards(), shards, String.join(", ", status.mapGroup()));
+    }
+
+    static int lostFilesIn(ClusterStatus status) {
+        return status.nodes().stream()
+                .mapToInt(ClusterStatus.Node::lostFiles)
+                .max()
+                .orElse(0);
     }
 }
