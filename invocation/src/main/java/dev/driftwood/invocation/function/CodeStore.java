@@ -4,7 +4,6 @@ import dev.driftwood.base.Deadline;
 import dev.driftwood.invocation.wire.StoredCode;
 import dev.driftwood.net.identity.NodeId;
 import dev.driftwood.replication.GroupCalls;
-import dev.driftwood.replication.RecoveryEpoch;
 import dev.driftwood.replication.liveness.PeerSuspicion;
 import dev.driftwood.replication.map.ClusterMap;
 import dev.driftwood.replication.map.MapCache;
@@ -103,17 +102,12 @@ final class CodeStore implements CodeCollector.CodeObjects, ModuleRegistry.Stora
         }
     }
 
-    /** Whether no revival has cost it a copy. It reads the copies that are in revived shards, and no others. */
+    /** Whether every copy can be read. */
     @Override
     public boolean isIntact(StoredCode stored) {
-        ClusterMap map = maps.current();
         try {
             for (StoredCode.Copy copy : stored.getCopiesList()) {
-                if (map.group(map.shardFor(ObjectName.system(copy.getKey()).hash()))
-                        .filter(shard -> RecoveryEpoch.of(shard.votersIndex()).revival() > 0)
-                        .isPresent()) {
-                    var _ = read(copy, Math.toIntExact(stored.getSize()));
-                }
+                var _ = read(copy, Math.toIntExact(stored.getSize()));
             }
             return true;
         } catch (StoreException _) {

@@ -19,7 +19,8 @@ class LargeCallTest {
 
     @BeforeAll
     static void start() {
-        cluster = TestCluster.on(LAB.start(ClusterSpec.of(1, 0).withSetting("memory", "1g").withJvmOptions("-XX:MaxRAM=1g")));
+        cluster = TestCluster.on(
+                LAB.start(ClusterSpec.of(1, 0).withSetting("memory", "1g").withJvmOptions("-XX:MaxRAM=1g")));
         cluster.deployGuest("hoard", "hoard");
         cluster.deployGuest("heavy_fork", "heavy_fork");
     }

@@ -34,7 +34,10 @@ record TestCluster(LocalCluster nodes) {
     }
 
     void deployGuest(String name, String guest) {
-        byte[] module = compileGuest(guest);
+        deploy(name, compileGuest(guest));
+    }
+
+    void deploy(String name, byte[] module) {
         Retrying.untilOk(PATIENCE, () -> client().withTimeout(PATIENCE).deploy(name, module));
     }
 
