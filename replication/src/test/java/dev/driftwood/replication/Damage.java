@@ -57,12 +57,15 @@ public final class Damage {
         }
     }
 
-    /** From now on its state has no parity and can make none, so that a flipped bit stands for damage of any size. */
+    /** From now on its replica has no parity and can make none, so that a flipped bit stands for damage of any size. */
     static void removeParity(Node node) throws Exception {
-        Path parity = node.shardFolder().resolve("state/parity");
+        Path log = new RaftLogFolder(TestCluster.SHARD, node.shardFolder()).home();
         var _ = Gates.whileNoParityIsMade(node.replica().orElseThrow(), () -> {
-            FileTree.delete(parity);
-            return Files.createFile(parity);
+            for (Path parity : List.of(log.resolve("parity"), node.shardFolder().resolve("state/parity"))) {
+                FileTree.delete(parity);
+                Files.createFile(parity);
+            }
+            return true;
         });
     }
 

@@ -24,7 +24,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** A node that is alone has no witness and no peer. It still never answers as if it had all that it saved when it has not. */
+/** A node that is alone has no witness and no peer, and here no parity. It still never answers as if it had all that it saved when it has not. */
 class LoneReplicaTest {
     @TempDir
     Path folder;
@@ -45,6 +45,7 @@ class LoneReplicaTest {
         cluster = new TestCluster(folder, 1);
         node = cluster.node(0);
         saved = new SavedItems(cluster, 1);
+        Damage.removeParity(node);
     }
 
     @AfterEach
@@ -107,7 +108,6 @@ class LoneReplicaTest {
 
     @Test
     void aStateThatHasLostTheNameOfItsManifestIsNotTakenForANewOne() throws Exception {
-        Damage.removeParity(node);
         saved.dropFromLogs();
         node.powerOff();
         Files.delete(Damage.filesOf(node, "CURRENT").getFirst());
@@ -119,7 +119,6 @@ class LoneReplicaTest {
 
     @Test
     void aStateWhoseManifestHasLostItsEndKeepsItsFiles() throws Exception {
-        Damage.removeParity(node);
         saved.dropFromLogs();
         node.powerOff();
         List<Path> files = Damage.filesOf(node, ".*(sst|blob)");
@@ -136,7 +135,6 @@ class LoneReplicaTest {
 
     @Test
     void aStateThatDoesNotOpenIsMadeAgainFromACompleteLog() throws Exception {
-        Damage.removeParity(node);
         saved.add(3, 100);
         node.powerOff();
         Damage.flip(Damage.filesOf(node, "CURRENT").getFirst(), 0, 0);
@@ -148,7 +146,6 @@ class LoneReplicaTest {
 
     @Test
     void aDamagedValueThatTheLogStillHasIsWrittenAgain() throws Exception {
-        Damage.removeParity(node);
         saved.dropFromLogs();
         String item = saved.add(1, 2000).getFirst();
         saved.closeSegment();
@@ -172,7 +169,6 @@ class LoneReplicaTest {
 
     @Test
     void aDamagedValueFailsOnlyTheReadsThatNeedIt() throws Exception {
-        Damage.removeParity(node);
         String item = saved.add(1, 2000).getFirst();
         saved.dropFromLogs();
         int length = node.length();
@@ -189,7 +185,6 @@ class LoneReplicaTest {
 
     @Test
     void aCommandThatDeletesADamagedValueLeavesTheOthersReadable() throws Exception {
-        Damage.removeParity(node);
         String item = saved.add(1, 2000).getFirst();
         saved.dropFromLogs();
         Damage.find(node, ".*blob", item.substring(0, 12)).flip();
@@ -204,7 +199,6 @@ class LoneReplicaTest {
 
     @Test
     void aCommandThatNeedsADamagedValueIsRefusedAndTheOthersGoOn() throws Exception {
-        Damage.removeParity(node);
         String item = saved.add(1, 2000).getFirst();
         saved.dropFromLogs();
         int length = node.length();
@@ -226,7 +220,6 @@ class LoneReplicaTest {
 
     @Test
     void aStateIsSoundAgainOnceItsDamagedValueHasBeenDeleted() throws Exception {
-        Damage.removeParity(node);
         String item = saved.add(1, 2000).getFirst();
         saved.dropFromLogs();
         Damage.find(node, ".*blob", item.substring(0, 12)).flip();

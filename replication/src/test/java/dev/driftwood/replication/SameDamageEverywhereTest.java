@@ -1,5 +1,7 @@
 package dev.driftwood.replication;
 
+import dev.driftwood.replication.replica.Gates;
+import org.junit.jupiter.params.provider.ValueSource;
 import dev.driftwood.replication.TestCluster.Node;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -39,6 +41,23 @@ class SameDamageEverywhereTest {
             saved.dropFromLogs();
 
             flipInEach(cluster.node(0), ".*sst|.*blob|MANIFEST.*");
+
+            saved.assertAllIsMended();
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 2, 5})
+    void soDoesOneInAnEntryThatALoneNodeHasOnlyInItsLog(int item) throws Exception {
+        try (var cluster = new TestCluster(folder, 1)) {
+            var saved = new SavedItems(cluster, 1);
+            String rotting = saved.add(6, 300 << 10).get(item);
+            cluster.runUntil(
+                    () -> cluster.node(0).replica().filter(Gates::isCovered).isPresent());
+            cluster.cutPower();
+
+            Damage.find(cluster.node(0), "log_.*", rotting).flip();
+            cluster.node(0).start();
 
             saved.assertAllIsMended();
         }

@@ -34,6 +34,7 @@ import org.apache.ratis.server.storage.RaftStorageMetadata;
  * UUID/current/raft-meta.conf   the last configuration applied
  * UUID/current/log_*            the log's segments: see SegmentFile
  * UUID/current/saved            how far a sole voter's log must reach: see SavedMark
+ * UUID/parity/                  what restores a sole voter's last segments: see LogParity
  * </pre>
  */
 public record RaftLogFolder(GroupId group, Path root) {
@@ -43,6 +44,7 @@ public record RaftLogFolder(GroupId group, Path root) {
     /** Deletes the log. The term and the vote stay, since a member keeps those promises for as long as it lives. */
     public void discardEntries() throws IOException {
         savedMark().delete();
+        new LogParity(this).delete();
         for (Path segment : segments()) {
             FileTree.delete(segment);
         }
@@ -163,7 +165,7 @@ public record RaftLogFolder(GroupId group, Path root) {
         }
     }
 
-    private List<SegmentFile> segmentsInOrder() throws IOException {
+    List<SegmentFile> segmentsInOrder() throws IOException {
         return segments().stream()
                 .flatMap(file -> SegmentFile.at(file).stream())
                 .sorted(Comparator.comparingLong(SegmentFile::first))

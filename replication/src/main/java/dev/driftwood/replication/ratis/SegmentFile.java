@@ -175,7 +175,7 @@ record SegmentFile(Path path, long first, long last) {
         ChecksummedFile.replaceWhole(path, overlaid(bytes, offset, entries));
     }
 
-    private static byte[] overlaid(byte[] bytes, int offset, byte[] part) {
+    static byte[] overlaid(byte[] bytes, int offset, byte[] part) {
         byte[] result = Arrays.copyOf(bytes, Math.max(bytes.length, offset + part.length));
         System.arraycopy(part, 0, result, offset, part.length);
         return result;

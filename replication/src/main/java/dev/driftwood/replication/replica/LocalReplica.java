@@ -1,5 +1,7 @@
 package dev.driftwood.replication.replica;
 
+import dev.driftwood.replication.ratis.LogParity;
+import java.util.Set;
 import com.google.protobuf.ByteString;
 import dev.driftwood.base.Deadline;
 import dev.driftwood.base.MonotonicClock;
@@ -79,6 +81,12 @@ public final class LocalReplica implements Replica {
     private volatile boolean constructed;
 
     private volatile boolean hasBadSegment;
+
+    /** Guards the two below. */
+    private final Object covering = new Object();
+
+    private long coveredEntry = -1;
+    private boolean isClosed;
 
     /**
      * @param isMissing whether this node has no replica with a state of that shard
@@ -339,8 +347,32 @@ public final class LocalReplica implements Replica {
         return snapshots;
     }
 
+    /** Gives parity to what has none yet, as far as the node's pace allows. Returns whether that was all. */
+    boolean extendParity() throws NotApplied {
+        synchronized (covering) {
+            coverLog();
+            return state.parity().catchUp();
+        }
+    }
+
+    private void coverLog() {
+        long applied = applied().getIndex();
+        if (!isClosed && applied > coveredEntry && isSoleVoter()) {
+            new LogParity(folder.log()).extend(compaction.flushedEntry(), coveredEntry, applied);
+            coveredEntry = applied;
+        }
+    }
+
+    private boolean isSoleVoter() {
+        return context().roster().voters().equals(Set.of(host.self()));
+    }
+
     void close() throws IOException {
         raft.close();
+        synchronized (covering) {
+            coverLog();
+            isClosed = true;
+        }
         snapshots.close();
         state.close();
     }
@@ -368,7 +400,7 @@ public final class LocalReplica implements Replica {
             return CompletableFuture.failedFuture(
                     new NotApplied("the leader of " + group() + " cannot reach its witnesses"));
         }
-        if (!state.bearsDamage() && context().roster().voters().size() > 1) {
+        if (!state.bearsDamage() && !isSoleVoter()) {
             return append(batch);
         }
         // No other replica could carry on if this one met damage.

@@ -49,6 +49,7 @@ final class LogCompaction {
     private long appliedAtLastRound = -1;
     private long expendable = -1;
     private boolean keepsLongerTail;
+    private volatile long flushedEntry = -1;
 
     LogCompaction(ReplicaDatabase state, RaftReplica raft, DiskReserve reserve) {
         this.reserve = reserve;
@@ -56,6 +57,11 @@ final class LogCompaction {
         this.raft = raft;
         this.deletedRows = new SpaceReclaimer(state.files(), reserve::hasRoomFor, MonotonicClock.SYSTEM);
         flushes.add(new Flush(state.applied().getIndex(), 0));
+    }
+
+    /** As far as it knows. Any thread may ask. */
+    long flushedEntry() {
+        return flushedEntry;
     }
 
     /** @param hasSlowDisk whether to flush only for a log that has grown long */
@@ -68,7 +74,6 @@ final class LogCompaction {
         if (entries > 0 && (grown || (due.hasPassed() && !hasSlowDisk))) {
             flushAndTrim();
         }
-        var _ = state.parity().catchUp();
         if (keepsLongerTail) {
             raft.shrinkLogCache();
         }
@@ -108,6 +113,7 @@ final class LogCompaction {
         if (flushed.getIndex() > flushes.getLast().index) {
             flushes.add(new Flush(flushed.getIndex(), appliedBytes));
         }
+        flushedEntry = flushed.getIndex();
         raft.noteFlushed(flushed);
         expendable = Math.max(expendable, lastBeforeTailOf(KEPT_ENTRIES, KEPT_BYTES));
         trim();

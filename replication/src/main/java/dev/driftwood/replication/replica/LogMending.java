@@ -1,5 +1,7 @@
 package dev.driftwood.replication.replica;
 
+import dev.driftwood.replication.ratis.LogParity;
+import java.util.concurrent.atomic.AtomicBoolean;
 import dev.driftwood.net.identity.NodeId;
 import dev.driftwood.replication.ratis.LogSurvey;
 import dev.driftwood.replication.ratis.ReplicaHost;
@@ -13,7 +15,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Closes the gap in the log of a replica that cannot be opened, with entries from the other holders, or else by cutting the log there.
+ * Closes the gap in the log of a replica that cannot be opened: from its parity, with entries from the other holders, or else by cutting the log there.
  *
  * <p>Why a cut is safe: the replica supports no candidate who lacks an entry that its witnesses know it to have counted. So the
  * cut waits until some log is known that it could support. A sole voter asks nobody, and so must have all that it saved.
@@ -23,6 +25,8 @@ record LogMending(ReplicaHost host, LocalReplicas replicas, ReplicaFolder folder
 
     /** Returns whether it has changed the log. */
     boolean run(Applied state) throws IOException {
+        var isRestored = new AtomicBoolean();
+        var _ = replicas.whileUnreadable(folder.group(), () -> isRestored.set(new LogParity(folder.log()).restore()));
         LogSurvey survey = folder.log().survey(state);
         boolean hasChanged = false;
         while (survey.gap().isPresent() && fill(survey, !hasChanged)) {
@@ -33,7 +37,7 @@ record LogMending(ReplicaHost host, LocalReplicas replicas, ReplicaFolder folder
                 break;
             }
         }
-        return (survey.gap().isPresent() && mayCut(survey) && cut(survey)) || hasChanged;
+        return (survey.gap().isPresent() && mayCut(survey) && cut(survey)) || hasChanged || isRestored.get();
     }
 
     private boolean fill(LogSurvey survey, boolean isFirstChange) throws IOException {

@@ -210,6 +210,7 @@ public final class ReplicaMaintenance implements AutoCloseable {
         for (LocalReplica replica : replicas.all()) {
             if (!stopping && replica.raft().isRunning() && !replica.state().isDamaged()) {
                 guard(() -> replica.compaction().runIfDue(host.liveness().hasSlowDisk(host.self())));
+                guard(replica::extendParity);
             }
         }
     }

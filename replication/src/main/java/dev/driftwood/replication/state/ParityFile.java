@@ -1,5 +1,6 @@
 package dev.driftwood.replication.state;
 
+import java.nio.file.Files;
 import static com.google.protobuf.UnsafeByteOperations.unsafeWrap;
 
 import dev.driftwood.base.ChecksummedFile;
@@ -22,14 +23,14 @@ import java.util.zip.CRC32C;
  *
  * @param subject the file that it covers
  */
-record ParityFile(Path subject, ChecksummedFile stored) {
+public record ParityFile(Path subject, ChecksummedFile stored) {
     static final int PAGE_BYTES = 4 << 10;
     static final int LEAST_STRIPES = 4;
 
     private static final int PAGES_PER_STRIPE = 64;
     private static final int FORMAT = 1;
 
-    ParityFile(Path subject, Path path) {
+    public ParityFile(Path subject, Path path) {
         this(subject, new ChecksummedFile(path, FORMAT));
     }
 
@@ -44,7 +45,7 @@ record ParityFile(Path subject, ChecksummedFile stored) {
     }
 
     /** It is not synced, since it can be made again. */
-    void write(InputStream contents, long length) throws IOException {
+    public void write(InputStream contents, long length) throws IOException {
         int pages = Math.toIntExact(Math.ceilDiv(length, PAGE_BYTES));
         int count = Math.min(pages, Math.max(LEAST_STRIPES, pages / PAGES_PER_STRIPE));
         byte[][] stripes = new byte[count][lengthOf(0, length)];
@@ -57,11 +58,15 @@ record ParityFile(Path subject, ChecksummedFile stored) {
             xorInto(stripes[number % count], page);
         }
         Arrays.stream(stripes).forEach(stripe -> parity.addStripes(unsafeWrap(stripe)));
+        Path folder = stored.path().resolveSibling("");
+        if (!Files.isDirectory(folder)) {
+            Files.createDirectory(folder);
+        }
         stored.overwriteWithoutSync(parity.build().toByteArray());
     }
 
     /** Writes out the covered bytes as they were at first. Returns false if that cannot be done. */
-    boolean restoreTo(OutputStream out) throws IOException {
+    public boolean restoreTo(OutputStream out) throws IOException {
         Optional<Parity> parity = read();
         for (int number = 0; parity.isPresent() && number < parity.get().getSumsCount(); number++) {
             Optional<byte[]> page = soundPage(parity.get(), number);

@@ -51,7 +51,6 @@ public record StateParity(Path state) {
         }
         long length = Files.size(parity.subject());
         try (var in = new BufferedInputStream(Files.newInputStream(parity.subject()), BUFFER_BYTES)) {
-            Files.createDirectories(folder());
             parity.write(in, length);
         }
         return length;
@@ -61,7 +60,6 @@ public record StateParity(Path state) {
     void coverManifest(String name, long syncedLength) throws IOException {
         Optional<byte[]> restored = restoredManifest(name);
         byte[] contents = restored.isPresent() ? restored.get() : Files.readAllBytes(state.resolve(name));
-        Files.createDirectories(folder());
         of(name).write(new ByteArrayInputStream(contents), syncedLength);
     }
 

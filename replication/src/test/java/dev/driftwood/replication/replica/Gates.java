@@ -46,7 +46,9 @@ public final class Gates {
     }
 
     public static <T> T whileNoParityIsMade(Replica replica, Callable<T> action) throws Exception {
-        synchronized (((LocalReplica) replica).state().parity()) {
+        Field covering = LocalReplica.class.getDeclaredField("covering");
+        covering.setAccessible(true);
+        synchronized (covering.get(replica)) {
             return action.call();
         }
     }
@@ -56,10 +58,10 @@ public final class Gates {
         ((LocalReplica) replica).state().flush();
     }
 
-    /** Whether every file of its state has its parity by now. */
+    /** Whether every file has its parity by now. */
     public static boolean isCovered(Replica replica) {
         try {
-            return ((LocalReplica) replica).state().parity().catchUp();
+            return ((LocalReplica) replica).extendParity();
         } catch (NotApplied _) {
             return false;
         }
