@@ -27,6 +27,9 @@ import org.slf4j.LoggerFactory;
  * +-----------------+----------+-------------------------------+
  * </pre>
  *
+ * <p>Beside it is an unsynced copy, {@code NAME.spare}. That may be out of date, so it stands in only for a damaged file which
+ * still has the same checksum, or the same contents.
+ *
  * @param format the version of the contents' layout
  * @param otherFormats versions that have the same layout, and are read too. Any other is refused, not misread
  */
@@ -48,17 +51,16 @@ public record ChecksummedFile(Path path, int format, List<Integer> otherFormats)
     }
 
     private Optional<byte[]> readWhole() throws IOException {
-        ByteBuffer file;
-        try {
-            file = ByteBuffer.wrap(Files.readAllBytes(path));
-        } catch (NoSuchFileException _) {
-            return Optional.empty();
+        Optional<byte[]> found = bytesIn(path);
+        if (found.isPresent() && !isWhole(found.get())) {
+            byte[] damaged = found.get();
+            found = bytesIn(spare().path).filter(spare -> isWhole(spare) && wasOnce(damaged, spare));
+            log.warn("{} fails its checksum, and {}", path, found.isPresent() ? "its spare is used" : "is ignored");
         }
-        int end = file.limit() - Integer.BYTES;
-        if (end < Integer.BYTES || file.getInt(end) != checksum(file.array(), end)) {
-            log.warn("Ignoring {}, which fails its checksum", path);
-            return Optional.empty();
+        if (found.isEmpty()) {
+            return found;
         }
+        ByteBuffer file = ByteBuffer.wrap(found.get());
         if (file.getInt(0) != format && !otherFormats.contains(file.getInt(0))) {
             throw new IOException(
                     ("%s has format %d, and this release reads only the formats %s. Nothing was changed. Run the release"
@@ -72,6 +74,45 @@ public record ChecksummedFile(Path path, int format, List<Integer> otherFormats)
         return Optional.of(file.array());
     }
 
+    private static Optional<byte[]> bytesIn(Path path) throws IOException {
+        try {
+            return Optional.of(Files.readAllBytes(path));
+        } catch (NoSuchFileException _) {
+            return Optional.empty();
+        }
+    }
+
+    private static boolean isWhole(byte[] file) {
+        int end = file.length - Integer.BYTES;
+        return end >= Integer.BYTES && ByteBuffer.wrap(file).getInt(end) == checksum(file, end);
+    }
+
+    private static boolean wasOnce(byte[] damaged, byte[] whole) {
+        int end = whole.length - Integer.BYTES;
+        return damaged.length == whole.length
+                && (Arrays.equals(damaged, 0, end, whole, 0, end)
+                        || Arrays.equals(damaged, end, whole.length, whole, end, whole.length));
+    }
+
+    /** For a reader to whom earlier contents are better than none. */
+    public ChecksummedFile spare() {
+        return new ChecksummedFile(path.resolveSibling(path.getFileName() + ".spare"), format, otherFormats);
+    }
+
+    /** Writes the file again if it or its spare is damaged, or the spare is missing. A disk that refuses that loses nothing. */
+    public void mend() {
+        try {
+            Optional<byte[]> whole = readWhole();
+            for (Path copy : whole.isPresent() ? List.of(path, spare().path) : List.<Path>of()) {
+                if (!Arrays.equals(bytesIn(copy).orElse(null), whole.get())) {
+                    replaceWhole(copy, whole.get());
+                }
+            }
+        } catch (IOException e) {
+            log.warn("Cannot keep two sound copies of {}: {}", path, e.toString());
+        }
+    }
+
     private static int formatOf(byte[] file) {
         return ByteBuffer.wrap(file).getInt();
     }
@@ -83,6 +124,11 @@ public record ChecksummedFile(Path path, int format, List<Integer> otherFormats)
     /** Returns once the new contents would survive a power cut. If it fails, the old or the new contents remain. */
     public void replace(byte[] contents) throws IOException {
         replaceWhole(path, framed(contents));
+        try {
+            spare().overwriteWithoutSync(contents);
+        } catch (IOException e) {
+            log.warn("{} has no spare: {}", path, e.toString());
+        }
     }
 
     /** For contents that can be made again. A failure or a power cut may leave the file damaged. */

@@ -69,6 +69,14 @@ public final class Damage {
         });
     }
 
+    /** Reads fail with the error of a bad sector, which is what Linux gives for memory that is not mapped. */
+    static AutoCloseable giveErrorsOfIo(Path file, Path meanwhile) throws IOException {
+        Files.move(file, meanwhile);
+        Path failing = Files.createSymbolicLink(Path.of(meanwhile + ".link"), Path.of("/proc/self/mem"));
+        Files.createSymbolicLink(file, failing);
+        return () -> Files.move(meanwhile, failing, ATOMIC_MOVE);
+    }
+
     /** Every read of the file fails until the result is closed. */
     static AutoCloseable makeUnreadable(Path file, Path meanwhile) throws IOException {
         Files.move(file, meanwhile);

@@ -34,6 +34,21 @@ class MapCacheTest {
     }
 
     @Test
+    void aMapThatIsDamagedOrUnreadableIsTakenFromItsSpare() throws IOException {
+        new MapCache(disk).offer(second);
+        Path file = disk.resolve("map");
+
+        Files.write(file, new byte[(int) Files.size(file)]);
+        assertSame(new MapCache(disk).current(), second);
+
+        Files.delete(file);
+        assertThat(new MapCache(disk).current().isFounded()).as("after its removal").isFalse();
+
+        Files.createDirectory(file);
+        assertSame(new MapCache(disk).current(), second);
+    }
+
+    @Test
     void neitherAnOlderMapNorAnotherClustersIsAdopted() throws IOException {
         var cache = new MapCache(disk);
         cache.offer(second);

@@ -102,6 +102,7 @@ public final class Identity {
     private Identity upgrade() throws IOException {
         int sealed = sealIn(stateDir).formatOnDisk().orElseThrow();
         raiseFormat(FormatVersion.spokenAt(sealed).orElseThrow());
+        sealIn(stateDir).mend();
         return this;
     }
 

@@ -56,12 +56,26 @@ class IdentityTest {
     }
 
     @Test
+    void aBitThatFlipsAnywhereInTheSealCostsNothing() throws IOException {
+        Identity old = Identity.open(disk, "s0");
+        Path seal = old.stateDir().resolve("identity");
+        for (int offset = 0; offset < Files.size(seal); offset++) {
+            byte[] bytes = Files.readAllBytes(seal);
+            bytes[offset] ^= 1;
+            Files.write(seal, bytes);
+
+            assertThat(Identity.open(disk, "s0").id()).isEqualTo(old.id());
+        }
+    }
+
+    @Test
     void aDamagedIdentityIsNotGuessedAt() throws IOException {
         Identity old = Identity.open(disk, "s0");
         Path seal = old.stateDir().resolve("identity");
         byte[] bytes = Files.readAllBytes(seal);
         bytes[5] ^= 1;
         Files.write(seal, bytes);
+        Files.write(seal.resolveSibling("identity.spare"), bytes);
 
         assertThat(Identity.open(disk, "s0").isNew()).isTrue();
     }

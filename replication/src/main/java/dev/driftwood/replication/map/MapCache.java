@@ -1,5 +1,6 @@
 package dev.driftwood.replication.map;
 
+import java.nio.file.Files;
 import dev.driftwood.base.ChecksummedFile;
 import dev.driftwood.base.FormatVersion;
 import dev.driftwood.net.identity.NodeId;
@@ -38,10 +39,21 @@ public final class MapCache implements Transport.Directory {
 
     public MapCache(Path dataDir) throws IOException {
         this.file = FormatVersion.checksummedFile(dataDir.resolve("map"));
-        Optional<byte[]> saved = file.read();
+        Optional<byte[]> saved = readOrFallBack();
+        file.mend();
         if (saved.isPresent()) {
             whole = MapUpdate.parseFrom(saved.get());
             current = MapUpdates.decode(whole);
+        }
+    }
+
+    /** An older map costs only a redirect, but without any no node might find the cluster again. */
+    private Optional<byte[]> readOrFallBack() throws IOException {
+        try {
+            Optional<byte[]> saved = file.read();
+            return saved.isPresent() || Files.notExists(file.path()) ? saved : file.spare().read();
+        } catch (IOException e) {
+            return Optional.of(file.spare().read().orElseThrow(() -> e));
         }
     }
 

@@ -70,6 +70,7 @@ public final class RevivalService {
         this.copies = new StoredCopies(host, replicas);
         this.file = new ChecksummedFile(host.identity().dataDir().resolve("revival"), FORMAT);
         adopt(RevivalRecord.parseFrom(file.read().orElse(new byte[0])));
+        file.mend();
         host.transport().refuseCallsFrom(this::turnsAway);
     }
 

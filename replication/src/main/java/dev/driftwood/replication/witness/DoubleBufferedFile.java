@@ -21,12 +21,15 @@ import org.jspecify.annotations.Nullable;
  * <pre>
  * slot, 32 KiB:  | CRC-32C of the rest: 4 | format: 4 | sequence: 8 | length: 4 | value |
  * </pre>
+ *
+ * <p>If there is room, the slot has the same again from its next page on. Otherwise a flipped bit would pass for a torn write.
  */
 final class DoubleBufferedFile implements AutoCloseable {
     private static final int FORMAT = 1;
     private static final int SLOT_BYTES = 32 << 10;
     private static final int FILE_BYTES = 2 * SLOT_BYTES;
     private static final int HEADER_BYTES = 20;
+    private static final int PAGE_BYTES = 4 << 10;
 
     private final Path path;
     private final String writingMode;
@@ -59,8 +62,9 @@ final class DoubleBufferedFile implements AutoCloseable {
             file.getFD().sync();
             ChecksummedFile.syncFolder(path.resolveSibling(""));
             hasFullSize = file.length() >= FILE_BYTES;
-            adoptIfNewer(ByteBuffer.wrap(slots, 0, SLOT_BYTES).slice());
-            adoptIfNewer(ByteBuffer.wrap(slots, SLOT_BYTES, SLOT_BYTES).slice());
+            for (int page = 0; page < FILE_BYTES; page += PAGE_BYTES) {
+                adoptIfNewer(ByteBuffer.wrap(slots, page, SLOT_BYTES - page % SLOT_BYTES).slice());
+            }
         }
     }
 
@@ -101,7 +105,7 @@ final class DoubleBufferedFile implements AutoCloseable {
                 writing = new RandomAccessFile(path.toFile(), writingMode);
             }
             writing.seek((sequence + 1) % 2 * SLOT_BYTES);
-            writing.write(slot.array());
+            writing.write(twiceIfItFits(slot.array()));
         } catch (IOException e) {
             if (OutOfSpaceException.isShownBy(e)) {
                 throw e;
@@ -121,6 +125,13 @@ final class DoubleBufferedFile implements AutoCloseable {
         } catch (IOException e) {
             throw FatalError.stop("cannot close " + path, e);
         }
+    }
+
+    private static byte[] twiceIfItFits(byte[] once) {
+        int second = Math.ceilDiv(once.length, PAGE_BYTES) * PAGE_BYTES;
+        return second + once.length > SLOT_BYTES
+                ? once
+                : ByteBuffer.allocate(second + once.length).put(once).put(second, once).array();
     }
 
     private void adoptIfNewer(ByteBuffer slot) throws IOException {

@@ -1,5 +1,7 @@
 package dev.driftwood.replication.witness;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import dev.driftwood.replication.Damage;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -12,6 +14,23 @@ import org.junit.jupiter.api.io.TempDir;
 
 class DoubleBufferedFileTest {
     @Test
+    void aFlippedBitDoesNotBringBackTheValueBefore(@TempDir Path folder) throws Exception {
+        Path path = folder.resolve("register");
+        try (var register = new DoubleBufferedFile(path)) {
+            register.write(new byte[] {1});
+            register.write(new byte[] {2});
+        }
+        byte[] whole = Files.readAllBytes(path);
+        for (int offset = 0; offset < whole.length; offset++) {
+            if (whole[offset] != 0) {
+                Damage.flip(path, offset, 0);
+                assertThat(new DoubleBufferedFile(path).value()).contains(new byte[] {2});
+                Damage.flip(path, offset, 0);
+            }
+        }
+    }
+
+    @Test
     void aValueThatReachedOnlyThePageCacheIsNotBelievedAfterARestart(@TempDir Path folder) throws Exception {
         try (var disk = new LossyDisk(folder)) {
             Path path = disk.root().resolve("register");
@@ -20,6 +39,8 @@ class DoubleBufferedFileTest {
             register.write(new byte[] {7});
             register.write(unsynced);
             register.close();
+            // Once for each of its two copies.
+            disk.lose(path, unsynced);
             disk.lose(path, unsynced);
 
             assertThat(new DoubleBufferedFile(path).value()).contains(new byte[] {7});
@@ -46,10 +67,12 @@ class DoubleBufferedFileTest {
         doubleBufferedFile.write(new byte[] {3, 3});
         byte[] after = Files.readAllBytes(path);
 
+        int endOfFirstCopy = new String(after, ISO_8859_1).indexOf("\2\3\3") + 3;
         byte[] torn = before.clone();
         for (int i = Arrays.mismatch(torn, after); i >= 0; i = Arrays.mismatch(torn, after)) {
             Files.write(path, torn);
-            assertThat(new DoubleBufferedFile(path).value()).contains(new byte[] {2});
+            boolean isFirstCopyWhole = i >= endOfFirstCopy;
+            assertThat(new DoubleBufferedFile(path).value()).contains(isFirstCopyWhole ? new byte[] {3, 3} : new byte[] {2});
             torn[i] = after[i];
         }
         Files.write(path, torn);
