@@ -13,6 +13,9 @@ final class Lists implements ReplicatedMachine {
     /** A query that answers with the list's length. Any other gets the items, without their padding. */
     static final ByteString HOW_LONG = LENGTH;
 
+    /** An item that stands for the first one, which is read for it. */
+    static final String COPY_OF_THE_FIRST = "item/000000001";
+
     @Override
     public MachineId id() {
         return ID;
@@ -27,7 +30,7 @@ final class Lists implements ReplicatedMachine {
     @Override
     public ByteString apply(ByteString item, Table state, ApplyContext context) {
         int length = length(state) + 1;
-        state.put(ITEMS.concat(ByteString.copyFromUtf8("%09d".formatted(length))), item);
+        state.put(ITEMS.concat(ByteString.copyFromUtf8("%09d".formatted(length))), item.startsWith(ITEMS) ? state.get(item).orElseThrow() : item);
         state.put(LENGTH, text(length));
         return text(length);
     }

@@ -219,6 +219,22 @@ class LoneReplicaTest {
     }
 
     @Test
+    void anOperatorCanCarryOnFromBeforeASavedCommandThatNowMeetsDamage() throws Exception {
+        String item = saved.add(1, 2000).getFirst();
+        saved.dropFromLogs();
+        int length = node.length();
+        node.save(Lists.COPY_OF_THE_FIRST);
+        node.powerOff();
+        Damage.find(node, ".*blob", item.substring(0, 12)).flip();
+        node.start();
+        cluster.runUntil(node.groups()::isStoppedByDamage);
+
+        assertThat(node.revive()).contains(TestCluster.SHARD);
+
+        assertThat(node.length()).isEqualTo(length);
+    }
+
+    @Test
     void aStateIsSoundAgainOnceItsDamagedValueHasBeenDeleted() throws Exception {
         String item = saved.add(1, 2000).getFirst();
         saved.dropFromLogs();
@@ -236,7 +252,7 @@ class LoneReplicaTest {
 
     /** Deletes every item, as the store deletes the extents of a replaced version. */
     private record Eraser(MachineId id) implements ReplicatedMachine {
-        static final ByteString READ_FIRST = ByteString.copyFromUtf8("item/000000001");
+        static final ByteString READ_FIRST = ByteString.copyFromUtf8(Lists.COPY_OF_THE_FIRST);
 
         @Override
         public ByteString apply(ByteString command, Table state, ApplyContext context) {

@@ -1,5 +1,7 @@
 package dev.driftwood.replication;
 
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import static dev.driftwood.replication.TestCluster.PATIENCE;
 import static dev.driftwood.replication.TestCluster.SHARD;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -103,6 +105,48 @@ class RetiredCopiesTest {
 
         assertThat(holderOf(SHARD)).isSameAs(c);
         assertThat(c.items()).contains(item);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {".*blob", "MANIFEST.*"})
+    void theNewestCopyIsUsedIfItsParityMendsIt(String kind) throws Exception {
+        var saved = new SavedItems(cluster, 3);
+        String item = saved.add(1, 2000).getFirst();
+        saved.dropFromLogs();
+        c.stop();
+        a.save("only in the damaged copies");
+        cluster.close();
+        for (Node node : List.of(a, b)) {
+            Damage.flip(Damage.filesOf(node, kind).getFirst(), 100, 0);
+        }
+        cluster.retire(a, b, c);
+
+        assertThat(revive()).containsExactly(SHARD);
+
+        assertThat(holderOf(SHARD).items()).contains(item, "only in the damaged copies");
+    }
+
+    @Test
+    void aDamagedCopyIsPreferredToASoundOneThatLacksFarMore() throws Exception {
+        var saved = new SavedItems(cluster, 3);
+        String item = saved.add(1, 2000).getFirst();
+        saved.dropFromLogs();
+        Damage.removeParity(a);
+        Damage.removeParity(b);
+        c.stop();
+        for (int i = 0; i < 110; i++) {
+            a.save("only in the damaged copies");
+        }
+        int length = a.length();
+        cluster.close();
+        for (Node node : List.of(a, b)) {
+            Damage.find(node, ".*blob", item.substring(0, 12)).flip();
+        }
+        cluster.retire(a, b, c);
+
+        assertThat(revive()).containsExactly(SHARD);
+
+        assertThat(holderOf(SHARD).length()).isEqualTo(length);
     }
 
     @Test

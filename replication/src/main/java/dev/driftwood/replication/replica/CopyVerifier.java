@@ -1,5 +1,6 @@
 package dev.driftwood.replication.replica;
 
+import dev.driftwood.replication.state.StateParity;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.driftwood.base.Libc;
@@ -16,7 +17,7 @@ import org.rocksdb.RocksDBException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Reads the files of a copy's state against their checksums, for a revival. Thread-safe. */
+/** Reads the files of a copy's state against their checksums, for a revival. What its parity can restore counts as sound. Thread-safe. */
 final class CopyVerifier {
     private static final Logger log = LoggerFactory.getLogger(CopyVerifier.class);
 
@@ -43,7 +44,7 @@ final class CopyVerifier {
                     sound.put(identity, true);
                 }
             } catch (RocksDBException | IOException | DamagedReplicaException failure) {
-                if (!isRunning || Files.exists(file)) {
+                if ((!isRunning || Files.exists(file)) && !StateParity.canMend(file)) {
                     log.warn("{} fails its check: {}", file, failure.toString());
                     return false;
                 }

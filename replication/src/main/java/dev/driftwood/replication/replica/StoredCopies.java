@@ -1,5 +1,6 @@
 package dev.driftwood.replication.replica;
 
+import dev.driftwood.replication.state.StateParity;
 import dev.driftwood.base.FileTree;
 import dev.driftwood.net.identity.NodeId;
 import dev.driftwood.replication.NotApplied;
@@ -87,7 +88,7 @@ record StoredCopies(ReplicaHost host, LocalReplicas replicas) {
         if (order.hasSource()) {
             copy(order.getSource(), order.getFamily(), into);
         }
-        try (var state = new ReplicaDatabase(GroupId.of(order.getGroup()), into, host.memory())) {
+        try (var state = ReplicaDatabase.despiteDamage(GroupId.of(order.getGroup()), into, host.memory())) {
             state.restartWith(order.getFamily(), host.machines());
             RevivalSteps.appointSoleVoter(
                     state, host.self(), new RecoveryEpoch(order.getRevival().getEpoch()));
@@ -107,10 +108,10 @@ record StoredCopies(ReplicaHost host, LocalReplicas replicas) {
             FileTree.link(folder.state(), into);
             entries = folder.log()::readEntriesAfter;
         }
-        try (var state = new ReplicaDatabase(from, into, host.memory())) {
+        new StateParity(into).mend();
+        try (var state = ReplicaDatabase.despiteDamage(from, into, host.memory())) {
             var first = new KeyHash(new SplitState(family).range().first());
-            RevivalSteps.applyLogTo(state, entries, first, host.machines());
-            boolean hasAll = state.lineage().isFrozenFor(first)
+            boolean hasAll = !appliesAll(entries, state, first) || state.lineage().isFrozenFor(first)
                     || state.applied().getIndex() >= source.getEnd().getIndex();
             if (!hasAll || (family.hasRange() && !state.lineage().hasRowsOf(first))) {
                 throw changed(source);
@@ -121,9 +122,26 @@ record StoredCopies(ReplicaHost host, LocalReplicas replicas) {
         }
     }
 
+    /** An entry that needs a damaged row is given up, with all after it, as one that is damaged itself is. */
+    private boolean appliesAll(RevivalSteps.Log entries, ReplicaDatabase state, KeyHash first) throws IOException {
+        try {
+            RevivalSteps.applyLogTo(state, entries, first, host.machines());
+            return true;
+        } catch (DamagedReplicaException e) {
+            if (TableScrub.passes(state)) {
+                throw e;
+            }
+            log.warn("A damaged copy is revived only as far as {}: {}", state.context(), e.getMessage());
+            return false;
+        }
+    }
+
     private List<ReplicaFolder> setAside() throws IOException {
         var folders = new ArrayList<>(replicas.unreadableFolders());
         for (ReplicaFolder own : ReplicaFolder.allIn(host.identity().stateDir())) {
+            if (replicas.opened(own.group()).filter(replica -> replica.state().isDamaged()).isPresent()) {
+                folders.add(own);
+            }
             folders.addAll(own.earlierCopies());
         }
         ClusterMap map = host.maps().current();
@@ -161,10 +179,23 @@ record StoredCopies(ReplicaHost host, LocalReplicas replicas) {
         }
         try {
             return unlessEmpty(
-                    describe(folder, folder.stateIn(host.memory()).applied(), folder.log()::readEntriesAfter));
+                    describe(folder, appliedIn(folder), folder.log()::readEntriesAfter));
         } catch (DamagedReplicaException e) {
             log.warn("{} is of no use for a revival: {}", folder.path(), e.getMessage());
             return Optional.empty();
+        }
+    }
+
+    /** Nothing else mends a copy that was set aside. That changes no byte from what was written. */
+    private Applied appliedIn(ReplicaFolder folder) throws IOException {
+        try {
+            return folder.stateIn(host.memory()).applied();
+        } catch (DamagedReplicaException e) {
+            if (folder.equals(replicas.folder(folder.group()))) {
+                throw e;
+            }
+            new StateParity(folder.state()).mend();
+            return folder.stateIn(host.memory()).applied();
         }
     }
 

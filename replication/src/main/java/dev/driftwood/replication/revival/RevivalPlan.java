@@ -16,7 +16,7 @@ import java.util.stream.Stream;
  * @param banned the members that may never take part again, once any step is taken
  * @param steps in the order in which they are taken
  * @param withoutCopy groups that cannot go on, and stay down because no node has anything of them
- * @param damaged copies that failed their check. One is a source only if its epoch has no sound copy
+ * @param damaged copies that failed their check. One is a source only if its epoch has no sound copy that is nearly as new
  */
 public record RevivalPlan(
         RecoveryEpoch epoch, Set<NodeId> banned, List<Step> steps, List<GroupId> withoutCopy, Set<GroupCopy> damaged) {

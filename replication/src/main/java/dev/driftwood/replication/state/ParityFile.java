@@ -1,5 +1,6 @@
 package dev.driftwood.replication.state;
 
+import java.util.stream.IntStream;
 import java.nio.file.Files;
 import static com.google.protobuf.UnsafeByteOperations.unsafeWrap;
 
@@ -79,6 +80,14 @@ public record ParityFile(Path subject, ChecksummedFile stored) {
             out.write(page.get());
         }
         return parity.isPresent();
+    }
+
+    /** Whether some page is bad, and every such one can be restored. */
+    boolean canMend() throws IOException {
+        return read().filter(parity -> IntStream.range(0, parity.getSumsCount())
+                                .anyMatch(number -> soundPage(parity, number).isEmpty()))
+                        .isPresent()
+                && restoreTo(OutputStream.nullOutputStream());
     }
 
     private Optional<byte[]> makeFromOthers(Parity parity, int number) {

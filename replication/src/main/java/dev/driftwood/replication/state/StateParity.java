@@ -1,5 +1,6 @@
 package dev.driftwood.replication.state;
 
+import dev.driftwood.base.FileTree;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 
@@ -119,6 +120,27 @@ public record StateParity(Path state) {
             }
         }
         return restored;
+    }
+
+    /** It writes nothing. */
+    public static boolean canMend(Path fileOfRows) {
+        try {
+            return new StateParity(fileOfRows.resolveSibling(""))
+                    .of(fileOfRows.getFileName().toString())
+                    .canMend();
+        } catch (IOException _) {
+            return false;
+        }
+    }
+
+    /** For a state that nobody else uses meanwhile. */
+    public void mend() throws IOException {
+        Path scratch = state.resolve("restoring");
+        try {
+            adopt(restoreIn(scratch));
+        } finally {
+            FileTree.delete(scratch);
+        }
     }
 
     /** Puts restored files in the place of the bad ones. */
