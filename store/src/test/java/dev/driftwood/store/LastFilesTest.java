@@ -84,6 +84,19 @@ class LastFilesTest extends StoreScenario {
     }
 
     @Test
+    void aFileThatWasGivenUpIsSoughtAgainWhenALostNodeReturns() {
+        rig.declareLost(c);
+        rig.setRoster(ids(outsider));
+        outsider.store().start();
+        eventually().until(() -> outsider.groups().files().lost() == 1);
+
+        rig.declareReturned(c);
+        rig.setRoster(ids(outsider));
+
+        eventually().until(() -> outsider.files().size() == 1 && outsider.groups().files().lost() == 0);
+    }
+
+    @Test
     void aDrainedNodesFilesAreSpareOnlyOnceAVoterHasThem() {
         rig.drain(c);
         rig.setRoster(ids(outsider));

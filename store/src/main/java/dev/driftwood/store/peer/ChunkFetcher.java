@@ -183,11 +183,16 @@ public final class ChunkFetcher {
     /** @param isComplete every storage node that is not declared lost has answered, for all of its disks */
     public record Search(Set<NodeId> holders, boolean isComplete) {}
 
-    /** Finds who has anything of the file, besides these nodes. A compute node may once have stored it. */
-    public Search searchBeyond(Set<NodeId> asked, StoredFile file) {
-        List<Member> others = maps.current().members().stream()
+    /** The nodes that a search asks. */
+    public List<Member> searched() {
+        return maps.current().members().stream()
                 .filter(member -> !member.lost() && !member.id().equals(transport.self()))
                 .toList();
+    }
+
+    /** Finds who has anything of the file, besides these nodes. A compute node may once have stored it. */
+    public Search searchBeyond(Set<NodeId> asked, StoredFile file) {
+        List<Member> others = searched();
         Deadline deadline = Deadline.after(PATIENCE_WITH_A_COPY);
         Map<NodeId, FileReply> answers = ParallelPeerQuery.<NodeId, FileReply>of(
                         others.stream().map(Member::id).filter(this::isPresent).toList(),

@@ -1,5 +1,7 @@
 package dev.driftwood.store.upkeep;
 
+import dev.driftwood.replication.map.Member;
+import java.util.stream.Collectors;
 import static dev.driftwood.store.file.ChecksummedBlobFormat.BLOCK_BYTES;
 
 import dev.driftwood.base.Deadline;
@@ -55,6 +57,11 @@ final class FileRebuilder {
         /** No voter has the rest, but another node may, or a disk that is out of service. */
         UNDECIDED,
         LOST
+    }
+
+    /** A file is {@link Outcome#LOST} only as far as these know. */
+    Set<NodeId> searchedNodes() {
+        return puller.searched().stream().map(Member::id).collect(Collectors.toSet());
     }
 
     /** For a file that no voter has whole. A node that has left the shard may, or one that a revival has passed over. */

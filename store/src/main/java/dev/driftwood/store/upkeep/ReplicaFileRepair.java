@@ -1,5 +1,7 @@
 package dev.driftwood.store.upkeep;
 
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.Set;
 import dev.driftwood.base.Deadline;
 import dev.driftwood.base.PeriodicTask;
 import dev.driftwood.net.identity.NodeId;
@@ -45,6 +47,10 @@ final class ReplicaFileRepair implements PeriodicTask.Round {
     private final ShardId shard;
     private final WantedFiles wanted = new WantedFiles(Deadline::after);
     private final FileWalk walk;
+
+    /** For the files that have been given up, the nodes that were asked. */
+    private final Set<Set<NodeId>> vainSearches = ConcurrentHashMap.newKeySet();
+
     private Probation probation = Probation.NONE;
     private volatile long fitForRoster = Probation.NONE.rosterIndex();
 
@@ -100,7 +106,7 @@ final class ReplicaFileRepair implements PeriodicTask.Round {
         }
         long before = walk.cursor();
         walk.audit();
-        if (wanted.callsForAnotherWalk()) {
+        if (wanted.callsForAnotherWalk() || hasANodeTurnedUp()) {
             walk.moveTo(0);
         }
         if (walk.cursor() < before) {
@@ -110,6 +116,11 @@ final class ReplicaFileRepair implements PeriodicTask.Round {
         while (more && !Thread.currentThread().isInterrupted()) {
             more = step();
         }
+    }
+
+    /** One that was declared lost may have a file that has been given up since. It says so once. */
+    private boolean hasANodeTurnedUp() {
+        return vainSearches.removeIf(asked -> !asked.containsAll(fetcher.searchedNodes()));
     }
 
     /** Returns whether there is more to do at once. */
@@ -213,6 +224,7 @@ final class ReplicaFileRepair implements PeriodicTask.Round {
             wanted.remove(file);
             return;
         }
+        Set<NodeId> asked = fetcher.searchedNodes();
         switch (fetcher.fetchFromAnyNode(file, roster.voters())) {
             case WHOLE -> wanted.remove(file);
             case UNDECIDED -> wanted.putOff(file);
@@ -222,6 +234,7 @@ final class ReplicaFileRepair implements PeriodicTask.Round {
                         shard,
                         file.getSize());
                 wanted.giveUp(file);
+                vainSearches.add(asked);
             }
         }
     }
