@@ -1,7 +1,7 @@
 package dev.driftwood.replication;
 
-import java.io.IOException;
 import dev.driftwood.replication.TestCluster.Node;
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -25,7 +25,9 @@ class FlippedBitsInOwnFilesTest {
             for (Node node : saved.holders().subList(0, damaged)) {
                 for (Path file : ownFilesOf(node)) {
                     byte[] bytes = Files.readAllBytes(file);
-                    int[] used = IntStream.range(0, bytes.length).filter(at -> bytes[at] != 0).toArray();
+                    int[] used = IntStream.range(0, bytes.length)
+                            .filter(at -> bytes[at] != 0)
+                            .toArray();
                     if (used.length > 0) {
                         Damage.flip(file, used[random.nextInt(used.length)], random.nextInt(Byte.SIZE));
                     }
@@ -41,7 +43,8 @@ class FlippedBitsInOwnFilesTest {
 
     private static List<Path> ownFilesOf(Node node) throws IOException {
         try (var files = Files.walk(node.folder)) {
-            return files.filter(file -> Files.isRegularFile(file) && !file.toString().matches(".*(/groups/.*|\\.spare)"))
+            return files.filter(file ->
+                            Files.isRegularFile(file) && !file.toString().matches(".*(/groups/.*|\\.spare)"))
                     .sorted()
                     .toList();
         }

@@ -30,7 +30,9 @@ final class Lists implements ReplicatedMachine {
     @Override
     public ByteString apply(ByteString item, Table state, ApplyContext context) {
         int length = length(state) + 1;
-        state.put(ITEMS.concat(ByteString.copyFromUtf8("%09d".formatted(length))), item.startsWith(ITEMS) ? state.get(item).orElseThrow() : item);
+        state.put(
+                ITEMS.concat(ByteString.copyFromUtf8("%09d".formatted(length))),
+                item.startsWith(ITEMS) ? state.get(item).orElseThrow() : item);
         state.put(LENGTH, text(length));
         return text(length);
     }

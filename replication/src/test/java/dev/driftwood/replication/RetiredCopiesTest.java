@@ -1,7 +1,5 @@
 package dev.driftwood.replication;
 
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 import static dev.driftwood.replication.TestCluster.PATIENCE;
 import static dev.driftwood.replication.TestCluster.SHARD;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -32,6 +30,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** All three holders of the shard retire, as they do when each is restored from a backup. */
 class RetiredCopiesTest {

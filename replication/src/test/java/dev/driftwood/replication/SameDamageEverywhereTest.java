@@ -1,8 +1,7 @@
 package dev.driftwood.replication;
 
-import dev.driftwood.replication.replica.Gates;
-import org.junit.jupiter.params.provider.ValueSource;
 import dev.driftwood.replication.TestCluster.Node;
+import dev.driftwood.replication.replica.Gates;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Random;
@@ -10,6 +9,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Neither a peer nor the log can help when the same rows are hidden on every holder. Each state's own parity does. */
 class SameDamageEverywhereTest {

@@ -93,7 +93,9 @@ class LastFilesTest extends StoreScenario {
         rig.declareReturned(c);
         rig.setRoster(ids(outsider));
 
-        eventually().until(() -> outsider.files().size() == 1 && outsider.groups().files().lost() == 0);
+        eventually()
+                .until(() -> outsider.files().size() == 1
+                        && outsider.groups().files().lost() == 0);
     }
 
     @Test

@@ -3,13 +3,18 @@ package dev.driftwood.replication.map;
 import static java.util.stream.Collectors.counting;
 import static java.util.stream.Collectors.groupingBy;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
+import dev.driftwood.base.FormatVersion;
 import java.io.IOException;
+import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 class MapCacheTest {
@@ -42,9 +47,33 @@ class MapCacheTest {
         assertSame(new MapCache(disk).current(), second);
 
         Files.delete(file);
-        assertThat(new MapCache(disk).current().isFounded()).as("after its removal").isFalse();
+        assertThat(new MapCache(disk).current().isFounded())
+                .as("after its removal")
+                .isFalse();
 
         Files.createDirectory(file);
+        assertSame(new MapCache(disk).current(), second);
+    }
+
+    /** Opening a pipe waits for its reader. */
+    @Test
+    @Timeout(value = 90, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+    void aStalledDiskDoesNotKeepNewMapsOutAndGetsTheLastOfThem() throws Exception {
+        Path pipe = disk.resolve("map.draft");
+        assertThat(new ProcessBuilder("mkfifo", pipe.toString()).start().waitFor())
+                .isZero();
+        var cache = new MapCache(disk);
+
+        cache.offer(first);
+        cache.offer(second);
+
+        assertSame(cache.current(), second);
+        try (var _ = new RandomAccessFile(Files.move(pipe, disk.resolve("pipe")).toFile(), "rw")) {
+            var lastWritten = FormatVersion.checksummedFile(disk.resolve("map")).spare();
+            await().atMost(Duration.ofMinutes(1))
+                    .untilAsserted(() -> assertThat(lastWritten.read())
+                            .contains(MapUpdates.whole(second).toByteArray()));
+        }
         assertSame(new MapCache(disk).current(), second);
     }
 

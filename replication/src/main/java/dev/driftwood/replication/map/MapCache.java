@@ -1,6 +1,5 @@
 package dev.driftwood.replication.map;
 
-import java.nio.file.Files;
 import dev.driftwood.base.ChecksummedFile;
 import dev.driftwood.base.FormatVersion;
 import dev.driftwood.net.identity.NodeId;
@@ -8,6 +7,7 @@ import dev.driftwood.net.transport.Address;
 import dev.driftwood.net.transport.Transport;
 import dev.driftwood.replication.map.wire.MapUpdate;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -15,20 +15,18 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * The newest map that this node has seen. It is kept on disk, so that the node starts and serves while the map's group
  * has no majority, and finds its cluster when its seeds are long gone. Thread-safe, and reading never blocks.
  */
 public final class MapCache implements Transport.Directory {
-    private static final Logger log = LoggerFactory.getLogger(MapCache.class);
 
     /** A peer that has one of the last few maps is sent only the difference. */
     private static final int REMEMBERED_MAPS = 8;
 
     private final ChecksummedFile file;
+    private final MapSaver saver;
     private final Deque<ClusterMap> recent = new ArrayDeque<>();
     private final List<Consumer<ClusterMap>> changeListeners = new CopyOnWriteArrayList<>();
     private final List<Consumer<NodeId>> doubtListeners = new CopyOnWriteArrayList<>();
@@ -39,6 +37,7 @@ public final class MapCache implements Transport.Directory {
 
     public MapCache(Path dataDir) throws IOException {
         this.file = FormatVersion.checksummedFile(dataDir.resolve("map"));
+        this.saver = new MapSaver(file);
         Optional<byte[]> saved = readOrFallBack();
         file.mend();
         if (saved.isPresent()) {
@@ -51,7 +50,9 @@ public final class MapCache implements Transport.Directory {
     private Optional<byte[]> readOrFallBack() throws IOException {
         try {
             Optional<byte[]> saved = file.read();
-            return saved.isPresent() || Files.notExists(file.path()) ? saved : file.spare().read();
+            return saved.isPresent() || Files.notExists(file.path())
+                    ? saved
+                    : file.spare().read();
         } catch (IOException e) {
             return Optional.of(file.spare().read().orElseThrow(() -> e));
         }
@@ -93,12 +94,7 @@ public final class MapCache implements Transport.Directory {
             return;
         }
         whole = MapUpdates.whole(map);
-        try {
-            file.replace(whole.toByteArray());
-        } catch (IOException e) {
-            // A full disk must not stop reads, and all that an older copy costs after a restart is a redirect.
-            log.warn("Cannot save {}: {}", map, e.toString());
-        }
+        saver.save(whole.toByteArray());
         recent.addFirst(current);
         if (recent.size() > REMEMBERED_MAPS) {
             recent.removeLast();

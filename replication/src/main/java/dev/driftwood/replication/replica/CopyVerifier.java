@@ -1,10 +1,10 @@
 package dev.driftwood.replication.replica;
 
-import dev.driftwood.replication.state.StateParity;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.driftwood.base.Libc;
 import dev.driftwood.replication.state.DamagedReplicaException;
+import dev.driftwood.replication.state.StateParity;
 import dev.driftwood.replication.state.TableScrub;
 import java.io.IOException;
 import java.nio.file.Files;

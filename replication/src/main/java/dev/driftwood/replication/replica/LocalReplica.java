@@ -1,7 +1,5 @@
 package dev.driftwood.replication.replica;
 
-import dev.driftwood.replication.ratis.LogParity;
-import java.util.Set;
 import com.google.protobuf.ByteString;
 import dev.driftwood.base.Deadline;
 import dev.driftwood.base.MonotonicClock;
@@ -21,6 +19,7 @@ import dev.driftwood.replication.map.GroupId;
 import dev.driftwood.replication.map.ShardId;
 import dev.driftwood.replication.ratis.BatchingPolicy;
 import dev.driftwood.replication.ratis.LeaderOperations;
+import dev.driftwood.replication.ratis.LogParity;
 import dev.driftwood.replication.ratis.LogSurvey;
 import dev.driftwood.replication.ratis.PriorIncarnation;
 import dev.driftwood.replication.ratis.RaftReplica;
@@ -45,6 +44,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;

@@ -1,8 +1,7 @@
 package dev.driftwood.replication.replica;
 
-import dev.driftwood.replication.ratis.LogParity;
-import java.util.concurrent.atomic.AtomicBoolean;
 import dev.driftwood.net.identity.NodeId;
+import dev.driftwood.replication.ratis.LogParity;
 import dev.driftwood.replication.ratis.LogSurvey;
 import dev.driftwood.replication.ratis.ReplicaHost;
 import dev.driftwood.replication.wire.Applied;
@@ -11,6 +10,7 @@ import dev.driftwood.replication.wire.StoredEntries;
 import dev.driftwood.replication.witness.LogPosition;
 import java.io.IOException;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 

@@ -1,6 +1,5 @@
 package dev.driftwood.replication.replica;
 
-import dev.driftwood.replication.state.StateParity;
 import dev.driftwood.base.FileTree;
 import dev.driftwood.net.identity.NodeId;
 import dev.driftwood.replication.NotApplied;
@@ -14,6 +13,7 @@ import dev.driftwood.replication.ratis.RevivalSteps;
 import dev.driftwood.replication.state.DamagedReplicaException;
 import dev.driftwood.replication.state.ReplicaDatabase;
 import dev.driftwood.replication.state.SplitState;
+import dev.driftwood.replication.state.StateParity;
 import dev.driftwood.replication.state.TableScrub;
 import dev.driftwood.replication.wire.Applied;
 import dev.driftwood.replication.wire.CopyEntry;
@@ -111,7 +111,8 @@ record StoredCopies(ReplicaHost host, LocalReplicas replicas) {
         new StateParity(into).mend();
         try (var state = ReplicaDatabase.despiteDamage(from, into, host.memory())) {
             var first = new KeyHash(new SplitState(family).range().first());
-            boolean hasAll = !appliesAll(entries, state, first) || state.lineage().isFrozenFor(first)
+            boolean hasAll = !appliesAll(entries, state, first)
+                    || state.lineage().isFrozenFor(first)
                     || state.applied().getIndex() >= source.getEnd().getIndex();
             if (!hasAll || (family.hasRange() && !state.lineage().hasRowsOf(first))) {
                 throw changed(source);
@@ -139,7 +140,9 @@ record StoredCopies(ReplicaHost host, LocalReplicas replicas) {
     private List<ReplicaFolder> setAside() throws IOException {
         var folders = new ArrayList<>(replicas.unreadableFolders());
         for (ReplicaFolder own : ReplicaFolder.allIn(host.identity().stateDir())) {
-            if (replicas.opened(own.group()).filter(replica -> replica.state().isDamaged()).isPresent()) {
+            if (replicas.opened(own.group())
+                    .filter(replica -> replica.state().isDamaged())
+                    .isPresent()) {
                 folders.add(own);
             }
             folders.addAll(own.earlierCopies());
@@ -178,8 +181,7 @@ record StoredCopies(ReplicaHost host, LocalReplicas replicas) {
             return Optional.empty();
         }
         try {
-            return unlessEmpty(
-                    describe(folder, appliedIn(folder), folder.log()::readEntriesAfter));
+            return unlessEmpty(describe(folder, appliedIn(folder), folder.log()::readEntriesAfter));
         } catch (DamagedReplicaException e) {
             log.warn("{} is of no use for a revival: {}", folder.path(), e.getMessage());
             return Optional.empty();

@@ -154,7 +154,8 @@ final class RevivalPlanner {
     }
 
     private static boolean mayStandIn(GroupCopy sound, GroupCopy newest) {
-        return sound.epoch() == newest.epoch() && newest.end().index() - sound.end().index() <= MOST_ENTRIES_GIVEN_UP;
+        return sound.epoch() == newest.epoch()
+                && newest.end().index() - sound.end().index() <= MOST_ENTRIES_GIVEN_UP;
     }
 
     /**

@@ -1,7 +1,5 @@
 package dev.driftwood.replication.state;
 
-import java.util.stream.IntStream;
-import java.nio.file.Files;
 import static com.google.protobuf.UnsafeByteOperations.unsafeWrap;
 
 import dev.driftwood.base.ChecksummedFile;
@@ -11,9 +9,11 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.io.RandomAccessFile;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.Optional;
+import java.util.stream.IntStream;
 import java.util.zip.CRC32C;
 
 /**

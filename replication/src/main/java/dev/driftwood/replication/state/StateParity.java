@@ -1,10 +1,10 @@
 package dev.driftwood.replication.state;
 
-import dev.driftwood.base.FileTree;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 
 import dev.driftwood.base.ChecksummedFile;
+import dev.driftwood.base.FileTree;
 import java.io.BufferedInputStream;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;

@@ -63,7 +63,8 @@ final class DoubleBufferedFile implements AutoCloseable {
             ChecksummedFile.syncFolder(path.resolveSibling(""));
             hasFullSize = file.length() >= FILE_BYTES;
             for (int page = 0; page < FILE_BYTES; page += PAGE_BYTES) {
-                adoptIfNewer(ByteBuffer.wrap(slots, page, SLOT_BYTES - page % SLOT_BYTES).slice());
+                adoptIfNewer(ByteBuffer.wrap(slots, page, SLOT_BYTES - page % SLOT_BYTES)
+                        .slice());
             }
         }
     }
@@ -131,7 +132,10 @@ final class DoubleBufferedFile implements AutoCloseable {
         int second = Math.ceilDiv(once.length, PAGE_BYTES) * PAGE_BYTES;
         return second + once.length > SLOT_BYTES
                 ? once
-                : ByteBuffer.allocate(second + once.length).put(once).put(second, once).array();
+                : ByteBuffer.allocate(second + once.length)
+                        .put(once)
+                        .put(second, once)
+                        .array();
     }
 
     private void adoptIfNewer(ByteBuffer slot) throws IOException {

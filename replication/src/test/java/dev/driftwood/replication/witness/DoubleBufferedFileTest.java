@@ -1,11 +1,11 @@
 package dev.driftwood.replication.witness;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
-import dev.driftwood.replication.Damage;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.driftwood.base.LossyDisk;
+import dev.driftwood.replication.Damage;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
@@ -72,7 +72,8 @@ class DoubleBufferedFileTest {
         for (int i = Arrays.mismatch(torn, after); i >= 0; i = Arrays.mismatch(torn, after)) {
             Files.write(path, torn);
             boolean isFirstCopyWhole = i >= endOfFirstCopy;
-            assertThat(new DoubleBufferedFile(path).value()).contains(isFirstCopyWhole ? new byte[] {3, 3} : new byte[] {2});
+            assertThat(new DoubleBufferedFile(path).value())
+                    .contains(isFirstCopyWhole ? new byte[] {3, 3} : new byte[] {2});
             torn[i] = after[i];
         }
         Files.write(path, torn);

@@ -315,11 +315,13 @@ public final class BlobStore {
         }
     }
 
-    /** Takes a file away at once, and returns where it now is. Deleting a large one takes longer. */
-    Path detach(Ticket file) throws IOException {
+    /** Takes a file away at once, and returns what deletes it, which takes longer for a large one. */
+    Step detach(Ticket file) throws IOException {
         readers.forget(file);
         Disk disk = disks.holding(file);
-        return disk.calls.get(() -> Files.move(disk.folders.pathOf(file), disk.folders.unusedDraft(), ATOMIC_MOVE));
+        Path detached =
+                disk.calls.get(() -> Files.move(disk.folders.pathOf(file), disk.folders.unusedDraft(), ATOMIC_MOVE));
+        return () -> disk.calls.run(() -> Files.delete(detached));
     }
 
     public Path bookmarkOf(String name) throws IOException {

@@ -3,8 +3,6 @@ package dev.driftwood.store.file;
 import dev.driftwood.replication.map.HashRange;
 import dev.driftwood.store.wire.Ticket;
 import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
@@ -49,14 +47,14 @@ public final class DeletionFence {
 
     /** Returns whether the file, which must be in the doubted range, was deleted. */
     public boolean drop(Ticket file, Doubt doubt) throws IOException {
-        Optional<Path> detached = detach(file, doubt);
+        Optional<BlobStore.Step> detached = detach(file, doubt);
         if (detached.isPresent()) {
-            Files.delete(detached.get());
+            detached.get().run();
         }
         return detached.isPresent();
     }
 
-    private synchronized Optional<Path> detach(Ticket file, Doubt doubt) throws IOException {
+    private synchronized Optional<BlobStore.Step> detach(Ticket file, Doubt doubt) throws IOException {
         return doubt.equals(doubts.get(doubt.range())) ? Optional.of(blobStore.detach(file)) : Optional.empty();
     }
 }

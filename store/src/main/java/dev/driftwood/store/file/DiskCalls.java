@@ -17,22 +17,27 @@ import java.util.concurrent.Executors;
 final class DiskCalls {
     private static final Duration LOOK_INTERVAL = Duration.ofSeconds(1);
 
+    final boolean mayOutlastTheirCallers;
+
     private final Executor threads;
     private final Set<Runnable> onGivingUp = ConcurrentHashMap.newKeySet();
     private volatile boolean isGivenUp;
 
-    private DiskCalls(Executor threads) {
+    private DiskCalls(Executor threads, boolean mayOutlastTheirCallers) {
+        this.mayOutlastTheirCallers = mayOutlastTheirCallers;
         this.threads = threads;
     }
 
     /** That one is never given up. */
     static DiskCalls toMainDisk() {
-        return new DiskCalls(Runnable::run);
+        return new DiskCalls(Runnable::run, false);
     }
 
     static DiskCalls toExtraDisk() {
-        return new DiskCalls(Executors.newCachedThreadPool(
-                Thread.ofPlatform().name("disk-call-", 0).daemon().factory()));
+        return new DiskCalls(
+                Executors.newCachedThreadPool(
+                        Thread.ofPlatform().name("disk-call-", 0).daemon().factory()),
+                true);
     }
 
     void giveUp() {

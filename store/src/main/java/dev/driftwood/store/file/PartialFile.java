@@ -52,8 +52,20 @@ public final class PartialFile implements AutoCloseable {
                 _ -> {});
     }
 
-    /** Fills {@code into}, unchecked. It has a channel of its own, because an interrupt closes the one in use. */
+    /** Fills {@code into}, unchecked. */
     public void read(long position, ByteBuffer into) throws IOException {
+        if (disk.calls.mayOutlastTheirCallers) {
+            // By then the caller's buffer may be somebody else's.
+            ByteBuffer own = ByteBuffer.allocate(into.remaining());
+            disk.calls.run(() -> fill(position, own));
+            into.put(own.flip());
+        } else {
+            fill(position, into);
+        }
+    }
+
+    /** It has a channel of its own, because an interrupt closes the one in use. */
+    private void fill(long position, ByteBuffer into) throws IOException {
         try (FileChannel source = FileChannel.open(path).position(position)) {
             while (into.hasRemaining()) {
                 if (source.read(into) < 0) {
@@ -69,8 +81,8 @@ public final class PartialFile implements AutoCloseable {
     }
 
     /** Fails at once if so many more bytes would not fit. */
-    public void demandRoom(long bytes) throws DiskFullException {
-        disk.space.demand(bytes);
+    public void demandRoom(long bytes) throws IOException {
+        disk.calls.run(() -> disk.space.demand(bytes));
     }
 
     Disk disk() {

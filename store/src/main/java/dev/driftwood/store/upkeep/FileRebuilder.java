@@ -1,12 +1,11 @@
 package dev.driftwood.store.upkeep;
 
-import dev.driftwood.replication.map.Member;
-import java.util.stream.Collectors;
 import static dev.driftwood.store.file.ChecksummedBlobFormat.BLOCK_BYTES;
 
 import dev.driftwood.base.Deadline;
 import dev.driftwood.base.MonotonicClock;
 import dev.driftwood.net.identity.NodeId;
+import dev.driftwood.replication.map.Member;
 import dev.driftwood.store.file.BlobStore;
 import dev.driftwood.store.file.BlockChecksums;
 import dev.driftwood.store.file.PartialFile;
@@ -25,6 +24,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Collectors;
 
 /**
  * Rebuilds one file on this node. Each chunk comes from the local copy if it is sound there, so a flipped bit costs one

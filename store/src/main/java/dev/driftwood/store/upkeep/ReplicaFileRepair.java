@@ -1,7 +1,5 @@
 package dev.driftwood.store.upkeep;
 
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.Set;
 import dev.driftwood.base.Deadline;
 import dev.driftwood.base.PeriodicTask;
 import dev.driftwood.net.identity.NodeId;
@@ -16,6 +14,8 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.Queue;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.slf4j.Logger;

@@ -144,6 +144,31 @@ class DiskSetTest {
         }
     }
 
+    @Test
+    void norDoesAnybodyTouchItForADraftOrForAFileThatIsBeingDeleted() throws Exception {
+        BlobStore store = open(second);
+        var ticket = fill(store).stream()
+                .map(StoredFile::getTicket)
+                .filter(each -> store.pathOf(each).startsWith(second))
+                .findAny()
+                .orElseThrow();
+        Disk disk = store.disks().holding(ticket);
+        try (var draft = new PartialFile(disk, disk.syncs)) {
+            draft.append(ByteBuffer.wrap(new byte[] {7}));
+            ByteBuffer read = ByteBuffer.allocate(1);
+            draft.read(0, read);
+            assertThat(read.flip().get()).isEqualTo((byte) 7);
+            BlobStore.Step deletion = store.detach(ticket);
+
+            disk.calls.giveUp();
+
+            for (BlobStore.Step step :
+                    List.<BlobStore.Step>of(deletion, () -> draft.read(0, read.clear()), () -> draft.demandRoom(1))) {
+                assertThatThrownBy(step::run).isInstanceOf(DiskTooSlowException.class);
+            }
+        }
+    }
+
     private static boolean isAnyThreadIn(String method) {
         return Thread.getAllStackTraces().values().stream()
                 .anyMatch(stack -> Arrays.toString(stack).contains(method));
