@@ -230,6 +230,7 @@ class SelfCopyInParts(Case):
     def test_a_completion_has_the_objects_url(self):
         location = self.begin("self/é +1", ContentType="c/d")()["Location"]
         self.assertEqual(location, os.environ["COMPUTE_NODE"] + "/boto/self/%C3%A9%20%2B1")
+        self.assertEqual(read("self/é +1"), b"0123456789")
 
 
 class KeysThatXmlCannotHold(Case):

@@ -1,4 +1,5 @@
 package dev.driftwood.gateway.backup;
+import dev.driftwood.gateway.s3.SelfMoveGuard;
 
 import dev.driftwood.store.object.Condition;
 import dev.driftwood.store.object.Metadata;
@@ -39,7 +40,7 @@ record VersionDescription(
                 version.modified().toEpochMilli(),
                 version.place().noncurrentMillis(),
                 version.metadata().contentType(),
-                version.metadata().user());
+                version.metadata().with(Map.of(SelfMoveGuard.ATTRIBUTE, "")).user());
     }
 
     PutRequest toPut(String bucket, Condition condition, long newNumber, long replacedMillis) {

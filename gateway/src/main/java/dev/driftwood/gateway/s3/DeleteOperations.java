@@ -14,13 +14,13 @@ import dev.driftwood.store.object.ObjectName;
 import dev.driftwood.store.object.StoreException;
 import dev.driftwood.store.object.WriteResult;
 import java.io.IOException;
-import java.time.Instant;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Gatherers;
+import java.util.stream.Stream;
 
 /** Deletes objects. A batch is not atomic: each of its keys gets an answer of its own. */
 final class DeleteOperations {
@@ -49,14 +49,12 @@ final class DeleteOperations {
         return Math.min(objects, CONCURRENCY) * WAITING_DELETE_BYTES;
     }
 
-    Response one(ObjectName name, Request request, Caller caller, Instant now) throws RequestFailure {
+    Response one(ObjectName name, Request request, Caller caller) throws RequestFailure {
         OptionalLong id = VersionIds.in(request);
         Condition condition = Preconditions.forWrite(request, name, caller, storage.store());
         Deadline deadline = Api.deadline();
-        if (id.isEmpty() && condition.equals(Condition.ALWAYS)) {
-            new SelfMoveGuard(storage.store()).admitDelete(name, request, now, deadline);
-        }
-        WriteResult.Written written = delete(name, condition, id, caller, deadline);
+        WriteResult.Written written =
+                delete(name, condition, SelfMoveGuard.endsNoMove(request, caller), id, caller, deadline);
         Response response = Response.empty(204);
         if (written.isDeleteMarker()) {
             response.with(VersionIds.DELETE_MARKER, "true");
@@ -67,7 +65,7 @@ final class DeleteOperations {
         return written.version() == 0 ? response : response.with(ObjectHeaders.VERSION, written.version());
     }
 
-    Response many(String bucket, Request request, Caller caller, Instant now) throws IOException {
+    Response many(String bucket, Request request, Caller caller) throws IOException {
         long mostItems = request.length() < 0 ? MAX_BATCH : Math.min(MAX_BATCH, request.length() / SHORTEST_ITEM_BYTES);
         try (var _ = XmlRequest.admit(
                 storage.acrossShards(), request, mostItems * ITEM_BYTES + bytesWhileDeleting(mostItems))) {
@@ -75,10 +73,14 @@ final class DeleteOperations {
             boolean quiet = ListOperations.isTrue("Quiet", batch.fields().getOrDefault("Quiet", "false"));
             Deadline deadline = Api.deadline();
             storage.requireBucket(bucket, deadline);
+            Stream<ObjectName> names = batch.items().stream().map(item -> nameIn(bucket, item));
+            Condition guard = new SelfMoveGuard(storage.store()).mayEndAMove(names, request, caller, deadline)
+                    ? SelfMoveGuard.endsNoMove(request, caller)
+                    : Condition.ALWAYS;
             var result = XmlDocument.of("DeleteResult");
             batch.items().stream()
                     .gather(Gatherers.mapConcurrent(
-                            CONCURRENCY, item -> tryDelete(bucket, item, quiet, caller, request, now, deadline)))
+                            CONCURRENCY, item -> tryDelete(bucket, item, quiet, caller, guard, deadline)))
                     .forEachOrdered(answer -> answer.accept(result));
             return result.toResponse();
         }
@@ -86,30 +88,25 @@ final class DeleteOperations {
 
     /** Returns what adds the key's answer to the reply. */
     private Consumer<XmlDocument> tryDelete(
-            String bucket,
-            Map<String, String> item,
-            boolean quiet,
-            Caller caller,
-            Request request,
-            Instant now,
-            Deadline deadline) {
+            String bucket, Map<String, String> item, boolean quiet, Caller caller, Condition guard, Deadline deadline) {
         String etag = item.get("ETag");
         Condition condition = etag == null ? Condition.ALWAYS : Preconditions.matching(etag);
         try {
-            ObjectName name = ObjectName.of(bucket, item.getOrDefault("Key", ""));
+            ObjectName name = nameIn(bucket, item);
             caller.requireWrite(name.toString());
             OptionalLong id = VersionIds.parse(Optional.ofNullable(item.get("VersionId")));
-            if (id.isEmpty() && etag == null) {
-                new SelfMoveGuard(storage.store()).admitDeleteInBatch(name, request, now, deadline);
-            }
             WriteResult.Written written =
-                    delete(name, Preconditions.permitted(condition, name, caller), id, caller, deadline);
+                    delete(name, Preconditions.permitted(condition, name, caller), guard, id, caller, deadline);
             return quiet ? _ -> {} : result -> addDeleted(result, item, written);
         } catch (RequestFailure failure) {
             return error(item, failure);
         } catch (StoreException | InvalidNameException e) {
             return error(item, StoreFailures.explain(e));
         }
+    }
+
+    private static ObjectName nameIn(String bucket, Map<String, String> item) {
+        return ObjectName.of(bucket, item.getOrDefault("Key", ""));
     }
 
     private static void addDeleted(XmlDocument result, Map<String, String> item, WriteResult.Written written) {
@@ -134,13 +131,20 @@ final class DeleteOperations {
         Optional.ofNullable(item.get("VersionId")).ifPresent(id -> result.add("VersionId", id));
     }
 
+    /** @param guard takes the place of the condition of a plain delete */
     private WriteResult.Written delete(
-            ObjectName name, Condition condition, OptionalLong asked, Caller caller, Deadline deadline)
+            ObjectName name, Condition condition, Condition guard, OptionalLong asked, Caller caller, Deadline deadline)
             throws RequestFailure {
         OptionalLong id = new VersioningOperations(storage).inBucket(name, asked, deadline);
         if (id.isPresent()) {
             caller.requireDeleteVersions();
         }
-        return S3StoreAdapter.written(name, storage.store().write(new Mutation.Delete(name, condition, id), deadline));
+        boolean isPlain = id.isEmpty() && condition.equals(Condition.ALWAYS);
+        WriteResult result =
+                storage.store().write(new Mutation.Delete(name, isPlain ? guard : condition, id), deadline);
+        if (isPlain && result instanceof WriteResult.ConditionFailed) {
+            throw SelfMoveGuard.refusal();
+        }
+        return S3StoreAdapter.written(name, result);
     }
 }

@@ -95,7 +95,7 @@ final class MultipartUploads {
         var put = new PutRequest(part, SelfCopyInParts.notesOn(source, name), Condition.ALWAYS);
         CopyOperations.Copied copied = copies.copy(request, put, source, deadline);
         if (!source.object().name().equals(name)) {
-            new SelfMoveGuard(storage.store()).release(source.object(), request, Api.deadline());
+            new SelfMoveGuard(storage.store()).release(source.object(), request, caller, Api.deadline());
         }
         return CopySource.result("CopyPartResult", copied);
     }
@@ -145,7 +145,7 @@ final class MultipartUploads {
         }
         requireAnnouncedSize(request, parts);
         SelfCopyInParts.Guard guard = SelfCopyInParts.guard(
-                request, upload, parts, condition, () -> storage.store().open(name, Api.deadline()));
+                request, caller, upload, parts, condition, () -> storage.store().open(name, Api.deadline()));
         request.hold(DeleteOperations.bytesWhileDeleting(parts.size()));
         Metadata metadata = new MultipartChecksums(
                         parts, (kind, slices) -> storage.digest(kind, slices, Api.deadline()))

@@ -52,7 +52,7 @@ final class PutOperations {
         ObjectSlice named = CopySource.open(storage, request, caller, deadline);
         if (!named.object().name().equals(name) || !named.object().place().isLatest()) {
             Response copied = copy(request, putFor(name, request, condition, named, Map.of()), named, deadline);
-            new SelfMoveGuard(storage.store()).release(named.object(), request, Api.deadline());
+            new SelfMoveGuard(storage.store()).release(named.object(), request, caller, Api.deadline());
             return copied;
         }
         // Tools move by a copy and a delete. As in S3, only this keeps an object that is moved to where it is.
@@ -60,7 +60,7 @@ final class PutOperations {
             throw ErrorCode.INVALID_REQUEST.because(
                     "A copy onto itself needs " + DIRECTIVE + ": REPLACE, or it would change nothing.");
         }
-        Map<String, String> mark = SelfMoveGuard.admitCopy(request);
+        Map<String, String> mark = SelfMoveGuard.admitCopy(request, caller);
         // That is how tools change metadata. It may replace only the version that it copies, or it would undo a write.
         for (int tries = 0; tries < MAX_SELF_COPIES && (tries == 0 || !deadline.hasPassed()); tries++) {
             ObjectSlice source = tries == 0 ? named : CopySource.open(storage, request, caller, deadline);

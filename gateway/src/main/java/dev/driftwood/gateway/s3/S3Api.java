@@ -37,7 +37,6 @@ public final class S3Api implements Api {
     private final LifecycleOperations lifecycles;
     private final VersioningOperations versions;
     private final S3StoreAdapter storage;
-    private final InstantSource clock;
 
     /** @param mayAnswer false while a key's shard is known to be down */
     public S3Api(
@@ -49,7 +48,6 @@ public final class S3Api implements Api {
         this.storage = new S3StoreAdapter(store, admission, mayAnswer);
         var staging = new MultipartStaging(store, clock);
         this.admission = admission;
-        this.clock = clock;
         this.buckets = new BucketOperations(storage);
         this.listings = new ListOperations(storage);
         this.downloads = new GetOperations(storage);
@@ -220,7 +218,7 @@ public final class S3Api implements Api {
             case LIST_OBJECTS -> listings.version1(bucket, request.target());
             case LIST_OBJECTS_V2 -> listings.version2(bucket, request.target());
             case LIST_OBJECT_VERSIONS -> listings.objectVersions(bucket, request.target(), caller);
-            case DELETE_OBJECTS -> deletes.many(bucket, request, caller, clock.instant());
+            case DELETE_OBJECTS -> deletes.many(bucket, request, caller);
             case GET_OBJECT, HEAD_OBJECT -> downloads.serve(resource.object(), request, caller);
             case GET_OBJECT_TAGGING -> TagOperations.get(open(resource, request, caller));
             case PUT_OBJECT_TAGGING -> tags.put(resource.object(), request, caller);
@@ -232,7 +230,7 @@ public final class S3Api implements Api {
             }
             case PUT_OBJECT -> writes.put(resource.object(), request, caller);
             case COPY_OBJECT -> writes.copy(resource.object(), request, caller);
-            case DELETE_OBJECT -> deletes.one(resource.object(), request, caller, clock.instant());
+            case DELETE_OBJECT -> deletes.one(resource.object(), request, caller);
             case CREATE_MULTIPART_UPLOAD -> multipart.create(resource.object(), request, caller);
             case UPLOAD_PART -> multipart.putPart(resource.object(), request, caller);
             case UPLOAD_PART_COPY -> multipart.copyPart(resource.object(), request, caller);

@@ -1,5 +1,6 @@
 package dev.driftwood.gateway.s3;
 
+import dev.driftwood.gateway.auth.Caller;
 import dev.driftwood.gateway.http.ErrorCode;
 import dev.driftwood.gateway.http.Request;
 import dev.driftwood.gateway.http.RequestFailure;
@@ -40,6 +41,7 @@ final class SelfCopyInParts {
 
     static Guard guard(
             Request completion,
+            Caller caller,
             MultipartUpload upload,
             List<ObjectSlice> parts,
             Condition asked,
@@ -62,7 +64,7 @@ final class SelfCopyInParts {
             Preconditions.require(asked, source.get());
             if (areAllOf(source.get(), parts)) {
                 requireNewMetadata(completion, upload.metadata(), source.get());
-                return new Guard(new Condition.VersionIs(version), SelfMoveGuard.admitCopy(completion));
+                return new Guard(new Condition.VersionIs(version), SelfMoveGuard.admitCopy(completion, caller));
             }
         }
         return new Guard(new Condition.VersionIs(version), Map.of());

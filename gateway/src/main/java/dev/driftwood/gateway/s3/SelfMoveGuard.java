@@ -1,92 +1,108 @@
 package dev.driftwood.gateway.s3;
 
 import dev.driftwood.base.Deadline;
+import dev.driftwood.gateway.auth.Caller;
 import dev.driftwood.gateway.http.ErrorCode;
 import dev.driftwood.gateway.http.Request;
 import dev.driftwood.gateway.http.RequestFailure;
 import dev.driftwood.store.ObjectStore;
+import dev.driftwood.store.object.Condition;
+import dev.driftwood.store.object.InvalidNameException;
 import dev.driftwood.store.object.Metadata;
 import dev.driftwood.store.object.Mutation;
 import dev.driftwood.store.object.ObjectName;
 import dev.driftwood.store.object.ObjectVersion;
 import dev.driftwood.store.object.StoreException;
 import java.time.Duration;
-import java.time.Instant;
+import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /**
  * Keeps an object that is moved to where it is. With new metadata, such a move is a valid copy onto itself and then a valid delete.
- * A tool that says that it is moving is refused the copy. For those that do not, the copy marks its version, and the same tool is
- * refused a delete of it for a while. The mark is stored, since the delete may reach another node.
+ *
+ * <p>Nobody changes metadata in order to throw it away unseen. So the copy marks its version with its client, and that client's plain
+ * delete is taken for the end of a move until it has used the object, or the mark has aged. The object's shard judges the delete in
+ * the entry that would apply it, and by its own clock, so it does not matter which nodes take the requests.
  */
-record SelfMoveGuard(ObjectStore store) {
-    static final String ATTRIBUTE = Metadata.CONTENT_ATTRIBUTE_PREFIX + "rewritten-by";
+public record SelfMoveGuard(ObjectStore store) {
+    public static final String ATTRIBUTE = Metadata.CONTENT_ATTRIBUTE_PREFIX + "rewritten-by";
 
-    /** Longer than those tools go on repeating a delete that fails. */
-    static final Duration WINDOW = Duration.ofMinutes(2);
+    /** Longer than tools go on repeating a delete that fails. The shard's clock is coarse, which adds about a minute. */
+    private static final Duration MARK_LIFE = Duration.ofMinutes(1);
 
-    /** How version 2 of the AWS CLI names its command, in its later and its earlier releases. */
-    private static final Pattern MOVE_COMMAND = Pattern.compile("\\bcommand[#/]s3\\.mv\\b");
+    private static final Duration LOOK_UP_PATIENCE = Duration.ofSeconds(1);
 
-    /** s5cmd names only its SDK. */
-    private static final String S5CMD = "aws-sdk-go/1.";
+    /** How a program says which of its commands sends a request, as version 2 of the AWS CLI does. */
+    private static final Pattern COMMAND = Pattern.compile("\\bcommand[#/](\\S+)");
 
     /** The attributes for the version that a copy onto itself makes. */
-    static Map<String, String> admitCopy(Request request) throws RequestFailure {
-        if (MOVE_COMMAND.matcher(request.header("User-Agent").orElse("")).find()) {
+    static Map<String, String> admitCopy(Request request, Caller caller) throws RequestFailure {
+        if (commandOf(request).equals("s3.mv")) {
             throw ErrorCode.INVALID_REQUEST.because(
                     "A move onto itself would delete the object. To change its metadata, use `aws s3 cp`.");
         }
-        return Map.of(ATTRIBUTE, silentMoverOf(request));
+        return Map.of(ATTRIBUTE, clientOf(request, caller));
     }
 
-    void admitDelete(ObjectName name, Request request, Instant now, Deadline deadline) throws RequestFailure {
-        if (!silentMoverOf(request).isEmpty()
-                && store.open(name, deadline)
-                        .filter(object -> isMarked(object, request))
-                        .filter(object ->
-                                Duration.between(object.modified(), now).abs().compareTo(WINDOW) < 0)
-                        .isPresent()) {
-            throw ErrorCode.INVALID_REQUEST.because(
-                    "This tool has just copied the object onto itself, and a move onto itself would delete the object."
-                            + " It is kept, with its new metadata. To delete it, wait " + WINDOW.toMinutes()
-                            + " minutes, or use another tool.");
-        }
+    /** For a delete that names neither a condition nor a version. */
+    static Condition endsNoMove(Request request, Caller caller) {
+        return new Condition.NotFreshlyMarked(ATTRIBUTE, clientOf(request, caller), MARK_LIFE);
     }
 
-    /** Only s5cmd ends a move with a batch. The others send one to empty a folder. */
-    void admitDeleteInBatch(ObjectName name, Request request, Instant now, Deadline deadline) throws RequestFailure {
-        if (silentMoverOf(request).equals(S5CMD)) {
-            admitDelete(name, request, now, deadline);
-        }
+    static RequestFailure refusal() {
+        return ErrorCode.INVALID_REQUEST.because(
+                "This client has just copied the object onto itself, and a move onto itself would delete the object."
+                        + " It is kept, with its new metadata. To delete it, send a HEAD for it first, or wait two minutes.");
     }
 
-    /** After a copy to another name, the delete that follows is that of a true move. */
-    void release(ObjectVersion source, Request request, Deadline deadline) {
+    /** A move deletes only what it has copied. A batch with any other object in it empties a folder. */
+    boolean mayEndAMove(Stream<ObjectName> batch, Request request, Caller caller, Deadline deadline) {
+        Deadline patience = deadline.atMost(LOOK_UP_PATIENCE);
         try {
-            if (isMarked(source, request)) {
-                var _ = store.write(new Mutation.SetAttribute(source.name(), ATTRIBUTE, ""), deadline);
+            return batch.takeWhile(_ -> !patience.hasPassed())
+                    .flatMap(name -> store.open(name, patience).stream())
+                    .allMatch(object -> isMarked(object, request, caller));
+        } catch (StoreException | InvalidNameException _) {
+            return true;
+        }
+    }
+
+    /** The client has read the object, or copied it elsewhere, so a delete that follows is meant. */
+    void release(ObjectVersion used, Request request, Caller caller, Deadline deadline) {
+        try {
+            if (isMarked(used, request, caller)) {
+                var _ = store.write(
+                        new Mutation.SetAttribute(
+                                used.name(),
+                                ATTRIBUTE,
+                                "",
+                                OptionalLong.empty(),
+                                new Condition.VersionIs(used.version())),
+                        deadline);
             }
         } catch (StoreException _) {
-            // The copy is saved, so its reply must not say otherwise. The mark runs out.
+            // The request itself has succeeded. The mark runs out.
         }
     }
 
-    private static boolean isMarked(ObjectVersion object, Request request) {
-        return object.place().isLatest()
-                && silentMoverOf(request).equals(object.metadata().user().get(ATTRIBUTE));
+    private static boolean isMarked(ObjectVersion object, Request request, Caller caller) {
+        String mark = object.metadata().user().get(ATTRIBUTE);
+        return mark != null && object.place().isLatest() && mark.equals(clientOf(request, caller));
     }
 
-    /** The tool, if it is one that moves an object onto itself without saying so. Of S3's clients, only s3cmd gives no name. */
-    private static String silentMoverOf(Request request) {
-        String agent = request.header("User-Agent").orElse("");
-        if (agent.isEmpty() && request.header("Authorization").orElse("").startsWith("AWS")) {
-            return "s3cmd";
-        }
-        if (agent.startsWith(S5CMD)) {
-            return S5CMD;
-        }
-        return agent.startsWith("aws-cli/1.") ? "aws-cli/1" : "";
+    /** One program with one key. What follows the first word of a user agent differs from one request to the next. */
+    private static String clientOf(Request request, Caller caller) {
+        String program = request.header("User-Agent").orElse("").split(" ", 2)[0];
+        return Integer.toHexString(
+                List.of(caller.accessKey(), program, commandOf(request)).hashCode());
+    }
+
+    private static String commandOf(Request request) {
+        Matcher command = COMMAND.matcher(request.header("User-Agent").orElse(""));
+        return command.find() ? command.group(1) : "";
     }
 }

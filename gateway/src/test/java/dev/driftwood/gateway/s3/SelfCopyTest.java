@@ -14,12 +14,10 @@ import dev.driftwood.invocation.function.Grants;
 import dev.driftwood.store.ObjectStore;
 import dev.driftwood.store.object.Condition;
 import dev.driftwood.store.object.Metadata;
-import dev.driftwood.store.object.Mutation;
 import dev.driftwood.store.object.ObjectName;
 import dev.driftwood.store.object.ObjectVersion;
 import dev.driftwood.store.object.PutRequest;
 import dev.driftwood.store.object.WriteResult;
-import dev.driftwood.testing.ExpectedToFail;
 import io.netty.handler.codec.http.DefaultHttpHeaders;
 import java.io.IOException;
 import java.io.InputStream;
@@ -44,14 +42,15 @@ class SelfCopyTest {
     private boolean deletes;
     private boolean replaces = true;
     private Runnable whileCopying = () -> {};
-    private Instant now = Instant.EPOCH;
 
     @Test
     void itDoesNotUndoAPut() throws IOException {
         overtakings = 1;
 
         assertThat(copy("x-other", "")).isEqualTo(200);
-        assertThat(current).contains(version(3, "new"));
+        assertThat(current.orElseThrow())
+                .extracting(ObjectVersion::version, ObjectVersion::etag)
+                .containsExactly(3L, "new");
     }
 
     @Test
@@ -117,51 +116,10 @@ class SelfCopyTest {
         assertThat(Tags.of(current.orElseThrow().metadata()).encode()).isEqualTo(left);
     }
 
-    @ParameterizedTest
-    @CsvSource({
-        "User-Agent, aws-cli/1.45.11, 400",
-        "User-Agent, aws-sdk-go/1.44.298, 400",
-        "Authorization, AWS4-HMAC-SHA256, 400",
-        "User-Agent, s3fs/1.90, 204"
-    })
-    void aToolThatDoesNotSayWhenItMovesIsRefusedTheDeleteThatFollows(String header, String value, int status)
-            throws IOException {
-        assertThat(copy(header, value)).isEqualTo(200);
-
-        assertThat(delete(header, value)).isEqualTo(status);
-        assertThat(current.isPresent()).isEqualTo(status == 400);
-    }
-
-    @Test
-    @ExpectedToFail(issue = "A move onto itself by an unknown tool deletes its objects", with = "the moved object")
-    void soIsAnyOtherTool() throws IOException {
-        var _ = copy("User-Agent", "mover/1.0");
-        var _ = delete("User-Agent", "mover/1.0");
-        assertThat(current).as("the moved object").isPresent();
-    }
-
-    @Test
-    void butNotAfterACopyToAnotherName() throws IOException {
-        assertThat(copy("User-Agent", "aws-cli/1.45")).isEqualTo(200);
-        assertThat(copyTo(ObjectName.parse("box/moved"), "User-Agent", "aws-cli/1.45"))
-                .isEqualTo(200);
-
-        assertThat(delete("User-Agent", "aws-cli/1.45")).isEqualTo(204);
-    }
-
-    @Test
-    void norLater() throws IOException {
-        now = now.plus(SelfMoveGuard.WINDOW);
-        assertThat(copy("User-Agent", "aws-cli/1.45")).isEqualTo(200);
-
-        assertThat(delete("User-Agent", "aws-cli/1.45")).isEqualTo(204);
-    }
-
     private S3StoreAdapter storage() {
         InvocationHandler calls = (_, method, arguments) -> switch (method.getName()) {
             case "open" -> current;
             case "bucketExists" -> true;
-            case "write" -> write((Mutation) arguments[0]);
             case "put" -> put((PutRequest) arguments[0]);
             default -> throw new UnsupportedOperationException(method.getName());
         };
@@ -170,15 +128,6 @@ class SelfCopyTest {
         var admission = new RequestAdmission(
                 new Budget("objects", 64 << 20), new AdmissionController(1, () -> Duration.ZERO, System::nanoTime));
         return new S3StoreAdapter(store, admission, _ -> true);
-    }
-
-    private WriteResult write(Mutation mutation) {
-        if (mutation instanceof Mutation.SetAttribute change) {
-            set(change.attribute(), change.value());
-        } else {
-            current = Optional.empty();
-        }
-        return new WriteResult.Written(1, 0, "");
     }
 
     private void set(String attribute, String value) {
@@ -191,28 +140,7 @@ class SelfCopyTest {
                 old.metadata().with(Map.of(attribute, value))));
     }
 
-    private int delete(String header, String value) throws IOException {
-        var request = new Request(
-                "DELETE",
-                RequestTarget.parse("/" + NAME),
-                new DefaultHttpHeaders().add(header, value),
-                0,
-                InputStream.nullInputStream(),
-                () -> 0);
-        try {
-            return new DeleteOperations(storage())
-                    .one(NAME, request, OWNER, now)
-                    .status();
-        } catch (RequestFailure failure) {
-            return failure.code().status();
-        }
-    }
-
     private int copy(String header, String value) throws IOException {
-        return copyTo(NAME, header, value);
-    }
-
-    private int copyTo(ObjectName target, String header, String value) throws IOException {
         var headers =
                 new DefaultHttpHeaders().add(CopySource.HEADER, NAME.toString()).add(header, value);
         if (replaces) {
@@ -221,16 +149,13 @@ class SelfCopyTest {
         var request =
                 new Request("PUT", RequestTarget.parse("/" + NAME), headers, 0, InputStream.nullInputStream(), () -> 0);
         try {
-            return new PutOperations(storage()).copy(target, request, OWNER).status();
+            return new PutOperations(storage()).copy(NAME, request, OWNER).status();
         } catch (RequestFailure failure) {
             return failure.code().status();
         }
     }
 
     private WriteResult put(PutRequest put) {
-        if (!put.name().equals(NAME)) {
-            return new WriteResult.Written(1, 0, "");
-        }
         whileCopying.run();
         ObjectVersion copied = current.orElseThrow();
         long latest = copied.version();

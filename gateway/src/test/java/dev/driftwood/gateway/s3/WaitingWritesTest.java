@@ -379,7 +379,7 @@ class WaitingWritesTest {
         var request = new Request(
                 "POST", query, new DefaultHttpHeaders(), body.length, new ByteArrayInputStream(body), () -> 0);
         return switch (kind) {
-            case "batch" -> new DeleteOperations(storage).many("box", request, WRITER, Instant.EPOCH);
+            case "batch" -> new DeleteOperations(storage).many("box", request, WRITER);
             case "abort" -> new MultipartUploads(storage, staging).abort(TARGET, request, WRITER);
             case "parts" -> new UploadListings(storage, staging).parts(TARGET, query, WRITER);
             default -> new UploadListings(storage, staging).uploads("box", query, WRITER);
@@ -424,7 +424,7 @@ class WaitingWritesTest {
                     case "DELETE" -> uploads.abort(TARGET, request, Caller.NOBODY);
                     default ->
                         request.target().has("delete")
-                                ? new DeleteOperations(storage).many("box", request, WRITER, Instant.EPOCH)
+                                ? new DeleteOperations(storage).many("box", request, WRITER)
                                 : uploads.complete(TARGET, request, Caller.NOBODY);
                 });
     }

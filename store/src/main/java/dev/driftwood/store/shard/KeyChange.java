@@ -9,15 +9,19 @@ import dev.driftwood.replication.Table;
 import dev.driftwood.store.object.Metadata;
 import dev.driftwood.store.object.WriteResult;
 import dev.driftwood.store.object.WriteResult.Reason;
+import dev.driftwood.store.wire.Attribute;
 import dev.driftwood.store.wire.Content;
 import dev.driftwood.store.wire.Expiry;
+import dev.driftwood.store.wire.FreshMark;
 import dev.driftwood.store.wire.Precondition;
 import dev.driftwood.store.wire.SkippedNumbers;
 import dev.driftwood.store.wire.Version;
 import dev.driftwood.store.wire.Versioning;
 import dev.driftwood.store.wire.Write;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Function;
 
 /**
  * What one write does to its key.
@@ -71,12 +75,16 @@ final class KeyChange {
         if (write.getNoSuchBucket()) {
             return Optional.of(new WriteResult.Rejected(Reason.NO_SUCH_BUCKET));
         }
-        if (!isAsExpected() || !holds(write.getPrecondition(), current)) {
+        if (!isAsExpected() || !holds(write.getPrecondition(), current, this::ageOf)) {
             return Optional.of(new WriteResult.ConditionFailed(current.isPresent()));
         }
         return write.hasAppend() && sizeWithAllAppends() > ObjectMachine.MAX_OBJECT_BYTES
                 ? Optional.of(new WriteResult.Rejected(Reason.TOO_LARGE))
                 : Optional.empty();
+    }
+
+    private Duration ageOf(Version version) {
+        return new VersionAges(shard.state()).sinceWritten(version);
     }
 
     /** Staged appends have been promised their room. */
@@ -116,7 +124,7 @@ final class KeyChange {
         };
     }
 
-    static boolean holds(Precondition condition, Optional<Version> current) {
+    static boolean holds(Precondition condition, Optional<Version> current, Function<Version, Duration> age) {
         Optional<String> etag = current.map(Version::getEtag);
         return switch (condition.getKindCase()) {
             case KIND_NOT_SET -> true;
@@ -124,7 +132,14 @@ final class KeyChange {
             case VERSION_IS -> current.isPresent() && current.get().getNumber() == condition.getVersionIs();
             case ETAG_IS -> etag.equals(Optional.of(condition.getEtagIs()));
             case ETAG_IS_NOT -> !etag.equals(Optional.of(condition.getEtagIsNot()));
+            case NOT_FRESHLY_MARKED -> current.isEmpty() || !bears(current.get(), condition.getNotFreshlyMarked(), age);
         };
+    }
+
+    private static boolean bears(Version version, FreshMark mark, Function<Version, Duration> age) {
+        Attribute attribute = mark.getAttribute();
+        return attribute.getValue().equals(version.getUserMetadataMap().get(attribute.getName()))
+                && age.apply(version).toMillis() < mark.getLifeMillis();
     }
 
     private WriteResult.Written put() {

@@ -16,6 +16,7 @@ import dev.driftwood.store.object.WriteResult;
 import dev.driftwood.store.wire.Attribute;
 import dev.driftwood.store.wire.Command;
 import dev.driftwood.store.wire.Content;
+import dev.driftwood.store.wire.FreshMark;
 import dev.driftwood.store.wire.Locate;
 import dev.driftwood.store.wire.Located;
 import dev.driftwood.store.wire.Notify;
@@ -27,6 +28,7 @@ import dev.driftwood.store.wire.Settle;
 import dev.driftwood.store.wire.Ticket;
 import dev.driftwood.store.wire.Version;
 import dev.driftwood.store.wire.Write;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -48,8 +50,8 @@ public final class WriteCommands {
                 to(append.name(), Condition.ALWAYS, now)
                         .setAppend(inline(append.bytes()))
                         .mergeFrom(causedBy(append.causes()));
-            case Mutation.SetAttribute(var name, String attribute, String value, var id) ->
-                ofVersion(id, to(name, new Condition.Present(), now))
+            case Mutation.SetAttribute(var name, String attribute, String value, var id, var condition) ->
+                ofVersion(id, to(name, condition, now))
                         .setSetAttribute(
                                 Attribute.newBuilder().setName(attribute).setValue(value));
             case Mutation.Delete delete ->
@@ -226,13 +228,20 @@ public final class WriteCommands {
                             case Condition.VersionIs(long version) -> wire.setVersionIs(version);
                             case Condition.EtagIs(String etag) -> wire.setEtagIs(etag);
                             case Condition.EtagIsNot(String etag) -> wire.setEtagIsNot(etag);
+                            case Condition.NotFreshlyMarked(String attribute, String value, Duration life) ->
+                                wire.setNotFreshlyMarked(FreshMark.newBuilder()
+                                        .setAttribute(Attribute.newBuilder()
+                                                .setName(attribute)
+                                                .setValue(value))
+                                        .setLifeMillis(life.toMillis()));
                         });
     }
 
     /** What a delete comes to if it would remove nothing from a key that stands so. */
     public static Optional<WriteResult> resultOfIdleDelete(Write.Builder delete, Located key) {
         Optional<Version> current = key.hasVersion() ? Optional.of(key.getVersion()) : Optional.empty();
-        if (!KeyChange.holds(delete.getPrecondition(), current)) {
+        // Only the shard knows a version's age, so a condition on that is left to it.
+        if (!KeyChange.holds(delete.getPrecondition(), current, _ -> Duration.ofMillis(Long.MAX_VALUE))) {
             return Optional.of(new WriteResult.ConditionFailed(current.isPresent()));
         }
         return current.isPresent() ? Optional.empty() : Optional.of(new WriteResult.Written(0, 0, ""));

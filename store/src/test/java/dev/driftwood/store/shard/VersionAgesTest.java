@@ -3,12 +3,16 @@ package dev.driftwood.store.shard;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.driftwood.store.object.Condition;
+import dev.driftwood.store.object.Mutation;
+import dev.driftwood.store.object.ObjectName;
+import dev.driftwood.store.object.WriteResult;
 import dev.driftwood.store.wire.Command;
 import dev.driftwood.store.wire.Locate;
 import dev.driftwood.store.wire.Version;
 import dev.driftwood.store.wire.Versioning;
 import dev.driftwood.store.wire.Write;
 import java.time.Duration;
+import java.time.Instant;
 import org.junit.jupiter.api.Test;
 
 class VersionAgesTest {
@@ -47,6 +51,20 @@ class VersionAgesTest {
 
         assertThat(ages().sinceWritten(head())).isEqualTo(NEARLY_A_DAY);
         assertThat(ages().sinceNoncurrent(noncurrent())).isEqualTo(NEARLY_A_DAY);
+    }
+
+    @Test
+    void aMarkStopsADeleteUntilTheShardsClockHasAgedItWhateverTheWritersClockSays() {
+        var unmarked = new Condition.NotFreshlyMarked("@mark", "mine", Duration.ofMinutes(1));
+        Write.Builder delete = WriteCommands.write(
+                new Mutation.Delete(ObjectName.ofStored(put.getName()), unmarked),
+                Instant.parse("2999-01-01T00:00:00Z"));
+        letADayPass();
+        shard.result(put.toBuilder().putUserMetadata("@mark", "mine").setTicket(shard.ticket()));
+
+        assertThat(shard.result(delete.setTicket(shard.ticket()))).isEqualTo(new WriteResult.ConditionFailed(true));
+        letADayPass();
+        assertThat(shard.result(delete.setTicket(shard.ticket()))).isInstanceOf(WriteResult.Written.class);
     }
 
     private void write() {

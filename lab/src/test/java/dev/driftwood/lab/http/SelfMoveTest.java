@@ -1,0 +1,113 @@
+package dev.driftwood.lab.http;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.driftwood.client.NodeClient;
+import dev.driftwood.lab.client.Retrying;
+import dev.driftwood.lab.cluster.ClusterFixture;
+import dev.driftwood.lab.cluster.ClusterSpec;
+import dev.driftwood.lab.cluster.LocalCluster;
+import dev.driftwood.testing.ExpectedToFail;
+import java.net.http.HttpRequest.BodyPublishers;
+import java.time.Duration;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Tools move by a copy and a delete. Here the copy is onto itself, and the two requests reach different nodes. */
+class SelfMoveTest {
+    @RegisterExtension
+    static final ClusterFixture LAB = new ClusterFixture();
+
+    private static final String AGENT = "User-Agent";
+    private static final String MOVER = "mover/1.0";
+
+    private static NodeClient one;
+    private static NodeClient other;
+
+    @BeforeAll
+    static void start() {
+        LocalCluster cluster = LAB.start(ClusterSpec.of(1, 1));
+        one = cluster.nodes().getFirst().client();
+        other = cluster.nodes().getLast().client();
+        Retrying.untilOk(Duration.ofMinutes(1), () -> other.createBucket("box"));
+    }
+
+    @Test
+    void aMoveOntoItselfKeepsItsObjectWhateverTheTool() {
+        copyOntoItself("box/moved", MOVER + " op/copy");
+
+        for (int sends = 0; sends < 2; sends++) {
+            assertThat(other.delete("box/moved", AGENT, MOVER + " op/delete").status())
+                    .isEqualTo(400);
+            assertThat(other.get("box/moved").text()).isEqualTo("bytes");
+        }
+    }
+
+    @Test
+    void aBatchIsRefusedOnlyIfItHasNothingButWhatWasMoved() {
+        copyOntoItself("box/a", MOVER);
+        copyOntoItself("box/b", MOVER);
+        one.put("box/c", "bytes").orThrow();
+
+        assertThat(deleteInBatch("a", "b", "absent")).contains("would delete the object");
+        assertThat(other.get("box/b").text()).isEqualTo("bytes");
+
+        assertThat(deleteInBatch("a", "b", "c")).doesNotContain("<Error>");
+        assertThat(other.get("box/b").status()).isEqualTo(404);
+    }
+
+    @Test
+    void aClientThatHasUsedItsNewMetadataMayDelete() {
+        copyOntoItself("box/read", MOVER);
+        copyOntoItself("box/copied", MOVER);
+        other.head("box/read", AGENT, MOVER).orThrow();
+        other.put("box/elsewhere", "", AGENT, MOVER, "x-amz-copy-source", "box/copied")
+                .orThrow();
+
+        assertThat(other.delete("box/read", AGENT, MOVER).status()).isEqualTo(204);
+        assertThat(other.delete("box/copied", AGENT, MOVER).status()).isEqualTo(204);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"mover/1.0, cleaner/1.0", "aws-cli/2.9 command/s3.cp, aws-cli/2.9 command/s3.rm"})
+    void soMayAnotherProgramOrCommand(String copier, String deleter) {
+        copyOntoItself("box/shared", copier);
+
+        assertThat(other.delete("box/shared", AGENT, deleter).status()).isEqualTo(204);
+    }
+
+    @Test
+    void aDeleteWithAConditionEndsNoMove() {
+        copyOntoItself("box/meant", MOVER);
+
+        assertThat(other.delete("box/meant", AGENT, MOVER, "If-Match", "*").status())
+                .isEqualTo(204);
+    }
+
+    @Test
+    @ExpectedToFail(issue = "A move onto itself that checks its copy deletes its object", with = "the moved object")
+    void aMoveThatChecksItsCopyKeepsItsObjectToo() {
+        copyOntoItself("box/checked", MOVER);
+        other.head("box/checked", AGENT, MOVER).orThrow();
+        var _ = other.delete("box/checked", AGENT, MOVER);
+
+        assertThat(other.get("box/checked").status()).as("the moved object").isEqualTo(200);
+    }
+
+    private static void copyOntoItself(String name, String agent) {
+        one.put(name, "bytes").orThrow();
+        one.put(name, "", AGENT, agent, "x-amz-copy-source", name, "x-amz-metadata-directive", "REPLACE")
+                .orThrow();
+    }
+
+    private static String deleteInBatch(String... keys) {
+        String body = "<Delete><Object><Key>" + String.join("</Key></Object><Object><Key>", keys)
+                + "</Key></Object></Delete>";
+        return other.send("POST", "/box?delete", BodyPublishers.ofString(body), AGENT, MOVER)
+                .orThrow()
+                .text();
+    }
+}
