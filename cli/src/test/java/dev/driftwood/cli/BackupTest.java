@@ -11,7 +11,6 @@ import dev.driftwood.client.Response;
 import dev.driftwood.lab.client.Retrying;
 import dev.driftwood.lab.cluster.ClusterSpec;
 import dev.driftwood.lab.cluster.LocalCluster;
-import dev.driftwood.testing.ExpectedToFail;
 import dev.driftwood.tooling.Checkout;
 import dev.driftwood.tooling.Folders;
 import dev.driftwood.tooling.Json;
@@ -440,9 +439,6 @@ class BackupTest {
 
     @Test
     @Order(13)
-    @ExpectedToFail(
-            issue = "Undeleting hides an object whose versions up to that time are all gone",
-            with = "the object that existed then")
     void undeleteHidesNoObjectThatExistedAtThatTime() {
         String id =
                 source.put("kept/h/pruned", "then").header("x-amz-version-id").orElseThrow();
@@ -451,7 +447,7 @@ class BackupTest {
         source.put("kept/h/pruned", "now").orThrow();
         source.send("DELETE", "/kept/h/pruned?versionId=" + id).orThrow();
 
-        var _ = OLD.run(Terminal.command("undelete", "kept/h/", "--at", then.toString()), Map.of());
+        assertThat(OLD.fails("undelete", "kept/h/", "--at", then.toString())).contains("is not kept");
 
         assertThat(source.get("kept/h/pruned").status())
                 .as("the object that existed then")

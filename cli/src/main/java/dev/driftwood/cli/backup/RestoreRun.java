@@ -116,7 +116,9 @@ record RestoreRun(Nodes nodes, Backups backups, String name, Backups.Manifest ma
         for (int i = 0; i < versions.size(); i++) {
             SavedVersion next = versions.get(i);
             if (i >= present.size()) {
-                long replaced = i == 0 ? 0 : versions.get(i - 1).version().noncurrentMillis();
+                long replaced = i > 0
+                        ? versions.get(i - 1).version().noncurrentMillis()
+                        : next.version().hadPredecessor() ? next.version().modifiedMillis() : 0;
                 BodyPublisher body = body(
                         Map.of(
                                 "version",

@@ -108,9 +108,10 @@ public final class UndeleteCommand implements Runnable {
         Optional<Version> last = newestFirst.stream()
                 .filter(version -> version.modifiedMillis() <= millis)
                 .findFirst();
+        Version oldest = newestFirst.getLast();
         // A version without an id has destroyed whatever it replaced.
         if (last.map(version -> version.noncurrentMillis() != 0 && version.noncurrentMillis() <= millis)
-                .orElse(newestFirst.getLast().versionId() == 0)) {
+                .orElse(oldest.versionId() == 0 || oldest.hadPredecessor())) {
             System.err.println(
                     "driftwood: cannot tell what " + Json.compact(bucket + "/" + now.key()) + " was at that time");
             return Change.UNKNOWN;

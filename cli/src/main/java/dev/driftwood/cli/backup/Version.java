@@ -18,6 +18,7 @@ record Version(
         String etag,
         long modifiedMillis,
         long noncurrentMillis,
+        boolean hadPredecessor,
         String contentType,
         Map<String, String> metadata) {
     /** The same in a cluster that was restored from this one. Tags change in place, so the metadata is no part of it. */

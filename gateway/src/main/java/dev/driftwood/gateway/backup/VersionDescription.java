@@ -1,6 +1,6 @@
 package dev.driftwood.gateway.backup;
-import dev.driftwood.gateway.s3.SelfMoveGuard;
 
+import dev.driftwood.gateway.s3.SelfMoveGuard;
 import dev.driftwood.store.object.Condition;
 import dev.driftwood.store.object.Metadata;
 import dev.driftwood.store.object.ObjectName;
@@ -27,6 +27,7 @@ record VersionDescription(
         String etag,
         long modifiedMillis,
         long noncurrentMillis,
+        boolean hadPredecessor,
         String contentType,
         Map<String, String> metadata) {
     static VersionDescription of(ObjectVersion version) {
@@ -39,6 +40,7 @@ record VersionDescription(
                 version.etag(),
                 version.modified().toEpochMilli(),
                 version.place().noncurrentMillis(),
+                version.place().hadPredecessor(),
                 version.metadata().contentType(),
                 version.metadata().with(Map.of(SelfMoveGuard.ATTRIBUTE, "")).user());
     }

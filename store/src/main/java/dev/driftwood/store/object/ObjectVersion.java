@@ -27,8 +27,15 @@ public record ObjectVersion(
      * @param firstNumber orders them. A version that becomes current again takes a new number, but keeps this
      * @param noncurrentMillis when another version took its place, or 0
      * @param hasHistory only in a listing with histories: the key has more than a current version
+     * @param hadPredecessor whether its key had an older version when it was made, even if that is gone now
      */
-    public record Place(long id, long firstNumber, long noncurrentMillis, boolean isDeleteMarker, boolean hasHistory) {
+    public record Place(
+            long id,
+            long firstNumber,
+            long noncurrentMillis,
+            boolean isDeleteMarker,
+            boolean hasHistory,
+            boolean hadPredecessor) {
         public boolean isLatest() {
             return noncurrentMillis == 0;
         }
@@ -43,7 +50,15 @@ public record ObjectVersion(
             Instant modified,
             Instant earlierModified,
             Metadata metadata) {
-        this(name, version, size, etag, modified, earlierModified, metadata, new Place(0, version, 0, false, false));
+        this(
+                name,
+                version,
+                size,
+                etag,
+                modified,
+                earlierModified,
+                metadata,
+                new Place(0, version, 0, false, false, false));
     }
 
     /** The first version that its key has had. */

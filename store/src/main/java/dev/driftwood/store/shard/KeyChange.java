@@ -303,6 +303,7 @@ final class KeyChange {
     private Version stamp(Version.Builder next) {
         next.setBucketId(write.getBucketId())
                 .setIsVersioned(write.getVersioning() == Versioning.ENABLED)
+                .setHadPredecessor(hasPredecessor())
                 .setAdmittedAt(write.getAdmittedBy().getRevision())
                 .setWrittenAt(new VersionAges(shard.state()).stamp());
         if (write.getIsRestored()) {
@@ -312,6 +313,18 @@ final class KeyChange {
         }
         return VersionTimes.date(next, last.previous(), write.getModifiedMillis())
                 .build();
+    }
+
+    private boolean hasPredecessor() {
+        return write.getVersioning() == Versioning.ENABLED
+                && !table.isCommandFromV40OrEarlier()
+                && (current.isPresent()
+                        || write.getReplacedMillis() != 0
+                        || retention
+                                .history()
+                                .newest()
+                                .filter(retention::isVisible)
+                                .isPresent());
     }
 
     private void makeHead(Version version) {

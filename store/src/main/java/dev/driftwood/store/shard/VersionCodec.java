@@ -24,6 +24,7 @@ public final class VersionCodec {
                         KeyHistory.firstNumberOf(version),
                         version.getNoncurrentMillis(),
                         version.getIsDeleteMarker(),
-                        version.getHasHistory()));
+                        version.getHasHistory(),
+                        version.getHadPredecessor()));
     }
 }
