@@ -9,6 +9,7 @@ import java.util.Locale;
 import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -75,7 +76,8 @@ public final class HostAddressing {
                                         ownNames.stream(),
                                         certifiedNames.stream().map(each -> each.replace("*.", ""))),
                                 name)
-                        .filter(_ -> certifiedNames.contains(name));
+                        .filter(_ -> certifiedNames.contains(name))
+                        .or(() -> certifiedBucketIn(name, isBucket));
         if (bucket.isPresent()) {
             throw ErrorCode.INVALID_REQUEST.because(
                     "The host name " + name + " may mean this node or the bucket " + bucket.get()
@@ -87,6 +89,15 @@ public final class HostAddressing {
                     + ", so it cannot tell whether that names a bucket. Nothing was done. Add the host name of your"
                     + " endpoint to the setting http.domains, or use an IP address.");
         }
+    }
+
+    /** A certificate may name a bucket's host without the domain that it lies under. */
+    private Optional<String> certifiedBucketIn(String name, Predicate<String> isBucket) {
+        return IntStream.range(0, certifiedNames.contains(name) ? name.length() : 0)
+                .filter(at -> name.charAt(at) == '.')
+                .mapToObj(at -> name.substring(0, at))
+                .filter(isBucket)
+                .findFirst();
     }
 
     /** In lower case, without a port or a final dot. */

@@ -18,6 +18,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
 
@@ -55,8 +56,11 @@ public final class KeepAliveReply {
         this.silence = silence;
     }
 
-    static boolean suits(S3Operation operation, Request request) {
-        return COPYING.contains(operation) && request.headers().contains(CopyOperations.CALL_HEADER);
+    /** @param namesVersions whether the bucket gives ids. Only a header can carry one, and it is known only at the end */
+    static boolean suits(S3Operation operation, Request request, BooleanSupplier namesVersions) {
+        return COPYING.contains(operation)
+                && request.headers().contains(CopyOperations.CALL_HEADER)
+                && (operation == S3Operation.UPLOAD_PART_COPY || !namesVersions.getAsBoolean());
     }
 
     /** The work stays on the connection's thread, and goes on if the client leaves. Another thread has the reply meanwhile. */

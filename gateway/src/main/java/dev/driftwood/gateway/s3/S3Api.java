@@ -105,7 +105,7 @@ public final class S3Api implements Api {
         return new Route(
                 operation.label(),
                 () -> perform(operation, resource, request, caller),
-                KeepAliveReply.suits(operation, request));
+                KeepAliveReply.suits(operation, request, () -> versions.isEnabledIn(resource.bucket())));
     }
 
     /** A stranger learns nothing about a bucket that has no policy, not even that it exists. */

@@ -32,6 +32,10 @@ record VersioningOperations(S3StoreAdapter storage) {
                 .toResponse();
     }
 
+    boolean isEnabledIn(String bucket) {
+        return storage.store().versioning().get(bucket, Api.deadline()) == Versioning.ENABLED;
+    }
+
     Response put(String bucket, Request request) throws IOException {
         XmlElement document = XmlElement.parse(
                 request.readBody(BucketSetting.MAX_DOCUMENT_BYTES), ROOT, Map.of(ROOT, Set.of("Status", "MfaDelete")));

@@ -59,7 +59,19 @@ class HostAddressingTest {
         assertThat(node.bucketIn("thumbs.s3.site.test")).isEmpty();
         assertThatThrownBy(() -> node.requirePathStyle("thumbs.s3.site.test", _ -> false))
                 .hasMessageContaining("or the bucket thumbs");
-        node.requirePathStyle("lone.test", _ -> true);
+        node.requirePathStyle("lone.test", "thumbs"::equals);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"photos", "my.photos"})
+    void soIsOneWithoutItsParentOnceThereIsSuchABucket(String bucket) throws RequestFailure {
+        String host = bucket + ".s3.site.test";
+        var node = new HostAddressing(List.of(), List.of(), List.of(host));
+
+        node.requirePathStyle(host, "other"::equals);
+        assertThatThrownBy(() -> node.requirePathStyle(host, bucket::equals))
+                .hasMessageContaining("or the bucket " + bucket);
+        new HostAddressing(List.of(host), List.of(), List.of(host)).requirePathStyle(host, bucket::equals);
     }
 
     @Test

@@ -11,9 +11,11 @@ import dev.driftwood.gateway.http.HttpServer;
 import dev.driftwood.gateway.http.RawClient;
 import dev.driftwood.gateway.http.Request;
 import dev.driftwood.gateway.http.RequestFailure;
+import dev.driftwood.gateway.http.RequestTarget;
 import dev.driftwood.gateway.http.Response;
 import dev.driftwood.gateway.route.Api;
 import dev.driftwood.store.object.StoreException;
+import io.netty.handler.codec.http.DefaultHttpHeaders;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.InetSocketAddress;
@@ -124,6 +126,17 @@ class KeepAliveReplyTest {
         }
     }
 
+    @Test
+    void aReplyThatOwesAVersionsIdDoesNotBeginEarly() throws IOException {
+        var headers = new DefaultHttpHeaders().add(CopyOperations.CALL_HEADER, "one");
+        var request =
+                new Request("PUT", RequestTarget.parse("/box/key"), headers, 0, InputStream.nullInputStream(), () -> 0);
+
+        assertThat(S3Operation.values())
+                .filteredOn(operation -> KeepAliveReply.suits(operation, request, () -> true))
+                .containsExactly(S3Operation.UPLOAD_PART_COPY);
+    }
+
     /** The work ends once the client has had so many. */
     private String restAfterBlanks(String method, String target, int blanks) throws IOException, InterruptedException {
         var request = HttpRequest.newBuilder(
@@ -147,7 +160,7 @@ class KeepAliveReplyTest {
     private void handle(HttpExchange exchange) throws IOException {
         Request request = exchange.request();
         boolean suits = KeepAliveReply.suits(
-                S3Operation.of(request, S3Resource.of(request.target().path())), request);
+                S3Operation.of(request, S3Resource.of(request.target().path())), request, () -> false);
         Api.Answer work = () -> {
             if (request.length() > 0) {
                 request.readBody(100);

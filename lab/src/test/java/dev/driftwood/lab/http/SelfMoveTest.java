@@ -88,6 +88,23 @@ class SelfMoveTest {
     }
 
     @Test
+    void theCurrentVersionMayBeRestoredByItsIdUnlessThatIsNull() {
+        one.createBucket("kept").orThrow();
+        one.put("kept/a", "old").orThrow();
+        assertThat(one.put("kept/a", "", "x-amz-copy-source", "kept/a?versionId=null")
+                        .status())
+                .isEqualTo(400);
+        String enabled = "<VersioningConfiguration><Status>Enabled</Status></VersioningConfiguration>";
+        one.send("PUT", "/kept?versioning", BodyPublishers.ofString(enabled)).orThrow();
+        String id = one.put("kept/a", "bytes").header("x-amz-version-id").orElseThrow();
+
+        var restored = one.put("kept/a", "", "x-amz-copy-source", "kept/a?versionId=" + id);
+
+        assertThat(restored.orThrow().header("x-amz-version-id")).get().isNotEqualTo(id);
+        assertThat(one.get("kept/a").text()).isEqualTo("bytes");
+    }
+
+    @Test
     @ExpectedToFail(issue = "A move onto itself that checks its copy deletes its object", with = "the moved object")
     void aMoveThatChecksItsCopyKeepsItsObjectToo() {
         copyOntoItself("box/checked", MOVER);
