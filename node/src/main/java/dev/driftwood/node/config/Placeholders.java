@@ -9,12 +9,22 @@ final class Placeholders {
     private static final Pattern ANYWHERE =
             Pattern.compile("\\$[{(\\w]|\\{[{%]|<%|%[{(]|%[A-Za-z_]\\w{2,}%|(^|,\\s*)~");
 
-    /** Generated secrets have such signs too, so only what chance hardly makes counts. */
+    /** What people put between the words of a name. */
+    private static final String SEPARATOR = "[-_.,:/@ ]";
+
+    private static final String VARIABLE =
+            "(\\$(env:)?[A-Za-z_]\\w*+|%\\w+%|@\\w+@|<[\\w .-]+>|[#%]?\\{[\\w.-]+}|%\\(\\w+\\)s|\\$\\(.*\\)|\\$\\{.*})";
+
+    /**
+     * Generated secrets have such signs too, so only what chance hardly makes counts: a variable that stands as a word of its own,
+     * one whose name looks like a word, or a closed pair of brackets.
+     */
     private static final Pattern IN_A_SECRET = Pattern.compile(String.join(
             "|",
-            "^\\$(env:)?[A-Za-z_]\\w*($|/)|^~/",
-            "^(%\\w+%|@\\w+@|__\\w+__|<[\\w .-]+>|[#%]?\\{[\\w.-]+}|%\\(\\w+\\)s|\\$\\(.*\\)|\\$\\{.*})$",
-            "\\$\\{[\\w.:?-]+}|\\$\\(\\w+\\)|\\{\\{.*}}|<%.*%>"));
+            "(^|" + SEPARATOR + ")" + VARIABLE + "($|" + SEPARATOR + "|" + VARIABLE + ")",
+            "\\$([A-Z]{3,}|[a-z]{3,})\\d*($|\\$|" + SEPARATOR + ")|%[A-Z_]{3,}%",
+            "^~/|^__\\w+__$|__[A-Z_]{3,}__",
+            "\\$\\{[\\w.:?-]+}|\\$\\([\\w /.-]+\\)|\\{\\{.*}}|<%.*%>"));
 
     private Placeholders() {}
 

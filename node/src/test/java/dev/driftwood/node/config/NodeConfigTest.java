@@ -192,7 +192,24 @@ class NodeConfigTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"$hush_token", "${HUSH}", "$(cat hush)", "{{ hush }}", "%HUSH%", "<%= hush %>", "<hush>"})
+    @ValueSource(
+            strings = {
+                "$hush_token",
+                "${HUSH}",
+                "$(cat hush)",
+                "{{ hush }}",
+                "%HUSH%",
+                "<%= hush %>",
+                "<hush>",
+                "prod-$VAR",
+                "$VAR-production",
+                "$A$B",
+                "prod$TOKEN",
+                "a.$myToken.b",
+                "prod-%TOKEN%",
+                "prod_<token>",
+                "x$(cat /run/token)"
+            })
     void aVariableIsNoSecretWhereverItIsGiven(String variable) throws Exception {
         Files.writeString(dir.resolve("token"), variable);
         for (String line : List.of("auth.token = " + variable, "auth.token_file = token")) {
