@@ -1,6 +1,7 @@
 package dev.driftwood.cli.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -26,6 +27,17 @@ class CertsCommandTest {
             assertThat(((X509CRL) CertificateFactory.getInstance("X.509").generateCRL(list)).getRevokedCertificates())
                     .hasSize(4);
         }
+    }
+
+    @Test
+    void aRevocationThatFailsRevokesNothingAndSaysSo() throws Exception {
+        certs("s1=host");
+        byte[] before = Files.readAllBytes(dir.resolve("revoked.pem"));
+
+        assertThatThrownBy(() -> certs("--revoke", "s1", "--revoke", "s2"))
+                .hasMessageContainingAll("nothing was revoked", "s2", "old copy");
+
+        assertThat(dir.resolve("revoked.pem")).hasBinaryContent(before);
     }
 
     private void certs(String... words) {

@@ -125,6 +125,15 @@ public final class CertificateAuthority {
     public void revoke(String... nodes) throws IOException {
         underLock(() -> {
             IssuedCertificates issued = readIssued();
+            List<String> unknown = Stream.of(nodes)
+                    .filter(node -> issued.serialsOf(node).isEmpty())
+                    .toList();
+            if (!unknown.isEmpty()) {
+                throw new IOException(
+                        "nothing was revoked, since this folder knows of no certificate for "
+                                + String.join(", ", unknown)
+                                + ". If the name is right and the folder is an old copy, make a certificate for that name, and revoke again");
+            }
             save(issued);
             addToRevocations(
                     List.of(nodes),
@@ -133,12 +142,6 @@ public final class CertificateAuthority {
                             .distinct()
                             .toList(),
                     keyFile);
-
-            for (String node : nodes) {
-                if (issued.serialsOf(node).isEmpty()) {
-                    throw new IOException("this authority has made no certificate for " + node);
-                }
-            }
         });
     }
 
