@@ -52,9 +52,11 @@ public final class Committer implements Commits {
         var kept = new KeptMetadata(set, rows, shards, deadline);
         Map<String, Long> bucketIds = set.inputs().bucketIds();
         WriteEncoder ofTheSet = encoder.forAllOf(set.changes(), deadline);
+        boolean holdsReaders = set.inputs().checksListings();
         List<ChangeSender.Pending> changes = shards.inParallel(set.changes(), change -> {
             WriteEncoder.Encoded encoded = ofTheSet.encode(change, set.causes(), deadline);
             inputs.noteIn(change.name(), encoded.write().setTurnHolder(set.turnHolder()));
+            encoded.write().setHoldsReaders(holdsReaders);
             kept.noteIn(change, encoded.write());
             refuseIfInAnotherBucket(change.name(), encoded.write(), bucketIds);
             set.inLine()

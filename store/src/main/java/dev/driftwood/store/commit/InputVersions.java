@@ -57,6 +57,10 @@ final class InputVersions {
 
     /** Returns an input that has changed, or the output if that input has no name. */
     Optional<ObjectName> findChangedFor(ObjectName output, Deadline deadline) {
+        // Such a round commits only if all its inputs are current. To read them here would be to wait for its own rows.
+        if (inputs.checksListings()) {
+            return Optional.empty();
+        }
         Optional<ObjectName> changed =
                 findChanged(deadline).or(() -> Optional.of(output).filter(_ -> inputs.haveOthersChanged()));
         changed.ifPresent(_ -> inputs.noteHeldBackAt(output));

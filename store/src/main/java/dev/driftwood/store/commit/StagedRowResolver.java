@@ -32,7 +32,11 @@ import java.util.function.Supplier;
  * <p><b>Why a read misses no committed write.</b> A round that was committed before the read began had staged all of its rows. So
  * the first look finds either the version or the row. The home then says that the round is committed, and the reader applies the
  * row, or that it is over, and so the row has been applied. Either way the reader looks again. A round that is still open, or that
- * staged its row after the first look, commits after the read began. So no reader waits, and none looks for ever.
+ * staged its row after the first look, commits after the read began. So such a reader neither waits nor looks for ever.
+ *
+ * <p><b>Why a listing holds at its round's commit.</b> No row can keep a range as it is. So a round that has listed takes effect when
+ * its last row is staged, and then lists again to see that it may. Readers of its writes wait for its decision. Otherwise a client
+ * could add to the range, and then read as if it had come before a round that has missed its addition.
  */
 public final class StagedRowResolver {
     private final ShardPort shards;
@@ -136,6 +140,9 @@ public final class StagedRowResolver {
     }
 
     private State applyIfCommitted(RoundRows rows, Deadline deadline) {
+        if (rows.getHoldsReaders()) {
+            return newWait().awaitEndAsReader(rows, deadline);
+        }
         State state = homes.stateOf(Round.of(rows.getRound()), deadline);
         if (state == State.COMMITTED) {
             conclude(rows, state, deadline);

@@ -29,6 +29,7 @@ import java.util.Optional;
  */
 public final class StagedRowWait {
     private static final Duration OPEN_ROUND_PATIENCE = Duration.ofSeconds(1);
+    private static final Duration READERS_PATIENCE = Duration.ofSeconds(3);
     private static final Duration FIRST_PAUSE = Duration.ofMillis(2);
     private static final Duration LONGEST_PAUSE = Duration.ofMillis(50);
 
@@ -83,8 +84,20 @@ public final class StagedRowWait {
     }
 
     State awaitEnd(RoundRows theirs, Deadline deadline) {
+        return awaitEnd(theirs, OPEN_ROUND_PATIENCE, deadline);
+    }
+
+    /** A reader may poll, so it leaves the round as much time as it can spare. */
+    State awaitEndAsReader(RoundRows theirs, Deadline deadline) {
+        return awaitEnd(
+                theirs,
+                Collections.min(List.of(READERS_PATIENCE, deadline.remaining().dividedBy(2))),
+                deadline);
+    }
+
+    private State awaitEnd(RoundRows theirs, Duration beforeAborting, Deadline deadline) {
         Round round = Round.of(theirs.getRound());
-        Deadline patience = Deadline.after(deadline.clock(), OPEN_ROUND_PATIENCE);
+        Deadline patience = Deadline.after(deadline.clock(), beforeAborting);
         State state = homes.stateOf(round, deadline);
         for (int looks = 1; state == State.OPEN; looks++) {
             pause(looks, theirs.getNames(0), deadline);

@@ -77,7 +77,9 @@ public final class StagedRowConflicts {
             key.getRowsList()
                     .forEach(row -> rounds.computeIfAbsent(
                                     row.getRound(),
-                                    round -> RoundRows.newBuilder().setRound(round))
+                                    round -> RoundRows.newBuilder()
+                                            .setRound(round)
+                                            .setHoldsReaders(row.getHoldsReaders()))
                             .addNames(key.getName()));
         }
         return rounds.values().stream().map(RoundRows.Builder::build).toList();

@@ -55,6 +55,7 @@ final class StagedRows {
                 rows -> rows.addRows(RowNote.newBuilder()
                         .setSerial(serial)
                         .setRound(round)
+                        .setHoldsReaders(write.getHoldsReaders())
                         .setKind(StagedRowConflicts.kindOf(write))
                         .setAppendedBytes(write.hasAppend() ? ContentReferences.sizeOf(write) : 0)));
     }

@@ -3,15 +3,20 @@ package dev.driftwood.store.commit;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.driftwood.store.object.Mutation;
+import dev.driftwood.store.object.ObjectName;
 import dev.driftwood.store.shard.WriteCommands;
 import dev.driftwood.store.wire.Command;
 import dev.driftwood.store.wire.Scan;
 import dev.driftwood.store.wire.Ticket;
 import java.time.Instant;
+import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Changes that make no new version of a checked key, and that come after a commit was prepared. */
 class LateChangesTest extends CommitScenario {
@@ -45,6 +50,33 @@ class LateChangesTest extends CommitScenario {
         assertThat(mustGiveWay(older)).isFalse();
         assertThat(homes.commit(younger)).isFalse();
         assertThat(homes.commit(older)).isTrue();
+    }
+
+    /** A client adds to the range after the round has listed it again. If it then misses the round's write, it has come first. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aRoundThatHasListedDoesNotCommitAfterAReaderHasMissedIt(boolean readsByListing) {
+        Inputs listed = new Inputs() {
+            @Override
+            public Map<ObjectName, KeyStamp> oldest() {
+                return Map.of();
+            }
+
+            @Override
+            public boolean checksListings() {
+                return true;
+            }
+        };
+        var index = new ChangeSet(List.of(blind(LOW, putting("empty"))), listed, List.of(), 0, Optional.empty());
+        Round round = homes.open();
+        assertThat(commits.prepare(index, deadline()).stage(round, 0, Optional.empty(), deadline()))
+                .isEqualTo(STAGED);
+
+        write(HIGH, putting("added"));
+        assertThat(readsByListing ? keys(10).contains(LOW.key()) : read(LOW).isPresent())
+                .isFalse();
+
+        assertThat(homes.commit(round)).isFalse();
     }
 
     private boolean mustGiveWay(Round round) {
