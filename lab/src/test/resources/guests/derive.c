@@ -27,10 +27,11 @@ static void edit(const char *path) {
   if (file < 0 || write(file, "E", 1) != 1 || close(file)) abort();
 }
 
-// Reads a rendition that this function makes of "test/source" and of another object.
+// Reads a rendition that this function makes of "test/source" and of another object, or of a folder's listing.
 static void render(const char *further) {
   char options[300];
-  snprintf(options, sizeof options, "{\"steps\": \"read %s output -\"}", further);
+  const char *step = further[strlen(further) - 1] == '/' ? "list" : "read";
+  snprintf(options, sizeof options, "{\"steps\": \"%s %s output -\"}", step, further);
   length += dw_read(dw_open_rendition(DW_SELF, "test/source", options), 0, learnt + length, 100);
 }
 

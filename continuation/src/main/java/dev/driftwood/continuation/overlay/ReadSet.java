@@ -33,6 +33,7 @@ public final class ReadSet {
     private final Map<String, Sighting> sightings = new LinkedHashMap<>();
     private final Set<ShownPage> pages = new LinkedHashSet<>();
     private boolean hasListed;
+    private boolean hasOutdatedPage;
     private long heapBytes;
 
     public Reads pack() {
@@ -40,6 +41,7 @@ public final class ReadSet {
                 .addAllSightings(sightings.values())
                 .addAllListed(pages.stream().map(ShownPage::page).toList())
                 .setHasListed(hasListed)
+                .setHasOutdatedPage(hasOutdatedPage)
                 .putAllBucketIds(bucketIds)
                 .build();
     }
@@ -49,6 +51,7 @@ public final class ReadSet {
         more.getSightingsList().forEach(this::add);
         more.getListedList().forEach(page -> add(new ShownPage(page)));
         hasListed |= more.getHasListed();
+        hasOutdatedPage |= more.getHasOutdatedPage();
         more.getBucketIdsMap().forEach(this::noteBucket);
     }
 
@@ -83,7 +86,7 @@ public final class ReadSet {
 
     /** Repeats its listings, and compares. */
     public boolean hasAPageChanged(Function<Effect.List, EffectAnswer> committed) {
-        return pages.stream().anyMatch(page -> page.isOutdatedBy(committed.apply(page.question())));
+        return hasOutdatedPage || pages.stream().anyMatch(page -> page.isOutdatedBy(committed.apply(page.question())));
     }
 
     public static StoredKey latestOf(Sighting sighting) {
@@ -138,6 +141,11 @@ public final class ReadSet {
     public void noteShownOtherwise(String key) {
         sightings.computeIfPresent(
                 key, (_, seen) -> seen.toBuilder().setWasListedOtherwise(true).build());
+    }
+
+    /** For a listing that the run has made, and has been shown in another state too. No check of its listings will pass. */
+    public void noteOutdatedPage() {
+        hasOutdatedPage = true;
     }
 
     long heapBytes() {

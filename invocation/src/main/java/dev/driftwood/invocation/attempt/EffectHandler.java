@@ -84,6 +84,7 @@ public record EffectHandler(
         return new RenditionOpeningEffects(
                 attempt,
                 renditions,
+                store,
                 attempt.request().hasCapture() ? new RenditionEffects(attempt, outputs, effects) : effects);
     }
 

@@ -31,7 +31,7 @@ import java.util.Optional;
  * <p><b>Why it cannot deadlock.</b> An opener waits without a core. Depth is part of the id, so a computation waits only for deeper
  * ones, even if a function opens the very rendition that it is making.
  */
-record RenditionOpeningEffects(Attempt attempt, RenditionSource renditions, EffectAnswerer inner)
+record RenditionOpeningEffects(Attempt attempt, RenditionSource renditions, StoreEffects store, EffectAnswerer inner)
         implements EffectAnswerer {
     @Override
     public EffectAnswer perform(Effect effect, Continuation rest, ReadBuffer buffer)
@@ -39,7 +39,13 @@ record RenditionOpeningEffects(Attempt attempt, RenditionSource renditions, Effe
         return switch (effect) {
             case Effect.OpenRendition open ->
                 switch (lookUp(open.key(), rest, buffer)) {
-                    case EffectAnswer.Found source -> open(open, source, key -> lookUp(key, rest, buffer));
+                    case EffectAnswer.Found source ->
+                        open(
+                                open,
+                                source,
+                                question -> question instanceof Effect.Stat(var key)
+                                        ? lookUp(key, rest, buffer)
+                                        : inner.perform(question, rest, buffer));
                     case EffectAnswer.Missing _ -> EffectAnswer.Declined.forLackOf(open.key());
                     case EffectAnswer rejected -> rejected;
                 };
@@ -64,7 +70,7 @@ record RenditionOpeningEffects(Attempt attempt, RenditionSource renditions, Effe
     }
 
     private interface OwnLookUp {
-        EffectAnswer of(String key) throws PermanentFailureException, SupersededException;
+        EffectAnswer of(Effect question) throws PermanentFailureException, SupersededException;
     }
 
     private EffectAnswer open(Effect.OpenRendition open, EffectAnswer.Found source, OwnLookUp lookUp)
@@ -147,8 +153,15 @@ record RenditionOpeningEffects(Attempt attempt, RenditionSource renditions, Effe
             }
             if (question instanceof Effect.Stat(var key)
                     && Grants.of(order.getCode()).mayRead(key)
-                    && !RenditionDependencies.digestOf(lookUp.of(key)).equals(read.getAnswerDigest())) {
+                    && !RenditionDependencies.digestOf(lookUp.of(question)).equals(read.getAnswerDigest())) {
                 overlay.reads().noteShownOtherwise(key);
+            }
+            // The opener may be shown more, so an answer that differs is asked for again under the other's grants.
+            if (question instanceof Effect.List
+                    && !RenditionDependencies.digestOf(lookUp.of(question)).equals(read.getAnswerDigest())
+                    && !new RenditionDependencies(store, _ -> Optional.empty())
+                            .areCurrent(List.of(read), Grants.of(order.getCode()))) {
+                overlay.reads().noteOutdatedPage();
             }
         }
         return Optional.empty();

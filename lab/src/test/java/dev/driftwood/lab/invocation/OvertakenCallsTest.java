@@ -141,6 +141,16 @@ class OvertakenCallsTest {
     }
 
     @Test
+    void aLockGuardsWhatARenditionListed() throws Exception {
+        put("in/a", "");
+        succeed("render ~in/");
+
+        overtaken("lock ~lock render ~in/ put ~out", () -> put("in/b", ""));
+
+        assertThat(cluster.text(folder + "out")).isEqualTo("a;b;");
+    }
+
+    @Test
     void aRenditionThatWouldMissItsOpenersWriteIsRejected() {
         put("mark", "old");
 
