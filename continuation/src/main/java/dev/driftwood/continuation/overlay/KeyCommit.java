@@ -21,18 +21,20 @@ public record KeyCommit(
                 seen.map(Sighting::getFirst),
                 content,
                 version,
-                seen.filter(Sighting::getWasListedOtherwise).isPresent());
+                seen.filter(each -> each.getWasListedOtherwise() || each.hasLatest())
+                        .isPresent());
     }
 
     static KeyCommit checkOf(Sighting seen) {
         return of(seen.getKey(), Optional.of(seen), Optional.empty(), 0);
     }
 
-    /** A key that was written, deleted and forgotten again differs only in its next version. */
     public boolean isOutdatedBy(StoredKey now) {
-        return wasListedOtherwise
-                || expected.filter(then ->
-                                now.getVersion() != then.getVersion() || now.getNextVersion() != then.getNextVersion())
-                        .isPresent();
+        return wasListedOtherwise || expected.filter(then -> differ(then, now)).isPresent();
+    }
+
+    /** A key that was written, deleted and forgotten again differs only in its next version. */
+    static boolean differ(StoredKey one, StoredKey other) {
+        return one.getVersion() != other.getVersion() || one.getNextVersion() != other.getNextVersion();
     }
 }

@@ -6,7 +6,6 @@ import dev.driftwood.continuation.wire.Reads;
 import dev.driftwood.continuation.wire.Sighting;
 import dev.driftwood.continuation.wire.StoredKey;
 import java.util.Collections;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -18,13 +17,11 @@ import java.util.function.BinaryOperator;
 import java.util.function.Function;
 
 /**
- * All that a run and its tasks have learnt of the committed objects. It only grows, and in whatever order it is told, it keeps the
+ * All that a run and its tasks have learnt of the committed objects. It only grows, and keeps the
  * oldest state of a key, on which the run depends, and the newest, which the run sees. For one thread.
  */
 public final class ReadSet {
     private static final int HEAP_BYTES_OF_A_KEY = 96;
-    private static final Comparator<StoredKey> BY_AGE =
-            Comparator.comparingLong(StoredKey::getNextVersion).thenComparingLong(StoredKey::getVersion);
 
     /** In place of an id, for a name that has stood for two buckets. */
     private static final long NO_ONE_BUCKET = 0;
@@ -48,7 +45,7 @@ public final class ReadSet {
 
     /** Takes what another run has found as found by this one. */
     public void join(Reads more) {
-        more.getSightingsList().forEach(this::add);
+        more.getSightingsList().forEach(seen -> add(seen, Sightings::joined));
         more.getListedList().forEach(page -> add(new ShownPage(page)));
         hasListed |= more.getHasListed();
         hasOutdatedPage |= more.getHasOutdatedPage();
@@ -107,7 +104,7 @@ public final class ReadSet {
 
     StoredKey lookUp(String key, CommittedObjects committed) {
         StoredKey found = committed.lookUp(key);
-        add(Sighting.newBuilder().setKey(key).setFirst(found).build());
+        add(Sighting.newBuilder().setKey(key).setFirst(found).build(), Sightings::followedBy);
         return found;
     }
 
@@ -156,19 +153,10 @@ public final class ReadSet {
         heapBytes += pages.add(page) ? page.heapBytes() : 0;
     }
 
-    private void add(Sighting more) {
+    private void add(Sighting more, BinaryOperator<Sighting> merger) {
         heapBytes += sightings.containsKey(more.getKey())
                 ? 0
                 : HEAP_BYTES_OF_A_KEY + (long) more.getKey().length();
-        sightings.merge(more.getKey(), more, ReadSet::merged);
-    }
-
-    private static Sighting merged(Sighting known, Sighting more) {
-        StoredKey first = BinaryOperator.minBy(BY_AGE).apply(known.getFirst(), more.getFirst());
-        StoredKey latest = BinaryOperator.maxBy(BY_AGE).apply(latestOf(known), latestOf(more));
-        Sighting.Builder both = known.toBuilder()
-                .setFirst(first)
-                .setWasListedOtherwise(known.getWasListedOtherwise() || more.getWasListedOtherwise());
-        return (BY_AGE.compare(first, latest) == 0 ? both : both.setLatest(latest)).build();
+        sightings.merge(more.getKey(), more, merger);
     }
 }
