@@ -1,5 +1,6 @@
 package dev.driftwood.cli.author;
 
+import dev.driftwood.cli.client.JsonArgument;
 import dev.driftwood.continuation.Effect;
 import dev.driftwood.continuation.Limits;
 import dev.driftwood.continuation.LoadedFunction;
@@ -35,7 +36,12 @@ public final class RunCommand implements Callable<Integer> {
     @Parameters(index = "0", paramLabel = "FILE.wasm", description = "As ./driftwood build made it.")
     Path module;
 
-    @Parameters(index = "1", arity = "0..1", paramLabel = "ARGUMENTS", description = "A JSON object. Default: {}.")
+    @Parameters(
+            index = "1",
+            arity = "0..1",
+            paramLabel = "ARGUMENTS",
+            converter = JsonArgument.class,
+            description = "A JSON object. Default: {}.")
     String arguments = "{}";
 
     @Option(

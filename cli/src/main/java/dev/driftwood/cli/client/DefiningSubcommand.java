@@ -23,7 +23,12 @@ abstract class DefiningSubcommand extends NamedSubcommand {
     @Parameters(index = "2", paramLabel = "FUNCTION", description = "As ./driftwood functions lists it.")
     String function = "";
 
-    @Parameters(index = "3", arity = "0..1", paramLabel = "ARGUMENTS", description = ARGUMENTS)
+    @Parameters(
+            index = "3",
+            arity = "0..1",
+            paramLabel = "ARGUMENTS",
+            converter = JsonArgument.class,
+            description = ARGUMENTS)
     String arguments = "{}";
 
     @Option(

@@ -31,7 +31,12 @@ public final class InvokeCommand implements Runnable {
     @Parameters(index = "0", paramLabel = "FUNCTION", description = "As ./driftwood functions lists it.")
     String function;
 
-    @Parameters(index = "1", arity = "0..1", paramLabel = "ARGUMENTS", description = "A JSON object. Default: {}.")
+    @Parameters(
+            index = "1",
+            arity = "0..1",
+            paramLabel = "ARGUMENTS",
+            converter = JsonArgument.class,
+            description = "A JSON object. Default: {}.")
     String arguments = "{}";
 
     @Option(names = "--key", paramLabel = "ID", description = "Names the invocation, so that a resend runs it once.")

@@ -138,7 +138,11 @@ public final class JobCommand {
         @Nullable
         String function;
 
-        @Option(names = "--arguments", paramLabel = "JSON", description = DefiningSubcommand.ARGUMENTS)
+        @Option(
+                names = "--arguments",
+                paramLabel = "JSON",
+                converter = JsonArgument.class,
+                description = DefiningSubcommand.ARGUMENTS)
         @Nullable
         String arguments;
 

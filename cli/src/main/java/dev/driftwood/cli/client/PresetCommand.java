@@ -48,6 +48,7 @@ public final class PresetCommand {
                 index = "3",
                 arity = "0..1",
                 paramLabel = "ARGUMENTS",
+                converter = JsonArgument.class,
                 description = "A JSON object, without source and output.")
         String arguments = "{}";
 

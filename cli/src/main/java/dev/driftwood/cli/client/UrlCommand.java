@@ -24,6 +24,7 @@ public final class UrlCommand implements Runnable {
     @Parameters(
             index = "1",
             paramLabel = "ARGUMENTS",
+            converter = JsonArgument.class,
             description = "A JSON object, with a source and without an output.")
     String arguments;
 

@@ -119,7 +119,7 @@ public final class Json {
     }
 
     /** The text of a body of JSON. Parsers disagree on which of two fields with one name counts, so that is refused. */
-    static String unambiguous(byte[] body) throws RequestFailure {
+    public static String unambiguous(byte[] body) throws RequestFailure {
         String text = wellFormed(body);
         try {
             var _ = MAPPER.reader()
@@ -131,13 +131,14 @@ public final class Json {
         }
     }
 
-    /** The text of a body that is exactly one JSON value in UTF-8. */
+    /** The text of a body that is exactly one JSON value in UTF-8, without a byte order mark. */
     private static String wellFormed(byte[] body) throws RequestFailure {
         try {
             String text = StandardCharsets.UTF_8
                     .newDecoder()
                     .decode(ByteBuffer.wrap(body))
-                    .toString();
+                    .toString()
+                    .replaceFirst("^\uFEFF", "");
             if (MAPPER.readTree(text).isMissingNode()) {
                 throw ErrorCode.MALFORMED_JSON.because("The body holds no JSON value.");
             }

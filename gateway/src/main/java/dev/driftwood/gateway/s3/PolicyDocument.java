@@ -1,7 +1,5 @@
 package dev.driftwood.gateway.s3;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.driftwood.gateway.api.Json;
@@ -35,7 +33,7 @@ final class PolicyDocument {
                         .contains(policy.get("Version").asText())) {
             throw malformed("Its Version must be 2012-10-17.");
         }
-        PublicAccess.Builder access = PublicAccess.newBuilder().setPolicy(new String(body, UTF_8));
+        PublicAccess.Builder access = PublicAccess.newBuilder().setPolicy(Json.unambiguous(body));
         for (JsonNode statement : oneOrMore(policy, "Statement")) {
             add(statement, bucket, access);
         }

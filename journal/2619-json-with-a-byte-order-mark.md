@@ -1,0 +1,9 @@
+# JSON with a byte order mark was refused
+
+**Found by** an outside test of the manual. A file that Notepad or PowerShell had saved got "Unexpected character", as a body and as a command's arguments.
+
+**Cause.** The bytes were decoded before the parser saw them, and it passes over the mark only in bytes.
+
+**Fix.** The one place that decodes a body drops it, and so does the converter of the commands' JSON.
+
+**Tests.** `JsonTest.aByteOrderMarkIsNoPartOfABody` and `JsonArgumentTest`. **Cost.** None.
