@@ -31,9 +31,8 @@ import java.util.stream.IntStream;
  * takes each task's result together with the versions that led to it, from one run, and its commit checks them. A run
  * that is lost or late has changed nothing, so the task is simply run again.
  *
- * <p><b>Why no task has read an older state than an earlier one.</b> Once all have ended, what each but the first has read is read again. If
- * it is all current, they could have run at that moment. Those that are outdated run again, and the same is done from the first of
- * them on. If some are outdated even then, the rest do run in turn.
+ * <p><b>Why no task has read an older state than an earlier one.</b> A task counts once all before it do, if it began after that or what it
+ * has read is still current, so that it could have. Otherwise it runs again, and from then on tasks run one at a time.
  *
  * <p><b>Why it cannot multiply the load.</b> The runs in flight are together allowed no more CPU time than the invocation
  * has left. If one needs more than its share, the rest run one at a time with all that is left, so at most one limit's worth is
@@ -64,6 +63,8 @@ final class ForkJoin {
     private final Predicate<Reads> areOutdated;
     private final int[] losses;
     private int width;
+    private int counted;
+    private int lastBegunInTurn;
     private boolean mustStay;
     private long unallottedCpuNanos;
     private long effectsLeft;
@@ -81,20 +82,6 @@ final class ForkJoin {
         effectsLeft = limits.effects();
     }
 
-    EffectAnswer.Joined run() throws PermanentFailureException, SupersededException {
-        runWaiting();
-        List<Integer> outdated = outdatedAfter(0);
-        if (!outdated.isEmpty()) {
-            runAgain(outdated);
-            outdated = outdatedAfter(outdated.getFirst());
-        }
-        if (!outdated.isEmpty()) {
-            width = 1;
-            runAgain(List.copyOf(ended.tailMap(outdated.getFirst()).keySet()));
-        }
-        return join();
-    }
-
     /** No task counts after the first that has failed. */
     private int lastThatCounts() {
         return ended.entrySet().stream()
@@ -104,29 +91,31 @@ final class ForkJoin {
                 .orElse(losses.length - 1);
     }
 
-    private List<Integer> outdatedAfter(int index) {
-        return ended.headMap(lastThatCounts(), true).entrySet().stream()
-                .filter(task -> task.getKey() > index
-                        && areOutdated.test(task.getValue().getReads()))
-                .map(Map.Entry::getKey)
-                .toList();
+    private void countInOrder() {
+        while (counted <= lastThatCounts() && ended.containsKey(counted)) {
+            if (lastBegunInTurn != counted
+                    && areOutdated.test(ended.get(counted).getReads())) {
+                runAgain(counted);
+            } else {
+                counted++;
+            }
+        }
     }
 
-    /** The function does not pay for the runs that are dropped. Tasks that a dropped failure had cut off are run too. */
-    private void runAgain(List<Integer> tasks) throws PermanentFailureException, SupersededException {
-        for (int index : tasks) {
-            TaskEnding dropped = Objects.requireNonNull(ended.remove(index));
-            unallottedCpuNanos += dropped.getCpuNanos();
-            effectsLeft += dropped.getEffects();
-            resultBytesLeft += dropped.getResult().size();
-        }
-        IntStream.rangeClosed(0, lastThatCounts())
+    /** The function does not pay for a run that is dropped. Tasks that a dropped failure had cut off are run too. */
+    private void runAgain(int outdated) {
+        TaskEnding dropped = Objects.requireNonNull(ended.remove(outdated));
+        unallottedCpuNanos += dropped.getCpuNanos();
+        effectsLeft += dropped.getEffects();
+        resultBytesLeft += dropped.getResult().size();
+        width = 1;
+        IntStream.rangeClosed(outdated, lastThatCounts())
                 .filter(index -> !ended.containsKey(index))
                 .forEach(waiting::add);
-        runWaiting();
+        running.values().forEach(run -> waiting.remove(run.order.getIndex()));
     }
 
-    private void runWaiting() throws PermanentFailureException, SupersededException {
+    EffectAnswer.Joined run() throws PermanentFailureException, SupersededException {
         while (!waiting.isEmpty() || !running.isEmpty()) {
             if (parent.isCancelled()) {
                 throw new SupersededException("it was cancelled while it waited for its tasks");
@@ -146,10 +135,15 @@ final class ForkJoin {
                     lose(run, "it fell silent");
                 }
             }
+            countInOrder();
         }
+        return join();
     }
 
     private void start(int index) {
+        if (index == counted) {
+            lastBegunInTurn = index;
+        }
         int shares = Math.min(width - running.size(), waiting.size() + 1);
         TaskOrder order = copies.newOrder()
                 .setIndex(index)

@@ -29,8 +29,7 @@ class ForkJoinTest {
     @Test
     void aParentThatIsCancelledStartsNoMoreTasks() {
         var copies = new InstantTasks();
-        Attempt parent =
-                Attempt.beginEarly(Request.getDefaultInstance(), new AttemptTrace.Stop("s0", new FunctionProfiles()));
+        Attempt parent = newParent();
         parent.cancelledWhen(() -> copies.started > 0);
         var fork = new ForkJoin(parent, new Effect.Fork(Effect.Fork.MAX_TASKS), Limits.DEFAULT, copies, _ -> false);
 
@@ -42,8 +41,7 @@ class ForkJoinTest {
     @Test
     void aTaskThatKillsItsNodeIsNotSentToAnother() {
         var copies = new SilentTasks();
-        Attempt first =
-                Attempt.beginEarly(Request.getDefaultInstance(), new AttemptTrace.Stop("s0", new FunctionProfiles()));
+        Attempt first = newParent();
         assertThatThrownBy(new ForkJoin(first, new Effect.Fork(1), Limits.DEFAULT, copies, _ -> false)::run)
                 .isInstanceOf(SupersededException.class);
         assertThat(copies.runsThatMayMove).isOne();
@@ -60,8 +58,7 @@ class ForkJoinTest {
     @Test
     void noTaskHasReadAnOlderVersionThanAnEarlierOne() throws Exception {
         var copies = new ReversedTasks();
-        Attempt parent =
-                Attempt.beginEarly(Request.getDefaultInstance(), new AttemptTrace.Stop("s0", new FunctionProfiles()));
+        Attempt parent = newParent();
 
         var joined = new ForkJoin(parent, new Effect.Fork(2 * WIDTH), Limits.DEFAULT, copies, _ -> true).run();
 
@@ -70,6 +67,23 @@ class ForkJoinTest {
                         ((Outcome.Returned) task.outcome()).result().toStringUtf8()))
                 .hasSize(2 * WIDTH)
                 .isSorted();
+    }
+
+    @Test
+    void tasksWhoseInputKeepsChangingRunInTurnOnceThatShows() throws Exception {
+        assertThat(runsOfAHundredTasks(true)).isEqualTo(100 + WIDTH - 1);
+        assertThat(runsOfAHundredTasks(false)).isEqualTo(100);
+    }
+
+    private static Attempt newParent() {
+        return Attempt.beginEarly(Request.getDefaultInstance(), new AttemptTrace.Stop("s0", new FunctionProfiles()));
+    }
+
+    private static int runsOfAHundredTasks(boolean areOutdated) throws Exception {
+        var copies = new InstantTasks();
+        var joined = new ForkJoin(newParent(), new Effect.Fork(100), Limits.DEFAULT, copies, _ -> areOutdated).run();
+        assertThat(joined.tasks()).hasSize(100);
+        return copies.started;
     }
 
     private static final class ReversedTasks extends InstantTasks {
