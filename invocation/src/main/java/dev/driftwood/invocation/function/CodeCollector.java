@@ -92,7 +92,8 @@ final class CodeCollector {
                 .filter(module -> !named.contains(module.name()))
                 .toList();
         List<Entry<FunctionRecord>> deletions = recent.list(FUNCTIONS).stream()
-                .filter(function -> !function.value().hasCode())
+                .filter(function ->
+                        !function.value().hasCode() && !function.value().hasAwaited())
                 .toList();
         noteUnused(Stream.concat(modules.stream(), deletions.stream()).collect(Collectors.toSet()));
 

@@ -155,7 +155,13 @@ public final class Functions {
         var existed = new AtomicBoolean();
         catalog.change(Deadline.after(CHANGE_PATIENCE), transaction -> {
             long version = FunctionCatalog.nextVersion(transaction);
-            existed.compareAndSet(false, live(transaction.get(FUNCTIONS, name)).isPresent());
+            existed.compareAndSet(
+                    false,
+                    transaction
+                            .get(FUNCTIONS, name)
+                            .filter(entry ->
+                                    entry.value().hasCode() || entry.value().hasAwaited())
+                            .isPresent());
             FunctionCatalog.point(
                     transaction,
                     name,

@@ -36,6 +36,23 @@ class CodeCollectorTest implements CodeCollector.CodeObjects {
     private final CodeCollector collector = new CodeCollector(catalog, this, fence -> homes.hashes(fence), () -> nanos);
 
     @Test
+    void theGrantsOfAFunctionThatAwaitsItsCodeAreKeptUntilItIsDeleted() throws HomeUnreachable {
+        var awaiting = FunctionRecord.newBuilder()
+                .setAwaited(Code.getDefaultInstance())
+                .build();
+        change(transaction -> transaction.put(FunctionCatalog.FUNCTIONS, "restored", awaiting));
+
+        collectAfter(Duration.ZERO);
+        collectAfter(CodeCollector.GRACE_FOR_DEPLOYMENTS);
+        assertThat(catalog.lastKnown().list(FunctionCatalog.FUNCTIONS)).hasSize(1);
+
+        delete("restored");
+        collectAfter(Duration.ZERO);
+        collectAfter(CodeCollector.GRACE_FOR_DEPLOYMENTS);
+        assertThat(catalog.lastKnown().list(FunctionCatalog.FUNCTIONS)).isEmpty();
+    }
+
+    @Test
     void aReplacedModuleAndItsObjectsGoOnlyAfterTheGraceAndOnceNoInvocationRunsIt() throws HomeUnreachable {
         deploy("f", "old");
         long kept = deploy("f", "new");
