@@ -6,6 +6,7 @@ import dev.driftwood.store.catalog.Catalog;
 import dev.driftwood.store.object.Condition;
 import dev.driftwood.store.object.Metadata;
 import dev.driftwood.store.object.ObjectName;
+import dev.driftwood.store.object.Original;
 import dev.driftwood.store.object.PutRequest;
 import dev.driftwood.store.object.StoreException;
 import dev.driftwood.store.object.WriteResult;
@@ -19,17 +20,22 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.ReadableByteChannel;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.HexFormat;
+import java.util.Map;
+import java.util.Optional;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Saves the objects of a bucket whose creation a revival has lost, by copying them to the bucket {@code recovered-ID}. That
- * has no policy, so they never come under that of a later bucket with the lost one's name.
+ * has no policy, so they never come under that of a later bucket with the lost one's name. A copy keeps its ETag and its time, and its
+ * version if its shard still can give that out.
  */
 record LostBuckets(ObjectStore store, Catalog catalog, MonotonicClock clock) {
     private static final Logger log = LoggerFactory.getLogger(LostBuckets.class);
     private static final Duration PATIENCE = Duration.ofSeconds(10);
+    private static final int COPIES_COMPARED = 64;
 
     /** Returns whether the object is in that bucket now. Every holder may do this at once, since only the first copy counts. A noncurrent version may be kept twice. */
     boolean recover(String object, Version version) {
@@ -54,11 +60,35 @@ record LostBuckets(ObjectStore store, Catalog catalog, MonotonicClock clock) {
         if (!isCurrent && store.versioning().lastKnown(copy.bucket()) != Versioning.ENABLED) {
             var _ = store.versioning().set(copy.bucket(), true, Deadline.after(clock, PATIENCE));
         }
-        var metadata = new Metadata(version.getContentType(), version.getUserMetadataMap());
+        long number = isCurrent ? version.getNumber() : KeyHistory.firstNumberOf(version);
+        // A key's numbers only rise, and those of the copy's shard may be past this one.
+        return copy(name, version, copy, number) instanceof WriteResult.Written
+                || hasCopy(version, copy)
+                || copy(name, version, copy, 0) instanceof WriteResult.Written
+                || hasCopy(version, copy);
+    }
+
+    private boolean hasCopy(Version version, ObjectName copy) {
+        Deadline deadline = Deadline.after(clock, PATIENCE);
+        return version.getNoncurrentMillis() == 0
+                ? store.open(copy, deadline).isPresent()
+                : store.versioning().before(copy, Long.MAX_VALUE, COPIES_COMPARED, deadline).stream()
+                        .anyMatch(kept -> kept.etag().equals(version.getEtag())
+                                && kept.metadata().user().equals(version.getUserMetadataMap())
+                                && kept.modified().toEpochMilli() == version.getModifiedMillis());
+    }
+
+    /** @param number 0 for the next */
+    private WriteResult copy(ObjectName name, Version version, ObjectName copy, long number) {
+        var request = new PutRequest(
+                copy,
+                new Metadata(version.getContentType(), version.getUserMetadataMap()),
+                version.getNoncurrentMillis() == 0 ? Condition.ABSENT : Condition.ALWAYS,
+                Map::of,
+                Optional.of(new Original(
+                        version.getEtag(), Instant.ofEpochMilli(version.getModifiedMillis()), true, false, number, 0)));
         try (var body = new Body(store.reader(name, KeyHistory.firstNumberOf(version)), version.getSize(), clock)) {
-            WriteResult result = store.put(
-                    new PutRequest(copy, metadata, isCurrent ? Condition.ABSENT : Condition.ALWAYS), body, PATIENCE);
-            return result instanceof WriteResult.Written || result instanceof WriteResult.ConditionFailed;
+            return store.put(request, body, PATIENCE);
         } catch (IOException e) {
             throw new StoreException.Unavailable("cannot read " + name, e);
         }

@@ -25,6 +25,7 @@ import dev.driftwood.store.object.Listing;
 import dev.driftwood.store.object.Metadata;
 import dev.driftwood.store.object.Mutation;
 import dev.driftwood.store.object.ObjectName;
+import dev.driftwood.store.object.ObjectVersion;
 import dev.driftwood.store.object.PutRequest;
 import dev.driftwood.store.object.StoreException;
 import dev.driftwood.store.object.WriteResult;
@@ -34,7 +35,9 @@ import dev.driftwood.store.wire.BucketState;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.nio.channels.Channels;
+import java.nio.file.Files;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -434,6 +437,62 @@ class BucketsTest extends StoreScenario {
         assertThat(c.read(log)).isEqualTo(line.toByteArray());
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aMovedObjectKeepsItsEtagAndTimeAndItsVersionUnlessItsNewShardIsPastThat(boolean isPast) {
+        var log = ObjectName.of("accounts", "log");
+        // The rig's map has no epochs, so only a shard's revival starts the collector.
+        rig.log.leaveAReplicaOfTheShardBehind().run();
+        var before = new ArrayList<ObjectVersion>();
+        writeToABucketWhoseCreationIsLost(log, () -> {
+            outsider.store().write(new Mutation.Append(log, TEXT), deadline());
+            before.add(outsider.store().open(log, deadline()).orElseThrow());
+        });
+        if (isPast) {
+            rig.log.leaveAReplicaOfTheShardBehind().run();
+        }
+
+        a.store().start();
+        eventually().until(() -> !isInTheTable(log));
+
+        ObjectVersion moved = c.store().open(recovered("log"), deadline()).orElseThrow();
+        assertThat(moved.etag()).isEqualTo(before.getFirst().etag());
+        assertThat(moved.modified()).isEqualTo(before.getFirst().modified());
+        assertThat(Long.signum(moved.version() - before.getFirst().version())).isEqualTo(isPast ? 1 : 0);
+    }
+
+    @Test
+    void anUnreadableObjectOfALostBucketIsKeptAndHoldsUpNoOther() throws IOException {
+        var first = ObjectName.of("accounts", "a");
+        var unreadable = ObjectName.of("accounts", "m");
+        var last = ObjectName.of("accounts", "z");
+        writeToABucketWhoseCreationIsLost(first, () -> {
+            var large = ByteString.copyFrom(StoreRig.random(StoreRig.MIB));
+            outsider.store().write(new Mutation.Put(unreadable, large, Metadata.NONE, Condition.ALWAYS), deadline());
+            outsider.store().write(textAt(last), deadline());
+        });
+        for (var holder : List.of(a, b, c)) {
+            eventually().until(() -> holder.files().size() == 1);
+            Files.delete(holder.files().getFirst().toPath());
+        }
+        rig.log.leaveAReplicaOfTheShardBehind().run();
+
+        a.store().start();
+
+        eventually().until(() -> !isInTheTable(first) && !isInTheTable(last));
+        assertThat(c.read(recovered("z"))).isEqualTo(TEXT.toByteArray());
+        assertThat(isInTheTable(unreadable)).isTrue();
+    }
+
+    private ObjectName recovered(String key) {
+        return c.store().buckets(deadline()).stream()
+                .map(Bucket::name)
+                .filter(name -> name.startsWith("recovered-"))
+                .map(name -> ObjectName.of(name, key))
+                .findFirst()
+                .orElseThrow();
+    }
+
     @Test
     void aNodeThatStillBelievesInALostBucketAddsNothingBehindTheCollector() {
         var log = ObjectName.of("accounts", "log");
@@ -648,12 +707,17 @@ class BucketsTest extends StoreScenario {
 
     /** Only the outsider and the map's group hear of the bucket. Then the one is cut off, and the other is revived. */
     private void writeToABucketWhoseCreationIsLost(ObjectName name) {
+        writeToABucketWhoseCreationIsLost(name, () -> {});
+    }
+
+    private void writeToABucketWhoseCreationIsLost(ObjectName name, Runnable moreWrites) {
         Runnable revival = rig.log.leaveAReplicaOfTheMapBehind();
         outsider.groups()
                 .intercept((to, machine, _) -> failIf(machine.equals(CatalogMachine.ID) && !to.equals(GroupId.MAP)));
         assertThatThrownBy(() -> outsider.store().createBucket(name.bucket(), Deadline.after(Duration.ofSeconds(2))))
                 .isInstanceOf(StoreException.OutcomeUnknown.class);
         assertThat(outsider.store().write(textAt(name), deadline())).isInstanceOf(WriteResult.Written.class);
+        moreWrites.run();
         outsider.groups().intercept((_, _, _) -> failIf(true));
         revival.run();
     }

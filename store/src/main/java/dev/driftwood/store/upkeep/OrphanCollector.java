@@ -122,7 +122,8 @@ final class OrphanCollector implements PeriodicTask.Round {
     private boolean deleteOrphans(ShardId shard, Batch batch) throws GroupFailure {
         var sightings = new HashMap<String, BucketSighting>();
         Several.Builder deletes = Several.newBuilder();
-        batch.suspects().kept().forEach(suspect -> {
+        // The oldest of a key come first, so that their copies are in the same order.
+        batch.suspects().kept().reversed().forEach(suspect -> {
             String name = suspect.name();
             Version version = suspect.version();
             if (version.getBucketId() == 0) {
