@@ -247,7 +247,7 @@ public final class RatisGroups implements Groups, AutoCloseable {
 
     @Override
     public RevivalPlan revive(Revival.Request request, Deadline deadline) throws NotApplied, OutcomeUnknown {
-        return new Revival(host.transport(), host.maps()).run(request, deadline);
+        return new Revival(host.transport(), host.maps(), InstantSource.system()).run(request, deadline);
     }
 
     @Override

@@ -27,6 +27,7 @@ import dev.driftwood.replication.wire.RevivalRecord;
 import dev.driftwood.replication.wire.RollCall;
 import dev.driftwood.replication.wire.RollCallReply;
 import java.security.SecureRandom;
+import java.time.InstantSource;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.HashSet;
@@ -58,7 +59,7 @@ import java.util.stream.Collectors;
  * no copy changes any more. No copy is deleted until its group is whole again, so a revival that is cut short anywhere can be
  * repeated, and finds all that this one did. Any two revivals at once need the same nodes, which obey only the later.
  */
-public record Revival(Transport transport, MapCache maps) {
+public record Revival(Transport transport, MapCache maps, InstantSource time) {
     public static final Rpc<RollCall, RollCallReply> ROLL_CALL =
             Rpc.of("revival.roll-call", TrafficClass.CONTROL, RollCall.parser(), RollCallReply.parser());
     public static final Rpc<Empty, NodeInventory> INVENTORY =
@@ -81,7 +82,8 @@ public record Revival(Transport transport, MapCache maps) {
     public RevivalPlan run(Request request, Deadline deadline) throws NotApplied, OutcomeUnknown {
         RevivalParticipants attendance = RevivalParticipants.take(transport, maps, request.goneForGood(), deadline);
         RevivalSurvey survey = survey(attendance, INVENTORY, _ -> Empty.getDefaultInstance(), deadline);
-        RevivalPlan plan = verifiedPlan(survey, survey.nextEpoch(), attendance, request.mayBeEmpty(), deadline);
+        RevivalPlan plan =
+                verifiedPlan(survey, survey.nextEpoch(time.instant()), attendance, request.mayBeEmpty(), deadline);
         List<NodeId> untrusted = plan.steps().stream()
                 .map(RevivalPlan.Step::heir)
                 .filter(heir -> !isExcused(heir, survey, plan))

@@ -9,6 +9,7 @@ import dev.driftwood.replication.map.Role;
 import dev.driftwood.replication.ratis.PriorIncarnation;
 import dev.driftwood.replication.wire.NodeInventory;
 import dev.driftwood.replication.witness.LogPosition;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
@@ -66,7 +67,7 @@ final class RevivalSurvey {
      * Later than any that these nodes know of. Two revivals that know nothing of each other have asked different nodes,
      * so the first storage node that answers picks the lane.
      */
-    RecoveryEpoch nextEpoch() {
+    RecoveryEpoch nextEpoch(Instant now) {
         int latest = Stream.of(
                         nodes.values().stream().map(NodeInventory::getEpoch),
                         copies().map(GroupCopy::epoch),
@@ -86,7 +87,7 @@ final class RevivalSurvey {
                 .or(() -> storage.stream().filter(this::hasSuccessor).findFirst())
                 .map(storage::indexOf)
                 .orElse(0);
-        return new RecoveryEpoch(latest).next(lane);
+        return new RecoveryEpoch(latest).next(lane, now);
     }
 
     /**

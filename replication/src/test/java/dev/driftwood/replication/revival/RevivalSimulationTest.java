@@ -16,6 +16,7 @@ import dev.driftwood.replication.revival.SimulatedDisks.Log;
 import dev.driftwood.replication.state.SplitState;
 import dev.driftwood.replication.wire.Applied;
 import dev.driftwood.replication.witness.LogPosition;
+import java.time.Instant;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -29,6 +30,7 @@ import org.junit.jupiter.api.Test;
 
 /** The real planner, on seeded histories of writes, moves, splits, lost disks, and revivals that are cut short. */
 class RevivalSimulationTest {
+    private static final Instant NOW = Instant.parse("2027-01-01T00:00:00Z");
     private static final int SEEDS = Integer.getInteger("simulation.seeds", 2000);
     private static final int DISASTERS = 3;
 
@@ -54,9 +56,9 @@ class RevivalSimulationTest {
             List<NodeId> nodes = cluster.shuffled(cluster.disks.keySet());
             int cut = cluster.random.nextInt(1, nodes.size());
 
-            assertThat(cluster.survey(nodes.subList(0, cut)).nextEpoch())
+            assertThat(cluster.survey(nodes.subList(0, cut)).nextEpoch(NOW))
                     .isNotEqualTo(
-                            cluster.survey(nodes.subList(cut, nodes.size())).nextEpoch());
+                            cluster.survey(nodes.subList(cut, nodes.size())).nextEpoch(NOW));
         }
     }
 
@@ -70,7 +72,7 @@ class RevivalSimulationTest {
                 fence(
                         cluster.shuffled(cluster.disks.values()).getFirst(),
                         cluster.shuffled(cluster.heads.keySet()).getFirst(),
-                        cluster.survey(cluster.disks.keySet()).nextEpoch());
+                        cluster.survey(cluster.disks.keySet()).nextEpoch(NOW));
             }
             boolean isDone = false;
             while (!isDone) {
@@ -86,7 +88,7 @@ class RevivalSimulationTest {
     /** Returns false if it was cut short. */
     private boolean revive(SimulatedDisks cluster) {
         RevivalSurvey survey = cluster.survey(cluster.disks.keySet());
-        RecoveryEpoch epoch = survey.nextEpoch();
+        RecoveryEpoch epoch = survey.nextEpoch(NOW);
         cluster.disks.values().forEach(disk -> assertThat(epoch.number()).isGreaterThan(disk.epoch));
         RevivalPlan cautious = RevivalPlanner.plan(survey, epoch, Set.of(), Set.of(), Set.of());
         assertThat(cautious.steps()).allMatch(step -> step.source().isPresent());
