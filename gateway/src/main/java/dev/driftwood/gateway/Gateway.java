@@ -140,7 +140,12 @@ public final class Gateway implements AutoCloseable {
                                         settings.credentials(),
                                         surveys)
                                 .endpoints(),
-                        new RevivalEndpoints(node.groups(), node.maps(), MonotonicClock.SYSTEM).endpoints(),
+                        new RevivalEndpoints(
+                                        node.groups(),
+                                        node.maps(),
+                                        node.functions().invocations(),
+                                        MonotonicClock.SYSTEM)
+                                .endpoints(),
                         new NodeEndpoints(node.readiness(), node.scrapeMetrics(), node.functions()::usePlacement)
                                 .endpoints(),
                         new KeyEndpoints(keys, settings.credentials()).endpoints(),

@@ -20,6 +20,7 @@ import dev.driftwood.invocation.home.HomeClient;
 import dev.driftwood.invocation.home.InvocationRecovery;
 import dev.driftwood.invocation.home.LostWriteAudit;
 import dev.driftwood.invocation.home.RecordRetention;
+import dev.driftwood.invocation.home.RevivedHomeSurvey;
 import dev.driftwood.invocation.home.RoundRecovery;
 import dev.driftwood.invocation.home.RoundStates;
 import dev.driftwood.invocation.home.v37.V37Closing;
@@ -125,6 +126,7 @@ public final class InvocationService implements AutoCloseable {
     private final FunctionService functions;
     private final Invocations invocations;
     private final PeriodicTask audits;
+    private final PeriodicTask surveys;
     private final Renditions renditions;
     private final StartUpPreloader warmUp;
     private final SlowStart slowStart;
@@ -230,9 +232,25 @@ public final class InvocationService implements AutoCloseable {
         var ranks = new RankClock(clock, Instant.now());
         rankGossip = new RankClockGossip(ranks, transport, () -> peersOf(cluster), clock);
         var lostWrites = new LostWriteAudit(
-                cluster.groups()::replicas, cluster.maps()::current, cluster.store()::isLostInARevival, homes, clock);
+                cluster.groups()::replicas,
+                cluster.maps()::current,
+                cluster.store()::isLostInARevival,
+                cluster.store().commits(),
+                homes,
+                clock);
         audits = new PeriodicTask("lost-writes", LostWriteAudit.INTERVAL, lostWrites);
         audits.start();
+        surveys = new PeriodicTask(
+                "revived-homes",
+                RevivedHomeSurvey.INTERVAL,
+                new RevivedHomeSurvey(
+                        cluster.groups()::replicas,
+                        cluster.maps()::current,
+                        cluster.store().commits(),
+                        homes,
+                        clock,
+                        Thread::startVirtualThread));
+        surveys.start();
         invocations = new Invocations(
                 new SendAdmission(
                         transport.self(),
@@ -405,6 +423,7 @@ public final class InvocationService implements AutoCloseable {
     public void close() {
         ticker.close();
         audits.close();
+        surveys.close();
         renditions.close();
         attemptHeartbeats.cancelAll();
         functions.close();

@@ -1,15 +1,23 @@
 package dev.driftwood.invocation;
 
+import dev.driftwood.base.Deadline;
 import dev.driftwood.invocation.InvocationReply.Reason;
 import dev.driftwood.invocation.home.HomeClient;
 import dev.driftwood.invocation.home.HomeUnreachable;
 import dev.driftwood.invocation.home.InvocationIds;
+import dev.driftwood.invocation.home.LostWriteAudit;
 import dev.driftwood.invocation.home.RequestDigests;
 import dev.driftwood.invocation.host.ResendThrottle;
 import dev.driftwood.invocation.wire.Entry;
 import dev.driftwood.invocation.wire.Origin;
 import dev.driftwood.replication.liveness.ShardCircuitBreaker;
+import dev.driftwood.replication.map.ClusterMap;
+import dev.driftwood.replication.map.Shard;
+import dev.driftwood.replication.map.ShardId;
+import dev.driftwood.store.object.StoreException;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Optional;
 import java.util.function.UnaryOperator;
 
@@ -75,9 +83,23 @@ public final class Invocations {
         return admission.admitBackground(function);
     }
 
-    /** The invocation's record, if any send of the id has been accepted. */
+    /**
+     * The invocation's record, if any send of the id has been accepted.
+     *
+     * @throws StoreException if a revived shard does not say whether it has the writes
+     */
     public Optional<InvocationRecord> find(String id) throws HomeUnreachable {
         return homes.find(id).map(audit).map(InvocationRecord::of);
+    }
+
+    /** Waits for each home to list its calls that revivals have cost writes or a record. Returns those that have yet to. */
+    public List<ShardId> awaitAudits(ClusterMap map, Deadline deadline) {
+        List<ShardId> left =
+                new ArrayList<>(map.shards().stream().map(Shard::id).toList());
+        do {
+            left.removeIf(home -> homes.isAudited(home, map, deadline.atMost(LostWriteAudit.INTERVAL)));
+        } while (!left.isEmpty() && deadline.pause(LostWriteAudit.INTERVAL.dividedBy(4)));
+        return left;
     }
 
     public InvocationIdGenerator newIds() {
@@ -86,8 +108,7 @@ public final class Invocations {
 
     private InvocationReply submit(SendAdmission.Permit permit, Duration wait) throws HomeUnreachable {
         return switch (submitter.submit(permit, wait)) {
-            case Submitter.Result.Recorded(var entry) ->
-                new InvocationReply.Accepted(InvocationRecord.of(audit.apply(entry)));
+            case Submitter.Result.Recorded(var entry) -> replyWith(entry);
             case Submitter.Result.Denied(var why) -> refuse(Reason.CONFLICT, why);
             case Submitter.Result.Withdrawn(var obstacle) -> {
                 SendAdmission.Rejected rejected = admission.rejectFor(permit.request(), obstacle);
@@ -100,7 +121,15 @@ public final class Invocations {
         var digest = RequestDigests.ofRequest(request.function(), request.arguments());
         return homes.find(request.id())
                 .filter(entry -> entry.getRequestDigest().equals(digest))
-                .map(entry -> new InvocationReply.Accepted(InvocationRecord.of(audit.apply(entry))));
+                .map(this::replyWith);
+    }
+
+    private InvocationReply replyWith(Entry entry) {
+        try {
+            return new InvocationReply.Accepted(InvocationRecord.of(audit.apply(entry)));
+        } catch (StoreException silence) {
+            return new InvocationReply.Unknown(String.valueOf(silence.getMessage()));
+        }
     }
 
     private InvocationReply refuse(Reason reason, String message) {

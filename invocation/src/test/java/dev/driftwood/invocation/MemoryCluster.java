@@ -27,9 +27,11 @@ import dev.driftwood.store.commit.ShardPort;
 import dev.driftwood.store.commit.StagedRowResolver;
 import dev.driftwood.store.object.ObjectName;
 import dev.driftwood.store.wire.Applied;
+import dev.driftwood.store.wire.ListReceipts;
 import dev.driftwood.store.wire.Locate;
 import dev.driftwood.store.wire.Located;
 import dev.driftwood.store.wire.Query;
+import dev.driftwood.store.wire.ReceiptPage;
 import dev.driftwood.store.wire.Version;
 import java.lang.reflect.Proxy;
 import java.time.Duration;
@@ -152,6 +154,15 @@ public final class MemoryCluster implements GroupCalls, ShardPort {
                         SimulatedShards.OBJECTS,
                         Query.newBuilder().setLocate(locate).build().toByteString(),
                         Located.parser());
+    }
+
+    @Override
+    public ReceiptPage listReceipts(KeyHash key, ListReceipts query, Deadline deadline) {
+        return shards.of(key)
+                .query(
+                        SimulatedShards.OBJECTS,
+                        Query.newBuilder().setReceipts(query).build().toByteString(),
+                        ReceiptPage.parser());
     }
 
     @Override

@@ -28,18 +28,22 @@ public final class InvocationsCommand extends ConnectedCommand {
                 "/v1/invocations?state=failed&function=" + NodeClient.escape(function) + "&",
                 "invocations");
         output.print(reply, () -> {
-            var table = new Table("SENT", "FUNCTION", "CALLER", "CODE", "ID", "ARGUMENTS");
-            for (JsonNode record : reply.path("invocations")) {
-                table.add(
-                        record.path("sent").asText(),
-                        record.path("function").asText(),
-                        record.path("access_key").asText("owner"),
-                        record.at("/error/code").asText(),
-                        record.path("id").asText(),
-                        record.path("arguments"));
-            }
-            table.print();
+            print(reply.path("invocations"));
             PagedListing.warnIfIncomplete(reply);
         });
+    }
+
+    static void print(Iterable<JsonNode> failures) {
+        var table = new Table("SENT", "FUNCTION", "CALLER", "CODE", "ID", "ARGUMENTS");
+        for (JsonNode record : failures) {
+            table.add(
+                    record.path("sent").asText(),
+                    record.path("function").asText(),
+                    record.path("access_key").asText("owner"),
+                    record.at("/error/code").asText(),
+                    record.path("id").asText(),
+                    record.path("arguments"));
+        }
+        table.print();
     }
 }

@@ -3,9 +3,13 @@ package dev.driftwood.cli.client;
 import static java.util.stream.Collectors.joining;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.driftwood.cli.Output;
 import dev.driftwood.cli.Table;
 import dev.driftwood.client.NodeClient;
+import dev.driftwood.client.RequestException;
+import dev.driftwood.tooling.CommandException;
 import java.net.URLEncoder;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
@@ -25,6 +29,8 @@ import picocli.CommandLine.Option;
             "  ./driftwood revive --gone-for-good s1,s2"
         })
 public final class ReviveCommand implements Runnable {
+    private static final int MAX_FAILURES_SEARCHED = 1000;
+
     @Option(
             names = "--gone-for-good",
             split = ",",
@@ -60,14 +66,45 @@ public final class ReviveCommand implements Runnable {
         if (!output.isJson()) {
             printPlan(plan);
         }
-        JsonNode done = ask(false);
-        String revived = listed(done.path("revived"));
-        output.print(
-                done,
-                revived.isEmpty()
-                        ? "Nothing was revived."
-                        : "Revived " + revived + ". Each has one copy until it is repaired."
-                                + "\nCalls that have lost some of their writes will be listed as writes_lost by ./driftwood invocations --failed.");
+        var done = (ObjectNode) ask(false);
+        if (done.path("revived").isEmpty()) {
+            output.print(done, "Nothing was revived.");
+            return;
+        }
+        if (!output.isJson()) {
+            System.out.println("Revived " + listed(done.path("revived")) + ". Each has one copy until it is repaired.");
+        }
+        ArrayNode harmed = done.putArray("writes_lost");
+        boolean isComplete =
+                findHarmedCalls(harmed) && done.path("still_checking").isEmpty();
+        output.print(done, () -> {
+            if (!harmed.isEmpty()) {
+                System.out.println(
+                        "These calls have lost writes or their results. Each one's record lists the writes that are left.");
+                InvocationsCommand.print(harmed);
+            }
+        });
+        if (!isComplete) {
+            System.err.println(
+                    "More calls may have lost writes. ./driftwood invocations --failed will list them as writes_lost.");
+        }
+    }
+
+    /** Returns whether it has seen every failure. The revival has succeeded even if they cannot be listed. */
+    private boolean findHarmedCalls(ArrayNode harmed) {
+        var listing = new PagedListing();
+        listing.limit = MAX_FAILURES_SEARCHED;
+        try {
+            JsonNode failures = listing.fetch(connection, "/v1/invocations?state=failed&", "invocations");
+            failures.path("invocations")
+                    .valueStream()
+                    .filter(record -> record.at("/error/code").asText().equals("writes_lost"))
+                    .forEach(harmed::add);
+            return !failures.hasNonNull("next")
+                    && failures.path("unreachable_shards").asInt() == 0;
+        } catch (CommandException | RequestException _) {
+            return false;
+        }
     }
 
     private JsonNode ask(boolean onlyThePlan) {

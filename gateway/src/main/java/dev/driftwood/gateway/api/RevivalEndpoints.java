@@ -7,6 +7,7 @@ import dev.driftwood.gateway.http.RequestFailure;
 import dev.driftwood.gateway.http.RequestTarget;
 import dev.driftwood.gateway.http.Response;
 import dev.driftwood.gateway.route.AcceptedInputs;
+import dev.driftwood.invocation.Invocations;
 import dev.driftwood.replication.Groups;
 import dev.driftwood.replication.NotApplied;
 import dev.driftwood.replication.OutcomeUnknown;
@@ -25,8 +26,9 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** For operators: the plan of a revival, and carrying it out. */
-public record RevivalEndpoints(Groups groups, MapCache maps, MonotonicClock clock) {
+public record RevivalEndpoints(Groups groups, MapCache maps, Invocations invocations, MonotonicClock clock) {
     private static final Duration WAIT = Duration.ofSeconds(25);
+    private static final Duration WAIT_FOR_AUDITS = Duration.ofSeconds(15);
     private static final AcceptedInputs OPTIONS = AcceptedInputs.NONE.withParameters("dry_run", "empty");
 
     /** @param folder where the copy is in that node's data folder. Null if the group begins empty */
@@ -35,12 +37,14 @@ public record RevivalEndpoints(Groups groups, MapCache maps, MonotonicClock cloc
     /** @param isUsed no sound copy could take its place */
     record DamagedCopy(String group, String node, String folder, long lastEntry, boolean isUsed) {}
 
+    /** @param stillChecking the shards that have yet to list their calls that have lost writes */
     record Plan(
             List<String> revived,
             List<Step> steps,
             List<String> banned,
             List<String> withoutCopy,
-            List<DamagedCopy> damaged) {}
+            List<DamagedCopy> damaged,
+            List<String> stillChecking) {}
 
     public List<Endpoint> endpoints() {
         return List.of(
@@ -61,19 +65,22 @@ public record RevivalEndpoints(Groups groups, MapCache maps, MonotonicClock cloc
             throw ErrorCode.INVALID_ARGUMENT.because("dry_run is true or false.");
         }
         var request = new Revival.Request(Set.copyOf(split(call.variable())), mayBeEmpty, dryRun.contains("true"));
-        RevivalPlan plan = run(request);
+        Deadline deadline = Deadline.after(clock, WAIT);
+        RevivalPlan plan = run(request, deadline);
         if (!request.isDryRun() && !plan.withoutCopy().isEmpty()) {
             throw ErrorCode.NO_COPY_LEFT.because(
                     ("Revived %s. No copy is left of %s, whose keys get 503. If a disk that held one turns up, start its node"
                                     + " and ask again. Otherwise name them to --empty, which gives up all their data.")
                             .formatted(plan.revived(), plan.withoutCopy()));
         }
-        return Json.response(200, describe(plan, request.isDryRun()));
+        List<ShardId> stillChecking = request.isDryRun() || plan.steps().isEmpty()
+                ? List.of()
+                : invocations.awaitAudits(maps.current(), deadline.atMost(WAIT_FOR_AUDITS));
+        return Json.response(200, describe(plan, request.isDryRun(), stillChecking));
     }
 
-    private RevivalPlan run(Revival.Request request) throws RequestFailure {
+    private RevivalPlan run(Revival.Request request, Deadline deadline) throws RequestFailure {
         try {
-            Deadline deadline = Deadline.after(clock, WAIT);
             RevivalPlan plan = groups.revive(request, deadline);
             if (!request.isDryRun() && plan.withoutCopy().isEmpty()) {
                 awaitService(plan, deadline);
@@ -102,7 +109,7 @@ public record RevivalEndpoints(Groups groups, MapCache maps, MonotonicClock cloc
         }
     }
 
-    private static Plan describe(RevivalPlan plan, boolean isDryRun) {
+    private static Plan describe(RevivalPlan plan, boolean isDryRun, List<ShardId> stillChecking) {
         List<Step> steps = plan.steps().stream()
                 .sorted(Comparator.comparingInt(step -> step.group().value()))
                 .map(step -> new Step(
@@ -124,7 +131,8 @@ public record RevivalEndpoints(Groups groups, MapCache maps, MonotonicClock cloc
                                 copy.end().index(),
                                 plan.sources().anyMatch(copy::equals)))
                         .sorted(Comparator.comparing(DamagedCopy::group).thenComparing(DamagedCopy::node))
-                        .toList());
+                        .toList(),
+                print(stillChecking));
     }
 
     private static GroupId groupNamed(String name) throws RequestFailure {

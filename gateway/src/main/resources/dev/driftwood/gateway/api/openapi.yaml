@@ -1122,7 +1122,7 @@ components:
           schema:
             type: object
             additionalProperties: false
-            required: [revived, steps, banned, without_copy, damaged]
+            required: [revived, steps, banned, without_copy, damaged, still_checking]
             properties:
               revived: {type: array, items: {type: string}}
               steps:
@@ -1138,6 +1138,7 @@ components:
                     loses: {type: string}
               banned: {type: array, items: {type: string}}
               without_copy: {type: array, items: {type: string}}
+              still_checking: {type: array, items: {type: string}, description: Shards that have yet to list their calls that have lost writes}
               damaged:
                 type: array
                 description: Copies that failed their check

@@ -5,6 +5,7 @@ import dev.driftwood.base.Deadline;
 import dev.driftwood.base.MonotonicClock;
 import dev.driftwood.invocation.home.HomeUnreachable;
 import dev.driftwood.invocation.home.InvocationIds;
+import dev.driftwood.invocation.home.RecordRetention;
 import dev.driftwood.invocation.wire.AppliedWrite;
 import dev.driftwood.invocation.wire.Command;
 import dev.driftwood.invocation.wire.CommitRound;
@@ -20,11 +21,13 @@ import dev.driftwood.store.commit.ChangeSet;
 import dev.driftwood.store.commit.CommitResult;
 import dev.driftwood.store.commit.KeyEdit;
 import dev.driftwood.store.commit.PreparedChanges;
+import dev.driftwood.store.commit.ReceiptOrder;
 import dev.driftwood.store.commit.Round;
 import dev.driftwood.store.object.ObjectName;
 import dev.driftwood.store.object.StoreException;
 import dev.driftwood.store.object.WriteResult;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -163,12 +166,12 @@ record RunCommit(
         try {
             result = decideAtKey(round, deciding, plan);
         } catch (StoreException.DiskFull full) {
-            Optional<WriteResult.Written> written = store.commits().settle(round, deciding, plan.getMark(), deadline());
+            var written = store.commits().settleRound(round, deciding, prepared.names(), plan.getMark(), deadline());
             if (written.isEmpty()) {
                 abort(round, Optional.empty());
                 throw full;
             }
-            result = new CommitResult.Applied(Map.of(deciding, written.get()));
+            result = new CommitResult.Applied(written.get());
         }
         if (result instanceof CommitResult.Applied(var writes)) {
             return finish(round, direct, writes);
@@ -201,14 +204,22 @@ record RunCommit(
 
     /** Home's own keys are staged with the plan, if there are keys to stage. */
     private Verdict plan(CommitRound round) throws HomeUnreachable {
-        Command.Plan.Builder command =
-                Command.Plan.newBuilder().setNonce(nonces.getAsLong()).setRound(round);
+        // A trigger has to act once however briefly records are kept.
+        Duration least = attempt.request().hasOrigin() ? RecordRetention.DEFAULT.length() : Duration.ZERO;
+        Duration receiptLife =
+                Collections.max(List.of(least, steps.homes().retention().length()));
+        Command.Plan.Builder command = Command.Plan.newBuilder()
+                .setNonce(nonces.getAsLong())
+                .setRound(round)
+                .setReceiptLifeMillis(receiptLife.toMillis());
         if (needsRows()) {
             prepared.forPlanAt(home())
                     .filter(change -> round.getSerializedSize() + change.size() <= MAX_STEP_BYTES)
                     .ifPresent(command::setChange);
         }
-        return steps.plan(attempt, command.build());
+        Verdict plan = steps.plan(attempt, command.build());
+        prepared.leaveReceipts(new ReceiptOrder(plan.getReceiptLabel(), receiptLife));
+        return plan;
     }
 
     private static Optional<ByteString> answerOfHome(Verdict plan) {

@@ -11,10 +11,12 @@ import dev.driftwood.invocation.wire.PlannedKey;
 import dev.driftwood.invocation.wire.Verdict;
 import dev.driftwood.replication.ApplyContext;
 import dev.driftwood.replication.Table;
+import dev.driftwood.store.commit.ReceiptOrder;
 import dev.driftwood.store.commit.Round;
 import dev.driftwood.store.commit.RoundHomes;
 import dev.driftwood.store.object.ObjectName;
 import dev.driftwood.store.shard.HomeShardChanges;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
@@ -54,7 +56,7 @@ import java.util.stream.Stream;
  *       refuse them. Sequence numbers are never reused, not even when an id is.
  * </ol>
  *
- * No clock is part of this argument.
+ * No clock is part of this argument. It takes for granted that no shard forgets: {@link RevivalLedger} has the rules for a home that has.
  */
 final class CommitLedger {
     private static final Verdict DENIED = Verdict.getDefaultInstance();
@@ -126,9 +128,14 @@ final class CommitLedger {
                 .setGranted(true)
                 .setRound(planned.getRounds() - 1)
                 .setMark(mark);
+        Optional<ReceiptOrder> receipts = Optional.of(Duration.ofMillis(plan.getReceiptLifeMillis()))
+                .filter(Duration::isPositive)
+                .map(life -> new ReceiptOrder(RevivalLedger.labelOf(planned), life));
+        receipts.ifPresent(order -> verdict.setReceiptLabel(order.label()));
         if (!plan.getChange().isEmpty() && planned.getRound().getPhase() != Phase.COMMITTED) {
-            verdict.setStoreAnswer(HomeShardChanges.stage(lastRoundOf(planned), mark, plan.getChange(), table, context)
-                    .encoded());
+            verdict.setStoreAnswer(
+                    HomeShardChanges.stage(lastRoundOf(planned), mark, plan.getChange(), receipts, table, context)
+                            .encoded());
         }
         return verdict.build();
     }
@@ -176,7 +183,12 @@ final class CommitLedger {
                 .boxed()
                 .flatMap(i -> reported(round.getKeys(i), finish.getVersions(i), finish.getSizes(i)))
                 .toList();
-        return conclude(entry, round.getEnding(), writes);
+        long due = round.getKeysList().stream()
+                .filter(key -> key.getReport() != PlannedKey.Report.NOTHING)
+                .count();
+        boolean isSuccess = writes.size() == due || table.isCommandFromV40OrEarlier();
+        return conclude(
+                entry, isSuccess ? round.getEnding() : LostWriteAudit.withWritesLost(round.getEnding()), writes);
     }
 
     static Round lastRoundOf(Entry entry) {
@@ -202,7 +214,7 @@ final class CommitLedger {
                 : Stream.of((key.getReport() == PlannedKey.Report.VERSION ? write : write.setSize(size)).build());
     }
 
-    private Verdict conclude(Entry entry, Ending ending, List<AppliedWrite> writes) {
+    Verdict conclude(Entry entry, Ending ending, List<AppliedWrite> writes) {
         Entry ended = entries.end(entry, ending, writes);
         if (new TriggerDeliveries(table).end(entry, ended)) {
             NoticeMachine.queue(table, ended);

@@ -9,6 +9,7 @@ import dev.driftwood.continuation.RunSupervisor;
 import dev.driftwood.invocation.wire.Blocked;
 import dev.driftwood.invocation.wire.Command;
 import dev.driftwood.invocation.wire.CommitRound;
+import dev.driftwood.invocation.wire.Counters;
 import dev.driftwood.invocation.wire.Ending;
 import dev.driftwood.invocation.wire.Entry;
 import dev.driftwood.invocation.wire.FirstStep;
@@ -77,7 +78,7 @@ public final class HomeClient {
         this.retention = retention;
     }
 
-    RecordRetention retention() {
+    public RecordRetention retention() {
         return retention;
     }
 
@@ -253,12 +254,36 @@ public final class HomeClient {
         return commit(number, Command.newBuilder().setEnd(failure), InvocationDeadline.SLOWEST_COMMIT);
     }
 
-    Verdict noteLostWrites(InvocationNumber number, List<String> keys) throws HomeUnreachable {
-        return commit(
-                number,
-                Command.newBuilder()
-                        .setLostWrites(Command.LostWrites.newBuilder().addAllKeys(keys)),
-                CALL_PATIENCE);
+    Verdict noteLostWrites(InvocationNumber number, Command.LostWrites.Builder loss) throws HomeUnreachable {
+        return propose(number, Command.newBuilder().setLostWrites(loss));
+    }
+
+    void restore(Command.Restore restore) throws HomeUnreachable {
+        KeyHash home = InvocationNumber.of(LedgerTable.parse(Entry.parser(), restore.getLabel()))
+                .home();
+        var _ = commit(home, Command.newBuilder().setRestore(restore));
+    }
+
+    void endSurvey(ShardId home, int revival) throws HomeUnreachable {
+        boolean hasMore = true;
+        while (hasMore) {
+            hasMore = commit(home, Command.newBuilder().setEndSurvey(revival)).getGranted();
+        }
+    }
+
+    void noteAudit(ShardId home, long revivals) throws HomeUnreachable {
+        var _ = commit(home, Command.newBuilder().setAuditedRevivals(revivals));
+    }
+
+    /** Whether the home says that its index of failures has every call that has lost writes in this map's revivals. */
+    public boolean isAudited(ShardId home, ClusterMap map, Deadline deadline) {
+        try {
+            ByteString counters = groups.query(home, HomeMachine.ID, HomeMachine.COUNTERS, deadline);
+            return LedgerTable.parse(Counters.parser(), counters).getAuditedRevivals()
+                    >= LostWriteAudit.revivalsIn(map);
+        } catch (NotApplied _) {
+            return false;
+        }
     }
 
     private static InvocationNumber numberOf(Round round) {
@@ -339,8 +364,12 @@ public final class HomeClient {
         }
     }
 
-    private static Verdict verdict(ByteString bytes) {
-        return LedgerTable.parse(Verdict.parser(), bytes);
+    private static Verdict verdict(ByteString bytes) throws NotApplied {
+        Verdict verdict = LedgerTable.parse(Verdict.parser(), bytes);
+        if (verdict.getAwaitsSurvey()) {
+            throw new NotApplied("it was revived, and must first hear from every shard what earlier calls wrote");
+        }
+        return verdict;
     }
 
     private static Optional<Entry> entryOf(Verdict verdict) {

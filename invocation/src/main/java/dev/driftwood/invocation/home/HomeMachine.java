@@ -21,6 +21,7 @@ import java.util.Optional;
  *
  * <pre>
  *   id                                        its entry
+ *   0xfb                                      the Counters
  *   0xfc | FailureQuery                       a page of the failed invocations
  *   0xfd | series:8 | sequence:8 | round:4    the name of that round's state
  *   0xfe | bytes:4 | id                       its entry, or only its size if that is more
@@ -29,6 +30,7 @@ import java.util.Optional;
  */
 public class HomeMachine implements ReplicatedMachine {
     public static final MachineId ID = new MachineId(3);
+    static final ByteString COUNTERS = ByteString.fromHex("fb");
     static final ByteString MODULES_IN_USE = ByteString.fromHex("ff");
 
     private static final byte ROUND = (byte) 0xfd;
@@ -102,6 +104,8 @@ public class HomeMachine implements ReplicatedMachine {
                     .setLastFence(new LedgerTable(state).counters().getLastFence())
                     .build()
                     .toByteString();
+        } else if (query.equals(COUNTERS)) {
+            return new LedgerTable(state).counters().toByteString();
         } else if (query.startsWith(FailureIndex.QUERY)) {
             return FailureIndex.search(state, query, context.range()).toByteString();
         } else if (!query.isEmpty() && query.byteAt(0) == ROUND) {
@@ -115,6 +119,9 @@ public class HomeMachine implements ReplicatedMachine {
         boolean isLimited = !query.isEmpty() && query.byteAt(0) == LIMITED;
         int mostBytes = isLimited ? query.substring(1).asReadOnlyByteBuffer().getInt() : Integer.MAX_VALUE;
         ByteString id = query.substring(isLimited ? LIMIT_BYTES : 0);
+        if (!new LedgerTable(state).isSureOf(id.toStringUtf8(), context)) {
+            return InvocationLedger.AWAITS_SURVEY.toByteString();
+        }
         Verdict.Builder verdict = Verdict.newBuilder();
         new LedgerTable(state)
                 .named(id.toStringUtf8())

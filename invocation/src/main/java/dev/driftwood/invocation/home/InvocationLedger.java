@@ -1,9 +1,7 @@
 package dev.driftwood.invocation.home;
 
-import dev.driftwood.invocation.wire.AppliedWrite;
 import dev.driftwood.invocation.wire.Command;
 import dev.driftwood.invocation.wire.Counters;
-import dev.driftwood.invocation.wire.Ending;
 import dev.driftwood.invocation.wire.Entry;
 import dev.driftwood.invocation.wire.FirstStep;
 import dev.driftwood.invocation.wire.Request;
@@ -11,9 +9,7 @@ import dev.driftwood.invocation.wire.Stamp;
 import dev.driftwood.invocation.wire.Verdict;
 import dev.driftwood.replication.ApplyContext;
 import dev.driftwood.replication.Table;
-import java.util.List;
 import java.util.Optional;
-import java.util.Set;
 import java.util.function.Function;
 
 /**
@@ -37,6 +33,9 @@ final class InvocationLedger {
     /** An entry of this size is shown unasked. */
     static final int SMALL_ENTRY_BYTES = 8 << 10;
 
+    static final Verdict AWAITS_SURVEY =
+            Verdict.newBuilder().setAwaitsSurvey(true).build();
+
     private static final int MAX_EXPIRED_AT_ONCE = 1000;
     private static final Verdict DENIED = Verdict.getDefaultInstance();
 
@@ -44,18 +43,22 @@ final class InvocationLedger {
     private final LedgerTable.Editor entries;
     private final TriggerDeliveries deliveries;
     private final CommitLedger commits;
+    private final RevivalLedger revivals;
 
     InvocationLedger(Table table, ApplyContext context) {
         this.context = context;
         entries = new LedgerTable.Editor(table);
         deliveries = new TriggerDeliveries(table);
         commits = new CommitLedger(table, context);
+        revivals = new RevivalLedger(table, context);
     }
 
     /** Any command may be repeated, however late. At worst that aborts a round, or moves the moment at which home gives up. */
     Verdict apply(Command command) {
         if (entries.hasLostAddresseeOf(command, context)) {
             return DENIED;
+        } else if (revivals.holdsBack(command)) {
+            return AWAITS_SURVEY;
         }
         return switch (command.getKindCase()) {
             case ACCEPT ->
@@ -67,6 +70,9 @@ final class InvocationLedger {
             case FINISH -> step(command, entry -> commits.finish(entry, command.getFinish()));
             case CONTESTED_KEY -> step(command, entry -> commits.noteContested(entry, command.getContestedKey()));
             case LOST_WRITES -> noteLostWrites(command);
+            case RESTORE -> revivals.restore(command.getRestore());
+            case END_SURVEY -> revivals.endSurvey(command.getEndSurvey());
+            case AUDITED_REVIVALS -> noteAudit(command.getAuditedRevivals());
             case RETRY -> retry(command.getRetry());
             case AGE -> age(command.getAge());
             case BLOCK -> block(command.getBlock());
@@ -87,20 +93,15 @@ final class InvocationLedger {
 
     /** The only change to an outcome. Its record then lists the writes that are left. */
     private Verdict noteLostWrites(Command command) {
-        Set<String> lost = Set.copyOf(command.getLostWrites().getKeysList());
         return entries.numbered(command.getAddressee().getSequence())
                 .filter(entry -> entry.getSeries() == command.getAddressee().getSeries() && entry.hasEnding())
-                .map(entry -> {
-                    List<AppliedWrite> left = entry.getWritesList().stream()
-                            .filter(write -> !lost.contains(write.getKey()))
-                            .toList();
-                    Ending ending = entry.getEnding().toBuilder()
-                            .clearResult()
-                            .setFault(LostWriteAudit.FAULT)
-                            .build();
-                    return verdict(true, entries.amend(entry, ending, left));
-                })
+                .map(entry -> verdict(true, revivals.amend(entry, command.getLostWrites())))
                 .orElse(DENIED);
+    }
+
+    private Verdict noteAudit(long revivals) {
+        entries.save(entries.counters().toBuilder().setAuditedRevivals(revivals));
+        return DENIED;
     }
 
     /** Granted to the one send that made the entry. Every other send of the id is shown the entry. */
@@ -113,11 +114,11 @@ final class InvocationLedger {
         if (known.isEmpty() && !deliveries.begin(request)) {
             return DENIED;
         }
-        Entry entry = known.orElseGet(() -> entries.add(Entry.newBuilder()
+        Entry entry = known.orElseGet(() -> revivals.takeOverLostDelivery(entries.add(Entry.newBuilder()
                 .setSeries(entries.seriesIn(context))
                 .setRequest(request)
                 .setRequestDigest(RequestDigests.ofRequest(request.getCode().getFunction(), request.getArguments()))
-                .setAttempts(1)));
+                .setAttempts(1))));
         return entry.getRequest().getSeed() == request.getSeed()
                 ? takeFirstStep(entry, accept.getFirst())
                 : within(SMALL_ENTRY_BYTES + request.getSerializedSize(), verdict(false, entry));

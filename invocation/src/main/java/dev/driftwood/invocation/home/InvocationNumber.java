@@ -34,6 +34,11 @@ public record InvocationNumber(KeyHash home, long series, long sequence) {
         return ((long) era.number() << SPLITS_BITS | splits) << SHARD_BITS | shard.value();
     }
 
+    /** Every series that a home began before the revival which led to this epoch is lower. */
+    static long firstSeriesSince(RecoveryEpoch epoch) {
+        return (long) epoch.atRevival().number() << (SPLITS_BITS + SHARD_BITS);
+    }
+
     boolean isFromUnsplit(GroupId shard) {
         return series % (1L << (SPLITS_BITS + SHARD_BITS)) == shard.value();
     }

@@ -103,6 +103,24 @@ public class LedgerTable {
                         .isPresent();
     }
 
+    /** Whether it has been revived, and has yet to learn what it has lost. See {@link RevivalLedger}. */
+    boolean awaitsSurvey(ApplyContext context) {
+        int revival = RecoveryEpoch.of(context.index()).revival();
+        return revival > 0 && counters().getSurveyedRevival() < revival;
+    }
+
+    /** Whether what it has under this id, or its having nothing, may be told. A survey adds entries, and writes to those. */
+    boolean isSureOf(String id, ApplyContext context) {
+        return !awaitsSurvey(context)
+                || named(id).filter(entry -> entry.getWritesMade() == 0).isPresent();
+    }
+
+    /** The least sequence number whose ending a revival may have lost. */
+    long surveyFloor() {
+        Counters counters = counters();
+        return counters.hasSurveyFloor() ? counters.getSurveyFloor() : counters.getMark();
+    }
+
     public static class Editor extends LedgerTable {
         private static final int GETS_BEFORE_A_SCAN = 16;
         private static final int ROW_OVERHEAD_BYTES = 64;
@@ -182,6 +200,7 @@ public class LedgerTable {
                     .setAttempts(entry.getAttempts())
                     .setEnding(ending)
                     .addAllWrites(writes)
+                    .setWritesMade(entry.getWritesMade())
                     .setEndedInPeriod(period)
                     .build();
             table.put(key(ENDED, entry.getSequence()), ended.toByteString());
@@ -267,6 +286,24 @@ public class LedgerTable {
             return scan(kind, sequence, end).findFirst().map(Entry::getSequence).orElse(end);
         }
 
+        /** A survey raises the mark, and may have to begin again. */
+        void keepSurveyFloor() {
+            save(counters().toBuilder().setSurveyFloor(surveyFloor()));
+        }
+
+        /** After a revival, its id may name a later entry. */
+        void forget(Entry ended) {
+            table.delete(key(ENDED, ended.getSequence()));
+            ByteString name = nameKey(ended.getRequest().getId());
+            if (table.get(name).equals(Optional.of(number(ended.getSequence()))) || table.isCommandFromV40OrEarlier()) {
+                table.delete(name);
+            }
+            count(ended, -1);
+            if (ended.getEnding().hasFault() && !table.isCommandFromV40OrEarlier()) {
+                FailureIndex.remove(table, FailureIndex.positionOf(ended.getRequest()));
+            }
+        }
+
         void enterPeriod(long period) {
             Counters counters = counters();
             save(counters.toBuilder().setPeriod(Math.max(period, counters.getPeriod())));
@@ -295,13 +332,7 @@ public class LedgerTable {
                     long owedUntil = Math.max(
                             entry.get().getEndedInPeriod(), counters.getPeriod() - RecordRetention.SPARE_PERIODS);
                     leastPeriod = Math.max(leastPeriod, owedUntil + 1);
-                    table.delete(key(ENDED, entry.get().getSequence()));
-                    table.delete(nameKey(entry.get().getRequest().getId()));
-                    count(entry.get(), -1);
-                    if (entry.get().getEnding().hasFault() && !table.isCommandFromV40OrEarlier()) {
-                        FailureIndex.remove(
-                                table, FailureIndex.positionOf(entry.get().getRequest()));
-                    }
+                    forget(entry.get());
                 } else {
                     // It was unfinished at a split, and went with the other half. Only its intents may have stayed.
                     table.scanPrefix(key(V37_INTENT, sequence)).forEach(intent -> table.delete(intent.key()));

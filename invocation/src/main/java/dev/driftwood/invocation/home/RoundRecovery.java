@@ -12,9 +12,7 @@ import dev.driftwood.replication.map.KeyHash;
 import dev.driftwood.store.commit.Commits;
 import dev.driftwood.store.commit.Round;
 import dev.driftwood.store.object.ObjectName;
-import dev.driftwood.store.object.WriteResult;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.function.Predicate;
 
@@ -59,10 +57,9 @@ public record RoundRecovery(HomeClient homes, Commits commits, MonotonicClock cl
             return endedIn(homes.finish(round, planned, commits.apply(round, names, deadline)));
         }
         ObjectName deciding = CommitLedger.decidingKeyOf(planned);
-        Optional<WriteResult.Written> written = commits.settle(round, deciding, 0, deadline);
-        if (written.isPresent()) {
-            return endedIn(homes.finish(
-                    round, planned, commits.applyBeside(round, Map.of(deciding, written.get()), names, deadline)));
+        var made = commits.settleRound(round, deciding, names, 0, deadline);
+        if (made.isPresent()) {
+            return endedIn(homes.finish(round, planned, commits.applyBeside(round, made.get(), names, deadline)));
         }
         return endedIn(
                 ifBarred.isPresent()

@@ -21,7 +21,7 @@ import dev.driftwood.store.wire.Event;
  *       invocation's id is routed to the written object. So its home is that shard, and no split can part the two.
  *   <li><b>Acceptance consumes the event.</b> Home accepts the invocation only in a command that finds its event waiting,
  *       and marks it as running. Any other send is denied, whether it comes from a deposed leader or arrives after the
- *       invocation's record has expired. So nothing depends on how long records are kept.
+ *       invocation's record has expired. So unless the home is revived, nothing depends on how long records are kept.
  *   <li><b>The ending settles the event,</b> in the same command. It waits again only if the platform failed the invocation. A
  *       failure has written nothing and never will, so the next invocation repeats nothing.
  * </ol>
@@ -34,7 +34,7 @@ public final class TriggerDeliveries {
 
     private static final int MAX_MESSAGE_CHARACTERS = 512;
 
-    /** A failure has to fit in a shard's answer to a listing. Only one of format V37 has writes, and its record has them all. */
+    /** A failure has to fit in a shard's answer to a listing. Only one of format V37 or from a revival has writes, and its record has them all. */
     private static final int MAX_WRITES_BYTES = 96 << 10;
 
     private final Table homes;
@@ -72,7 +72,7 @@ public final class TriggerDeliveries {
         Outbox outbox = Outbox.beside(homes);
         long subscription = unfinished.getRequest().getOrigin().getSubscription();
         long serial = unfinished.getRequest().getOrigin().getSerial();
-        if (!ended.getEnding().hasFault()) {
+        if (!ended.getEnding().hasFault() || RevivalLedger.hasAllItsWrites(ended)) {
             outbox.complete(subscription, serial);
             return true;
         }

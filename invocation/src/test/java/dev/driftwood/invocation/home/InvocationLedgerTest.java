@@ -13,7 +13,6 @@ import dev.driftwood.replication.MemoryTable;
 import dev.driftwood.replication.RecoveryEpoch;
 import dev.driftwood.replication.map.HashRange;
 import dev.driftwood.replication.map.ShardId;
-import dev.driftwood.testing.ExpectedToFail;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -135,13 +134,20 @@ class InvocationLedgerTest {
     }
 
     @Test
-    @ExpectedToFail(
-            issue = "After a revival, an invocation that was lost writes again if it is resent",
-            with = "a second run")
     void anInvocationThatItsRevivedHomeHasLostDoesNotWriteAgain() {
         InvocationLedger revived = revivedFrom(table.copy());
-        assertThat(finish(accept("id", 1).getEntry().getSequence()).getGranted())
-                .isTrue();
+        Command.Builder plan = planToWrite(accept("id", 1).getEntry().getSequence(), "test/one").toBuilder();
+        plan.getPlanBuilder().setReceiptLifeMillis(1);
+        Verdict planned = apply(plan);
+
+        assertThat(isAcceptedBy(revived, "id"))
+                .as("a second run before the survey")
+                .isFalse();
+        int revival = new RecoveryEpoch(0).next(0).revival();
+        var receipt = Command.Restore.newBuilder().setRevival(revival).setLabel(planned.getReceiptLabel());
+        receipt.addWritesBuilder().setKey("test/one").setVersion(1);
+        revived.apply(Command.newBuilder().setRestore(receipt).build());
+        revived.apply(Command.newBuilder().setEndSurvey(revival).build());
 
         assertThat(isAcceptedBy(revived, "never-sent")).isTrue();
         assertThat(isAcceptedBy(revived, "id")).as("a second run").isFalse();
@@ -149,9 +155,6 @@ class InvocationLedgerTest {
 
     /** The first plan was granted, so its write may have been made. The second attempt sees that, and chooses another key. */
     @Test
-    @ExpectedToFail(
-            issue = "After a revival, an invocation that was lost writes again if it is resent",
-            with = "a second write")
     void anInvocationWhosePlanItsRevivedHomeHasLostWritesNothingElseInItsPlace() {
         long sequence = accept("id", 1).getEntry().getSequence();
         InvocationLedger revived = revivedFrom(table.copy());
@@ -164,9 +167,6 @@ class InvocationLedgerTest {
 
     /** The key's shard has lost the staged row, and so gives it no version. */
     @Test
-    @ExpectedToFail(
-            issue = "A call that was committing when disks were lost can succeed without all its writes",
-            with = "a failure")
     void anInvocationWhoseStagedRowARevivalHasLostDoesNotSucceed() {
         long sequence = accept("id", 1).getEntry().getSequence();
         Command.Builder plan = planToWrite(sequence, "test/lost").toBuilder();

@@ -1,11 +1,14 @@
 package dev.driftwood.invocation.home;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.driftwood.base.Deadline;
 import dev.driftwood.base.MonotonicClock;
 import dev.driftwood.invocation.InvocationRecord;
+import dev.driftwood.invocation.MemoryCluster;
 import dev.driftwood.invocation.wire.AppliedWrite;
+import dev.driftwood.invocation.wire.CommitRound;
 import dev.driftwood.invocation.wire.Ending;
 import dev.driftwood.invocation.wire.Entry;
 import dev.driftwood.invocation.wire.Request;
@@ -20,6 +23,7 @@ import dev.driftwood.replication.map.Shard;
 import dev.driftwood.replication.map.ShardId;
 import dev.driftwood.store.object.ObjectName;
 import dev.driftwood.store.object.StoreException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
@@ -31,8 +35,13 @@ class LostWriteAuditTest {
 
     private final MemoryHome home = new MemoryHome();
     private final List<String> asked = new ArrayList<>();
-    private final LostWriteAudit audit =
-            new LostWriteAudit(() -> List.of(home), this::map, this::isLost, home.homes(), MonotonicClock.SYSTEM);
+    private final LostWriteAudit audit = new LostWriteAudit(
+            () -> List.of(home),
+            this::map,
+            this::isLost,
+            new MemoryCluster().commits(),
+            home.homes(),
+            MonotonicClock.SYSTEM);
     private long votersIndex;
     private boolean isShardDown;
 
@@ -65,17 +74,55 @@ class LostWriteAuditTest {
         assertThat(recordOf("id").state()).isEqualTo(InvocationRecord.State.FAILED);
     }
 
+    @Test
+    void aSuccessIsNotShownWhileARevivedShardThatItWroteToIsSilent() {
+        Entry entry = succeed("id", "box/lost");
+        votersIndex = REVIVED;
+        isShardDown = true;
+
+        assertThatThrownBy(() -> audit.checked(entry)).isInstanceOf(StoreException.Unavailable.class);
+    }
+
+    @Test
+    void aCallThatEndsOnlyAfterThePassIsCheckedToo() throws Exception {
+        Entry.Builder committing = accept("id").toBuilder();
+        committing.getRoundBuilder().setPhase(CommitRound.Phase.COMMITTED);
+        Entry entry = new LedgerTable.Editor(home.table).update(committing);
+        votersIndex = REVIVED;
+        audit.run();
+        assertThat(isAudited()).isFalse();
+
+        succeed(entry, "box/lost");
+        audit.run();
+
+        assertThat(recordOf("id").failure()).hasFieldOrPropertyWithValue("code", "writes_lost");
+        assertThat(isAudited()).isTrue();
+    }
+
+    private boolean isAudited() {
+        return home.homes().isAudited(SHARD, map(), Deadline.after(Duration.ofMinutes(1)));
+    }
+
+    private Entry accept(String id) {
+        return new LedgerTable.Editor(home.table)
+                .add(Entry.newBuilder().setRequest(Request.newBuilder().setId(id)));
+    }
+
     private Entry succeed(String id, String... keys) {
-        var entries = new LedgerTable.Editor(home.table);
-        return entries.end(
-                entries.add(Entry.newBuilder().setRequest(Request.newBuilder().setId(id))),
-                Ending.getDefaultInstance(),
-                Stream.of(keys)
-                        .map(key -> AppliedWrite.newBuilder()
-                                .setKey(key)
-                                .setVersion(1)
-                                .build())
-                        .toList());
+        return succeed(accept(id), keys);
+    }
+
+    private Entry succeed(Entry unfinished, String... keys) {
+        return new LedgerTable.Editor(home.table)
+                .end(
+                        unfinished,
+                        Ending.getDefaultInstance(),
+                        Stream.of(keys)
+                                .map(key -> AppliedWrite.newBuilder()
+                                        .setKey(key)
+                                        .setVersion(1)
+                                        .build())
+                                .toList());
     }
 
     private InvocationRecord recordOf(String id) throws HomeUnreachable {

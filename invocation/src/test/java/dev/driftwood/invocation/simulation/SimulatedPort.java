@@ -10,8 +10,10 @@ import dev.driftwood.store.object.StoreException;
 import dev.driftwood.store.shard.ShardView;
 import dev.driftwood.store.wire.Applied;
 import dev.driftwood.store.wire.Command;
+import dev.driftwood.store.wire.ListReceipts;
 import dev.driftwood.store.wire.Locate;
 import dev.driftwood.store.wire.Located;
+import dev.driftwood.store.wire.ReceiptPage;
 import dev.driftwood.store.wire.Scan;
 import dev.driftwood.store.wire.Scanned;
 import java.time.Duration;
@@ -45,6 +47,11 @@ record SimulatedPort(Timeline time, Network network, ShardTables tables) impleme
 
     Scanned scan(KeyHash key, Scan scan, Deadline deadline) {
         return ask(key, view -> view.scan(scan), deadline);
+    }
+
+    @Override
+    public ReceiptPage listReceipts(KeyHash key, ListReceipts query, Deadline deadline) {
+        throw new UnsupportedOperationException("the simulator revives no shard");
     }
 
     @Override

@@ -12,6 +12,7 @@ import dev.driftwood.replication.ApplyContext;
 import dev.driftwood.replication.CommittedMembers;
 import dev.driftwood.replication.MachineId;
 import dev.driftwood.replication.MemoryTable;
+import dev.driftwood.replication.RecoveryEpoch;
 import dev.driftwood.replication.Replica;
 import dev.driftwood.replication.ReplicatedMachine;
 import dev.driftwood.replication.Table;
@@ -148,6 +149,8 @@ public final class SimulatedShards {
     private final List<Shard> shards =
             new ArrayList<>(List.of(new Shard(new ShardId(1), new MemoryTable(), HashRange.ALL)));
 
+    private RecoveryEpoch epoch = new RecoveryEpoch(0);
+
     public List<Shard> all() {
         return List.copyOf(shards);
     }
@@ -157,6 +160,17 @@ public final class SimulatedShards {
                 .filter(shard -> to instanceof KeyHash key ? shard.range.contains(key) : shard.id.equals(to))
                 .findAny()
                 .orElseThrow();
+    }
+
+    /** Returns what takes the shard at this place back to its present state, as a revival from an old replica does. */
+    public Runnable leaveAReplicaBehind(int place) {
+        Shard behind = shards.get(place).frozen();
+        return () -> {
+            epoch = epoch.next(0);
+            Shard revived = behind.frozen();
+            revived.index = epoch.firstIndex();
+            shards.set(place, revived);
+        };
     }
 
     public void split(Shard parent) {

@@ -18,7 +18,6 @@ import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.SequencedSet;
 import java.util.function.Function;
@@ -51,6 +50,7 @@ final class ChangeSender implements PreparedChanges {
     private List<Pending> sentHome = List.of();
 
     private boolean hasMetASplit;
+    private Optional<ReceiptOrder> receipts = Optional.empty();
 
     ChangeSender(
             List<Pending> changes,
@@ -103,6 +103,11 @@ final class ChangeSender implements PreparedChanges {
     }
 
     @Override
+    public void leaveReceipts(ReceiptOrder order) {
+        receipts = Optional.of(order);
+    }
+
+    @Override
     public CommitResult commitOne(Round round, long mark, Deadline deadline) {
         return commit(
                 round,
@@ -126,14 +131,18 @@ final class ChangeSender implements PreparedChanges {
         Optional<Round> withRows = Optional.of(round).filter(_ -> changes.size() > 1);
         while (true) {
             Write.Builder write = only.write().clone().setNumbered(WriteCommands.numbered(round.writeId(), mark));
+            receipts.ifPresent(order -> write.setReceipt(order.toWire(round)));
             Applied answer = send.apply(write.build());
             Optional<CommitResult> outcome = outcomeOf(List.of(new Reply(only, answer)), withRows, deadline);
             if (outcome.isPresent()) {
                 // Unless the shard remembers a result, a send that is still on its way could apply.
-                return answer.hasResult()
+                // One that was revived may have forgotten an earlier result, by which rows have been applied.
+                boolean isFinal = outcome.get() instanceof CommitResult.Applied
+                        || (answer.hasResult() && !(answer.getWasRevived() && withRows.isPresent()));
+                return isFinal
                         ? outcome.get()
-                        : commits.settle(round, only.name(), mark, deadline)
-                                .<CommitResult>map(written -> new CommitResult.Applied(Map.of(only.name(), written)))
+                        : commits.settleRound(round, only.name(), names(), mark, deadline)
+                                .<CommitResult>map(CommitResult.Applied::new)
                                 .orElse(outcome.get());
             }
         }
@@ -172,6 +181,7 @@ final class ChangeSender implements PreparedChanges {
     private List<Reply> stageBatch(Round round, long mark, List<Pending> batch, Deadline deadline) {
         var stage =
                 StageRows.newBuilder().setRound(round.toWire()).setMark(mark).setChanges(encode(batch));
+        receipts.ifPresent(order -> stage.setReceipt(order.toWire(round)));
         Command command = Command.newBuilder().setStage(stage).build();
         return pair(batch, shards.propose(batch.getFirst().hash(), command, deadline));
     }

@@ -1,11 +1,13 @@
 package dev.driftwood.store.commit;
 
 import dev.driftwood.base.Deadline;
+import dev.driftwood.replication.map.KeyHash;
 import dev.driftwood.store.object.ObjectName;
 import dev.driftwood.store.object.StoreException;
 import dev.driftwood.store.object.WriteResult;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 
@@ -41,4 +43,24 @@ public interface Commits {
 
     /** The version that {@link PreparedChanges#commitOne} made. If it has made none yet, it is barred for ever. */
     Optional<WriteResult.Written> settle(Round round, ObjectName name, long mark, Deadline deadline);
+
+    /**
+     * Like {@link #settle}, for a round that may have rows on other keys. A revival of the deciding key's shard can have lost the decision
+     * after some of those were applied. The rest are then dropped.
+     *
+     * @param names all of the round's keys
+     * @return versions that show that the round has taken effect. Otherwise it never will
+     */
+    Optional<Map<ObjectName, WriteResult.Written>> settleRound(
+            Round round, ObjectName deciding, List<ObjectName> names, long mark, Deadline deadline);
+
+    /** From now on the survey's rounds can neither stage a row at that shard, nor write there without one. */
+    void fence(ReceiptSurvey survey, KeyHash shard, Deadline deadline);
+
+    /**
+     * Shows the visitor what the survey's rounds have written at one shard, once they have no row left there.
+     *
+     * @return the last hash that the shard has answered for
+     */
+    long survey(ReceiptSurvey survey, KeyHash shard, ReceiptSurvey.Visitor visitor);
 }

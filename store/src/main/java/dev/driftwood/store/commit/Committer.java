@@ -88,7 +88,7 @@ public final class Committer implements Commits {
 
     @Override
     public void drop(Round round, Collection<ObjectName> names, Deadline deadline) {
-        rows.drop(round, names, deadline);
+        var _ = rows.drop(round, names, deadline);
     }
 
     @Override
@@ -104,5 +104,27 @@ public final class Committer implements Commits {
     public Optional<WriteResult.Written> settle(Round round, ObjectName name, long mark, Deadline deadline) {
         return WriteResultCodec.written(
                 shards.propose(name.hash(), WriteCommands.settle(round.writeId(), mark), deadline));
+    }
+
+    @Override
+    public Optional<Map<ObjectName, WriteResult.Written>> settleRound(
+            Round round, ObjectName deciding, List<ObjectName> names, long mark, Deadline deadline) {
+        Applied answer = shards.propose(deciding.hash(), WriteCommands.settle(round.writeId(), mark), deadline);
+        return WriteResultCodec.written(answer)
+                .map(written -> Map.of(deciding, written))
+                .or(() -> answer.getWasRevived() && names.size() > 1
+                        ? Optional.of(rows.drop(round, names, deadline)).filter(made -> !made.isEmpty())
+                        : Optional.empty());
+    }
+
+    @Override
+    public long survey(ReceiptSurvey survey, KeyHash shard, ReceiptSurvey.Visitor visitor) {
+        return survey.run(shards, rows, shard, visitor);
+    }
+
+    @Override
+    public void fence(ReceiptSurvey survey, KeyHash shard, Deadline deadline) {
+        var _ = shards.propose(
+                shard, Command.newBuilder().setFenceRounds(survey.rounds()).build(), deadline);
     }
 }

@@ -26,6 +26,9 @@ public interface PreparedChanges {
     /** This key's write will {@linkplain Round#decidedAt decide} every round from now on. Send it once the others are staged. */
     void leaveUnstaged(ObjectName deciding);
 
+    /** For the rounds that are sent from now on. */
+    void leaveReceipts(ReceiptOrder order);
+
     /**
      * Applies the only change, or the deciding one, at most once for the round and without a row. The result is final. After an exception, {@link Commits#settle}
      * tells what happened.

@@ -6,8 +6,10 @@ import dev.driftwood.replication.map.ShardId;
 import dev.driftwood.store.object.StoreException;
 import dev.driftwood.store.wire.Applied;
 import dev.driftwood.store.wire.Command;
+import dev.driftwood.store.wire.ListReceipts;
 import dev.driftwood.store.wire.Locate;
 import dev.driftwood.store.wire.Located;
+import dev.driftwood.store.wire.ReceiptPage;
 import java.util.List;
 import java.util.function.Function;
 
@@ -21,6 +23,9 @@ public interface ShardPort {
 
     /** A linearizable look-up that leaves the key's rows unresolved. */
     Located locate(KeyHash key, Locate locate, Deadline deadline);
+
+    /** It is linearizable too. */
+    ReceiptPage listReceipts(KeyHash key, ListReceipts query, Deadline deadline);
 
     /** Returns the results in the order of the items, or throws what one of them threw. */
     <T, R> List<R> inParallel(List<T> items, Function<T, R> work);

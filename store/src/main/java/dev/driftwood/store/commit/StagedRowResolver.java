@@ -171,8 +171,9 @@ public final class StagedRowResolver {
         return send(round, names, Command.Builder::setApplyRows, deadline);
     }
 
-    void drop(Round round, Collection<ObjectName> names, Deadline deadline) {
-        var _ = send(round, names, Command.Builder::setDropRows, deadline);
+    /** Returns the versions of the rows that had been applied. */
+    Map<ObjectName, WriteResult.Written> drop(Round round, Collection<ObjectName> names, Deadline deadline) {
+        return send(round, names, Command.Builder::setDropRows, deadline);
     }
 
     /** A shard always does the first key of a command, since the command went by that key's hash. */

@@ -38,9 +38,11 @@ import dev.driftwood.store.shard.WriteCommands;
 import dev.driftwood.store.shard.WriteResultCodec;
 import dev.driftwood.store.wire.Applied;
 import dev.driftwood.store.wire.Command;
+import dev.driftwood.store.wire.ListReceipts;
 import dev.driftwood.store.wire.Locate;
 import dev.driftwood.store.wire.Located;
 import dev.driftwood.store.wire.Query;
+import dev.driftwood.store.wire.ReceiptPage;
 import dev.driftwood.store.wire.Scan;
 import dev.driftwood.store.wire.Scanned;
 import dev.driftwood.store.wire.SegmentRevision;
@@ -236,6 +238,10 @@ public final class ShardClient {
         Query.Builder query = Query.newBuilder().setEndOfMultipart(WriteCommands.ticketOf(upload));
         Applied end = query(upload.key(), query, Applied.parser(), deadline);
         return end.hasResult() ? Optional.of(WriteResultCodec.decode(end.getResult())) : Optional.empty();
+    }
+
+    public ReceiptPage listReceipts(KeyHash key, ListReceipts query, Deadline deadline) {
+        return query(key, Query.newBuilder().setReceipts(query), ReceiptPage.parser(), deadline);
     }
 
     public Status status(KeyHash key, Deadline deadline) {

@@ -52,6 +52,7 @@ final class ExpiredRowCollector {
         });
         forgetRetiredTickets();
         forgetMultipartEnds();
+        forgetReceipts();
         collectSince(now - tick.getKeepReplacedMillis());
         dropStrays();
         return rowsLeft == 0;
@@ -133,6 +134,15 @@ final class ExpiredRowCollector {
                 return;
             }
             state.setEndsForgottenThrough(row.key());
+        }
+    }
+
+    private void forgetReceipts() {
+        for (var row : ShardView.rowsFrom(table, RowKeys.RECEIPTS, state.getReceiptsForgottenThrough())) {
+            if (RowKeys.expiryOfReceipt(row.key()) > state.getClock() || !drop(row.key())) {
+                return;
+            }
+            state.setReceiptsForgottenThrough(row.key());
         }
     }
 

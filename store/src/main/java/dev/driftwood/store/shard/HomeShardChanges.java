@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import dev.driftwood.replication.ApplyContext;
 import dev.driftwood.replication.Table;
 import dev.driftwood.store.commit.PreparedChanges;
+import dev.driftwood.store.commit.ReceiptOrder;
 import dev.driftwood.store.commit.Round;
 import dev.driftwood.store.object.ObjectName;
 import dev.driftwood.store.object.WriteResult;
@@ -40,13 +41,19 @@ public final class HomeShardChanges {
         return answer(changes, run(callers, context, commits -> commits.commit(changes)));
     }
 
-    public static Answer stage(Round round, long mark, ByteString forPlan, Table callers, ApplyContext context) {
-        StageRows stage = StageRows.newBuilder()
+    public static Answer stage(
+            Round round,
+            long mark,
+            ByteString forPlan,
+            Optional<ReceiptOrder> receipts,
+            Table callers,
+            ApplyContext context) {
+        StageRows.Builder stage = StageRows.newBuilder()
                 .setRound(round.toWire())
                 .setMark(mark)
-                .setChanges(RowDecoder.parse(forPlan, Changes.parser()))
-                .build();
-        return answer(stage.getChanges(), run(callers, context, commits -> commits.stage(stage)));
+                .setChanges(RowDecoder.parse(forPlan, Changes.parser()));
+        receipts.ifPresent(order -> stage.setReceipt(order.toWire(round)));
+        return answer(stage.getChanges(), run(callers, context, commits -> commits.stage(stage.build())));
     }
 
     /** Applies the rows that are in this shard, as far as they fit into the entry. The round must be committed. */

@@ -106,6 +106,10 @@ public final class ObjectMachine implements ReplicatedMachine {
             case STAGE -> new StagedCommits(shard).stage(command.getStage());
             case APPLY_ROWS -> new StagedCommits(shard).apply(command.getApplyRows());
             case DROP_ROWS -> new StagedCommits(shard).drop(command.getDropRows());
+            case FENCE_ROUNDS -> {
+                Receipts.fence(table, command.getFenceRounds());
+                yield Applied.newBuilder();
+            }
             case RESERVE -> reserve(command.getReserve(), shard.rows());
             case UNRESERVE -> unreserve(command.getUnreserve(), shard.rows());
             case TICK ->
@@ -129,7 +133,7 @@ public final class ObjectMachine implements ReplicatedMachine {
             }
             case KIND_NOT_SET -> throw new IllegalStateException("a command from a newer version: upgrade");
         };
-        return applied.setClock(state.getClock());
+        return applied.setClock(state.getClock()).setWasRevived(shard.era().revival() > 0);
     }
 
     /** A numbered or staged write is that of an accepted invocation, which is owed an end. */
@@ -153,6 +157,9 @@ public final class ObjectMachine implements ReplicatedMachine {
         return switch (query.getKindCase()) {
             case LOCATE -> locate(query.getLocate(), view).toByteString();
             case SCAN -> view.scan(query.getScan()).toByteString();
+            case RECEIPTS ->
+                Receipts.list(table, view.stagedKeys(), context.range(), query.getReceipts())
+                        .toByteString();
             case STATUS -> status(view, context).toByteString();
             case FILE_NAMED ->
                 view.fileNamed(query.getFileNamed())
@@ -199,6 +206,10 @@ public final class ObjectMachine implements ReplicatedMachine {
                         : Optional.empty());
         if (earlier.isPresent()) {
             return WriteResultCodec.answer(earlier.get());
+        } else if (write.hasReceipt()
+                && Receipts.isFenced(
+                        table, write.getReceipt().getHome(), write.getNumbered().getWriter())) {
+            return settle(write.getNumbered(), table);
         }
         var change = new KeyChange(shard, write);
         Optional<Applied.Builder> obstacle = WriteGuard.obstacleTo(change, shard);
@@ -211,7 +222,8 @@ public final class ObjectMachine implements ReplicatedMachine {
             MultipartEndGuard.remember(table, write.getCompletes(), result);
         }
         if (write.hasNumbered()) {
-            WriteDeduplicator.remember(table, idOf(write.getNumbered()), result);
+            WriteId id = idOf(write.getNumbered());
+            WriteDeduplicator.remember(table, id, Receipts.leave(shard, id, write, result));
         } else {
             table.put(ticketKey(write), WriteResultCodec.encode(result).toByteString());
         }

@@ -31,6 +31,8 @@ import java.nio.ByteBuffer;
  * w writer sequence step sha Result      of that round's row, on the key with this SHA-256
  * p name                     KeyRows     what is staged on the key
  * o serial                   Write       of a staged row
+ * i expiry home serial seq   Receipt     of a version that a round made. The sign of the home's hash is flipped, so that it sorts
+ * j                          FencedRounds
  * </pre>
  */
 final class RowKeys {
@@ -38,6 +40,8 @@ final class RowKeys {
     static final ByteString HEADS = ByteString.copyFromUtf8("h");
     static final ByteString HISTORY = ByteString.copyFromUtf8("n");
     static final ByteString STAGED = ByteString.copyFromUtf8("p");
+    static final ByteString RECEIPTS = ByteString.copyFromUtf8("i");
+    static final ByteString FENCED_ROUNDS = ByteString.copyFromUtf8("j");
 
     /** Sorts after any byte of UTF-8, so a name followed by this is above all names that begin with it. */
     static final ByteString AFTER_TEXT = ByteString.copyFrom(new byte[] {(byte) 0xFF});
@@ -156,6 +160,18 @@ final class RowKeys {
 
     static long sequenceOfWrite(ByteString key) {
         return lastNumber(key.substring(0, 1 + 2 * Long.BYTES));
+    }
+
+    static ByteString receipt(long expiry, long home, long serial, long sequence) {
+        return numbered('i', expiry, home ^ Long.MIN_VALUE, serial, sequence);
+    }
+
+    static long expiryOfReceipt(ByteString key) {
+        return lastNumber(key.substring(0, 1 + Long.BYTES));
+    }
+
+    static long homeOfReceipt(ByteString key) {
+        return lastNumber(key.substring(0, 1 + 2 * Long.BYTES)) ^ Long.MIN_VALUE;
     }
 
     static ByteString number(long value) {

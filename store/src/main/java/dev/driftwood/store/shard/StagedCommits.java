@@ -64,7 +64,9 @@ final class StagedCommits {
     /** Stages all of the writes that are this shard's own, or none. */
     Applied.Builder stage(StageRows stage) {
         WriteId id = idOf(stage.getRound());
-        Optional<WriteResult> end = WriteDeduplicator.recall(shard.table(), id, stage.getMark());
+        boolean isOver =
+                WriteDeduplicator.recall(shard.table(), id, stage.getMark()).isPresent()
+                        || Receipts.isFenced(shard.table(), stage.getRound().getHome(), id.writer());
         Applied.Builder answers = Applied.newBuilder();
         var fresh = new LinkedHashMap<Integer, Write>();
         boolean isTaken = true;
@@ -72,7 +74,7 @@ final class StagedCommits {
             ByteString name = write.getNameBytes();
             if (!shard.owns(name)) {
                 answers.addEach(elsewhere());
-            } else if (end.isPresent()) {
+            } else if (isOver) {
                 answers.addEach(WriteResultCodec.answer(new WriteResult.Barred()));
             } else if (rows.find(name, stage.getRound()).isPresent()
                     || WriteDeduplicator.recallAt(shard.table(), id, name).isPresent()) {
@@ -86,7 +88,13 @@ final class StagedCommits {
         }
         if (isTaken) {
             fresh.forEach((at, write) -> {
-                rows.add(stage.getRound(), write);
+                rows.add(
+                        stage.getRound(),
+                        stage.hasReceipt() && !write.getCheck()
+                                ? write.toBuilder()
+                                        .setReceipt(stage.getReceipt())
+                                        .build()
+                                : write);
                 rows.endReservationPassedBy(write);
                 answers.setEach(at, done());
             });
@@ -106,16 +114,22 @@ final class StagedCommits {
                         .map(row -> rows.take(name, row))
                         .filter(write -> !write.getCheck())
                         .map(write -> WriteDeduplicator.rememberAt(
-                                shard.table(), id, name, KeyChange.performStaged(shard, write)))
+                                shard.table(),
+                                id,
+                                name,
+                                Receipts.leave(shard, id, write, KeyChange.performStaged(shard, write))))
                         .or(() -> WriteDeduplicator.recallAt(shard.table(), id, name))
                         .map(WriteResultCodec::answer)
                         .orElseGet(StagedCommits::done));
     }
 
+    /** A key whose row has been applied answers with its version. */
     Applied.Builder drop(RoundRows round) {
         return forEachThatFits(round, name -> {
             rows.find(name, round.getRound()).ifPresent(row -> rows.drop(name, row));
-            return done();
+            return WriteDeduplicator.recallAt(shard.table(), idOf(round.getRound()), name)
+                    .map(WriteResultCodec::answer)
+                    .orElseGet(StagedCommits::done);
         });
     }
 

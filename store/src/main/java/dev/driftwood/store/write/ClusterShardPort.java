@@ -6,8 +6,10 @@ import dev.driftwood.replication.map.ShardId;
 import dev.driftwood.store.commit.ShardPort;
 import dev.driftwood.store.wire.Applied;
 import dev.driftwood.store.wire.Command;
+import dev.driftwood.store.wire.ListReceipts;
 import dev.driftwood.store.wire.Locate;
 import dev.driftwood.store.wire.Located;
+import dev.driftwood.store.wire.ReceiptPage;
 import java.util.List;
 import java.util.function.Function;
 import java.util.stream.Gatherers;
@@ -29,6 +31,11 @@ public record ClusterShardPort(UploadResources node) implements ShardPort {
     @Override
     public Located locate(KeyHash key, Locate locate, Deadline deadline) {
         return node.shards().locate(key, locate, deadline);
+    }
+
+    @Override
+    public ReceiptPage listReceipts(KeyHash key, ListReceipts query, Deadline deadline) {
+        return node.shards().listReceipts(key, query, deadline);
     }
 
     @Override

@@ -19,8 +19,11 @@ import dev.driftwood.store.shard.RowDecoder;
 import dev.driftwood.store.shard.ShardView;
 import dev.driftwood.store.wire.Applied;
 import dev.driftwood.store.wire.Command;
+import dev.driftwood.store.wire.ListReceipts;
 import dev.driftwood.store.wire.Locate;
 import dev.driftwood.store.wire.Located;
+import dev.driftwood.store.wire.Query;
+import dev.driftwood.store.wire.ReceiptPage;
 import dev.driftwood.store.wire.Scan;
 import dev.driftwood.store.wire.Scanned;
 import dev.driftwood.store.wire.Tick;
@@ -133,6 +136,13 @@ final class MemoryShards implements ShardPort {
         Located located = view(key).locate(locate);
         afterLook.run();
         return located;
+    }
+
+    @Override
+    public ReceiptPage listReceipts(KeyHash key, ListReceipts query, Deadline deadline) {
+        ByteString encoded = Query.newBuilder().setReceipts(query).build().toByteString();
+        return RowDecoder.parse(
+                machine.query(encoded, tableOf(key).of(ObjectMachine.ID), contextOf(key)), ReceiptPage.parser());
     }
 
     @Override

@@ -421,8 +421,8 @@ class StagedRowsTest extends CommitScenario {
         Round round = homes.open();
         MemoryTable home = shards.tableOf(LOW.hash());
         ApplyContext context = shards.contextOf(LOW.hash());
-        HomeShardChanges.Answer plan =
-                HomeShardChanges.stage(round, 0, changes.forPlanAt(LOW.hash()).orElseThrow(), home, context);
+        HomeShardChanges.Answer plan = HomeShardChanges.stage(
+                round, 0, changes.forPlanAt(LOW.hash()).orElseThrow(), Optional.empty(), home, context);
         assertThat(changes.stage(round, 0, Optional.of(plan.encoded()), deadline()))
                 .isEqualTo(STAGED);
         homes.commit(round);

@@ -1,0 +1,312 @@
+package dev.driftwood.invocation.home;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.driftwood.cluster.balance.InitialLayout;
+import dev.driftwood.invocation.InlineEncoder;
+import dev.driftwood.invocation.InvocationRecord;
+import dev.driftwood.invocation.LookUps;
+import dev.driftwood.invocation.MemoryCluster;
+import dev.driftwood.invocation.commit.CommitCoordinator;
+import dev.driftwood.invocation.commit.CommittingAttempt;
+import dev.driftwood.invocation.trigger.SimulatedShards;
+import dev.driftwood.invocation.trigger.SimulatedShards.Shard;
+import dev.driftwood.invocation.wire.AppliedWrite;
+import dev.driftwood.invocation.wire.Ending;
+import dev.driftwood.invocation.wire.Entry;
+import dev.driftwood.invocation.wire.FirstStep;
+import dev.driftwood.invocation.wire.Request;
+import dev.driftwood.invocation.wire.Stamp;
+import dev.driftwood.net.identity.NodeId;
+import dev.driftwood.net.transport.Address;
+import dev.driftwood.replication.RecoveryEpoch;
+import dev.driftwood.replication.Replica;
+import dev.driftwood.replication.map.ClusterMap;
+import dev.driftwood.replication.map.GroupPlacement;
+import dev.driftwood.replication.map.KeyHash;
+import dev.driftwood.replication.map.Member;
+import dev.driftwood.replication.map.Role;
+import dev.driftwood.replication.map.ShardId;
+import dev.driftwood.store.ObjectCalls;
+import dev.driftwood.store.commit.Change;
+import dev.driftwood.store.commit.ChangeSet;
+import dev.driftwood.store.object.ObjectName;
+import dev.driftwood.store.object.StoreException;
+import dev.driftwood.store.shard.WriteCommands;
+import dev.driftwood.testing.ExpectedToFail;
+import java.lang.reflect.Proxy;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.IntConsumer;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** The real commit, on four shards of which any may go back to an earlier state. Each key has a shard, and the home has its own. */
+class RevivedShardsTest {
+    private static final ClusterMap FOUNDED = InitialLayout.of(
+            1, List.of(new Member(new NodeId("s0", 1), Role.STORAGE, "rack", new Address("machine", 1))), 1);
+
+    private static final class Killed extends Error {}
+
+    enum Way {
+        ONE_KEY,
+        DECIDED_AT_HOME,
+        DECIDED_BY_A_KEY
+    }
+
+    private SimulatedShards shards = fourShards();
+    private MemoryCluster cluster = new MemoryCluster(shards);
+    private final String id = nameIn(0, "id");
+    private long seeds;
+
+    /**
+     * Every set of shards falls behind at every entry, and is revived at every later one. The coordinator dies with them, or goes on. A
+     * resend would write other keys, as a function may that reads what it has written.
+     */
+    @ParameterizedTest
+    @EnumSource
+    void anIdWritesOnceAndItsRecordListsWhatIsLeftWhateverARevivalLoses(Way way) throws Exception {
+        send(way, "first");
+        int entries = cluster.entries();
+        for (int lost = 1; lost < 16; lost++) {
+            for (int behindAt = 0; behindAt <= entries; behindAt++) {
+                for (int revivedAt = behindAt; revivedAt <= entries; revivedAt++) {
+                    check(new Loss(way, lost, behindAt, revivedAt, true));
+                    check(new Loss(way, lost, behindAt, revivedAt, false));
+                }
+            }
+        }
+    }
+
+    private record Loss(Way way, int shardBits, int behindAt, int revivedAt, boolean killsCoordinator) {}
+
+    private void check(Loss loss) throws Exception {
+        shards = fourShards();
+        cluster = new MemoryCluster(shards);
+        suffer(loss);
+        cluster.recoverFor(Duration.ofSeconds(4), _ -> {});
+        audit();
+        List<String> left = written("first");
+        if (!left.isEmpty()) {
+            assertThat(keysIn(entry())).as("before the resend, %s", loss).containsExactlyInAnyOrderElementsOf(left);
+        }
+
+        send(loss.way(), "second");
+        cluster.recoverFor(InvocationDeadline.PROMISED_ANSWER, _ -> {});
+
+        List<String> all = Stream.concat(written("first").stream(), written("second").stream())
+                .toList();
+        assertThat(left.isEmpty() || all.equals(left))
+                .as("%s written, %s", all, loss)
+                .isTrue();
+        assertThat(all).as("%s", loss).allMatch(key -> cluster.read(key).getSize() == 1);
+        assertThat(keysIn(entry())).as("%s", loss).containsExactlyInAnyOrderElementsOf(all);
+        assertThat(entry().hasEnding()).as("%s", loss).isTrue();
+        if (!entry().getEnding().hasFault()) {
+            assertThat(all).as("%s", loss).hasSize(loss.way() == Way.ONE_KEY ? 1 : 3);
+        } else if (!all.isEmpty()) {
+            assertThat(entry().getEnding().getFault().getCode()).as("%s", loss).isEqualTo("writes_lost");
+        }
+    }
+
+    private void suffer(Loss loss) throws HomeUnreachable {
+        var revivals = new ArrayList<Runnable>();
+        var next = new AtomicInteger();
+        IntConsumer beforeEntry = _ -> {
+            int entry = next.getAndIncrement();
+            if (entry == loss.behindAt()) {
+                IntStream.range(0, 4)
+                        .filter(shard -> (loss.shardBits() >> shard & 1) == 1)
+                        .forEach(shard -> revivals.add(shards.leaveAReplicaBehind(shard)));
+            }
+            if (entry == loss.revivedAt()) {
+                revivals.forEach(Runnable::run);
+                survey();
+                if (loss.killsCoordinator()) {
+                    throw new Killed();
+                }
+            }
+        };
+        cluster.beforeEachEntry(beforeEntry);
+        try {
+            send(loss.way(), "first");
+            cluster.beforeEachEntry(_ -> {});
+            IntStream.rangeClosed(next.get(), loss.revivedAt()).forEach(beforeEntry);
+        } catch (Killed _) {
+            cluster.beforeEachEntry(_ -> {});
+        }
+    }
+
+    @Test
+    void aRevivedHomeTakesNewIdsOnlyOnceEveryShardHasAnswered() throws Exception {
+        shards.leaveAReplicaBehind(0).run();
+        cluster.beforeEachEntry(entries -> {
+            if (entries == 3) {
+                throw new StoreException.Unavailable("it has no majority", null);
+            }
+        });
+        survey();
+        cluster.beforeEachEntry(_ -> {});
+        assertThatThrownBy(this::entry).hasMessageContaining("it was revived");
+        assertThatThrownBy(() -> send(Way.ONE_KEY, "first")).hasMessageContaining("it was revived");
+
+        survey();
+        send(Way.ONE_KEY, "first");
+
+        assertThat(InvocationRecord.of(entry()).state()).isEqualTo(InvocationRecord.State.SUCCEEDED);
+    }
+
+    @Test
+    void theReceiptsOfALargeCommitAreFoundAcrossPagesSplitsAndRevivals() throws Exception {
+        Runnable revival = shards.leaveAReplicaBehind(0);
+        List<String> keys = IntStream.range(0, 3000)
+                .mapToObj(i -> nameIn(1, "box/" + "long".repeat(20) + i + "-"))
+                .toList();
+        send(keys, Optional.empty());
+        shards.split(shards.all().get(1));
+        for (int revivals = 0; revivals < 2; revivals++) {
+            revival.run();
+            survey();
+
+            assertThat(Set.copyOf(keysIn(entry()))).isEqualTo(Set.copyOf(keys));
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"24, true", "26, false"})
+    void aReceiptLastsAsLongAsARecord(int hours, boolean isKnown) throws Exception {
+        Runnable revival = shards.leaveAReplicaBehind(0);
+        send(Way.ONE_KEY, "first");
+        var tick = dev.driftwood.store.wire.Command.newBuilder();
+        tick.getTickBuilder().setElapsedMillis(Duration.ofHours(hours).toMillis());
+        cluster.propose(KeyHash.of(keys("first").getFirst()), tick.build(), cluster.deadline());
+
+        revival.run();
+        survey();
+
+        assertThat(cluster.homes.find(id).isPresent()).isEqualTo(isKnown);
+    }
+
+    @Test
+    @ExpectedToFail(issue = "A revival can leave a call's writes in part", with = "the keys that are left")
+    void aRevivalLeavesAllOfACallsWritesOrNone() throws Exception {
+        Runnable revival = shards.leaveAReplicaBehind(1);
+        send(Way.DECIDED_AT_HOME, "first");
+
+        revival.run();
+        survey();
+        audit();
+
+        assertThat(written("first").size()).as("the keys that are left").isIn(0, 3);
+    }
+
+    private void send(Way way, String run) throws HomeUnreachable {
+        List<String> keys = keys(run).subList(0, way == Way.ONE_KEY ? 1 : 3);
+        send(
+                keys,
+                Optional.of(new ChangeSet.InLine(ObjectName.parse(keys.getLast()), OptionalLong.empty()))
+                        .filter(_ -> way == Way.DECIDED_BY_A_KEY));
+    }
+
+    /** An invocation that is unfinished is run too, as by another attempt. */
+    private void send(List<String> keys, Optional<ChangeSet.InLine> inLine) throws HomeUnreachable {
+        Request request = Request.newBuilder().setId(id).setSeed(++seeds).build();
+        Entry entry = cluster.homes
+                .accept(request, FirstStep.getDefaultInstance(), Stamp.getDefaultInstance())
+                .getEntry();
+        var store = (ObjectCalls) Proxy.newProxyInstance(
+                getClass().getClassLoader(), new Class<?>[] {ObjectCalls.class}, (_, _, _) -> cluster.commits());
+        List<Change> appends =
+                keys.stream().map(key -> InlineEncoder.append(key, "x")).toList();
+        new CommitCoordinator(
+                        cluster.homes,
+                        (_, _) -> Optional.empty(),
+                        store,
+                        LookUps.breakerOfOneHealthyShard(),
+                        cluster.clock,
+                        () -> ++seeds)
+                .commit(
+                        new Accepted(entry.getRequest(), InvocationNumber.of(entry)),
+                        Ending.getDefaultInstance(),
+                        new ChangeSet(appends, Map::of, List.of(), 0, inLine));
+    }
+
+    private record Accepted(Request request, InvocationNumber number) implements CommittingAttempt {
+        @Override
+        public boolean isAccepted() {
+            return true;
+        }
+
+        @Override
+        public void acceptedAs(InvocationNumber accepted) {}
+    }
+
+    private void survey() {
+        new RevivedHomeSurvey(
+                        this::replicas, () -> FOUNDED, cluster.commits(), cluster.homes, cluster.clock, Runnable::run)
+                .run();
+    }
+
+    private void audit() throws Exception {
+        ShardId shard = FOUNDED.shardFor(id);
+        List<NodeId> voters = FOUNDED.holders(shard);
+        long index = new RecoveryEpoch(0).next(0).firstIndex();
+        ClusterMap revived = FOUNDED.next(
+                List.of(),
+                List.of(new GroupPlacement(shard, false, voters, index, List.of(), voters, voters.getFirst())));
+        LostWriteAudit.Shards keys = (name, version, deadline) -> {
+            cluster.read(name.toString());
+            return cluster.locate(name.hash(), WriteCommands.locateHead(name), deadline).getSkippedList().stream()
+                    .anyMatch(skipped -> skipped.getAbove() < version && version < skipped.getBelow());
+        };
+        new LostWriteAudit(this::replicas, () -> revived, keys, cluster.commits(), cluster.homes, cluster.clock).run();
+    }
+
+    private List<Replica> replicas() {
+        return List.copyOf(shards.all());
+    }
+
+    private Entry entry() throws HomeUnreachable {
+        return cluster.homes.find(id).orElseThrow();
+    }
+
+    private static List<String> keysIn(Entry entry) {
+        return entry.getWritesList().stream().map(AppliedWrite::getKey).toList();
+    }
+
+    private List<String> written(String run) {
+        return keys(run).stream().filter(key -> cluster.read(key).getSize() > 0).toList();
+    }
+
+    private List<String> keys(String run) {
+        return IntStream.range(1, 4)
+                .mapToObj(shard -> nameIn(shard, "box/" + run))
+                .toList();
+    }
+
+    private String nameIn(int place, String prefix) {
+        Shard shard = shards.all().get(place);
+        return IntStream.range(0, 1000)
+                .mapToObj(i -> prefix + i)
+                .filter(name -> shards.of(KeyHash.of(name)).equals(shard))
+                .findFirst()
+                .orElseThrow();
+    }
+
+    private static SimulatedShards fourShards() {
+        var shards = new SimulatedShards();
+        IntStream.range(0, 2).forEach(_ -> shards.all().forEach(shards::split));
+        return shards;
+    }
+}
