@@ -46,6 +46,9 @@ public record ObjectBackupEndpoints(ObjectStore store) {
     /** More versions than a key can have had since its backup. An id or a link of the old cluster must not find another version here. */
     private static final long SKIPPED_NUMBERS = 1L << 32;
 
+    /** Twice this is still far below the first version after any revival. */
+    private static final long FOLDED_NUMBERS = 1L << 38;
+
     /**
      * @param follows the number of the version that was restored before it, or 0 for a key's oldest
      * @param highest of the numbers that the backup has for this key
@@ -195,7 +198,7 @@ public record ObjectBackupEndpoints(ObjectStore store) {
                                             unchanged.get(),
                                             Math.max(
                                                     unchanged.get().since().nextVersion(),
-                                                    wanted.highest() + SKIPPED_NUMBERS),
+                                                    firstNumberAfter(wanted.highest())),
                                             wanted.replacedMillis()),
                             Channels.newChannel(call.request().body()),
                             Api.PATIENCE)
@@ -209,6 +212,12 @@ public record ObjectBackupEndpoints(ObjectStore store) {
                             "The newest version of " + name + " is not the one that this follows.");
             };
         }
+    }
+
+    /** The numbers of a cluster that was revived are folded back, or a revival of this one could not jump past them. */
+    static long firstNumberAfter(long highest) {
+        long above = highest + SKIPPED_NUMBERS;
+        return above < 2 * FOLDED_NUMBERS ? above : FOLDED_NUMBERS + above % FOLDED_NUMBERS;
     }
 
     private static long number(RequestTarget query, String name) throws RequestFailure {
