@@ -49,6 +49,18 @@ export function bytesOf(data) {
   throw new TypeError(`the data must be a string, a Uint8Array or an ArrayBuffer, not ${describe(data)}`);
 }
 
+/** @type {(first: number) => number} How many bytes a character of UTF-8 has that begins so. */
+export const utf8Length = (first) => (first >= 0xf8 || first < 0xc0 ? 1 : Math.clz32(~first << 24));
+
+// How many bytes at the end begin a character that a later chunk may complete.
+export function incompleteTail(bytes) {
+  for (let back = 1; back <= 3 && back <= bytes.length; back++) {
+    const byte = bytes[bytes.length - back];
+    if (byte >> 6 !== 2) return back < utf8Length(byte) ? back : 0;
+  }
+  return 0;
+}
+
 function describe(value) {
   return value === null || value === undefined ? String(value) : Array.isArray(value) ? "an array" : `this ${typeof value}`;
 }

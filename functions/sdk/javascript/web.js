@@ -1,7 +1,7 @@
 // The globals of the web platform that libraries take for granted.
 
 import { reportUnhandledRejection } from "./errors.js";
-import { bytesOf, host } from "./host.js";
+import { bytesOf, host, incompleteTail } from "./host.js";
 
 const BASE64 = "ABCDEFGHIJKLMNOPQRSTUVWXYZabcdefghijklmnopqrstuvwxyz0123456789+/";
 
@@ -19,15 +19,6 @@ export class TextEncoder {
     target.set(bytes.subarray(0, written));
     return { read: host.decodeUtf8(bytes.subarray(0, written), false).length, written };
   }
-}
-
-// How many bytes at the end begin a character that a later chunk may complete.
-function incompleteTail(bytes) {
-  for (let back = 1; back <= 3 && back <= bytes.length; back++) {
-    const byte = bytes[bytes.length - back];
-    if (byte >> 6 !== 2) return back < (byte >= 0xf0 ? 4 : byte >= 0xe0 ? 3 : byte >= 0xc0 ? 2 : 1) ? back : 0;
-  }
-  return 0;
 }
 
 // globals/TextDecoder.js replaces this.

@@ -26,15 +26,15 @@ class Hash {
   /** @type {(encoding?: BufferEncoding | "buffer") => string | Buffer} */
   digest(encoding = "buffer") {
     const bytes = Buffer.from(this.#state.digest());
-    return encoding === "buffer" ? bytes : bytes.toString(encoding);
+    return Buffer.isEncoding(encoding) ? bytes.toString(encoding) : bytes;
   }
 }
 
 /** @type {(name: string) => Hash} */
 export const createHash = (name) => new Hash(hashNamed(name).create());
 
-/** @type {(name: string, key: Data) => Hash} */
-export const createHmac = (name, key) => new Hash(hmac.create(hashNamed(name), decoded(key)));
+/** @type {(name: string, key: Data, options?: {encoding?: BufferEncoding}) => Hash} */
+export const createHmac = (name, key, options) => new Hash(hmac.create(hashNamed(name), decoded(key, options?.encoding)));
 
 /** @type {(name: string, data: Data, encoding?: BufferEncoding | "buffer") => string | Buffer} */
 export const hash = (name, data, encoding = "hex") => createHash(name).update(data).digest(encoding);
