@@ -79,6 +79,9 @@ static void start_decoding(excerpt_decoder *self) {
     dw_fail("too_large", "%s is too large: this needs %d frames of %d x %d from the keyframe before it. Ask for "
             "\"keyframe\": true", self->file->source.key, excerpt->packet_count, track->width, track->height);
   }
+  if (announces_alpha_layer(track, excerpt->packets[0])) {
+    dw_fail("bad_media", "%s has transparency, which is not decoded in HEVC. Convert it to WebM or ProRes", self->file->source.key);
+  }
   self->packets_sent = self->top_layer = 0;
   self->frame_place = -1;
   for (int i = 0; i < excerpt->packet_count; i++) {

@@ -9,6 +9,8 @@
 
 enum { ENTRY_BYTES = 12, SUSPICIOUS_ZERO_BYTES = 8 };
 
+static const double BLURRED_SECONDS = 0.5;
+
 bool has_fragments(container *file) {
   reader *source = &file->source;
   int64_t demuxers_position = source->position;
@@ -98,10 +100,27 @@ static bool has_part_of_a_fragment(container *file, int64_t at) {
   }
 }
 
+// mehd has the length of the longest track, in the unit that follows the two dates of mvhd. Edit lists blur it a little.
+static bool states_later_end(container *file) {
+  reader *source = &file->source;
+  byte_range movie = box_find(source, file->stream, "moov"), header = box_find(source, movie, "mvhd");
+  byte_range length = box_find(source, box_find(source, movie, "mvex"), "mehd");
+  if (box_is_empty(header) || box_is_empty(length)) return false;
+  int date_bytes = box_enter(source, header);
+  source->position += 2 * date_bytes;
+  double ticks_in_a_second = box_take(source, 4), stated = box_take(source, box_enter(source, length)), seconds = 0;
+  for (unsigned i = 0; i < file->demuxer->nb_streams; i++) {
+    const AVStream *track = file->demuxer->streams[i];
+    seconds = FFMAX(seconds, track->duration * av_q2d(track->time_base));
+  }
+  bool is_known = ticks_in_a_second > 0 && stated != UINT32_MAX && stated < 0x1p62;
+  return is_known && stated / ticks_in_a_second > seconds + BLURRED_SECONDS;
+}
+
 bool lacks_fragments(container *file) {
   int64_t demuxers_position = file->source.position, end = end_of_packets(file);
   bool lacks = end > file->stream.end || runs_into_zeros(file, end) || has_part_of_a_fragment(file, end) ||
-               lists_later_fragment(file, end);
+               lists_later_fragment(file, end) || states_later_end(file);
   file->source.position = demuxers_position;
   return lacks;
 }

@@ -1,10 +1,13 @@
 #include "clip/frame_header.h"
 
+#include "io/bytes.h"
+
 // The track's parameters say, in the two low bits of this byte, how long the length before each NAL unit is.
 enum { H264_LENGTH_SIZE_AT = 4, HEVC_LENGTH_SIZE_AT = 21 };
 
 enum { H264_ORDINARY_SLICE = 1, H264_IDR_SLICE = 5, H264_B_SLICE = 1, H264_I_SLICE = 2, H264_SLICE_KINDS = 5 };
-enum { HEVC_FIRST_KEYFRAME_SLICE = 16, HEVC_LAST_SLICE = 31 };
+enum { HEVC_FIRST_KEYFRAME_SLICE = 16, HEVC_LAST_SLICE = 31, HEVC_PREFIX_SEI = 39 };
+enum { ALPHA_CHANNEL_INFO = 165, MOST_ALPHA_INFO_BYTES = 6 };
 enum { MPEG2_PICTURE = 0, MPEG2_SEQUENCE = 0xB3, MPEG4_PICTURE = 0xB6 };
 enum { MPEG2_B_PICTURE = 3, MPEG4_B_PICTURE = 2 };
 
@@ -91,6 +94,28 @@ static frame_header mpeg4_header(const AVPacket *packet) {
   const uint8_t *picture = first_unit(packet, is_mpeg4_picture);
   return (frame_header){.is_predicted = picture == NULL || picture[1] >> 6 != 0 || packet->size <= MOST_HEADER_BYTES,
                         .is_bidirectional = is_mpeg4_b(picture) || (picture != NULL && is_mpeg4_b(next_unit(packet, picture)))};
+}
+
+// Encoders give the message alpha_channel_info a unit of its own:  header (2) | its type | its length | whether it cancels (1 bit)
+static bool is_alpha_message(const uint8_t *unit) {
+  return unit[0] == HEVC_PREFIX_SEI << 1 && unit[2] == ALPHA_CHANNEL_INFO && unit[3] <= MOST_ALPHA_INFO_BYTES && unit[4] < 0x80;
+}
+
+// After their first bytes, the track's parameters are  count (1) | lists of  type (1) | count (2) | units, each after its length (2)
+static bool lists_alpha_message(const AVCodecParameters *track) {
+  if (track->extradata_size <= HEVC_LENGTH_SIZE_AT || track->extradata[0] != 1) return false;
+  for (int at = HEVC_LENGTH_SIZE_AT + 2; at + 3 <= track->extradata_size;) {
+    int units = big16(track->extradata + at + 1);
+    for (at += 3; units > 0 && at + 2 < track->extradata_size; units--, at += 2 + big16(track->extradata + at)) {
+      if (is_alpha_message(track->extradata + at + 2)) return true;
+    }
+  }
+  return false;
+}
+
+bool announces_alpha_layer(const AVCodecParameters *track, const AVPacket *keyframe) {
+  return track->codec_id == AV_CODEC_ID_HEVC &&
+         (lists_alpha_message(track) || first_slice(track, keyframe, HEVC_LENGTH_SIZE_AT, is_alpha_message) != NULL);
 }
 
 frame_header read_frame_header(const AVCodecParameters *track, const AVPacket *packet) {

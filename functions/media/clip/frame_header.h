@@ -17,5 +17,8 @@ typedef struct {
 // What cannot be read is left zero.
 frame_header read_frame_header(const AVCodecParameters *track, const AVPacket *packet);
 
+// Whether it is HEVC with a second layer that holds its transparency.
+bool announces_alpha_layer(const AVCodecParameters *track, const AVPacket *keyframe);
+
 // What follows the first start code that is wanted, or NULL. At least two bytes of it can be read.
 const uint8_t *first_unit(const AVPacket *packet, bool is_wanted(const uint8_t *));

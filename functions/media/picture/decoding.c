@@ -89,6 +89,14 @@ static framing_plan plan_for(const decoding *self, const picture_header *header,
   return plan;
 }
 
+static bool can_move(const rendition *rendition) { return rendition->encoder == &WEBP_ENCODER; }
+
+bool decoding_wants_motion(const decoding *self) {
+  bool wants = false;
+  for (int i = 0; i < self->count; i++) wants |= can_move(self->outputs[i].rendition);
+  return wants;
+}
+
 void decoding_start(decoding *self, const picture_header *header, uint32_t max_pixels) {
   require_decodable_size(self->source, header->width, header->height, max_pixels);
   uint64_t animated_pixels = 0;
@@ -100,7 +108,7 @@ void decoding_start(decoding *self, const picture_header *header, uint32_t max_p
     rendition->width = finished_side(&out->plan, &rendition->edits, X_AXIS);
     rendition->height = finished_side(&out->plan, &rendition->edits, Y_AXIS);
     require_affordable_result(self, out);
-    if (header->frames > 1 && rendition->encoder == &WEBP_ENCODER) {
+    if (header->frames > 1 && can_move(rendition)) {
       out->animation = animation_new(rendition->quality, header->plays);
       animated_pixels += (uint64_t)rendition->width * rendition->height;
     }

@@ -26,6 +26,9 @@ void decoding_stand_in(decoding *self, const int original_sides[AXES]);
 // The source is sharper than a camera's picture, as text and shrunken photos are, so it is decoded more finely.
 void decoding_expect_sharpness(decoding *self);
 
+// Whether any rendition would take more than one frame.
+bool decoding_wants_motion(const decoding *self);
+
 // Fails the function if the picture, or the animation that is wanted of it, is too large.
 void decoding_start(decoding *self, const picture_header *header, uint32_t max_pixels);
 

@@ -12,7 +12,7 @@ typedef struct {
   GifFileType *file;
   GraphicsControlBlock control;  // Of the frame whose pixels come next.
   int frames, plays;
-  bool lacks_frame;  // Whether the file ends after a block that announces one.
+  bool lacks_frame;  // Whether the file ends after a block that announces one, or is an animation without its last mark.
 } gif;
 
 static int read_input(GifFileType *file, GifByteType *to, int count) {
@@ -52,12 +52,16 @@ static int read_extension(gif *self) {
   return kind;
 }
 
-// Reads up to the pixels of the next frame. Some encoders leave out the mark at the end of the file, or leave stray bytes
+// Reads up to the pixels of the next frame. Some encoders leave out the mark at the end of a still, or leave stray bytes
 // before it. As many as a frame's header has could be what is left of a frame.
 static bool next_frame(gif *self) {
   self->control = (GraphicsControlBlock){.TransparentColor = NO_TRANSPARENT_COLOR};
   enum { FRAME_HEADER_BYTES = 10 };
-  while (self->frames == 0 || self->source->position < self->source->size) {
+  while (true) {
+    if (self->frames > 0 && self->source->position >= self->source->size) {
+      self->lacks_frame |= self->frames > 1 || self->plays != 1;
+      break;
+    }
     bool has_no_room = self->source->size - self->source->position < FRAME_HEADER_BYTES;
     GifRecordType record;
     int status = DGifGetRecordType(self->file, &record);

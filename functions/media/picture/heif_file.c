@@ -246,9 +246,9 @@ static void read_index(heif_file *self) {
   if (self->primary == NULL) heif_fail(self->source, "it has no primary picture");
 }
 
-heif_file heif_open(reader *source) {
+heif_file heif_open(reader *source, bool wants_motion) {
   heif_file self = {.source = source};
-  if (!heif_read_sequence(&self)) read_index(&self);
+  if (!heif_read_sequence(&self, wants_motion)) read_index(&self);
   return self;
 }
 
@@ -273,7 +273,7 @@ picture_header heif_header(const heif_file *self) {
 }
 
 picture_header heif_probe(reader *source) {
-  heif_file file = heif_open(source);
+  heif_file file = heif_open(source, false);
   picture_header header = heif_header(&file);
   heif_close(&file);
   return header;

@@ -53,7 +53,8 @@ typedef struct {
 
 bool heif_has_signature(reader *source);
 
-heif_file heif_open(reader *source);
+// A HEIC sequence has a still picture too, which is opened unless its motion is wanted.
+heif_file heif_open(reader *source, bool wants_motion);
 void heif_close(heif_file *self);
 picture_header heif_header(const heif_file *self);
 

@@ -245,7 +245,7 @@ static tile_shrinking shrinking_for(demand wanted) {
 }
 
 void heif_load(reader *source, decoding *decoding) {
-  heif_file file = heif_open(source);
+  heif_file file = heif_open(source, decoding_wants_motion(decoding));
   picture_header header = heif_header(&file);
   decoding_start(decoding, &header, header.has_alpha ? MAX_HELD_PIXELS : MAX_STREAMED_PIXELS);
   demand wanted = decoding_demand(decoding, 0);

@@ -30,14 +30,15 @@ static uint32_t reference_of(heif_bytes track, const char *kind) {
   return ids.at < ids.end ? heif_take(&ids, 4) : 0;
 }
 
-// A sample entry is  24 bytes | width (2) | height (2) | 50 bytes | properties. False if the track is not of AV1.
+// A sample entry is  24 bytes | width (2) | height (2) | 50 bytes | properties. False if the track is of another codec.
 static bool describe(heif_bytes track, heif_item *item) {
   heif_bytes entries = heif_child(sample_table(track), "stsd"), header = heif_child(track, "tkhd");
   heif_take_bytes(&entries, 8);
-  heif_bytes entry = heif_child(entries, "av01");
+  const char *codec = heif_child(entries, "av01").at != NULL ? "av01" : "hvc1";
+  heif_bytes entry = heif_child(entries, codec);
   if (entry.at == NULL) return false;
   *item = heif_item_new(track.source);
-  strcpy(item->type, "av01");
+  strcpy(item->type, codec);
   pass_dates(&header);
   item->id = heif_take(&header, 4);
   heif_take_bytes(&entry, 24);
@@ -86,23 +87,51 @@ static void read_offsets(heif_item *item, heif_bytes table) {
   }
 }
 
+static int by_time(const void *a, const void *b) {
+  return (*(const double *)a > *(const double *)b) - (*(const double *)a < *(const double *)b);
+}
+
+// ctts  count (4) | runs of  samples (4) | how much later each is shown than decoded (4)
+// Turns the samples' starts, and the end that follows them, into those of the frames in the order in which they are shown.
+static void reorder(double *ticks, int samples, heif_bytes runs) {
+  heif_take_bytes(&runs, 8);
+  for (int i = 0; i < samples;) {
+    uint32_t count = heif_take(&runs, 4);
+    for (int32_t delay = heif_take(&runs, 4); count > 0 && i < samples; count--) ticks[i++] += delay;
+  }
+  qsort(ticks, samples, sizeof *ticks, by_time);
+  ticks[samples] = fmax(ticks[samples] + ticks[0], ticks[samples - 1]);
+}
+
 // stts  count (4) | runs of  samples (4) | the ticks of each (4)
 // Each frame's end is rounded, and not its duration, so that the errors do not add up.
 static void read_durations(heif_item *item, heif_bytes track) {
   heif_bytes header = heif_child(heif_child(track, "mdia"), "mdhd"), runs = heif_child(sample_table(track), "stts");
+  heif_bytes delays = heif_child(sample_table(track), "ctts");
   pass_dates(&header);
-  double ticks_in_a_second = heif_take(&header, 4), ticks = 0, from_ms = 0;
+  double ticks_in_a_second = heif_take(&header, 4), *ticks = dw_alloc((item->sample_count + 1) * sizeof *ticks);
   if (ticks_in_a_second == 0) heif_fail(track.source, "its sequence has no unit of time");
   heif_take_bytes(&runs, 8);
-  for (heif_sample *sample = item->samples, *end = sample + item->sample_count; sample < end;) {
+  for (int i = 0; i < item->sample_count;) {
     uint32_t count = heif_take(&runs, 4), duration = heif_take(&runs, 4);
-    for (; count > 0 && sample < end; count--, sample++) {
-      ticks += duration;
-      double until_ms = round(1000 * ticks / ticks_in_a_second);
-      sample->duration_ms = fmin(until_ms - from_ms, INT32_MAX);
-      from_ms = until_ms;
-    }
+    for (; count > 0 && i < item->sample_count; count--, i++) ticks[i + 1] = ticks[i] + duration;
   }
+  if (delays.at != NULL) reorder(ticks, item->sample_count, delays);
+  for (int i = 0; i < item->sample_count; i++) {
+    double from_ms = round(1000 * ticks[i] / ticks_in_a_second), until_ms = round(1000 * ticks[i + 1] / ticks_in_a_second);
+    item->samples[i].duration_ms = fmin(until_ms - from_ms, INT32_MAX);
+  }
+  free(ticks);
+}
+
+// tkhd  dates | id (4) | 4 bytes | duration | 16 bytes | a matrix of 3 x 3 (4 each)
+static bool is_turned(heif_bytes track) {
+  heif_bytes header = heif_child(track, "tkhd");
+  int time_bytes = pass_dates(&header);
+  heif_take_bytes(&header, 8 + time_bytes + 16);
+  int32_t across = heif_take(&header, 4);
+  heif_take_bytes(&header, 12);
+  return across <= 0 || (int32_t)heif_take(&header, 4) <= 0;
 }
 
 // elst  version (1) | flags (3), of which the lowest says that it repeats | count (4) | the length of one play | ...
@@ -126,7 +155,7 @@ static heif_bytes read_track(heif_bytes movie, uint32_t colours_id, heif_item *i
   for (heif_box box; heif_next_box(&movie, &box);) {
     heif_bytes track = box.contents;
     if (!heif_is(&box, "trak") || reference_of(track, "auxl") != colours_id || !describe(track, item)) continue;
-    if (colours_id != 0 && !item->is_alpha) continue;
+    if (reference_of(track, "thmb") != 0 || (colours_id != 0 && !item->is_alpha)) continue;
     read_lengths(item, heif_child(sample_table(track), "stsz"));
     read_offsets(item, sample_table(track));
     read_durations(item, track);
@@ -135,13 +164,17 @@ static heif_bytes read_track(heif_bytes movie, uint32_t colours_id, heif_item *i
   return (heif_bytes){0};
 }
 
-bool heif_read_sequence(heif_file *file) {
+bool heif_read_sequence(heif_file *file, bool takes_hevc) {
   // Any other file may have tracks too, but browsers show its still picture.
-  if (!reader_sees(file->source, MAJOR_BRAND_AT, "avis")) return false;
+  bool is_hevc = reader_sees(file->source, MAJOR_BRAND_AT, "msf1") || reader_sees(file->source, MAJOR_BRAND_AT, "hev");
+  if (is_hevc ? !takes_hevc : !reader_sees(file->source, MAJOR_BRAND_AT, "avis")) return false;
   heif_bytes movie = heif_read_box(file->source, "moov", &file->index);
   heif_item tracks[TRACKS] = {0};
   heif_bytes colours = read_track(movie, 0, &tracks[COLOURS]);
   if (colours.at == NULL) return false;
+  if (is_hevc && is_turned(colours)) {
+    dw_fail("bad_media", "%s is a sequence that is turned or mirrored, which is unsupported. Ask for a JPEG of it", file->source->key);
+  }
   bool has_alpha = tracks[COLOURS].id != 0 && read_track(movie, tracks[COLOURS].id, &tracks[ALPHA]).at != NULL;
   if (has_alpha && tracks[ALPHA].sample_count < tracks[COLOURS].sample_count) {
     heif_fail(file->source, "its alpha has fewer frames than its colours");

@@ -65,6 +65,22 @@ static int64_t most_pixels(const heif_item *item) {
   return (int64_t)(item->width + MAX_PADDING) * (item->height + MAX_PADDING);
 }
 
+static void read_next_data(tile_decoder *self, const heif_item *item) {
+  const reader *source = self->file->source;
+  self->data.length = 0;
+  if (item->samples != NULL) {
+    const heif_sample *sample = &item->samples[self->next_sample++];
+    heif_read_range(self->file->source, sample->offset, sample->length, &self->data);
+  } else {
+    heif_read_item(self->file, item, &self->data);
+  }
+  self->bytes_decoded += self->data.length;
+  if (self->data.length == 0) heif_fail(source, "a tile is empty");
+  if (self->bytes_decoded > MAX_READS_OF_A_BYTE * source->size + SPARE_BYTES) {
+    dw_fail("too_large", "%s is too large: its tiles name the same bytes again and again", source->key);
+  }
+}
+
 static void open_hevc(tile_decoder *self, const heif_item *item) {
   const AVCodec *codec = hevc_decoder();
   av_log_set_level(AV_LOG_QUIET);
@@ -85,11 +101,7 @@ static void open_hevc(tile_decoder *self, const heif_item *item) {
   self->hevc_configuration = item->configuration.at;
 }
 
-static tile decode_with_ffmpeg(tile_decoder *self, const heif_item *item) {
-  if (self->hevc_configuration != item->configuration.at) open_hevc(self, item);
-  AVFrame *frame = self->frame;
-  av_frame_unref(frame);
-  avcodec_flush_buffers(self->hevc);
+static void send_to_ffmpeg(tile_decoder *self) {
   AVPacket *packet = av_packet_alloc();
   check(self, packet == NULL ? -ENOMEM : av_new_packet(packet, self->data.length));
   memcpy(packet->data, self->data.bytes, self->data.length);
@@ -97,9 +109,9 @@ static tile decode_with_ffmpeg(tile_decoder *self, const heif_item *item) {
   // FFmpeg reports a picture over `max_pixels` as a lack of memory.
   check(self, (int64_t)self->hevc->width * self->hevc->height > self->hevc->max_pixels ? -EINVAL : status);
   av_packet_free(&packet);
-  check(self, avcodec_send_packet(self->hevc, NULL));
-  check(self, avcodec_receive_frame(self->hevc, frame));
+}
 
+static tile tile_of(const AVFrame *frame) {
   const AVPixFmtDescriptor *pixels = av_pix_fmt_desc_get(frame->format);
   return (tile){
       .format = {pixels->nb_components, pixels->log2_chroma_w, pixels->log2_chroma_h, pixels->comp[0].depth,
@@ -112,9 +124,37 @@ static tile decode_with_ffmpeg(tile_decoder *self, const heif_item *item) {
   };
 }
 
+static tile decode_with_ffmpeg(tile_decoder *self, const heif_item *item) {
+  if (self->hevc_configuration != item->configuration.at) open_hevc(self, item);
+  av_frame_unref(self->frame);
+  avcodec_flush_buffers(self->hevc);
+  send_to_ffmpeg(self);
+  check(self, avcodec_send_packet(self->hevc, NULL));
+  check(self, avcodec_receive_frame(self->hevc, self->frame));
+  return tile_of(self->frame);
+}
+
+// HEVC stores frames out of order, so the next one may need any number of further samples.
+static tile decode_next_hevc_frame(tile_decoder *self, const heif_item *item) {
+  if (self->hevc == NULL) open_hevc(self, item);
+  int status;
+  while ((status = avcodec_receive_frame(self->hevc, self->frame)) == AVERROR(EAGAIN)) {
+    if (self->next_sample < item->sample_count) {
+      read_next_data(self, item);
+      send_to_ffmpeg(self);
+    } else {
+      check(self, avcodec_send_packet(self->hevc, NULL));
+    }
+  }
+  check(self, status);
+  return tile_of(self->frame);
+}
+
 static tile decode_hevc(tile_decoder *self, const heif_item *item) {
   if (hevc_decoder() == NULL) heif_fail(self->file->source, "this build leaves out HEVC");
   if (item->configuration.at == NULL) heif_fail(self->file->source, "a tile has no configuration");
+  if (item->samples != NULL) return decode_next_hevc_frame(self, item);
+  read_next_data(self, item);
   hevc_bytes configuration = {item->configuration.at, item->configuration.end - item->configuration.at};
   hevc_bytes data = {self->data.bytes, self->data.length};
   int max_qp = self->shrinking == SHRINKS_MUCH ? HEVC_MAX_QP : QP_THAT_HALVING_HIDES;
@@ -189,6 +229,7 @@ static uLong checksum_of(tile self) {
 // Zeros are valid codes, so a copy that was interrupted decodes without an error. But AV1 ends its codes with a set bit.
 // Zeros after that are padding, which can be changed without changing the picture.
 static tile decode_whole_av1(tile_decoder *self, const heif_item *item) {
+  read_next_data(self, item);
   size_t zeros = 0;
   while (zeros < self->data.length && self->data.bytes[self->data.length - zeros - 1] == 0) zeros++;
   // A frame of a sequence cannot be decoded twice.
@@ -206,18 +247,6 @@ tile tile_decode(tile_decoder *self, const heif_item *item) {
   bool is_av1 = strcmp(item->type, "av01") == 0;
   if (!is_av1 && strcmp(item->type, "hvc1") != 0) {
     dw_fail("bad_media", "%s is an unsupported HEIF picture: its item is of the type \"%s\"", source->key, item->type);
-  }
-  self->data.length = 0;
-  if (item->samples != NULL) {
-    const heif_sample *sample = &item->samples[self->next_sample++];
-    heif_read_range(self->file->source, sample->offset, sample->length, &self->data);
-  } else {
-    heif_read_item(self->file, item, &self->data);
-  }
-  self->bytes_decoded += self->data.length;
-  if (self->data.length == 0) heif_fail(source, "a tile is empty");
-  if (self->bytes_decoded > MAX_READS_OF_A_BYTE * source->size + SPARE_BYTES) {
-    dw_fail("too_large", "%s is too large: its tiles name the same bytes again and again", source->key);
   }
   tile result = is_av1 ? decode_whole_av1(self, item) : decode_hevc(self, item);
   if (result.width < (int)item->width || result.height < (int)item->height) {

@@ -3,6 +3,9 @@ package dev.driftwood.lab.functions;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.driftwood.continuation.Outcome;
+import dev.driftwood.testing.ExpectedToFail;
+import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
@@ -108,6 +111,48 @@ class InterruptedClipsTest {
 
         bench.derive("listed.mp4", "cut", file -> Arrays.copyOf(file, thirdFragmentOf("listed.mp4")));
         assertIsRefused("cut");
+    }
+
+    @Test
+    void orStatesItsLength() {
+        bench.derive("fragments.mp4", "stated", InterruptedClipsTest::statingThreeSeconds);
+        assertThat(transcode("stated").printed())
+                .isEqualTo(transcode("fragments.mp4").printed());
+
+        bench.derive("stated", "cut", file -> Arrays.copyOf(file, thirdFragmentOf("stated")));
+        assertIsRefused("cut");
+    }
+
+    /** FFmpeg writes no mehd. So its mvex takes in the udta that follows, which becomes one. */
+    private static byte[] statingThreeSeconds(byte[] file) {
+        var boxes = ByteBuffer.wrap(file);
+        int mvex = new String(file, ISO_8859_1).indexOf("mvex") - 4;
+        int udta = mvex + boxes.getInt(mvex);
+        return boxes.putInt(mvex, boxes.getInt(mvex) + boxes.getInt(udta))
+                .put(udta + 4, "mehd".getBytes(ISO_8859_1))
+                .putLong(udta + 8, 3000)
+                .array();
+    }
+
+    @Test
+    @ExpectedToFail(issue = "A live recording that is cut between two parts ends early", with = "the cut clip")
+    void evenOneThatSaysNeitherDoesNotEndEarly() {
+        bench.derive("fragments.mp4", "cut", file -> Arrays.copyOf(file, thirdFragmentOf("fragments.mp4")));
+
+        assertThat(transcode("cut").outcome()).as("the cut clip").isInstanceOf(Outcome.Failed.class);
+    }
+
+    @Test
+    void anAnimatedGifThatIsCutBetweenTwoFramesGivesOnlyAStill() {
+        bench.ffmpeg("-f lavfi -i testsrc=s=64x64:r=5:d=1 whole.gif");
+        bench.derive(
+                "whole.gif",
+                "cut.gif",
+                file -> Arrays.copyOf(file, new String(file, ISO_8859_1).lastIndexOf("!\u00f9\4")));
+
+        bench.run("thumbnail", "'source': 'b/cut.gif', 'output': 'b/out.webp'")
+                .assertFailedWithoutWriting("bad_media", "truncated");
+        bench.run("thumbnail", "'source': 'b/cut.gif', 'output': 'b/out.png'").result();
     }
 
     @Test

@@ -3,14 +3,14 @@ package dev.driftwood.lab.functions;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.driftwood.continuation.Outcome;
-import dev.driftwood.testing.ExpectedToFail;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.HexFormat;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A call either honours each part of its source, or fails and names the part. */
 class UndecodedPartsTest {
@@ -25,9 +25,6 @@ class UndecodedPartsTest {
 
     /** No encoder here writes the layer itself. So the video only has the message alpha_channel_info, which announces it. */
     @Test
-    @ExpectedToFail(
-            issue = "The transparency of HEVC and the motion of a HEIC are dropped without a word",
-            with = "it became opaque")
     void hevcThatAnnouncesTransparencyDoesNotBecomeOpaque() {
         String message = new String(HexFormat.of().parseHex("0000014e01a50410007f9080"), ISO_8859_1);
         var video = new StringBuilder(new String(bench.read("plain.hevc"), ISO_8859_1));
@@ -37,22 +34,15 @@ class UndecodedPartsTest {
 
         var ran = bench.run("preview", "'source': 'b/clear.mov', 'output': 'b/out.png', 'max_side': 64");
 
-        if (ran.outcome() instanceof Outcome.Failed) {
-            ran.assertFailedWithoutWriting("bad_media", "transparency");
-        } else {
-            assertThat(bench.ffprobe("out.png", "stream=pix_fmt"))
-                    .withFailMessage("it became opaque")
-                    .isEqualTo("rgba");
-        }
+        ran.assertFailedWithoutWriting("bad_media", "transparency");
     }
 
     /** A sequence is an MP4's track after a still picture. */
-    @Test
-    @ExpectedToFail(
-            issue = "The transparency of HEVC and the motion of a HEIC are dropped without a word",
-            with = "it became a still")
-    void aHeicSequenceDoesNotBecomeAStill() {
-        bench.ffmpeg("-i plain.hevc -c copy -tag:v hvc1 track.mp4 -frames:v 1 still.png");
+    @ParameterizedTest
+    @ValueSource(ints = {0, 3})
+    void aHeicSequenceDoesNotBecomeAStill(int reordered) {
+        bench.ffmpeg("-i plain.hevc -c:v libx265 -x265-params log-level=none:pools=none:b-adapt=0:bframes=" + reordered
+                + " -tag:v hvc1 track.mp4 -frames:v 1 still.png");
         bench.shell("heif-enc still.png -o still.heic");
         byte[] still = bench.read("still.heic");
         String boxes = new String(bench.read("track.mp4"), ISO_8859_1)
@@ -67,12 +57,11 @@ class UndecodedPartsTest {
 
         var ran = bench.run("thumbnail", "'source': 'b/moving.heic', 'output': 'b/out.webp'");
 
-        if (ran.outcome() instanceof Outcome.Failed) {
-            ran.assertFailedWithoutWriting("bad_media", "sequence");
-        } else {
-            assertThat(ran.result().path("frames").asInt())
-                    .withFailMessage("it became a still")
-                    .isEqualTo(5);
-        }
+        assertThat(ran.result().path("frames").asInt()).isEqualTo(5);
+        assertThat(bench.run("probe", "'source': 'b/out.webp'")
+                        .result()
+                        .path("duration_ms")
+                        .asInt())
+                .isEqualTo(1000);
     }
 }
