@@ -31,3 +31,16 @@ A second tester ran copies and completions on slow disks with the AWS CLI, the S
 No client took a failure for a success, and no move lost its source. Nor did botocore 1.29, rclone, s3cmd or curl.
 
 Version 2 for Java does not send a call again if its reply breaks off after the 200. It throws "Could not parse XML response". `EarlyReplyTest` does not go through `Router`, so no test would notice if that stopped using the mechanism.
+
+## An attempt for other clients, which failed
+
+HTTP lets a server send `100 Continue` any number of times before its true status. A mock server sent eight and then an error.
+
+| Client | Result |
+|---|---|
+| curl, and Python's `http.client` | The error. Python's timeout started again with each |
+| rclone 1.60 | Failed with "too many 1xx informational responses". Go allowed five |
+| `fetch` of Node.js 20 | Failed with "bad response" |
+| curl behind nginx 1.22, which spoke HTTP/1.1 to the server | Heard nothing, and timed out |
+
+Without the interim replies all of them got the error. So this would break copies that succeed today, and it was not built.

@@ -1,4 +1,4 @@
-# A node that becomes a new member closes its clients' connections (open)
+# A node that becomes a new member closes its clients' connections
 
 ## How it showed
 
@@ -10,13 +10,16 @@ The cluster has forgotten the node, so its identity retires. The process closes 
 
 ## Fix
 
-None. The orderly stop would answer what is under way, but it refuses new connections for up to 12 s. It would also keep a node serving that has retired because its disk is an old copy. A cure needs a server that outlives the
-identity, and fails each request of the old one with an error that says whether it may still apply. That was too large a change to test in time.
+The port outlives the identity (`ClientPort`). When a member ends, each request that is under way is answered in its handler's place: a read with 503, and anything else with 504, since it may have applied.
+The handler can then neither read nor send, just as when its connection was closed. Until the next member serves, new requests get 503, and idle connections stay open. A response that has begun has one second to end, and is then cut short.
+
+Two other ways were rejected on paper. The orderly stop refuses new connections for up to 12 s, and would keep a node serving that has retired because its disk is an old copy.
+Letting the old handlers run to their own errors would rely on every closed part failing soon and truthfully.
 
 ## Test
 
-`ForgottenNodeTest` has real nodes, and is expected to fail.
+`ForgottenNodeTest` has real nodes, and failed before. `ClientPortTest` has each kind of request.
 
 ## Cost
 
-Clients send again, as after a crash.
+A write that had not been sent to its shard yet is also told that it may have applied. A long download is still cut short, which its length shows.

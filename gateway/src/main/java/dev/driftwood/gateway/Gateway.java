@@ -23,7 +23,6 @@ import dev.driftwood.gateway.auth.UrlLifetime;
 import dev.driftwood.gateway.backup.CatalogBackupEndpoints;
 import dev.driftwood.gateway.backup.ObjectBackupEndpoints;
 import dev.driftwood.gateway.console.Console;
-import dev.driftwood.gateway.http.HttpLimits;
 import dev.driftwood.gateway.http.HttpServer;
 import dev.driftwood.gateway.keys.AccessKeys;
 import dev.driftwood.gateway.keys.KeyEndpoints;
@@ -58,8 +57,10 @@ import java.util.Optional;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 
-/** A node's HTTP port: S3 on the store, beside the JSON API and the console. */
+/** What one member serves over HTTP: S3 on the store, beside the JSON API and the console. */
 public final class Gateway implements AutoCloseable {
+    private final ClientPort port;
+    private final RequestRouter router;
     private final HttpServer server;
 
     /** @param bodyBytes for bodies on their way through. Objects get three quarters, so they cannot crowd out the rest */
@@ -90,7 +91,8 @@ public final class Gateway implements AutoCloseable {
             Supplier<String> scrapeMetrics) {}
 
     /** Returns once it is listening. */
-    public Gateway(Settings settings, Services node, MeterRegistry meters) throws IOException {
+    public Gateway(Settings settings, ClientPort port, Services node, MeterRegistry meters) throws IOException {
+        this.port = port;
         InstantSource clock = InstantSource.system();
         long quarter = settings.bodyBytes() / 4;
         var keys = new AccessKeys(node.store().catalog(), settings.credentials(), clock);
@@ -162,7 +164,7 @@ public final class Gateway implements AutoCloseable {
         var json = new JsonApi(
                 endpoints,
                 admission(Budget.forClients("http_requests", quarter, quarter / 2), node.admission(), meters));
-        var router = new RequestRouter(
+        router = new RequestRouter(
                 authenticator,
                 settings.addressing(),
                 settings.imgproxy(),
@@ -170,12 +172,7 @@ public final class Gateway implements AutoCloseable {
                 s3,
                 node.transport().lag()::isStarved,
                 meters);
-        this.server = new HttpServer(
-                settings.address(),
-                settings.tls(),
-                HttpLimits.within(settings.connectionBytes()),
-                router,
-                node.transport().lag()::isStarved);
+        server = port.serve(router, node.transport().lag()::isStarved);
         gauge("http_held", server::heldBytes, meters);
         Gauge.builder("driftwood.http.connections", server, HttpServer::openConnections)
                 .description("Open client connections")
@@ -193,7 +190,7 @@ public final class Gateway implements AutoCloseable {
 
     @Override
     public void close() {
-        server.close();
+        port.withdraw(router::render);
     }
 
     private static RequestAdmission admission(Budget budget, AdmissionController admission, MeterRegistry meters) {

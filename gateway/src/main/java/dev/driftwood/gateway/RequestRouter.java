@@ -97,14 +97,10 @@ final class RequestRouter implements HttpHandler {
     private void answer(HttpExchange exchange) throws IOException {
         long start = System.nanoTime();
         Optional<String> bucket = addressing.bucketIn(exchange.host());
-        // Under a bucket's own host name every path is a key, even one that starts with /v1/.
-        Api api = bucket.isEmpty() && json.owns(exchange.rawPath()) ? json : s3;
+        Api api = apiOf(exchange, bucket);
         Optional<String> corsBucket = bucket.or(() -> bucketInPath(exchange.rawPath(), api));
         boolean isPreflight = corsBucket.isPresent() && exchange.method().equals("OPTIONS");
-        UnaryOperator<Response> finish = response -> sandboxed(
-                corsBucket.isEmpty() || isPreflight
-                        ? response
-                        : s3.cors().share(response, corsBucket.get(), exchange.method(), exchange.origin()));
+        UnaryOperator<Response> finish = response -> finish(response, exchange, corsBucket);
         String operation = "unrouted";
         try {
             if (isStarved.getAsBoolean() && !(api == json && FOR_OPERATORS.contains(exchange.rawPath()))) {
@@ -139,6 +135,25 @@ final class RequestRouter implements HttpHandler {
             requests.withTags("operation", operation, "status", Integer.toString(exchange.status()))
                     .record(System.nanoTime() - start, TimeUnit.NANOSECONDS);
         }
+    }
+
+    /** Words an error for a request that has not been routed. Any thread may call it. */
+    Response render(RequestFailure failure, HttpExchange exchange) {
+        Optional<String> bucket = addressing.bucketIn(exchange.host());
+        Api api = apiOf(exchange, bucket);
+        return finish(api.render(failure, exchange), exchange, bucket.or(() -> bucketInPath(exchange.rawPath(), api)));
+    }
+
+    /** Under a bucket's own host name every path is a key, even one that starts with {@code /v1/}. */
+    private Api apiOf(HttpExchange exchange, Optional<String> bucketInHost) {
+        return bucketInHost.isEmpty() && json.owns(exchange.rawPath()) ? json : s3;
+    }
+
+    private Response finish(Response response, HttpExchange exchange, Optional<String> corsBucket) {
+        return sandboxed(
+                corsBucket.isEmpty() || exchange.method().equals("OPTIONS")
+                        ? response
+                        : s3.cors().share(response, corsBucket.get(), exchange.method(), exchange.origin()));
     }
 
     private Request addressed(HttpExchange exchange, Optional<String> bucketInHost, Api api) throws RequestFailure {

@@ -76,12 +76,13 @@ public final class Main {
         }
         Thread.setDefaultUncaughtExceptionHandler(Main::onUncaught);
         Runtime.getRuntime().addShutdownHook(new Thread(this::stop, "stop"));
-        try (var _ = new DataLock(config.dataDir())) {
+        try (var _ = new DataLock(config.dataDir());
+                var port = Node.portOf(config)) {
             KernelRequirementsCheck.of(config.dataDir()).warnings().forEach(log::warn);
             while (!stopping) {
                 Identity identity = Identity.open(config.dataDir(), config.name());
                 identity.onRetirement(endOfLife::release);
-                try (var node = new Node(config, identity)) {
+                try (var node = new Node(config, identity, port)) {
                     log.info(
                             "{} listens for peers on {} and for clients on {}",
                             identity.id(),

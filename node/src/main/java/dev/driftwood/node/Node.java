@@ -5,6 +5,7 @@ import dev.driftwood.base.MonotonicClock;
 import dev.driftwood.base.PeriodicTask;
 import dev.driftwood.base.load.AdmissionController;
 import dev.driftwood.cluster.membership.Membership;
+import dev.driftwood.gateway.ClientPort;
 import dev.driftwood.gateway.Gateway;
 import dev.driftwood.gateway.auth.Permissions;
 import dev.driftwood.gateway.keys.AccessKeys;
@@ -53,7 +54,7 @@ final class Node implements AutoCloseable {
     private final InvocationService functions;
     private final Gateway gateway;
 
-    Node(NodeConfig config, Identity identity) throws IOException {
+    Node(NodeConfig config, Identity identity, ClientPort port) throws IOException {
         DiskFolders disks = config.store().folders();
         for (Path retired : identity.retiredFolders()) {
             RetiredFiles.keep(disks, retired);
@@ -131,7 +132,13 @@ final class Node implements AutoCloseable {
                 admission,
                 health::readiness,
                 meters::scrape);
-        gateway = own(new Gateway(config.gateway(), services, meters));
+        gateway = own(new Gateway(config.gateway(), port, services, meters));
+    }
+
+    /** It outlasts each member that the process becomes. */
+    static ClientPort portOf(NodeConfig config) {
+        Gateway.Settings http = config.gateway();
+        return new ClientPort(http.address(), http.tls(), http.connectionBytes(), MonotonicClock.SYSTEM);
     }
 
     /** Lets the cluster go on without noticing: others take the lead, and the work that is here is finished. */

@@ -13,6 +13,7 @@ import io.netty.util.AttributeKey;
 import io.netty.util.ReferenceCountUtil;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -21,6 +22,7 @@ import org.slf4j.LoggerFactory;
 final class HttpConnection implements Runnable {
     private static final Logger log = LoggerFactory.getLogger(HttpConnection.class);
     private static final AttributeKey<Boolean> IDLE = AttributeKey.valueOf("idle");
+    private static final AttributeKey<UnfinishedExchange> UNFINISHED = AttributeKey.valueOf("unfinished");
 
     private final SocketChannel channel;
     private final ClientMemoryAccount client;
@@ -29,6 +31,7 @@ final class HttpConnection implements Runnable {
     private final HttpLimits limits;
     private final HttpHandler handler;
     private final BooleanSupplier isFinishing;
+    private boolean isTakenOver;
 
     HttpConnection(
             SocketChannel channel,
@@ -51,6 +54,10 @@ final class HttpConnection implements Runnable {
         return Boolean.TRUE.equals(channel.attr(IDLE).get());
     }
 
+    static Optional<UnfinishedExchange> unfinishedOn(Channel channel) {
+        return Optional.ofNullable(channel.attr(UNFINISHED).get());
+    }
+
     @Override
     public void run() {
         try {
@@ -58,7 +65,9 @@ final class HttpConnection implements Runnable {
             while (reusable) {
                 reusable = serveNext();
             }
-            linger();
+            if (!isTakenOver) {
+                linger();
+            }
         } catch (IOException e) {
             log.debug("closing the connection from {}: {}", channel.remoteAddress(), e.toString());
         } catch (RuntimeException e) {
@@ -66,7 +75,9 @@ final class HttpConnection implements Runnable {
         } finally {
             inbox.discard();
             client.close();
-            var _ = channel.close();
+            if (!isTakenOver) {
+                var _ = channel.close();
+            }
         }
     }
 
@@ -100,10 +111,21 @@ final class HttpConnection implements Runnable {
         try {
             boolean isEncrypted = channel.pipeline().get(SslHandler.class) != null;
             var exchange = new HttpExchange(request, isEncrypted, body, outbox, client, isFinishing);
-            handler.handle(exchange);
+            handle(exchange);
             return exchange.leavesConnectionReusable();
         } finally {
             body.release();
+        }
+    }
+
+    private void handle(HttpExchange exchange) throws IOException {
+        var unfinished = new UnfinishedExchange(exchange, channel, inbox, limits.linger());
+        channel.attr(UNFINISHED).set(unfinished);
+        try {
+            handler.handle(exchange);
+        } finally {
+            channel.attr(UNFINISHED).set(null);
+            isTakenOver = unfinished.end();
         }
     }
 

@@ -15,6 +15,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
 import java.util.regex.Pattern;
 
@@ -38,6 +39,7 @@ public final class HttpExchange {
     private final ClientMemoryAccount client;
     private final BooleanSupplier isLast;
     private final String id = newId();
+    private final AtomicBoolean isClaimed = new AtomicBoolean();
     private int status;
     private boolean keepAlive;
     private boolean complete;
@@ -176,9 +178,17 @@ public final class HttpExchange {
         return complete && keepAlive;
     }
 
-    private HttpResponse commit(Response response) {
+    /** Whether the caller is the first to ask, and so may respond. Any thread may ask. */
+    boolean claim() {
+        return !isClaimed.getAndSet(true);
+    }
+
+    private HttpResponse commit(Response response) throws IOException {
         if (status != 0) {
             throw new IllegalStateException("a second response to " + head.method() + " after status " + status);
+        }
+        if (!claim()) {
+            throw new IOException("the request has been answered in its handler's place");
         }
         status = response.status();
         keepAlive = body.skipRest() && HttpUtil.isKeepAlive(head) && !isLast.getAsBoolean();

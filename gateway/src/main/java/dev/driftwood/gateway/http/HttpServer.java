@@ -23,10 +23,12 @@ import io.netty.util.concurrent.GlobalEventExecutor;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
+import java.util.function.Function;
 
 /** Accepts connections on one address, and gives each a virtual thread. */
 public final class HttpServer implements AutoCloseable {
@@ -134,6 +136,19 @@ public final class HttpServer implements AutoCloseable {
                 var _ = connections.close(HttpConnection::isIdle);
             }
         }
+    }
+
+    /**
+     * Takes every request that is under way from its handler, and answers it with an error. A response that has begun is cut short,
+     * unless it ends by the deadline. Other connections stay open.
+     */
+    public void failUnfinished(Function<HttpExchange, Response> errors, Deadline deadline) {
+        List<UnfinishedExchange> unfinished = connections.stream()
+                .flatMap(channel -> HttpConnection.unfinishedOn(channel).stream())
+                .toList();
+        unfinished.forEach(exchange -> exchange.answerInstead(errors));
+        deadline.await(() -> unfinished.stream().allMatch(UnfinishedExchange::isSettled));
+        unfinished.forEach(UnfinishedExchange::cutShortUnlessSettled);
     }
 
     /**

@@ -122,6 +122,7 @@ final class InboundMessageQueue extends ChannelInboundHandlerAdapter {
             ended = true;
             messages.forEach(queued -> ReferenceCountUtil.release(queued.message()));
             messages.clear();
+            arrived.signal();
         } finally {
             lock.unlock();
         }

@@ -7,7 +7,6 @@ import io.netty.handler.codec.http.LastHttpContent;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
-import java.util.function.Supplier;
 
 /** A response body on its way out. Each write blocks until the socket has taken it, and only borrows its bytes. */
 public final class ResponseBody {
@@ -15,13 +14,18 @@ public final class ResponseBody {
     /** A body that is in memory is sent in pieces, because Netty copies what it is given. */
     static final int PIECE_BYTES = 64 << 10;
 
+    /** Gives the response's head, after which no other response can be chosen. */
+    interface Head {
+        HttpResponse get() throws IOException;
+    }
+
     private final BlockingSocketWriter outbox;
-    private final Supplier<HttpResponse> head;
+    private final Head head;
     private final long length;
     private long sent;
     private boolean hasBegunChunks;
 
-    ResponseBody(BlockingSocketWriter outbox, Supplier<HttpResponse> head, long length) {
+    ResponseBody(BlockingSocketWriter outbox, Head head, long length) {
         this.outbox = outbox;
         this.head = head;
         this.length = length;

@@ -7,7 +7,6 @@ import dev.driftwood.lab.cluster.ClusterFixture;
 import dev.driftwood.lab.cluster.ClusterSpec;
 import dev.driftwood.lab.cluster.LabNode;
 import dev.driftwood.lab.cluster.LocalCluster;
-import dev.driftwood.testing.ExpectedToFail;
 import java.io.IOException;
 import java.util.Objects;
 import org.junit.jupiter.api.Test;
@@ -18,9 +17,6 @@ class ForgottenNodeTest {
     static final ClusterFixture LAB = new ClusterFixture();
 
     @Test
-    @ExpectedToFail(
-            issue = "A node that becomes a new member closes its clients' connections",
-            with = "its client gets an answer")
     void aRequestIsAnsweredThoughItsNodeBecomesANewMember() throws IOException {
         LocalCluster cluster = LAB.start(ClusterSpec.of(1, 1).withSetting("cluster.lost_after", "5s"));
         LabNode gateway = cluster.node("c0");
