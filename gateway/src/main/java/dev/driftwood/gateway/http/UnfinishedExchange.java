@@ -7,7 +7,6 @@ import io.netty.handler.codec.http.DefaultFullHttpResponse;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpVersion;
 import java.time.Duration;
-import java.time.Instant;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 
@@ -75,7 +74,6 @@ final class UnfinishedExchange {
                 exchange.method().equals("HEAD") ? Unpooled.EMPTY_BUFFER : Unpooled.wrappedBuffer(body.toByteArray()));
         whole.headers()
                 .set(error.headers())
-                
                 .set(HttpExchange.ID_HEADER, exchange.id())
                 .set("Content-Length", body.size())
                 .set("Connection", "close");

@@ -23,10 +23,13 @@ record AttemptMemory(Attempt attempt) {
         return isPaid ? step : Step.Abandoned.OUT_OF_BUDGET;
     }
 
+    void giveWayWhileRefusable() {
+        attempt.lodger().ifPresent(lease -> lease.refusableWhile(this::mayBeRefused));
+    }
+
     /** Has its send refused, if it still can be, rather than be accepted by a node that is short of memory. */
     void refuseIfShort() {
-        if (attempt.task().isEmpty()
-                && attempt.mayBeRefused()
+        if (mayBeRefused()
                 && attempt.lodger()
                         .filter(lease -> lease.wasEvicted() || lease.holdsOneOfTooManyOutcomes())
                         .isPresent()) {
@@ -40,6 +43,10 @@ record AttemptMemory(Attempt attempt) {
         if (excess.isPresent() && attempt.isRetry()) {
             throw PermanentFailureException.tooLargeForNode(excess.get());
         }
+    }
+
+    private boolean mayBeRefused() {
+        return attempt.task().isEmpty() && attempt.mayBeRefused();
     }
 
     private static long bytesOf(Outcome outcome) {

@@ -69,10 +69,13 @@ public record EffectHandler(
 
     private Optional<Step.Finished> handleWithinMemory(Attempt attempt, Step first)
             throws PermanentFailureException, SupersededException {
+        var memory = new AttemptMemory(attempt);
+        memory.giveWayWhileRefusable();
         try {
             return handle(attempt, first);
         } catch (SupersededException stopped) {
-            new AttemptMemory(attempt).failIfItCanNeverFit();
+            memory.failIfItCanNeverFit();
+            memory.refuseIfShort();
             throw stopped;
         }
     }

@@ -1,6 +1,7 @@
 package dev.driftwood.invocation.host;
 
 import dev.driftwood.invocation.attempt.Attempt;
+import dev.driftwood.invocation.memory.GuestMemoryLease;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.HashSet;
@@ -10,7 +11,8 @@ import java.util.stream.Collectors;
 
 /**
  * Bounds how many calls with very many effects a busy node accepts of one function. Such a call costs the platform far more than its
- * own CPU time, by which admission prices it, and a burst of them would advance side by side and all run out of time.
+ * own CPU time, by which admission prices it, and a burst of them would advance side by side and all run out of time. So would a burst
+ * of calls that wait for one another's memory, which is bounded likewise.
  *
  * <p>The rest are only held back. They go on running, and are accepted if they reach their commits or get a place in time.
  */
@@ -23,11 +25,16 @@ final class LongRunLimiter {
     /** With less, the cores have time to spare, and long calls are only waiting. */
     private static final Duration BUSY_LAG = Duration.ofMillis(2);
 
+    /** Each further call would only take a part of the memory that the others need in order to end. */
+    static final int LEAST_PLACES_IN_A_SHORTAGE = 3;
+
     private final int places;
+    private final int placesInAShortage;
     private volatile WorkerPool.Crowding crowding = new WorkerPool.Crowding(Set.of(), Set.of());
 
     LongRunLimiter(int cores) {
         places = Math.max(LEAST_PLACES, cores);
+        placesInAShortage = Math.max(LEAST_PLACES_IN_A_SHORTAGE, cores);
     }
 
     /** Call it a few times a second, from one thread. */
@@ -35,26 +42,36 @@ final class LongRunLimiter {
         Set<String> codes = new HashSet<>();
         Set<Attempt> carried = new HashSet<>();
         here.stream()
-                .filter(call -> call.task().isEmpty() && call.journey().legs() >= MANY_EFFECTS)
+                .filter(call -> call.task().isEmpty())
                 .collect(Collectors.groupingBy(call -> call.journey().code()))
                 .forEach((code, calls) -> {
-                    // The lag flickers, and a whole burst would be accepted in one dip.
-                    if (calls.size() > places && (lag.compareTo(BUSY_LAG) >= 0 || isCrowdedBy(code))) {
+                    List<Attempt> withManyEffects = calls.stream()
+                            .filter(call -> call.journey().legs() >= MANY_EFFECTS)
+                            .toList();
+                    if (calls.size() > placesInAShortage && calls.stream().anyMatch(LongRunLimiter::hasMetShortage)) {
                         codes.add(code);
-                        calls.stream()
-                                .filter(call -> !call.isAccepted())
-                                .sorted(Comparator.comparingLong(
-                                        call -> call.journey().beganAtNanos()))
-                                .limit(Math.max(
-                                        0,
-                                        places
-                                                - calls.stream()
-                                                        .filter(Attempt::isAccepted)
-                                                        .count()))
-                                .forEach(carried::add);
+                        carried.addAll(nextOf(calls, placesInAShortage));
+                    } else if (withManyEffects.size() > places && (lag.compareTo(BUSY_LAG) >= 0 || isCrowdedBy(code))) {
+                        // The lag flickers, and a whole burst would be accepted in one dip.
+                        codes.add(code);
+                        carried.addAll(nextOf(withManyEffects, places));
                     }
                 });
         crowding = new WorkerPool.Crowding(codes, carried);
+    }
+
+    private static boolean hasMetShortage(Attempt call) {
+        return call.lodger().filter(GuestMemoryLease::hasMetShortage).isPresent();
+    }
+
+    /** The oldest that are not accepted, one for each place that the accepted ones leave. */
+    private static List<Attempt> nextOf(List<Attempt> calls, int places) {
+        long accepted = calls.stream().filter(Attempt::isAccepted).count();
+        return calls.stream()
+                .filter(call -> !call.isAccepted())
+                .sorted(Comparator.comparingLong(call -> call.journey().beganAtNanos()))
+                .limit(Math.max(0, places - accepted))
+                .toList();
     }
 
     /** Whether its acceptance should wait. Any thread may ask. */

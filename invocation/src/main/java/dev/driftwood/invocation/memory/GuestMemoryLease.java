@@ -12,6 +12,7 @@ import java.util.Comparator;
 import java.util.Deque;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -43,7 +44,9 @@ public final class GuestMemoryLease implements RunSupervisor, AutoCloseable {
     private volatile long keptForTasksBytes;
     private volatile @Nullable Excess excess;
     private volatile boolean cancelled;
+    private volatile BooleanSupplier mayBeRefused = () -> false;
     private volatile boolean evicted;
+    private volatile boolean hasLackedMemory;
 
     GuestMemoryLease(
             GuestMemoryPool guestMemoryPool,
@@ -229,6 +232,24 @@ public final class GuestMemoryLease implements RunSupervisor, AutoCloseable {
     /** Whether it had to end because others had the memory, though it would have fitted by itself. */
     public boolean wasEvicted() {
         return evicted;
+    }
+
+    /** Whether it or a task of its fork has had to wait for others' memory, or it holds one of many outcomes. */
+    public synchronized boolean hasMetShortage() {
+        return hasLackedMemory || (outcomeBytes > 0 && guestMemoryPool.hasManyOutcomes());
+    }
+
+    /** While that holds, an eviction only has its call refused. */
+    public void refusableWhile(BooleanSupplier condition) {
+        mayBeRefused = condition;
+    }
+
+    boolean mayBeRefused() {
+        return mayBeRefused.getAsBoolean();
+    }
+
+    void noteLackOfMemory() {
+        head().hasLackedMemory = true;
     }
 
     void evict() {

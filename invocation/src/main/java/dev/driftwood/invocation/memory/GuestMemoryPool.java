@@ -20,7 +20,8 @@ import java.util.stream.Stream;
  *
  * <p>When a function needs more than is free, parked continuations are spilled to disk. If only running ones are left,
  * it waits for them to park or end. That cannot deadlock: when those that hold the memory are all waiting too, the
- * oldest evicts the youngest, whose home will start it again. A parent that waits for its tasks counts as waiting, and a
+ * oldest evicts the youngest, whose home will start it again, and half of those that can still be refused.
+ * A parent that waits for its tasks counts as waiting, and a
  * fork is evicted whole. Large heaps leave a share free, so that they never starve
  * small functions.
  *
@@ -109,6 +110,7 @@ public final class GuestMemoryPool implements AutoCloseable {
             lodger.noteExcess(new GuestMemoryLease.Excess(neededBytes, bytesBeside(KEPT_FROM_LARGE)));
             return Optional.empty();
         }
+        lodger.noteLackOfMemory();
         waiting.put(lodger, bytes);
         try (var _ = stalls.begin()) {
             Deadline deadline = Deadline.after(PATIENCE);
@@ -131,6 +133,10 @@ public final class GuestMemoryPool implements AutoCloseable {
 
     void countOutcomes(long moreBytes) {
         outcomesBytes.addAndGet(moreBytes);
+    }
+
+    boolean hasManyOutcomes() {
+        return !fits(outcomesBytes.get(), 1 - OUTCOMES_SHARE / 2);
     }
 
     boolean hasTooManyOutcomes() {
@@ -160,7 +166,19 @@ public final class GuestMemoryPool implements AutoCloseable {
                     .filter(youngest -> GuestMemoryLease.BY_AGE.compare(lodger, youngest) < 0)
                     .map(youngest -> youngest.head().equals(lodger.head()) ? youngest : youngest.head())
                     .ifPresent(GuestMemoryLease::evict);
+            evictHalfOfTheRefusable(holdings.keySet());
         }
+    }
+
+    /** What a single eviction frees would go to the next of a burst, so that none of them ever got enough. */
+    private static void evictHalfOfTheRefusable(Set<GuestMemoryLease> stuck) {
+        List<GuestMemoryLease> refusable = stuck.stream()
+                .map(GuestMemoryLease::head)
+                .distinct()
+                .filter(GuestMemoryLease::mayBeRefused)
+                .sorted(GuestMemoryLease.BY_AGE.reversed())
+                .toList();
+        refusable.subList(0, refusable.size() / 2).forEach(GuestMemoryLease::evict);
     }
 
     /** Not if spilling them all would still be too little, as while a huge heap waits for another. */

@@ -4,6 +4,7 @@ import static dev.driftwood.invocation.host.LongRunLimiter.LEAST_PLACES;
 import static dev.driftwood.invocation.host.LongRunLimiter.MANY_EFFECTS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.driftwood.base.Budget;
 import dev.driftwood.continuation.Effect;
 import dev.driftwood.continuation.RunSupervisor;
 import dev.driftwood.continuation.Step;
@@ -11,11 +12,17 @@ import dev.driftwood.invocation.Reserving;
 import dev.driftwood.invocation.attempt.Attempt;
 import dev.driftwood.invocation.attempt.AttemptsAtKeys;
 import dev.driftwood.invocation.home.InvocationNumber;
+import dev.driftwood.invocation.memory.GuestMemoryLease;
+import dev.driftwood.invocation.memory.GuestMemoryPool;
+import dev.driftwood.invocation.memory.SpillFolder;
 import dev.driftwood.replication.map.KeyHash;
+import java.io.IOException;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 class LongRunLimiterTest {
     private static final Duration BUSY = Duration.ofMillis(20);
@@ -37,6 +44,27 @@ class LongRunLimiterTest {
         assertThat(acceptedAfterAReviewOf(callsWith(MANY_EFFECTS - 1), BUSY)).hasSize(100);
         assertThat(acceptedAfterAReviewOf(callsWith(MANY_EFFECTS), Duration.ZERO))
                 .hasSize(100);
+    }
+
+    @Test
+    void onlyAFewOfABurstThatIsShortOfMemoryAreAccepted(@TempDir Path folder) throws IOException {
+        var budget = new Budget("functions", 100 << 20);
+        List<Attempt> burst = callsWith(1);
+        try (var pool = new GuestMemoryPool(budget, new SpillFolder(folder, 0), () -> () -> {})) {
+            burst.forEach(call -> call.lodgeWith(pool.newLodger(0, call::heapBytes)));
+            assertThat(burst.getFirst().lodger().orElseThrow().tryReserve(60 << 20))
+                    .isTrue();
+            limiter.review(burst, Duration.ZERO);
+            assertThat(burst).noneMatch(limiter::holdsBack);
+
+            GuestMemoryLease rival = burst.getLast().lodger().orElseThrow();
+            // So its wait ends at once.
+            rival.cancel();
+            assertThat(rival.newTask(() -> 0).tryReserve(60 << 20)).isFalse();
+
+            assertThat(acceptedAfterAReviewOf(burst, Duration.ZERO))
+                    .isEqualTo(burst.subList(0, LongRunLimiter.LEAST_PLACES_IN_A_SHORTAGE));
+        }
     }
 
     private List<Attempt> acceptedAfterAReviewOf(List<Attempt> calls, Duration lag) {

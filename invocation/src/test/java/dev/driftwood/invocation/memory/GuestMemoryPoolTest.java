@@ -5,7 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.driftwood.base.Budget;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -35,6 +37,32 @@ class GuestMemoryPoolTest {
             assertThat(youngerGrew.join()).isFalse();
             assertThat(younger.isCancelled()).isTrue();
             assertThat(younger.wasEvicted()).isTrue();
+        }
+    }
+
+    @Test
+    void aDeadlockEvictsTheYoungerHalfOfTheCallsThatCanBeRefused() throws IOException {
+        try (var lodgings = lodgings()) {
+            List<GuestMemoryLease> parents = IntStream.range(0, 8)
+                    .mapToObj(age -> lodgings.newLodger(age, () -> 0))
+                    .toList();
+            for (GuestMemoryLease parent : parents) {
+                assertThat(parent.tryReserve(10 * MIB)).isTrue();
+                parent.refusableWhile(() -> !parent.equals(parents.get(6)));
+                var _ = parent.awaitTasks();
+            }
+            GuestMemoryLease task = parents.getFirst().newTask(() -> 0);
+            // So the wait ends after its first round of evictions.
+            parents.getFirst().refusableWhile(() -> {
+                task.cancel();
+                return true;
+            });
+
+            assertThat(task.tryReserve(20 * MIB)).isFalse();
+
+            assertThat(parents)
+                    .filteredOn(GuestMemoryLease::wasEvicted)
+                    .containsExactly(parents.get(4), parents.get(5), parents.get(7));
         }
     }
 
