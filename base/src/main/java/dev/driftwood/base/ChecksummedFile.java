@@ -5,6 +5,7 @@ import static java.nio.file.StandardOpenOption.READ;
 
 import java.io.FileOutputStream;
 import java.io.IOException;
+import java.io.RandomAccessFile;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -133,7 +134,10 @@ public record ChecksummedFile(Path path, int format, List<Integer> otherFormats)
 
     /** For contents that can be made again. A failure or a power cut may leave the file damaged. */
     public void overwriteWithoutSync(byte[] contents) throws IOException {
-        Files.write(path, framed(contents));
+        try (var file = new RandomAccessFile(path.toFile(), "rw")) {
+            file.write(framed(contents));
+            file.setLength(file.getFilePointer());
+        }
     }
 
     private byte[] framed(byte[] contents) {

@@ -1,7 +1,6 @@
 package dev.driftwood.replication;
 
 import dev.driftwood.replication.TestCluster.Node;
-import dev.driftwood.replication.replica.Gates;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Random;
@@ -52,8 +51,6 @@ class SameDamageEverywhereTest {
         try (var cluster = new TestCluster(folder, 1)) {
             var saved = new SavedItems(cluster, 1);
             String rotting = saved.add(6, 300 << 10).get(item);
-            cluster.runUntil(
-                    () -> cluster.node(0).replica().filter(Gates::isCovered).isPresent());
             cluster.cutPower();
 
             Damage.find(cluster.node(0), "log_.*", rotting).flip();

@@ -2,46 +2,80 @@ package dev.driftwood.replication.ratis;
 
 import dev.driftwood.base.ChecksummedFile;
 import dev.driftwood.base.FileTree;
-import dev.driftwood.replication.state.DamagedReplicaException;
 import dev.driftwood.replication.state.ParityFile;
-import java.io.ByteArrayInputStream;
+import dev.driftwood.replication.state.RunningParity;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashSet;
-import java.util.List;
+import java.util.Optional;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * A {@link ParityFile} for each segment whose entries a sole voter has nowhere else, since its state has yet to be flushed.
  *
- * <p>Why this is safe: it covers only applied entries, which never change, and restoring them leaves all later bytes as they are.
+ * <p>Why this is safe: it covers only applied entries, which never change, and restoring them leaves all later bytes as they are. Thread-safe.
  */
-public record LogParity(RaftLogFolder folder) {
+public final class LogParity {
     private static final Logger log = LoggerFactory.getLogger(LogParity.class);
 
-    /** Covers the entries after {@code covered} up to {@code applied}, and gives up the segments that end by {@code flushed}. */
-    public void extend(long flushed, long covered, long applied) {
+    private final RaftLogFolder folder;
+
+    /** Of the segment that has the last entry covered. */
+    private RunningParity parity = new RunningParity(0);
+
+    private long lastCovered = -1;
+    private long lastTried = -1;
+    private long lastFlushed;
+    private boolean isClosed;
+
+    /** @param flushed the last entry that the state has on the disk */
+    public LogParity(RaftLogFolder folder, long flushed) {
+        this.folder = folder;
+        this.lastFlushed = flushed;
+    }
+
+    public synchronized void extendTo(long applied) {
+        if (isClosed || applied <= lastTried) {
+            return;
+        }
+        lastTried = applied;
         try {
-            var needed = new HashSet<Path>();
             for (SegmentFile segment : folder.segmentsInOrder()) {
-                if (segment.last() > flushed) {
-                    needed.add(of(segment).stored().path());
-                }
-                if (segment.last() > Math.max(flushed, covered) && segment.first() <= applied) {
+                if (segment.last() > Math.max(lastFlushed, lastCovered) && segment.first() <= applied) {
                     cover(segment, Math.min(applied, segment.last()));
                 }
             }
-            try (var files = Files.newDirectoryStream(path(), file -> !needed.contains(file))) {
-                for (Path file : files) {
-                    Files.delete(file);
-                }
-            }
-        } catch (IOException | DamagedReplicaException e) {
+        } catch (IOException | UncheckedIOException e) {
             log.debug("The log of {} has no parity for now: {}", folder.group(), e.toString());
         }
+    }
+
+    /** Deletes the parity of the segments that end by that entry. */
+    public synchronized void dropUpTo(long flushed) {
+        if (isClosed || flushed <= lastFlushed) {
+            return;
+        }
+        lastFlushed = flushed;
+        try (var files = Files.list(folder.parity())) {
+            var unneeded = new HashSet<>(files.toList());
+            folder.segmentsInOrder().stream()
+                    .filter(segment -> segment.last() > flushed)
+                    .forEach(segment -> unneeded.remove(of(segment).stored().path()));
+            for (Path file : unneeded) {
+                Files.delete(file);
+            }
+        } catch (IOException | UncheckedIOException e) {
+            log.debug("The log of {} keeps its old parity for now: {}", folder.group(), e.toString());
+        }
+    }
+
+    /** It writes nothing more. */
+    public synchronized void close() {
+        isClosed = true;
     }
 
     /** The log must be closed. Returns whether it has gained an entry. */
@@ -63,24 +97,23 @@ public record LogParity(RaftLogFolder folder) {
         return hasGained;
     }
 
-    void delete() throws IOException {
-        FileTree.delete(path());
-    }
-
     /** A segment that has rotted keeps the parity that it has. */
     private void cover(SegmentFile segment, long last) throws IOException {
-        byte[] bytes = segment.bytes();
-        List<SegmentFile.Entry> whole = segment.contentsOf(bytes).runOf(segment.first(), last);
-        if (whole.size() == last - segment.first() + 1) {
-            of(segment).write(new ByteArrayInputStream(bytes), whole.getLast().to());
+        boolean carriesOn = lastCovered >= segment.first();
+        RunningParity extended = carriesOn ? parity : new RunningParity(0);
+        if (!carriesOn) {
+            extended.add(SegmentFile.HEADER, 0, SegmentFile.HEADER.length);
+        }
+        Optional<byte[]> added = segment.entriesAt(extended.length(), Math.max(lastCovered + 1, segment.first()), last);
+        if (added.isPresent()) {
+            extended.add(added.get(), 0, added.get().length);
+            parity = extended;
+            lastCovered = last;
+            of(segment).write(parity);
         }
     }
 
     private ParityFile of(SegmentFile segment) {
-        return new ParityFile(segment.path(), path().resolve("from-" + segment.first() + ".xor"));
-    }
-
-    private Path path() {
-        return folder.home().resolve("parity");
+        return new ParityFile(segment.path(), folder.parity().resolve("from-" + segment.first() + ".xor"));
     }
 }

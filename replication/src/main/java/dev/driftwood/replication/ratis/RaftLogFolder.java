@@ -44,7 +44,7 @@ public record RaftLogFolder(GroupId group, Path root) {
     /** Deletes the log. The term and the vote stay, since a member keeps those promises for as long as it lives. */
     public void discardEntries() throws IOException {
         savedMark().delete();
-        new LogParity(this).delete();
+        FileTree.delete(parity());
         for (Path segment : segments()) {
             FileTree.delete(segment);
         }
@@ -205,6 +205,10 @@ public record RaftLogFolder(GroupId group, Path root) {
     /** Where a leader keeps the states that it is sending. */
     public Path checkpoints() {
         return root.resolve("outgoing");
+    }
+
+    Path parity() {
+        return home().resolve("parity");
     }
 
     Path voteFile() {

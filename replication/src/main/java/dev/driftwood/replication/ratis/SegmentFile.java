@@ -7,6 +7,7 @@ import dev.driftwood.base.ChecksummedFile;
 import dev.driftwood.base.Libc;
 import dev.driftwood.replication.state.DamagedReplicaException;
 import dev.driftwood.replication.witness.LogPosition;
+import java.io.FileInputStream;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
@@ -36,7 +37,7 @@ record SegmentFile(Path path, long first, long last) {
     static final long OPEN = Long.MAX_VALUE;
 
     private static final Pattern NAME = Pattern.compile("log_(?:inprogress_([0-9]+)|([0-9]+)-([0-9]+))");
-    private static final byte[] HEADER = "RaftLog1".getBytes(US_ASCII);
+    static final byte[] HEADER = "RaftLog1".getBytes(US_ASCII);
 
     /** Every entry begins with its term. */
     private static final byte TAG_OF_TERM = 8;
@@ -118,6 +119,24 @@ record SegmentFile(Path path, long first, long last) {
     /** @throws DamagedReplicaException if the disk cannot read them */
     byte[] bytes() throws IOException {
         return RaftLogFolder.read(path);
+    }
+
+    /** The whole entries that begin at that offset with that index, up to {@code lastWanted}. Empty unless it has them all. */
+    Optional<byte[]> entriesAt(long offset, long index, long lastWanted) throws IOException {
+        byte[] rest;
+        try (var in = new FileInputStream(path.toFile())) {
+            in.skipNBytes(offset);
+            rest = in.readAllBytes();
+        }
+        int end = 0;
+        for (long next = index; next <= lastWanted; next++) {
+            Optional<Entry> entry = entryAt(rest, end, next, next);
+            if (entry.isEmpty()) {
+                return Optional.empty();
+            }
+            end = entry.get().to;
+        }
+        return Optional.of(Arrays.copyOf(rest, end));
     }
 
     Contents contentsOf(byte[] bytes) {

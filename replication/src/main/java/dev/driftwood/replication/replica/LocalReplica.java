@@ -72,6 +72,7 @@ public final class LocalReplica implements Replica {
     private final ReadBarrier barrier;
     private final LeaderTransferPrecheck rehearsal;
     private final LogCompaction compaction;
+    private final LogParity logParity;
     private final SnapshotReceiver snapshots;
     private final StateVerifier verifier;
     private final Timer commits;
@@ -81,12 +82,6 @@ public final class LocalReplica implements Replica {
     private volatile boolean constructed;
 
     private volatile boolean hasBadSegment;
-
-    /** Guards the two below. */
-    private final Object covering = new Object();
-
-    private long coveredEntry = -1;
-    private boolean isClosed;
 
     /**
      * @param isMissing whether this node has no replica with a state of that shard
@@ -113,6 +108,7 @@ public final class LocalReplica implements Replica {
         state = despiteDamage
                 ? ReplicaDatabase.despiteDamage(folder.group(), folder.state(), host.memory())
                 : new ReplicaDatabase(folder.group(), folder.state(), host.memory());
+        logParity = new LogParity(folder.log(), state.applied().getIndex());
         verifier = new StateVerifier(state, MonotonicClock.SYSTEM);
         state.beforeDroppingChild(child -> {
             if (isMissing.test(child)) {
@@ -120,7 +116,7 @@ public final class LocalReplica implements Replica {
             }
         });
         try {
-            raft = new RaftReplica(host, folder.log(), state, founders, predecessor, () -> tell(onApplied));
+            raft = new RaftReplica(host, folder.log(), state, founders, predecessor, () -> finishEntry(onApplied));
         } catch (IOException | RuntimeException e) {
             state.close();
             throw e;
@@ -128,7 +124,7 @@ public final class LocalReplica implements Replica {
         proposer = new BatchingProposer(this::commit, host.batching()::gap, this::linger);
         barrier = new ReadBarrier(host, folder.group(), raft, terms);
         rehearsal = new LeaderTransferPrecheck(host, folder.group());
-        compaction = new LogCompaction(state, raft, host.reserve());
+        compaction = new LogCompaction(state, raft, logParity, host.reserve());
         snapshots = new SnapshotReceiver(host, folder, MonotonicClock.SYSTEM);
         commits = Timer.builder("driftwood.consensus.commit")
                 .description("From appending an entry at its leader to having applied it")
@@ -349,17 +345,15 @@ public final class LocalReplica implements Replica {
 
     /** Gives parity to what has none yet, as far as the node's pace allows. Returns whether that was all. */
     boolean extendParity() throws NotApplied {
-        synchronized (covering) {
-            coverLog();
-            return state.parity().catchUp();
-        }
+        coverLog();
+        return state.parity().catchUp();
     }
 
+    /** Not for each of a run of entries, as after a restart. */
     private void coverLog() {
         long applied = applied().getIndex();
-        if (!isClosed && applied > coveredEntry && isSoleVoter()) {
-            new LogParity(folder.log()).extend(compaction.flushedEntry(), coveredEntry, applied);
-            coveredEntry = applied;
+        if (isSoleVoter() && applied >= raft.lastSyncedIndex()) {
+            logParity.extendTo(applied);
         }
     }
 
@@ -369,10 +363,7 @@ public final class LocalReplica implements Replica {
 
     void close() throws IOException {
         raft.close();
-        synchronized (covering) {
-            coverLog();
-            isClosed = true;
-        }
+        logParity.close();
         snapshots.close();
         state.close();
     }
@@ -432,7 +423,11 @@ public final class LocalReplica implements Replica {
         }
     }
 
-    private void tell(Consumer<Replica> listener) {
+    /** This comes before the entry's proposer is answered. */
+    private void finishEntry(Consumer<Replica> listener) {
+        if (constructed) {
+            coverLog();
+        }
         if (constructed && host.witnesses().isCleared(group())) {
             listener.accept(this);
         }

@@ -3,6 +3,7 @@ package dev.driftwood.replication.replica;
 import dev.driftwood.base.Deadline;
 import dev.driftwood.base.MonotonicClock;
 import dev.driftwood.replication.NotApplied;
+import dev.driftwood.replication.ratis.LogParity;
 import dev.driftwood.replication.ratis.RaftReplica;
 import dev.driftwood.replication.state.DiskReserve;
 import dev.driftwood.replication.state.ReplicaDatabase;
@@ -41,6 +42,7 @@ final class LogCompaction {
 
     private final ReplicaDatabase state;
     private final RaftReplica raft;
+    private final LogParity parity;
     private final DiskReserve reserve;
     private final SpaceReclaimer deletedRows;
     private final Deque<Flush> flushes = new ArrayDeque<>();
@@ -49,19 +51,14 @@ final class LogCompaction {
     private long appliedAtLastRound = -1;
     private long expendable = -1;
     private boolean keepsLongerTail;
-    private volatile long flushedEntry = -1;
 
-    LogCompaction(ReplicaDatabase state, RaftReplica raft, DiskReserve reserve) {
+    LogCompaction(ReplicaDatabase state, RaftReplica raft, LogParity parity, DiskReserve reserve) {
+        this.parity = parity;
         this.reserve = reserve;
         this.state = state;
         this.raft = raft;
         this.deletedRows = new SpaceReclaimer(state.files(), reserve::hasRoomFor, MonotonicClock.SYSTEM);
         flushes.add(new Flush(state.applied().getIndex(), 0));
-    }
-
-    /** As far as it knows. Any thread may ask. */
-    long flushedEntry() {
-        return flushedEntry;
     }
 
     /** @param hasSlowDisk whether to flush only for a log that has grown long */
@@ -113,7 +110,7 @@ final class LogCompaction {
         if (flushed.getIndex() > flushes.getLast().index) {
             flushes.add(new Flush(flushed.getIndex(), appliedBytes));
         }
-        flushedEntry = flushed.getIndex();
+        parity.dropUpTo(flushed.getIndex());
         raft.noteFlushed(flushed);
         expendable = Math.max(expendable, lastBeforeTailOf(KEPT_ENTRIES, KEPT_BYTES));
         trim();

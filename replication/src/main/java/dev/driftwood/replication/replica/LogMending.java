@@ -26,7 +26,8 @@ record LogMending(ReplicaHost host, LocalReplicas replicas, ReplicaFolder folder
     /** Returns whether it has changed the log. */
     boolean run(Applied state) throws IOException {
         var isRestored = new AtomicBoolean();
-        var _ = replicas.whileUnreadable(folder.group(), () -> isRestored.set(new LogParity(folder.log()).restore()));
+        var _ = replicas.whileUnreadable(
+                folder.group(), () -> isRestored.set(new LogParity(folder.log(), state.getIndex()).restore()));
         LogSurvey survey = folder.log().survey(state);
         boolean hasChanged = false;
         while (survey.gap().isPresent() && fill(survey, !hasChanged)) {

@@ -1,7 +1,5 @@
 package dev.driftwood.replication.state;
 
-import static com.google.protobuf.UnsafeByteOperations.unsafeWrap;
-
 import dev.driftwood.base.ChecksummedFile;
 import dev.driftwood.replication.wire.Parity;
 import java.io.DataInputStream;
@@ -28,7 +26,6 @@ public record ParityFile(Path subject, ChecksummedFile stored) {
     static final int PAGE_BYTES = 4 << 10;
     static final int LEAST_STRIPES = 4;
 
-    private static final int PAGES_PER_STRIPE = 64;
     private static final int FORMAT = 1;
 
     public ParityFile(Path subject, Path path) {
@@ -45,25 +42,24 @@ public record ParityFile(Path subject, ChecksummedFile stored) {
         }
     }
 
-    /** It is not synced, since it can be made again. */
-    public void write(InputStream contents, long length) throws IOException {
-        int pages = Math.toIntExact(Math.ceilDiv(length, PAGE_BYTES));
-        int count = Math.min(pages, Math.max(LEAST_STRIPES, pages / PAGES_PER_STRIPE));
-        byte[][] stripes = new byte[count][lengthOf(0, length)];
-        Parity.Builder parity = Parity.newBuilder().setLength(length);
+    void write(InputStream contents, long length) throws IOException {
+        var parity = new RunningParity(length);
         var in = new DataInputStream(contents);
-        for (int number = 0; number < pages; number++) {
-            byte[] page = new byte[lengthOf(number, length)];
-            in.readFully(page);
-            parity.addSums(sumOf(page));
-            xorInto(stripes[number % count], page);
+        byte[] page = new byte[PAGE_BYTES];
+        for (int number = 0; parity.length() < length; number++) {
+            in.readFully(page, 0, lengthOf(number, length));
+            parity.add(page, 0, lengthOf(number, length));
         }
-        Arrays.stream(stripes).forEach(stripe -> parity.addStripes(unsafeWrap(stripe)));
+        write(parity);
+    }
+
+    /** It is not synced, since it can be made again. */
+    public void write(RunningParity parity) throws IOException {
         Path folder = stored.path().resolveSibling("");
         if (!Files.isDirectory(folder)) {
             Files.createDirectory(folder);
         }
-        stored.overwriteWithoutSync(parity.build().toByteArray());
+        stored.overwriteWithoutSync(parity.soFar().toByteArray());
     }
 
     /** Writes out the covered bytes as they were at first. Returns false if that cannot be done. */
@@ -95,7 +91,7 @@ public record ParityFile(Path subject, ChecksummedFile stored) {
         byte[] rest = parity.getStripes(number % stripes).toByteArray();
         for (int other = number % stripes; other < parity.getSumsCount(); other += stripes) {
             if (other != number) {
-                soundPage(parity, other).ifPresent(page -> xorInto(rest, page));
+                soundPage(parity, other).ifPresent(page -> RunningParity.xor(page, 0, rest, 0, page.length));
             }
         }
         return Optional.of(Arrays.copyOf(rest, lengthOf(number, parity.getLength())))
@@ -115,12 +111,6 @@ public record ParityFile(Path subject, ChecksummedFile stored) {
 
     private static int lengthOf(int page, long fileLength) {
         return (int) Math.min(PAGE_BYTES, fileLength - (long) page * PAGE_BYTES);
-    }
-
-    private static void xorInto(byte[] stripe, byte[] page) {
-        for (int i = 0; i < page.length; i++) {
-            stripe[i] ^= page[i];
-        }
     }
 
     private static int sumOf(byte[] page) {

@@ -46,10 +46,12 @@ public final class Gates {
     }
 
     public static <T> T whileNoParityIsMade(Replica replica, Callable<T> action) throws Exception {
-        Field covering = LocalReplica.class.getDeclaredField("covering");
-        covering.setAccessible(true);
-        synchronized (covering.get(replica)) {
-            return action.call();
+        Field ofLog = LocalReplica.class.getDeclaredField("logParity");
+        ofLog.setAccessible(true);
+        synchronized (((LocalReplica) replica).state().parity()) {
+            synchronized (ofLog.get(replica)) {
+                return action.call();
+            }
         }
     }
 
