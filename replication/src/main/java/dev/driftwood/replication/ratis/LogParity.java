@@ -1,7 +1,6 @@
 package dev.driftwood.replication.ratis;
 
 import dev.driftwood.base.ChecksummedFile;
-import dev.driftwood.base.FileTree;
 import dev.driftwood.replication.state.ParityFile;
 import dev.driftwood.replication.state.RunningParity;
 import java.io.ByteArrayOutputStream;

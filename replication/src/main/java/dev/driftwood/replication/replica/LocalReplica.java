@@ -75,6 +75,7 @@ public final class LocalReplica implements Replica {
     private final LogParity logParity;
     private final SnapshotReceiver snapshots;
     private final StateVerifier verifier;
+    private final long endAtOpening;
     private final Timer commits;
     private final DistributionSummary batches;
 
@@ -105,6 +106,7 @@ public final class LocalReplica implements Replica {
             throw new DamagedReplicaException("its log is not whole: " + gap);
         });
         folder.trimLog(survey);
+        endAtOpening = survey.end().index();
         state = despiteDamage
                 ? ReplicaDatabase.despiteDamage(folder.group(), folder.state(), host.memory())
                 : new ReplicaDatabase(folder.group(), folder.state(), host.memory());
@@ -204,6 +206,11 @@ public final class LocalReplica implements Replica {
     /** Whether its state is of no use, until it has been {@linkplain ReplicaMender mended}. */
     public boolean isDamaged() {
         return state.isDamaged() || raft.lacksState();
+    }
+
+    /** Whether damage has stopped its state, or may again before it has caught up with its own log. */
+    boolean isHeldUpByDamage() {
+        return state.isDamaged() || (state.bearsDamage() && applied().getIndex() < endAtOpening);
     }
 
     public Optional<NodeId> leader() {

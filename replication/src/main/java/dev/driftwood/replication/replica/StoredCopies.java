@@ -141,7 +141,7 @@ record StoredCopies(ReplicaHost host, LocalReplicas replicas) {
         var folders = new ArrayList<>(replicas.unreadableFolders());
         for (ReplicaFolder own : ReplicaFolder.allIn(host.identity().stateDir())) {
             if (replicas.opened(own.group())
-                    .filter(replica -> replica.state().isDamaged())
+                    .filter(LocalReplica::isHeldUpByDamage)
                     .isPresent()) {
                 folders.add(own);
             }
@@ -163,7 +163,7 @@ record StoredCopies(ReplicaHost host, LocalReplicas replicas) {
     }
 
     private Optional<CopyEntry> describe(LocalReplica replica) throws IOException {
-        if (replica.isDamaged()) {
+        if (replica.isDamaged() || replica.isHeldUpByDamage()) {
             return Optional.empty();
         }
         CopyEntry.Builder copy = describe(replica.folder(), replica.applied(), RevivalSteps.logOf(replica.raft()))
