@@ -84,7 +84,8 @@ class LastFilesTest extends StoreScenario {
     }
 
     @Test
-    void aFileThatWasGivenUpIsSoughtAgainWhenALostNodeReturns() {
+    void aFileThatWasGivenUpIsSoughtAgainWhenALostNodeReturns() throws IOException {
+        outsider = rig.restart(outsider);
         rig.declareLost(c);
         rig.setRoster(ids(outsider));
         outsider.store().start();
