@@ -63,7 +63,7 @@ public final class InvocationEndpoints {
         return List.of(
                 Endpoint.of("invoke", "POST", "/v1/functions/{name}/invocations", this::invoke)
                         .accepting(AcceptedInputs.NONE
-                                .withHeaders("idempotency-key")
+                                .withHeaders("idempotency-key", "driftwood-notify")
                                 .withBody())
                         .openTo(Audience.INVOKERS)
                         .withErrors(InvocationEndpoints::failed),

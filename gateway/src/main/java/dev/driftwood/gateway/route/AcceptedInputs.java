@@ -26,7 +26,7 @@ public record AcceptedInputs(List<String> parameters, List<String> headers, bool
 
     /** The headers that ask for something. HTTP lets a server pass over the rest, such as {@code Accept}. */
     private static final List<String> INSTRUCTIONS =
-            List.of("x-amz-", "if-", "range", "content-range", "idempotency-key");
+            List.of("x-amz-", "x-driftwood-", "driftwood-", "if-", "range", "content-range", "idempotency-key");
 
     /** These tell about the client, its signature or a proxy, and ask for nothing. {@code x-amz-te} is an offer. */
     private static final Set<String> INFORMATIVE = Set.of("x-amz-date", "x-amz-user-agent", "x-amz-cf-id", "x-amz-te");

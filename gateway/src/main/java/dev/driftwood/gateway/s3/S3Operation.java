@@ -78,11 +78,15 @@ enum S3Operation {
             Inputs.COPY.withHeaders(
                     "if-match",
                     "if-none-match",
+                    Inputs.IF_VERSION,
                     ObjectHeaders.USER_PREFIX,
                     Tags.HEADER,
                     PutOperations.DIRECTIVE,
                     Tags.COUNT_HEADER)),
-    DELETE_OBJECT("DELETE", Scope.OBJECT, Inputs.WRITE.withParameters(VersionIds.PARAMETER)),
+    DELETE_OBJECT(
+            "DELETE",
+            Scope.OBJECT,
+            Inputs.WRITE.withParameters(VersionIds.PARAMETER).withHeaders(Inputs.IF_VERSION)),
 
     CREATE_MULTIPART_UPLOAD(
             "POST",
@@ -92,7 +96,8 @@ enum S3Operation {
                     Tags.HEADER,
                     MultipartChecksums.ALGORITHM,
                     MultipartChecksums.TYPE,
-                    PutOperations.DIRECTIVE),
+                    PutOperations.DIRECTIVE,
+                    Inputs.ECHOED_VERSION),
             "uploads"),
     UPLOAD_PART("PUT", Scope.OBJECT, Inputs.NONE.withBody(), "uploadId", "partNumber"),
     UPLOAD_PART_COPY(
@@ -126,6 +131,11 @@ enum S3Operation {
 
     /** What several operations accept alike. */
     private static final class Inputs {
+        static final String IF_VERSION = "x-driftwood-if-version";
+
+        /** Of a reply. s3cmd sends all of its source's headers back when it copies, and asks for nothing by this one. */
+        static final String ECHOED_VERSION = ObjectHeaders.VERSION.toLowerCase(Locale.ROOT);
+
         /** These headers are accepted only with the values that ask for what happens here anyway. */
         static final Map<String, Set<String>> ALWAYS_SO = Map.ofEntries(
                 Map.entry("x-amz-acl", Set.of("private", "bucket-owner-full-control")),
@@ -157,6 +167,7 @@ enum S3Operation {
         static final AcceptedInputs WRITE = NONE.withHeaders("if-match", "if-none-match");
 
         static final AcceptedInputs COPY = NONE.withHeaders(
+                ECHOED_VERSION,
                 CopySource.HEADER,
                 CopySource.HEADER + "-if-match",
                 CopySource.HEADER + "-if-none-match",
