@@ -13,6 +13,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.MissingResourceException;
 import java.util.Set;
+import javax.xml.XMLConstants;
+import javax.xml.namespace.QName;
 import javax.xml.stream.XMLInputFactory;
 import javax.xml.stream.XMLStreamConstants;
 import javax.xml.stream.XMLStreamException;
@@ -117,8 +119,16 @@ record XmlRequest(Map<String, String> fields, List<Map<String, String>> items) {
         items.add(item);
     }
 
-    static String nameOf(XMLStreamReader xml) {
+    /** No element of these documents has attributes, other than namespaces. A condition that was written as one must not be passed over. */
+    static String nameOf(XMLStreamReader xml) throws RequestFailure {
         String name = xml.getLocalName();
+        for (int i = 0; i < xml.getAttributeCount(); i++) {
+            QName attribute = xml.getAttributeName(i);
+            String first = attribute.getPrefix().isEmpty() ? attribute.getLocalPart() : attribute.getPrefix();
+            if (!first.equals(XMLConstants.XMLNS_ATTRIBUTE)) {
+                throw malformed(name + " cannot have the attribute " + attribute.getLocalPart());
+            }
+        }
         return name.substring(name.indexOf(':') + 1);
     }
 

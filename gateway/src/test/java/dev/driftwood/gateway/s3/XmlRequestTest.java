@@ -9,6 +9,8 @@ import dev.driftwood.gateway.http.RequestFailure;
 import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class XmlRequestTest {
     @Test
@@ -16,6 +18,31 @@ class XmlRequestTest {
         assertThat(parse("<Root xmlns='urn:a'><Key>k</Key></Root>").fields()).containsEntry("Key", "k");
         assertThat(parse("<a:Root xmlns:a='urn:a'><a:Key>k</a:Key></a:Root>").fields())
                 .containsEntry("Key", "k");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {"<Root Key='k'/>", "<Root><Key VersionId='1'>k</Key></Root>", "<Root xmlns:a='urn:a' a:Key='k'/>"
+            })
+    void anAttributeIsRefused(String document) {
+        assertThatThrownBy(() -> parse(document)).hasMessageContaining("cannot have the attribute");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "<Filter Prefix='logs/'/>",
+                "<Filter><Prefix Value='logs/'/></Filter>",
+                "<Filter>logs/</Filter>",
+                "<Filter><prefix>logs/</prefix></Filter>",
+                "<Filter><Prefix><Value>logs/</Value></Prefix></Filter>"
+            })
+    void aMistypedFilterDoesNotSelectEverything(String filter) {
+        String document = "<LifecycleConfiguration><Rule>" + filter
+                + "<Status>Enabled</Status><Expiration><Days>1</Days></Expiration></Rule></LifecycleConfiguration>";
+
+        assertThatThrownBy(() -> LifecycleDocument.parse(document.getBytes(UTF_8)))
+                .isInstanceOf(RequestFailure.class);
     }
 
     @Test
