@@ -456,6 +456,8 @@ class AsClientsSendIt(Case):
         done = one.complete_multipart_upload(**name, UploadId=upload, MultipartUpload=parts)
         composite = base64.b64encode(hashlib.sha256(hashlib.sha256(b"123").digest()).digest()).decode() + "-1"
         self.assertEqual(done.get("ChecksumSHA256"), composite)
+        again = other.complete_multipart_upload(**name, UploadId=upload, MultipartUpload=parts)
+        self.assertEqual(again.get("ChecksumSHA256"), composite)
         self.assertEqual(other.head_object(**name, ChecksumMode="ENABLED").get("ChecksumSHA256"), composite)
 
     def test_so_does_one_that_asked_for_that_of_the_whole_object(self):

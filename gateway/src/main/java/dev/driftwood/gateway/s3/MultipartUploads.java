@@ -141,7 +141,14 @@ final class MultipartUploads {
             // Another send of this completion may have ended the upload, and removed its parts.
             WriteResult end = staging.endSeenBy(caller, name, uploadId(request), Api.deadline())
                     .orElseThrow(() -> missing);
-            return completed(request, name, etag, S3StoreAdapter.written(name, end), Metadata.NONE);
+            WriteResult.Written first = S3StoreAdapter.written(name, end);
+            // Only the object has the checksum, so that is gone once the object has been replaced.
+            Metadata kept = storage.store()
+                    .open(name, Api.deadline())
+                    .filter(object -> object.version() == first.version())
+                    .map(ObjectVersion::metadata)
+                    .orElse(Metadata.NONE);
+            return completed(request, name, etag, first, kept);
         }
         requireAnnouncedSize(request, parts);
         SelfCopyInParts.Guard guard = SelfCopyInParts.guard(
