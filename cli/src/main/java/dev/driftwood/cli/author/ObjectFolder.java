@@ -10,6 +10,7 @@ import java.nio.file.FileVisitOption;
 import java.nio.file.Files;
 import java.nio.file.InvalidPathException;
 import java.nio.file.Path;
+import java.nio.file.attribute.BasicFileAttributes;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -86,7 +87,7 @@ final class ObjectFolder {
     }
 
     private void requireAFileForEach(List<String> keys) throws IOException {
-        var byFile = new HashMap<Path, String>();
+        var byFile = new HashMap<Object, String>();
         for (String key : keys) {
             Path file = root.resolve(key).normalize();
             if (!file.startsWith(root) || !key.equals(root.relativize(file) + (marksAFolder(key) ? "/" : ""))) {
@@ -94,6 +95,11 @@ final class ObjectFolder {
                         + " can be named. Nothing is saved");
             }
             String other = marksAFolder(key) ? null : byFile.put(behindLinks(file), key);
+            if (other == null && objects.get(key).isPresent() && Files.isRegularFile(file)) {
+                // Hard links have different paths.
+                other = byFile.put(
+                        Files.readAttributes(file, BasicFileAttributes.class).fileKey(), key);
+            }
             if (other != null) {
                 throw new CommandException("the function changed " + other + " and " + key
                         + ", which a link makes one file. Nothing is saved");

@@ -50,6 +50,21 @@ class ObjectFolderTest {
         assertThat(elsewhere.toFile().list()).containsExactly("log");
     }
 
+    @Test
+    void aFileThatIsWrittenStaysTheSameFile(@TempDir Path folder) throws Exception {
+        Path log =
+                Files.writeString(Files.createDirectory(folder.resolve("box")).resolve("log"), "one");
+        Path link = Files.createLink(log.resolveSibling("link"), log);
+        var files = new ObjectFolder(folder);
+
+        files.objects().put("box/log", "two".getBytes(UTF_8));
+        files.saveKeys(List.of("box/log"));
+
+        assertThat(link).hasContent("two");
+        assertThatThrownBy(() -> files.saveKeys(List.of("box/log", "box/link"))).hasMessageContaining("one file");
+        assertThat(log).hasContent("two");
+    }
+
     @ParameterizedTest
     @ValueSource(strings = {"box/novel/draft", "box//draft", "alias/draft"})
     void oneWriteThatCannotBeSavedLeavesEveryFileAsItWas(String key, @TempDir Path folder) throws Exception {
