@@ -5,6 +5,7 @@
 // the invocation's record, or with an OutcomeUnknownError that has the id to go on with.
 import { createHash, createHmac, randomUUID } from "node:crypto";
 import { setTimeout as sleep } from "node:timers/promises";
+import { types } from "node:util";
 
 /** An accepted invocation ends within 30 s, and a node may be lost before that. */
 const USUAL_TIMEOUT_MS = 60_000;
@@ -16,6 +17,7 @@ const LONGEST_PAUSE_MS = 1000;
 const OUTPUTS_REMEMBERED = 1024;
 /** What both a header and a path carry unchanged. Any other id could reach the cluster as a different one. */
 const ID = /^(?! |\.\.?$)[ -~]{1,256}(?<! )$/;
+const JSON_KINDS = ["Object", "Array", "String", "Number", "Boolean", "Null", "Undefined"];
 const NEVER_SENT = ["ECONNREFUSED", "ENOTFOUND", "EAI_AGAIN", "UND_ERR_CONNECT_TIMEOUT"];
 
 /** None of this call's sends was accepted, and none will ever run. The status is 0 if no node could be reached. */
@@ -58,9 +60,10 @@ export class DriftwoodClient {
 
   /**
    * A new id. Its home is in the shard of the arguments' output, so that one log entry can commit the whole call.
-   * @param {{output?: unknown, renditions?: {output?: unknown}[]}} [args]
+   * @param {object} [args]
    */
-  newId({ renditions, output = renditions?.[0]?.output } = {}) {
+  newId(args = {}) {
+    const { renditions, output = renditions?.[0]?.output } = JSON.parse(JSON.stringify(args, withoutLoss));
     // Calls that keep naming one output are spread out, or a day of their records would pile up in its shard.
     if (typeof output !== "string" || this.#recentOutputs.has(output)) return randomUUID();
     if (this.#recentOutputs.size === OUTPUTS_REMEMBERED) this.#recentOutputs.clear();
@@ -162,10 +165,12 @@ export class RenditionSigner {
   }
 
   sign(name, source, options = {}, expires = undefined) {
-    const parameters = Object.keys(options)
-      .filter((option) => options[option] !== undefined)
+    const named = asJson(options);
+    if (kindOf(named) !== "Object") throw new TypeError("the options must be an object or a Map");
+    const parameters = Object.keys(named)
       .sort()
-      .map((option) => `${escape(option)}=${escape(optionText(options[option]))}`);
+      .map((option) => `${escape(option)}=${escape(optionText(named[option]))}`);
+    if (expires !== undefined && expires !== null && !Number.isFinite(expires.getTime?.())) throw new TypeError("expires must be a valid Date");
     if (expires) parameters.push(`expires=${Math.floor(expires.getTime() / 1000)}`);
     parameters.push(`key=${escape(this.#accessKey)}`);
     // Browsers resolve the segments . and .. before they send a URL, unless their slashes are escaped.
@@ -216,15 +221,30 @@ function jsonText(value) {
     const names = Object.keys(plain).sort();
     return `{${names.map((name) => `${JSON.stringify(name)}:${write(plain[name])}`)}}`;
   };
-  // A number that was given as raw JSON may have more digits than a double holds.
-  const keepDigits = (_, parsed, context) => (typeof parsed === "number" && context ? JSON.rawJSON(context.source) : parsed);
-  return write(JSON.parse(JSON.stringify(value, withoutLoss), keepDigits));
+  return write(asJson(value));
 }
 
-/** @type {(name: string, value: unknown) => unknown} By itself, JSON.stringify makes `{}` of a Map or a Set, and `null` of NaN. */
+/** @type {(value: unknown) => any} The same in plain objects, lists and values. */
+function asJson(value) {
+  // A number that was given as raw JSON may have more digits than a double holds.
+  const keepDigits = (_, parsed, context) => (typeof parsed === "number" && context ? JSON.rawJSON(context.source) : parsed);
+  return JSON.parse(JSON.stringify(value, withoutLoss), keepDigits);
+}
+
+/** @type {(name: string, value: unknown) => unknown} By itself, JSON.stringify makes `{}` of a Map, a Set or a Promise, and `null` of NaN. */
 function withoutLoss(name, value) {
   if (typeof value === "number" && !Number.isFinite(value)) throw new TypeError(`JSON has no ${value}, which "${name}" is`);
-  return value instanceof Map ? Object.fromEntries(value) : value instanceof Set ? [...value] : value;
+  if (types.isSet(value)) return [...value];
+  if (types.isMap(value)) return Object.fromEntries(value);
+  if (!JSON_KINDS.includes(kindOf(value)) && Object.keys(Object(value)).length === 0) {
+    throw new TypeError(`JSON has no ${kindOf(value)}${name && `, which "${name}" is`}`);
+  }
+  return value;
+}
+
+/** @type {(value: unknown) => string} An instance of the caller's own class is an "Object". */
+function kindOf(value) {
+  return Object.prototype.toString.call(value).slice("[object ".length, -1);
 }
 
 /** Percent-encodes everything that a browser or a proxy might otherwise rewrite. */
