@@ -455,6 +455,20 @@ class BackupTest {
     }
 
     @Test
+    @Order(13)
+    void undeleteKnowsThatAVersionWhichCameBackWasNotCurrentAllAlong() {
+        source.put("kept/i/back", "long before").orThrow();
+        String id = source.put("kept/i/back", "then").header("x-amz-version-id").orElseThrow();
+        Instant then = Instant.now();
+        await().until(() -> Instant.now().isAfter(then.plusMillis(1)));
+        source.send("DELETE", "/kept/i/back?versionId=" + id).orThrow();
+        source.put("kept/i/back", "now").orThrow();
+
+        assertThat(OLD.fails("undelete", "kept/i/", "--at", then.toString())).contains("is not kept");
+        assertThat(source.get("kept/i/back").text()).isEqualTo("now");
+    }
+
+    @Test
     @Order(14)
     void aBackupWithADamagedListTakesNoSoundOnesPlace() throws IOException {
         String sound = backUp("--keep", "1").path("backup").asText();

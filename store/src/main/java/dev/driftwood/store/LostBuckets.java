@@ -13,6 +13,7 @@ import dev.driftwood.store.object.WriteResult;
 import dev.driftwood.store.read.ObjectReader;
 import dev.driftwood.store.shard.KeyHistory;
 import dev.driftwood.store.shard.OrphanedObjects;
+import dev.driftwood.store.shard.VersionCodec;
 import dev.driftwood.store.wire.BucketSighting;
 import dev.driftwood.store.wire.Version;
 import dev.driftwood.store.wire.Versioning;
@@ -86,7 +87,13 @@ record LostBuckets(ObjectStore store, Catalog catalog, MonotonicClock clock) {
                 version.getNoncurrentMillis() == 0 ? Condition.ABSENT : Condition.ALWAYS,
                 Map::of,
                 Optional.of(new Original(
-                        version.getEtag(), Instant.ofEpochMilli(version.getModifiedMillis()), true, false, number, 0)));
+                        version.getEtag(),
+                        Instant.ofEpochMilli(version.getModifiedMillis()),
+                        true,
+                        false,
+                        number,
+                        0,
+                        VersionCodec.decode(name, version).place().absence())));
         try (var body = new Body(store.reader(name, KeyHistory.firstNumberOf(version)), version.getSize(), clock)) {
             return store.put(request, body, PATIENCE);
         } catch (IOException e) {

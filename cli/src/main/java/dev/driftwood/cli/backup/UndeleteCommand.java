@@ -110,7 +110,7 @@ public final class UndeleteCommand implements Runnable {
                 .findFirst();
         Version oldest = newestFirst.getLast();
         // A version without an id has destroyed whatever it replaced.
-        if (last.map(version -> version.noncurrentMillis() != 0 && version.noncurrentMillis() <= millis)
+        if (last.map(version -> version.mayHaveGivenWayAt(millis))
                 .orElse(oldest.versionId() == 0 || oldest.hadPredecessor())) {
             System.err.println(
                     "driftwood: cannot tell what " + Json.compact(bucket + "/" + now.key()) + " was at that time");

@@ -19,11 +19,19 @@ record Version(
         long modifiedMillis,
         long noncurrentMillis,
         boolean hadPredecessor,
+        long absentFromMillis,
+        long absentUntilMillis,
         String contentType,
         Map<String, String> metadata) {
     /** The same in a cluster that was restored from this one. Tags change in place, so the metadata is no part of it. */
     String identity() {
         return Json.compact(List.of(key, etag, size, modifiedMillis));
+    }
+
+    /** For a time after it was made. */
+    boolean mayHaveGivenWayAt(long millis) {
+        return (noncurrentMillis != 0 && noncurrentMillis <= millis)
+                || (absentFromMillis <= millis && millis < absentUntilMillis);
     }
 
     boolean looksLike(Version other) {

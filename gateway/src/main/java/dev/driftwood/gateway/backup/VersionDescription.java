@@ -1,6 +1,7 @@
 package dev.driftwood.gateway.backup;
 
 import dev.driftwood.gateway.s3.SelfMoveGuard;
+import dev.driftwood.store.object.Absence;
 import dev.driftwood.store.object.Condition;
 import dev.driftwood.store.object.Metadata;
 import dev.driftwood.store.object.ObjectName;
@@ -28,6 +29,8 @@ record VersionDescription(
         long modifiedMillis,
         long noncurrentMillis,
         boolean hadPredecessor,
+        long absentFromMillis,
+        long absentUntilMillis,
         String contentType,
         Map<String, String> metadata) {
     static VersionDescription of(ObjectVersion version) {
@@ -41,6 +44,8 @@ record VersionDescription(
                 version.modified().toEpochMilli(),
                 version.place().noncurrentMillis(),
                 version.place().hadPredecessor(),
+                version.place().absence().fromMillis(),
+                version.place().absence().untilMillis(),
                 version.metadata().contentType(),
                 version.metadata().with(Map.of(SelfMoveGuard.ATTRIBUTE, "")).user());
     }
@@ -57,6 +62,7 @@ record VersionDescription(
                         versionId != 0,
                         isDeleteMarker,
                         newNumber,
-                        replacedMillis)));
+                        replacedMillis,
+                        new Absence(absentFromMillis, absentUntilMillis))));
     }
 }

@@ -35,7 +35,8 @@ public record ObjectVersion(
             long noncurrentMillis,
             boolean isDeleteMarker,
             boolean hasHistory,
-            boolean hadPredecessor) {
+            boolean hadPredecessor,
+            Absence absence) {
         public boolean isLatest() {
             return noncurrentMillis == 0;
         }
@@ -58,7 +59,7 @@ public record ObjectVersion(
                 modified,
                 earlierModified,
                 metadata,
-                new Place(0, version, 0, false, false, false));
+                new Place(0, version, 0, false, false, false, Absence.NONE));
     }
 
     /** The first version that its key has had. */

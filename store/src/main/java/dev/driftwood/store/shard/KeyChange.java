@@ -247,7 +247,7 @@ final class KeyChange {
                 .history()
                 .newest()
                 .filter(version -> write.hasAdmittedBy() && retention.isVisible(version))
-                .map(version -> version.toBuilder()
+                .map(version -> afterAbsence(version)
                         .setFirstNumber(KeyHistory.firstNumberOf(version))
                         .setNumber(number)
                         .clearNoncurrentMillis()
@@ -261,6 +261,17 @@ final class KeyChange {
             next.ifPresent(marker -> KeyHistory.put(table, name, marker));
             leaveTombstone(number);
         }
+    }
+
+    private Version.Builder afterAbsence(Version version) {
+        Version.Builder back = version.toBuilder();
+        if (!table.isCommandFromV40OrEarlier()) {
+            back.getAbsenceBuilder()
+                    .setFromMillis(
+                            version.hasAbsence() ? version.getAbsence().getFromMillis() : version.getNoncurrentMillis())
+                    .setUntilMillis(Math.max(write.getModifiedMillis(), VersionTimes.latestOf(last.previous()) + 1));
+        }
+        return back;
     }
 
     private void leaveTombstone(long number) {
@@ -306,6 +317,9 @@ final class KeyChange {
                 .setHadPredecessor(hasPredecessor())
                 .setAdmittedAt(write.getAdmittedBy().getRevision())
                 .setWrittenAt(new VersionAges(shard.state()).stamp());
+        if (write.hasAbsence()) {
+            next.setAbsence(write.getAbsence());
+        }
         if (write.getIsRestored()) {
             return next.setModifiedMillis(write.getModifiedMillis())
                     .setEarlierModifiedMillis(last.lastNumber() == 0 ? 0 : VersionTimes.latestOf(last.previous()))

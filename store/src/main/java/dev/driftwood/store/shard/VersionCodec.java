@@ -1,5 +1,6 @@
 package dev.driftwood.store.shard;
 
+import dev.driftwood.store.object.Absence;
 import dev.driftwood.store.object.Metadata;
 import dev.driftwood.store.object.ObjectName;
 import dev.driftwood.store.object.ObjectVersion;
@@ -25,6 +26,9 @@ public final class VersionCodec {
                         version.getNoncurrentMillis(),
                         version.getIsDeleteMarker(),
                         version.getHasHistory(),
-                        version.getHadPredecessor()));
+                        version.getHadPredecessor(),
+                        new Absence(
+                                version.getAbsence().getFromMillis(),
+                                version.getAbsence().getUntilMillis())));
     }
 }

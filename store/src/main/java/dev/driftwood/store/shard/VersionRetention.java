@@ -59,7 +59,9 @@ record VersionRetention(ShardUpdate shard, Write write) {
             long since = Math.max(
                     write.getReplacedMillis() != 0 ? write.getReplacedMillis() : write.getModifiedMillis(),
                     Math.max(replaced.getModifiedMillis(), 1));
-            keep(replaced.toBuilder()
+            // A restored write can end a version before its absence began.
+            boolean wasAbsent = replaced.getAbsence().getFromMillis() < since;
+            keep((wasAbsent ? replaced.toBuilder() : replaced.toBuilder().clearAbsence())
                     .setNoncurrentMillis(since)
                     .setNoncurrentAt(new VersionAges(shard.state()).stamp())
                     .build());

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import dev.driftwood.store.commit.Change;
 import dev.driftwood.store.commit.ContentPiece;
 import dev.driftwood.store.commit.KeyEdit;
+import dev.driftwood.store.object.Absence;
 import dev.driftwood.store.object.Condition;
 import dev.driftwood.store.object.MultipartCompletion;
 import dev.driftwood.store.object.MultipartId;
@@ -79,6 +80,12 @@ public final class WriteCommands {
                         .setReplacedMillis(original.replacedMillis())
                         .setModifiedMillis(original.modified().toEpochMilli())
                         .setHasNoId(!original.hasId()));
+        request.original()
+                .map(Original::absence)
+                .filter(absence -> !absence.equals(Absence.NONE))
+                .ifPresent(absence -> write.getAbsenceBuilder()
+                        .setFromMillis(absence.fromMillis())
+                        .setUntilMillis(absence.untilMillis()));
         request.original().filter(Original::isDeleteMarker).ifPresent(_ -> write.setDelete(true));
         return write;
     }
