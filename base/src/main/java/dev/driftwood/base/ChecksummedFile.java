@@ -1,5 +1,6 @@
 package dev.driftwood.base;
 
+import java.nio.file.FileSystemException;
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 import static java.nio.file.StandardOpenOption.READ;
 
@@ -80,6 +81,10 @@ public record ChecksummedFile(Path path, int format, List<Integer> otherFormats)
             return Optional.of(Files.readAllBytes(path));
         } catch (NoSuchFileException _) {
             return Optional.empty();
+        } catch (FileSystemException e) {
+            throw e;
+        } catch (IOException e) {
+            throw new IOException("Cannot read " + path + ": " + e.getMessage(), e);
         }
     }
 

@@ -1,5 +1,6 @@
 package dev.driftwood.base;
 
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -45,6 +46,14 @@ class ChecksummedFileTest {
         file.mend();
 
         assertThat(file.read()).isEmpty();
+    }
+
+    @Test
+    void aReadThatFailsNamesItsFile() throws IOException {
+        Files.delete(file.path());
+        Files.createDirectory(file.path());
+
+        assertThatThrownBy(file::read).hasMessageContaining(file.path().toString());
     }
 
     private void flip(int offset) throws IOException {
