@@ -61,6 +61,30 @@ class RestoredImagesTest {
     }
 
     @Test
+    void theDataOfAnEarlierMemberHidesNothing() throws Exception {
+        try (var cluster = new TestCluster(folder, 1)) {
+            cluster.settle();
+            Node node = cluster.node(0);
+            node.save("first");
+            takeImage(node);
+            node.start().save("second");
+            awaitOutsideCounter(cluster, node);
+            node.powerOff();
+            Path away = Files.move(node.folder, folder.resolve("away"));
+            try (var successor = new TestCluster(folder, 1)) {
+                successor.settle();
+                awaitOutsideCounter(successor, successor.node(0));
+            }
+            FileTree.delete(node.folder);
+            Files.move(away, node.folder);
+
+            rebootOn(Image.OF_THE_DATA, node);
+
+            assertHidesNothing(node);
+        }
+    }
+
+    @Test
     void aLoneNodeRebootsByItselfButWaitsForAnOperatorOnAnImageHoweverOftenItIsPutBack() throws Exception {
         try (var cluster = new TestCluster(folder, 1)) {
             cluster.settle();
@@ -158,7 +182,8 @@ class RestoredImagesTest {
         long before = node.groups().witnesses().counter();
         cluster.runUntil(() -> {
             long counter = node.groups().witnesses().counter();
-            return counter > before && Files.readString(node.outsideCounter()).endsWith("0" + counter + "\n");
+            return counter > before
+                    && Files.readString(node.outsideCounter()).contains("%s %018d".formatted(node.id(), counter));
         });
     }
 

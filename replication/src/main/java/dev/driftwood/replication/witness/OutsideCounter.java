@@ -11,6 +11,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Locale;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.slf4j.Logger;
@@ -30,6 +31,10 @@ final class OutsideCounter implements AutoCloseable {
     private final Path path;
     private final NodeId member;
     private final long found;
+
+    /** The lines of the members that this node has been, whose disks may yet be put back. */
+    private final String otherMembers;
+
     private final PeriodicTask writer = new PeriodicTask("outside-counter", RETRY_INTERVAL, this::write);
     private volatile long latest;
 
@@ -39,9 +44,10 @@ final class OutsideCounter implements AutoCloseable {
     OutsideCounter(Path path, NodeId member) throws IOException {
         this.path = path;
         this.member = member;
-        Matcher line = Pattern.compile(Pattern.quote(member.toString()) + " ([0-9]{1,18})\n")
+        Matcher line = Pattern.compile(Pattern.quote(member.toString()) + " ([0-9]{18})\n")
                 .matcher(Files.exists(path) ? Files.readString(path, ISO_8859_1) : "");
-        this.found = line.lookingAt() ? Long.parseLong(line.group(1)) : 0;
+        this.found = line.find() ? Long.parseLong(line.group(1)) : 0;
+        this.otherMembers = line.replaceFirst("");
         writer.start();
     }
 
@@ -65,7 +71,13 @@ final class OutsideCounter implements AutoCloseable {
     private void write() {
         try {
             if (latest > 0) {
-                Files.writeString(path, "%s %018d\n".formatted(member, latest), CREATE, WRITE, DSYNC);
+                Files.writeString(
+                        path,
+                        String.format(Locale.ROOT, "%s%s %018d\n", otherMembers, member, latest),
+                        ISO_8859_1,
+                        CREATE,
+                        WRITE,
+                        DSYNC);
             }
         } catch (IOException e) {
             if (!hasWarned && !Thread.currentThread().isInterrupted()) {
