@@ -23,7 +23,8 @@ static colour_model model_of(int photometric) {
   return photometric == PHOTOMETRIC_SEPARATED ? CMYK_MODEL : photometric == PHOTOMETRIC_CIELAB ? LAB_MODEL : RGB_MODEL;
 }
 
-// Many programs write RGBA without saying what the fourth sample is, and libtiff takes it for premultiplied alpha.
+// A sample that the file calls unspecified is no alpha: it may be infrared, or a saved selection. But OpenCV and others write RGBA
+// without that tag, and do not premultiply.
 static void find_alpha(tiff_samples *self, TIFF *file) {
   uint16_t extras = 0, *kinds;
   TIFFGetField(file, TIFFTAG_EXTRASAMPLES, &extras, &kinds);
@@ -32,10 +33,7 @@ static void find_alpha(tiff_samples *self, TIFF *file) {
     self->alpha = self->count - extras + i;
     self->is_premultiplied = kinds[i] == EXTRASAMPLE_ASSOCALPHA;
   }
-  if (self->alpha == 0 && self->photometric == PHOTOMETRIC_RGB && self->count > RGB) {
-    self->alpha = RGB;
-    self->is_premultiplied = true;
-  }
+  if (extras == 0 && self->photometric == PHOTOMETRIC_RGB && self->count > RGB) self->alpha = RGB;
 }
 
 // Old programs wrote palettes of 8 bits.
