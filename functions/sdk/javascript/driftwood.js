@@ -72,7 +72,13 @@ class OpenObject {
 function openRendition(isOptional, functionName, source, options = {}) {
   if (options?.constructor !== Object) throw new TypeError("the options of a rendition must be a plain object");
   requireName(functionName, "a function's name");
-  const descriptor = host.openRendition(functionName, requireName(source), JSON.stringify(options), isOptional);
+  const text = JSON.stringify(options, (name, value) => {
+    if (value instanceof Map || value instanceof Set || (typeof value === "number" && !Number.isFinite(value))) {
+      throw new TypeError(`JSON has no form for the option "${name}"`);
+    }
+    return value;
+  });
+  const descriptor = host.openRendition(functionName, requireName(source), text, isOptional);
   return descriptor === null ? null : new OpenObject(host, descriptor);
 }
 

@@ -31,8 +31,8 @@ export function requireInteger(value, what, least = 0, most = Number.MAX_SAFE_IN
 // A misspelt option would otherwise be ignored, and the script would do something other than what it says.
 export function requireOptions(options, ...known) {
   if (options === undefined) return {};
-  if (typeof options !== "object" || options === null) {
-    throw new TypeError(`the options must be an object, not ${describe(options)}`);
+  if (Object.prototype.toString.call(options) !== "[object Object]") {
+    throw new TypeError(`the options must be a plain object, not ${describe(options)}`);
   }
   for (const name of Object.keys(options)) {
     if (!known.includes(name)) throw new TypeError(`the option "${name}" is unknown. These are known: ${known.join(", ")}`);

@@ -15,6 +15,21 @@ import org.junit.jupiter.api.io.TempDir;
 
 class ScriptRenditionsTest {
     @Test
+    void optionsThatWouldBeLostAreRefused(@TempDir Path folder) throws IOException {
+        BothEngines script = Scripts.load(folder, """
+                const show = (call) => { try { call(); } catch (error) { console.log(error.name); } };
+                show(() => driftwood.write("box/a", "new", new Map([["ifVersion", 7]])));
+                show(() => driftwood.tryOpenRendition("", "box/a", { blur: NaN }));
+                show(() => driftwood.tryOpenRendition("", "box/a", { crop: new Map([["left", 1]]) }));
+                """);
+        var objects = new LocalObjects();
+        objects.put("box/a", new byte[1]);
+
+        assertThat(LocalRunner.moving(script, objects).run("{}").outcome())
+                .isEqualTo(new Outcome.Succeeded("TypeError\n".repeat(3), ""));
+    }
+
+    @Test
     void aScriptReadsWhatItHasMadeOfAnObjectWhereverItMoves(@TempDir Path folder) throws IOException {
         BothEngines script = Scripts.load(folder, """
                 const { source, output, times } = driftwood.args;
