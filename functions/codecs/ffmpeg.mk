@@ -2,7 +2,9 @@ PACKAGE := ffmpeg
 include toolchain.mk
 
 # Only these parts are built, and all of them are under the LGPL.
-DEMUXERS := mov matroska mpegts mpegps mpegvideo avi ogg mp3 aac ac3 eac3 amr flac wav aiff caf
+DEMUXERS := mov matroska mpegts mpegps avi ogg mp3 aac ac3 eac3 amr flac wav aiff caf
+# These are no sources. A program stream does not name its codecs, and FFmpeg asks these whether they know its video.
+DEMUXERS += mpegvideo h264 hevc m4v
 MUXERS := mp4 mpegts
 PARSERS := mpegaudio flac vorbis opus ac3 amr mpegvideo $(filter-out $(addsuffix %,$(WITHOUT)),aac aac_latm h264 hevc)
 DECODERS := $(filter-out $(addsuffix %,$(WITHOUT)),h264 hevc aac aac_latm mpeg4 prores eac3 amrnb amrwb) \
