@@ -1,7 +1,16 @@
 #include "clip/broadcast.h"
 
+#include "clip/frame_header.h"
+#include "clip/frame_order.h"
+
 // At the highest bit rate of a camcorder, this is over half a second, within which every track has begun.
 enum { SEARCHED_BYTES = 2 << 20 };
+
+// A frame that is larger than this begins a part of its own, and so has a time.
+enum { LAST_BYTES = 128 << 10 };
+
+// A video CD has a system header for each track, in its first parts.
+enum { SYSTEM_HEADERS_WITHIN = 8 << 10 };
 
 // A smaller step back may be no more than reordering, unless it leads to a keyframe. A smaller step forward is a pause.
 enum { LEAST_JUMP_BACK_MS = 1000, LEAST_JUMP_FORWARD_MS = 10000, LEAST_JUMP_FRAMES = 16 };
@@ -30,18 +39,25 @@ static void go_to(container *file, seek_point point) {
 
 void broadcast_rewind(container *file) { go_to(file, (seek_point){0}); }
 
+// For a track that need not be selected.
+static bool read_of(container *file, const AVStream *track, AVPacket *packet) {
+  do {
+    av_packet_unref(packet);
+    if (av_read_frame(file->demuxer, packet) < 0) return false;
+  } while (packet->stream_index != track->index);
+  return true;
+}
+
 // FFmpeg would ask a decoder. The parser knows it too, from the first keyframe on.
 static void find_frame_size(container *file, AVStream *track) {
   AVPacket *packet = av_packet_alloc();
   broadcast_rewind(file);
-  while (track->codecpar->width <= 0 && av_read_frame(file->demuxer, packet) >= 0) {
-    bool is_of_track = packet->stream_index == track->index;
-    av_packet_unref(packet);
-    if (!is_of_track) continue;
+  while (track->codecpar->width <= 0 && read_of(file, track, packet)) {
     const AVCodecParserContext *parser = av_stream_get_parser(track);
     if (parser == NULL) break;
     track->codecpar->width = parser->width;
     track->codecpar->height = parser->height;
+    file->frame_length = packet->duration;
   }
   av_packet_free(&packet);
 }
@@ -61,6 +77,33 @@ static void fill_in_times(container *file) {
   file->demuxer->flags |= AVFMT_FLAG_GENPTS;
 }
 
+// FFmpeg cannot work out the missing times of these codecs, and in trying it spoils some of those that are written.
+void broadcast_select(container *file, const AVStream *track) {
+  if (!container_is(file, "mpeg")) return;
+  file->demuxer->flags &= ~AVFMT_FLAG_NOFILLIN;
+  if (track != NULL && numbers_its_frames(track)) file->demuxer->flags |= AVFMT_FLAG_NOFILLIN;
+}
+
+// FFmpeg has a track end with the last time that is written, but any number of small frames may follow that.
+static void count_last_frames(container *file, AVStream *track) {
+  if (track->duration <= 0 || track->start_time == AV_NOPTS_VALUE) return;
+  AVPacket *packet = av_packet_alloc();
+  int64_t end = AV_NOPTS_VALUE;
+  broadcast_select(file, track);
+  broadcast_rewind(file);
+  bool has_times = read_of(file, track, packet) && packet->pts != AV_NOPTS_VALUE && packet->dts != AV_NOPTS_VALUE;
+  int64_t delay = has_times ? packet->pts - packet->dts : packet->duration ?: file->frame_length;
+  if (!numbers_its_frames(track)) delay = FFMIN(delay, packet->duration);
+  go_to(file, (seek_point){.lead_in = FFMAX(0, avio_size(file->input) - LAST_BYTES)});
+  while (read_of(file, track, packet)) {
+    if (packet->dts != AV_NOPTS_VALUE) end = packet->dts;
+    if (end != AV_NOPTS_VALUE) end += packet->duration ?: file->frame_length;
+  }
+  broadcast_select(file, NULL);
+  av_packet_free(&packet);
+  if (end != AV_NOPTS_VALUE) track->duration = FFMAX(track->duration, end + delay - track->start_time);
+}
+
 void broadcast_find_tracks(container *file) {
   if (container_is(file, "mpeg")) fill_in_times(file);
   file->demuxer->probesize = SEARCHED_BYTES;
@@ -69,6 +112,7 @@ void broadcast_find_tracks(container *file) {
   container_check(file, avformat_find_stream_info(file->demuxer, NULL));
   AVStream *video = container_find_track(file, AVMEDIA_TYPE_VIDEO, NULL);
   if (video != NULL) find_frame_size(file, video);
+  if (video != NULL && container_is(file, "mpeg")) count_last_frames(file, video);
   broadcast_rewind(file);
 }
 
@@ -96,6 +140,45 @@ bool broadcast_read(container *file, AVPacket *packet) {
   require_searchable(file, file->source.position);
   if (file->source.position > LONG_SEARCH_BYTES) reader_grow_window(&file->source, STREAMING_WINDOW_BYTES);
   return container_read(file, packet);
+}
+
+// Whether a program stream's system headers rule out any sound. AC-3 and PCM are in a private stream, which need not be counted.
+//
+//   00 00 01 BB | length (2) | rate (3) | most sound tracks (6 bits) | 18 other bits | for each stream: id | its buffer (2)
+static bool promises_silence(container *file) {
+  enum { SOUND_TRACKS_AT = 9, STREAMS_AT = 12, STREAM_BYTES = 3, PRIVATE_STREAM = 0xBD };
+  uint8_t head[SYSTEM_HEADERS_WITHIN], *end = head + sizeof head;
+  int64_t demuxers_position = file->source.position;
+  container_peek(file, file->stream.start, head, sizeof head);
+  file->source.position = demuxers_position;
+  bool has_header = false;
+  for (const uint8_t *at = head; at + STREAMS_AT < end; at++) {
+    if (memcmp(at, "\0\0\1\xBB", 4) != 0) continue;
+    has_header = true;
+    if (at[SOUND_TRACKS_AT] >> 2 != 0) return false;
+    for (int i = STREAMS_AT; i < end - at && at[i] & 0x80; i += STREAM_BYTES) {
+      if (at[i] == PRIVATE_STREAM) return false;
+    }
+  }
+  return has_header;
+}
+
+void broadcast_find_late_track(container *file, enum AVMediaType type) {
+  if (!container_is(file, "mpeg") || file->is_searched_whole || container_find_track(file, type, NULL) != NULL) return;
+  if (type == AVMEDIA_TYPE_AUDIO && promises_silence(file)) return;
+  AVPacket *packet = av_packet_alloc();
+  AVStream *found = NULL;
+  broadcast_rewind(file);
+  while (found == NULL && file->source.position < (int64_t)MAX_SEARCHED_GIB << 30 && av_read_frame(file->demuxer, packet) >= 0) {
+    if (file->source.position > LONG_SEARCH_BYTES) reader_grow_window(&file->source, STREAMING_WINDOW_BYTES);
+    AVStream *track = file->demuxer->streams[packet->stream_index];
+    if (track->codecpar->codec_type == type) found = track;
+    av_packet_unref(packet);
+  }
+  av_packet_free(&packet);
+  file->is_searched_whole = found == NULL;
+  if (found != NULL && type == AVMEDIA_TYPE_VIDEO) find_frame_size(file, found);
+  broadcast_rewind(file);
 }
 
 // The start of the file, if no known keyframe is shown by then.
@@ -136,15 +219,29 @@ broadcast_length broadcast_measure(container *file) {
   int64_t length = 0, end = AV_NOPTS_VALUE;
   bool is_joined = false;
   while (broadcast_read(file, packet)) {
-    if (packet->dts == AV_NOPTS_VALUE) continue;
+    if (packet->dts == AV_NOPTS_VALUE) packet->dts = end;
     bool jumps = broadcast_clock_jumps(file, packet);
     is_joined |= jumps;
     length += packet->duration + (jumps || end == AV_NOPTS_VALUE ? 0 : packet->dts - end);
-    end = packet->dts + packet->duration;
+    if (packet->dts != AV_NOPTS_VALUE) end = packet->dts + packet->duration;
   }
   av_packet_free(&packet);
   int64_t measured_ms = av_rescale_q(length, file->track->time_base, (AVRational){1, 1000});
-  return (broadcast_length){is_joined ? measured_ms : container_declared_ms(file) ?: measured_ms, is_joined};
+  // What a program stream declares lacks the frames before its first time.
+  bool is_longer = container_is(file, "mpeg") && measured_ms > container_declared_ms(file);
+  return (broadcast_length){is_joined || is_longer ? measured_ms : container_declared_ms(file) ?: measured_ms, is_joined};
+}
+
+// Such an encoder names itself in user data, as in "DivX503b1393p".
+static bool is_mark_of_packing(const uint8_t *unit) {
+  const char *text = (const char *)unit;
+  return strncmp(text, "\262DivX", 5) == 0 && text[5 + strspn(text + 5, "0123456789bBuild")] == 'p';
+}
+
+void broadcast_refuse_packed_frames(const container *file, const AVPacket *packet) {
+  if (is_broadcast(file) && file->track->codecpar->codec_id == AV_CODEC_ID_MPEG4 && first_unit(packet, is_mark_of_packing) != NULL) {
+    dw_fail("bad_media", "%s is unsupported: it is an MPEG stream with the packed frames of DivX or Xvid", file->source.key);
+  }
 }
 
 // The demuxer's own parser may be some packets ahead.

@@ -9,6 +9,13 @@ bool is_broadcast(const container *file);
 // Fills in the tracks, their lengths and the size of their frames.
 void broadcast_find_tracks(container *file);
 
+// A program stream announces no tracks, and one may begin anywhere. So whoever would conclude that there is none of this type calls this
+// first. It may read the whole file, and rewinds.
+void broadcast_find_late_track(container *file, enum AVMediaType type);
+
+// Prepares the demuxer for reading this track, which may be NULL.
+void broadcast_select(container *file, const AVStream *track);
+
 void broadcast_rewind(container *file);
 
 // As container_read, for a caller that may go on for gigabytes.
@@ -30,6 +37,9 @@ typedef struct {
 
 // The first and last times say nothing of a joined file. So whoever states a length calls this, which reads all of it.
 broadcast_length broadcast_measure(container *file);
+
+// The demuxer splits a packet that holds two frames, and their times then go to the wrong ones.
+void broadcast_refuse_packed_frames(const container *file, const AVPacket *packet);
 
 // Interlaced H.264 may have a packet for each of a frame's two fields. If this packet is a field, it is taken to be the
 // first, and the next one is added to it.

@@ -14,7 +14,7 @@ enum { DEMUXER_BUFFER_BYTES = 32 << 10 };
 // FFmpeg gives this score to almost any bytes, for the chance that they hold one frame of MP3.
 enum { MEANINGLESS_PROBE_SCORE = 1 };
 
-// The same as in codecs/ffmpeg.mk. The native build links a library that has hundreds more.
+// The sources among those in codecs/ffmpeg.mk. The native build links a library that has hundreds more.
 static const char DEMUXERS[] = "mov,matroska,mpegts,mpeg,avi,ogg,mp3,aac,ac3,eac3,amr,flac,wav,aiff,caf";
 
 static int on_read(void *context, uint8_t *to, int count) {
@@ -144,6 +144,7 @@ AVStream *container_find_track(const container *self, enum AVMediaType type, dec
 
 void container_select(container *self, AVStream *track) {
   self->track = track;
+  broadcast_select(self, track);
   // Opus's header may name the rate of the original, in which the demuxer would count the padding at the end.
   if (track->codecpar->codec_id == AV_CODEC_ID_OPUS) track->codecpar->sample_rate = OPUS_RATE;
   // In Ogg FLAC only the first packet after the end of a page has a time. FFmpeg's guess for the others may be a page off.
@@ -157,6 +158,7 @@ void container_select(container *self, AVStream *track) {
 
 void container_select_decodable(container *self, enum AVMediaType type, decoder_finder *find_decoder) {
   const char *key = self->source.key, *kind = type == AVMEDIA_TYPE_VIDEO ? "video" : "sound";
+  broadcast_find_late_track(self, type);
   AVStream *track = container_find_track(self, type, find_decoder);
   if (track == NULL) dw_fail("bad_media", "%s has no %s track", key, kind);
   if (find_decoder(track->codecpar->codec_id) == NULL) {
@@ -247,6 +249,7 @@ static bool read_either(container *self, const AVStream *other, AVPacket *packet
   } while ((packet->stream_index != self->track->index && packet->stream_index != other->index) || packet->size == 0 ||
            FFMAX(0, packet->pos) < self->sought_position);
   self->sought_position = 0;
+  if (packet->duration == 0 && self->track->codecpar->codec_type == AVMEDIA_TYPE_VIDEO) packet->duration = self->frame_length;
   if ((is_mp4 || is_avi) && (packet->flags & AV_PKT_FLAG_CORRUPT)) reader_fail_truncated(&self->source);
   return true;
 }

@@ -10,9 +10,6 @@
 // Even frames in which nothing moves could not be decoded within a function's CPU limit beyond this many pixels.
 static const int64_t MAX_DECODED_PIXELS = INT64_C(10) * 1000 * 1000 * 1000;
 
-// No encoder in use holds back more frames than this.
-enum { USUAL_MOST_REORDERING = 4 };
-
 enum { H264_PROFILE_AT = 1, H264_HIGH_444_PROFILE = 244 };
 
 const AVCodec *find_video_decoder(enum AVCodecID codec) {
@@ -83,13 +80,12 @@ static void start_decoding(excerpt_decoder *self) {
     dw_fail("bad_media", "%s has transparency, which is not decoded in HEVC. Convert it to WebM or ProRes", self->file->source.key);
   }
   self->packets_sent = self->top_layer = 0;
-  self->frame_place = -1;
   for (int i = 0; i < excerpt->packet_count; i++) {
     self->top_layer = FFMAX(self->top_layer, temporal_layer(self, excerpt->packets[i]));
   }
   AVCodecContext *decoder = self->decoder = container_new_decoder(self->file, find_video_decoder);
   decoder->max_pixels = MAX_FRAME_PIXELS;
-  decoder->has_b_frames = excerpt->has_decoding_times ? USUAL_MOST_REORDERING : reordering_depth(excerpt);
+  decoder->has_b_frames = reordering_depth(excerpt);
   if (self->x264_build > 0) av_opt_set_int(decoder->priv_data, "x264_build", self->x264_build, 0);
   if (hides_damage(track->codec_id)) decoder->err_recognition = AV_EF_EXPLODE;
   container_check(self->file, avcodec_open2(decoder, NULL, NULL));
@@ -154,7 +150,7 @@ static void feed_decoder(excerpt_decoder *self, const framing *framing) {
     while (self->packets_sent < excerpt->packet_count && !is_wanted(excerpt, excerpt->packets[self->packets_sent])) self->packets_sent++;
   }
   AVPacket *packet = self->packets_sent < excerpt->packet_count ? excerpt->packets[self->packets_sent++] : NULL;
-  if (packet != NULL && (codec == AV_CODEC_ID_H264 || codec == AV_CODEC_ID_HEVC) && !excerpt->has_decoding_times) {
+  if (packet != NULL && (codec == AV_CODEC_ID_H264 || codec == AV_CODEC_ID_HEVC)) {
     bool may_skip = !is_wanted(excerpt, packet) && temporal_layer(self, packet) == self->top_layer;
     self->decoder->skip_frame = may_skip ? AVDISCARD_NONREF : AVDISCARD_DEFAULT;
     if (self->packets_sent == excerpt->packet_count && shrinks_by_half(self, framing)) {
@@ -167,14 +163,6 @@ static void feed_decoder(excerpt_decoder *self, const framing *framing) {
   if (packet == NULL) return;
   decode_alpha(self, packet);
   av_buffer_unref(&packet->buf);  // Only its time is still needed.
-}
-
-// While it gets packets, a decoder is a fixed number of frames behind them. Counting frames from the start would miss those that
-// it drops because they refer to something before the keyframe.
-static int64_t time_by_place(excerpt_decoder *self) {
-  const excerpt *excerpt = self->excerpt;
-  self->frame_place = FFMAX(self->frame_place + 1, self->packets_sent - 1 - self->decoder->has_b_frames);
-  return self->frame_place < excerpt->packet_count ? excerpt->packets[self->frame_place]->pts : AV_NOPTS_VALUE;
 }
 
 AVFrame *decode_until(excerpt_decoder *self, int64_t time, const framing *framing) {
@@ -193,7 +181,6 @@ AVFrame *decode_until(excerpt_decoder *self, int64_t time, const framing *framin
     // H.264's decoder withholds frames until it reaches one that needs nothing from before the keyframe. All that are
     // shown later are then sound too, but it forgets that when it gives up its last ones.
     self->decoder->flags2 |= AV_CODEC_FLAG2_SHOW_ALL;
-    if (self->excerpt->has_decoding_times) frame->pts = time_by_place(self);
     if (frame->pts == time) return frame;
   }
 }

@@ -21,8 +21,7 @@ typedef struct {
   AVCodecContext *alpha_decoder;  // NULL until a frame has transparency.
   AVFrame *alpha;                 // The latest that it gave.
   int packets_sent;
-  int frame_place;  // Of the latest frame that was decoded, among those of the excerpt as they are shown.
-  int top_layer;    // The highest temporal layer in the excerpt.
+  int top_layer;  // The highest temporal layer in the excerpt.
 } excerpt_decoder;
 
 // The caller frees the frame. `framing` says how much of its detail will show.

@@ -92,8 +92,9 @@ static bool is_mpeg4_b(const uint8_t *unit) { return unit != NULL && is_mpeg4_pi
 static frame_header mpeg4_header(const AVPacket *packet) {
   enum { MOST_HEADER_BYTES = 19 };
   const uint8_t *picture = first_unit(packet, is_mpeg4_picture);
+  bool is_packed = picture != NULL && !is_mpeg4_b(picture) && is_mpeg4_b(next_unit(packet, picture));
   return (frame_header){.is_predicted = picture == NULL || picture[1] >> 6 != 0 || packet->size <= MOST_HEADER_BYTES,
-                        .is_bidirectional = is_mpeg4_b(picture) || (picture != NULL && is_mpeg4_b(next_unit(packet, picture)))};
+                        .is_bidirectional = is_mpeg4_b(picture) || is_packed, .is_packed = is_packed};
 }
 
 // Encoders give the message alpha_channel_info a unit of its own:  header (2) | its type | its length | whether it cancels (1 bit)

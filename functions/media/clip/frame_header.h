@@ -12,6 +12,7 @@ typedef struct {
   bool is_idr;        // In H.264: no frame that follows it in the file refers to one before it.
   int temporal_layer;
   bool is_bidirectional;  // A B-frame, which may be shown before frames that were decoded earlier.
+  bool is_packed;         // In MPEG-4: that B-frame follows another kind of frame in the same packet.
 } frame_header;
 
 // What cannot be read is left zero.

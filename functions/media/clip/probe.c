@@ -115,6 +115,8 @@ static bool begins_late(container *file) {
 clip_info clip_probe(reader source) {
   container file;
   container_open(&file, source, "a picture, a clip or a recording");
+  broadcast_find_late_track(&file, AVMEDIA_TYPE_VIDEO);
+  broadcast_find_late_track(&file, AVMEDIA_TYPE_AUDIO);
   AVStream *video = container_find_track(&file, AVMEDIA_TYPE_VIDEO, NULL);
   AVStream *sound = container_find_track(&file, AVMEDIA_TYPE_AUDIO, NULL);
   if (video == NULL && sound == NULL) container_fail_corrupt(&file, "it has neither video nor sound");

@@ -6,6 +6,7 @@
 #include "clip/alpha.h"
 #include "clip/broadcast.h"
 #include "clip/frame_header.h"
+#include "clip/frame_order.h"
 
 // Reordering and the delay of an encoder put the first frame no later than this.
 enum { LATEST_USUAL_START_US = 250000 };
@@ -20,9 +21,6 @@ enum { FIRST_STEP_BACK_MS = 100, MAX_STEPS_BACK = 24 };
 
 // Frames from before time zero are stored among the first few that follow it.
 enum { TIMELESS_FRAMES_WITHIN_MS = 2000 };
-
-// A keyframe is shown at most this long after it is decoded, or so many frames if that is longer.
-enum { MAX_KEYFRAME_DELAY_MS = 300, MAX_KEYFRAME_DELAY_FRAMES = 8 };
 
 static const AVRational MILLISECOND = {1, 1000};
 
@@ -74,27 +72,30 @@ static bool reorders_frames(const container *file) {
 
 // Returns NULL at the end. The demuxer announces new codec parameters only once, perhaps on a packet that we drop. So
 // every keyframe that we read carries the current ones.
-static AVPacket *read_packet(timeline *self) {
+static AVPacket *read_stored_packet(timeline *self) {
   AVPacket *packet = av_packet_alloc();
   if (!container_read(self->file, packet)) {
     av_packet_free(&packet);
     return NULL;
   }
-  if (self->has_decoding_times && container_is(self->file, "avi")) packet->pts = packet->dts;
+  if (container_is(self->file, "avi")) packet->pts = packet->dts;
   if (broadcast_clock_jumps(self->file, packet) && self->is_after_keyframe) {
     self->has_clock_jumped = true;
     av_packet_free(&packet);
     return NULL;
   }
+  if (is_keyframe(packet)) broadcast_refuse_packed_frames(self->file, packet);
   // Only from a keyframe on is it known which fields belong together.
-  self->is_after_keyframe |= is_keyframe(packet) && packet->pts != AV_NOPTS_VALUE;
+  self->is_after_keyframe |= is_keyframe(packet);
   if (self->is_after_keyframe) {
     broadcast_join_fields(self->file, packet);
   } else if (is_broadcast(self->file)) {
     packet->flags = AV_PKT_FLAG_DISCARD;
     return packet;
   }
-  if (packet->pts == AV_NOPTS_VALUE) {
+  if (packet->pts == AV_NOPTS_VALUE && is_broadcast(self->file)) {
+    self->lacks_times = true;
+  } else if (packet->pts == AV_NOPTS_VALUE) {
     // A Matroska clip that was trimmed may begin with frames from before the cut, whose times are negative.
     if (self->latest > in_track_units(self, TIMELESS_FRAMES_WITHIN_MS)) container_fail_corrupt(self->file, "a frame has no time");
     packet->pts = -1;
@@ -125,14 +126,59 @@ static AVPacket *read_packet(timeline *self) {
   return packet;
 }
 
+// Without retiming, the track seems to end at a packet that has no time.
+static AVPacket *read_packet(timeline *self) {
+  if (self->retiming != NULL) {
+    while (retiming_needs_packet(self->retiming)) retiming_add(self->retiming, read_stored_packet(self));
+    return retiming_take(self->retiming);
+  }
+  AVPacket *packet = read_stored_packet(self);
+  if (self->lacks_times) av_packet_free(&packet);
+  return packet;
+}
+
+// The first read after a seek.
 static AVPacket *read_keyframe(timeline *self) {
   AVPacket *packet;
+  if (self->retiming != NULL) retiming_restart(self->retiming);
   self->has_passed_frames = self->is_after_keyframe = false;
   while ((packet = read_packet(self)) != NULL && !is_keyframe(packet)) {
     self->has_passed_frames |= is_visible(packet);
     av_packet_free(&packet);
   }
   return packet;
+}
+
+static int64_t time_of_first_keyframe(timeline *self) {
+  AVPacket *first = read_keyframe(self);
+  if (first == NULL && self->lacks_times && self->retiming == NULL) return AV_NOPTS_VALUE;
+  if (first == NULL) container_fail_corrupt(self->file, "it has no keyframe");
+  int64_t time = is_visible(first) || container_is(self->file, "mov") ? first->pts : FFMAX(0, first->pts);
+  av_packet_free(&first);
+  return time;
+}
+
+// Returns when the first keyframe is really shown.
+static int64_t start_retiming(timeline *self) {
+  AVPacket *first;
+  container_rewind(self->file);
+  self->latest = 0;
+  self->is_after_keyframe = false;
+  while ((first = read_stored_packet(self)) != NULL && !is_keyframe(first)) av_packet_free(&first);
+  if (first == NULL) container_fail_corrupt(self->file, "it has no keyframe");
+  self->retiming = retiming_new(self->file, first, self->lacks_times);
+  av_packet_free(&first);
+  container_rewind(self->file);
+  return time_of_first_keyframe(self);
+}
+
+// For an open timeline. Frames that are shown before the first keyframe refer to what was cut off, so the clip begins after them.
+static void retime(timeline *self) {
+  int64_t first = start_retiming(self);
+  if (is_cut_up(self) || first <= self->start) return;
+  self->declared_ms = FFMAX(0, self->declared_ms - in_milliseconds(self, av_sat_sub64(first, self->start)));
+  self->start = self->edits.pieces->from = FFMIN(first, INT64_MAX - 1);
+  self->start_us = av_rescale_q(self->start, self->file->track->time_base, AV_TIME_BASE_Q);
 }
 
 // Times count from the first frame. If that comes late, the header's length counts from somewhere else, and only a whole
@@ -152,8 +198,6 @@ static int64_t declared_ms_from(const container *file, int64_t start_us) {
 static timeline open_following(container *file, bool follows_one_edit) {
   timeline self = {file, edit_list_read(file), .start = file->track->start_time, .declared_ms = container_declared_ms(file)};
   self.has_one_edit = self.edits.count == 1;
-  self.has_decoding_times = container_is(file, "avi") && reorders_frames(file);
-  self.frame_length = 1;
   if (self.edits.is_cut_up || follows_one_edit) {
     const piece *last = &self.edits.pieces[self.edits.count - 1];
     if (self.start > 0) self.declared_ms -= in_milliseconds(&self, self.start);
@@ -162,10 +206,8 @@ static timeline open_following(container *file, bool follows_one_edit) {
   }
   // Unless the demuxer follows an edit list, only the first packet tells.
   if (self.start == AV_NOPTS_VALUE || !container_is(file, "mov") || is_cut_up(&self)) {
-    AVPacket *first = read_keyframe(&self);
-    if (first == NULL) container_fail_corrupt(file, "it has no keyframe");
-    self.start = is_visible(first) || container_is(file, "mov") ? first->pts : FFMAX(0, first->pts);
-    av_packet_free(&first);
+    self.start = time_of_first_keyframe(&self);
+    if (self.lacks_times) self.start = start_retiming(&self);
   }
   if (file->has_fragments && !is_cut_up(&self) && self.start < 0) {
     self.declared_ms = FFMAX(0, self.declared_ms + in_milliseconds(&self, self.start));
@@ -178,6 +220,7 @@ static timeline open_following(container *file, bool follows_one_edit) {
     self.edits = (edit_list){allocate(1, sizeof(piece)), .count = 1};
     *self.edits.pieces = (piece){0, FFMIN(self.start, INT64_MAX - 1), INT64_MAX};
   }
+  if (container_is(file, "avi") && reorders_frames(file)) retime(&self);
   return self;
 }
 
@@ -186,6 +229,7 @@ timeline timeline_open(container *file) { return open_following(file, false); }
 void timeline_close(timeline *self) {
   free(self->edits.pieces);
   buffer_free(&self->parameters);
+  if (self->retiming != NULL) retiming_free(self->retiming);
 }
 
 static void keep_packets(excerpt *self, int count) {
@@ -228,15 +272,6 @@ static bool times_go_back(const excerpt *excerpt) {
   return false;
 }
 
-// B-frames need not be reordered. If they are not, taking the decoder's order changes nothing.
-static bool may_have_decoding_times(const timeline *self, const excerpt *excerpt) {
-  if (is_broadcast(self->file) || times_go_back(excerpt)) return false;
-  for (int i = 0; i < excerpt->packet_count; i++) {
-    if (read_frame_header(self->file->track->codecpar, excerpt->packets[i]).is_bidirectional) return true;
-  }
-  return false;
-}
-
 // Reads, from where the demuxer is, every frame that appears up to `last`, but keeps none from before the last keyframe
 // at or before `first`. Returns false if the track ended before any later frame.
 static bool read_through(timeline *self, excerpt *excerpt, int64_t first, int64_t last) {
@@ -244,24 +279,27 @@ static bool read_through(timeline *self, excerpt *excerpt, int64_t first, int64_
   int64_t bytes = 0;
   keep_packets(excerpt, 0);
   for (AVPacket *packet = read_keyframe(self); packet != NULL; packet = read_packet(self)) {
-    bool visible = is_visible(packet);
-    if (is_keyframe(packet) && visible && packet->pts <= first) {
+    if (is_keyframe(packet) && is_visible(packet) && packet->pts <= first) {
       keep_packets(excerpt, 0);
       bytes = 0;
     }
-    // What follows the keyframe but is shown before it may refer to frames that we have not read.
+    // What follows the keyframe but is shown before it may refer to frames that we have not read. MPEG-4's decoder drops that
+    // itself, and has to, since the keyframe's packet may hold the first of those frames.
     if (excerpt->packet_count > 0 && packet->pts < excerpt->packets[0]->pts) {
-      av_packet_free(&packet);
-      continue;
+      if (self->file->track->codecpar->codec_id != AV_CODEC_ID_MPEG4) {
+        av_packet_free(&packet);
+        continue;
+      }
+      packet->flags |= AV_PKT_FLAG_DISCARD;
     }
     if (excerpt->packet_count == MAX_EXCERPT_PACKETS || (bytes += packet->size) > MAX_EXCERPT_BYTES) {
       dw_fail("too_large", "%s is too large: this needs more than %d frames or %d MiB from the keyframe before it. Ask for "
               "\"keyframe\": true", self->file->source.key, MAX_EXCERPT_PACKETS, MAX_EXCERPT_BYTES >> 20);
     }
     excerpt->packets[excerpt->packet_count++] = packet;
-    if (!visible) continue;
+    if (!is_visible(packet)) continue;
     bool is_in_place = most_later == 0 || packet->pts == self->start || read_frame_header(self->file->track->codecpar, packet).is_idr;
-    if (packet->pts == first && first == last && (is_in_place || times_go_back(excerpt))) return true;
+    if (packet->pts == first && first == last && (is_in_place || self->retiming != NULL || times_go_back(excerpt))) return true;
     if (packet->pts > last && ++later > most_later) return true;
   }
   return later > 0;
@@ -278,17 +316,25 @@ static bool step_back(timeline *self, int64_t time, int step) {
   return false;
 }
 
+static bool repeats_a_time(const excerpt *read) {
+  for (int i = 1; i < read->packet_count; i++) {
+    for (int j = FFMAX(0, i - MAX_REORDERED_FRAMES); j < i; j++) {
+      if (read->packets[j]->pts == read->packets[i]->pts) return true;
+    }
+  }
+  return false;
+}
+
+static bool needs_retiming(timeline *self, const excerpt *read) {
+  if (self->retiming != NULL) return false;
+  self->lacks_times |= is_broadcast(self->file) && repeats_a_time(read);
+  return self->lacks_times || have_decoding_times(self->file, read->packets, read->packet_count);
+}
+
 static bool seek_and_read_through(timeline *self, excerpt *excerpt, int64_t first, int64_t last) {
-  if (self->has_decoding_times) first -= FFMAX(in_track_units(self, MAX_KEYFRAME_DELAY_MS), MAX_KEYFRAME_DELAY_FRAMES * self->frame_length);
   for (int step = 0;; step++) {
     bool may_be_late = step_back(self, first, step), goes_on = read_through(self, excerpt, first, last);
-    if (!self->has_decoding_times && may_have_decoding_times(self, excerpt)) {
-      self->has_decoding_times = true;
-      self->frame_length = av_clip64(excerpt->packets[excerpt->packet_count / 2]->duration, 1, INT32_MAX);
-      return seek_and_read_through(self, excerpt, first, last);
-    }
-    excerpt->has_decoding_times = self->has_decoding_times;
-    if (!may_be_late || on_screen_at(excerpt, first) >= 0) return goes_on;
+    if (!may_be_late || on_screen_at(excerpt, first) >= 0 || needs_retiming(self, excerpt)) return goes_on;
   }
 }
 
@@ -338,8 +384,7 @@ static void limit_rate(excerpt *self, int per_second) {
   self->wanted_count = kept;
 }
 
-// For the looks from `first` to just before `end`, which all fall within one piece. NULL if FFmpeg, in following an edit,
-// has left out what we need: a frame that appeared before the edit, or the true keyframe before one that only claims to be.
+// For the looks from `first` to just before `end`, which all fall within one piece. NULL if the timeline had to be corrected.
 static excerpt *read_piece(timeline *self, sampling sampling, int first, int end) {
   const piece *piece = piece_at(self, moment_ms(sampling, first));
   excerpt *result = excerpt_new(MAX_EXCERPT_PACKETS, end - first);
@@ -349,15 +394,22 @@ static excerpt *read_piece(timeline *self, sampling sampling, int first, int end
   if (!is_cut_up(self) && result->end_ms > self->declared_ms) last_ms = FFMAX(last_ms, result->end_ms - 1);
   bool goes_on =
       seek_and_read_through(self, result, time_of(self, piece, moment_ms(sampling, first)), time_of(self, piece, last_ms));
+  if (needs_retiming(self, result)) {
+    retime(self);
+    return excerpt_free(result);
+  }
+  // In following an edit, FFmpeg may leave out a frame that appeared before it, or the true keyframe before one that only claims to be.
   int64_t earliest = earliest_frame(result);
   bool is_late = earliest > time_of(self, piece, moment_ms(sampling, first));
   if (self->has_one_edit && !is_cut_up(self) && is_late && (earliest == INT64_MAX || self->has_passed_frames)) {
+    timeline_close(self);
+    *self = open_following(self->file, true);
     return excerpt_free(result);
   }
   if (!goes_on || is_cut_up(self)) result->end_ms = FFMIN(result->end_ms, find_end_ms(self, result, sampling.at_ms));
 
   if (earliest == INT64_MAX) container_fail_corrupt(self->file, "it has no frame to show at that time");
-  int needed = self->has_decoding_times ? result->packet_count : 0;
+  int needed = 0;
   for (int i = first; i < end && (i == first || moment_ms(sampling, i) < result->end_ms); i++) {
     int index = on_screen_at(result, FFMAX(time_of(self, piece, moment_ms(sampling, i)), earliest));
     int64_t pts = result->packets[index]->pts;
@@ -380,8 +432,7 @@ excerpt *timeline_read_excerpt(timeline *self, sampling sampling) {
     while (end < looks && piece_at(self, moment_ms(sampling, end)) == piece) end++;
     excerpt *added = read_piece(self, sampling, first, end);
     if (added == NULL) {
-      timeline_close(self);
-      *self = open_following(self->file, true);
+      while (result != NULL) result = excerpt_free(result);
       return timeline_read_excerpt(self, sampling);
     }
     if (last == NULL) {
@@ -439,8 +490,23 @@ static void search_piece(timeline *self, const piece *piece, int64_t at_ms, keyf
     consider(self, read_keyframe(self), piece, best);
   } else if (container_is(self->file, "matroska")) {
     step_back(self, time, 0);
+    consider(self, read_keyframe(self), piece, best);
     search_packets(self, piece, best);
   }
+}
+
+// The packet after a keyframe tells whether frames lead it, which times of decoding do not allow for.
+static bool is_shown_later_than_it_says(timeline *self, const AVPacket *keyframe) {
+  if (keyframe == NULL || !reorders_frames(self->file) || read_frame_header(self->file->track->codecpar, keyframe).is_idr) return false;
+  step_back(self, keyframe->pts, 0);
+  AVPacket *pair[2] = {read_keyframe(self)};
+  while (pair[0] != NULL && pair[0]->pts < keyframe->pts) {
+    av_packet_free(&pair[0]);
+    pair[0] = read_keyframe(self);
+  }
+  bool is_later = pair[0] != NULL && (pair[1] = read_packet(self)) != NULL && have_decoding_times(self->file, pair, 2);
+  for (int i = 0; i < 2; i++) av_packet_free(&pair[i]);
+  return is_later;
 }
 
 excerpt *timeline_read_nearest_keyframe(timeline *self, int64_t at_ms) {
@@ -452,15 +518,15 @@ excerpt *timeline_read_nearest_keyframe(timeline *self, int64_t at_ms) {
     if (own - away >= 0) search_piece(self, &pieces[own - away], at_ms, &best);
     if (away > 0 && own + away < self->edits.count) search_piece(self, &pieces[own + away], at_ms, &best);
   }
+  if (self->retiming == NULL && (self->lacks_times || is_shown_later_than_it_says(self, best.packet))) {
+    av_packet_free(&best.packet);
+    retime(self);
+    return timeline_read_nearest_keyframe(self, at_ms);
+  }
   // This fails if the time lies beyond the join.
   if (self->has_clock_jumped) excerpt_free(timeline_read_excerpt(self, (sampling){at_ms, .per_second = 1}));
   // A clip that was trimmed may show none of its keyframes. Its first frame is the nearest thing to one.
   if (best.packet == NULL) return timeline_read_excerpt(self, (sampling){.per_second = 1});
-  if (self->has_decoding_times) {
-    int64_t keyframe_ms = want(self, best.piece, best.packet->pts).at_ms;
-    av_packet_free(&best.packet);
-    return timeline_read_excerpt(self, (sampling){keyframe_ms, .per_second = 1});
-  }
 
   excerpt *result = excerpt_new(1, 1);
   result->packets[result->packet_count++] = best.packet;

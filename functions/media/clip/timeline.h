@@ -5,6 +5,7 @@
 #pragma once
 
 #include "clip/edit_list.h"
+#include "clip/retiming.h"
 #include "io/memory.h"
 
 // MPEG's unit of time, in which the frames of every usual rate have whole lengths.
@@ -19,10 +20,8 @@ typedef struct {
   int64_t declared_ms;  // How long the header says that the clip is, or 0.
   buffer parameters;    // The codec's latest parameters, if they have changed since the header.
   bool has_one_edit;
-  // AVI, and a clip that was copied from it or from a bare stream, says only when each packet is decoded. Its frames then have
-  // the same times, but in the order in which the decoder gives them.
-  bool has_decoding_times;
-  int64_t frame_length;  // Of such a clip, roughly.
+  retiming *retiming;  // NULL until packets have shown that their times are not those at which their frames appear.
+  bool lacks_times;    // In a broadcast: a frame that could be shown had none of its own.
   bool is_after_keyframe;
   bool has_clock_jumped;  // In a broadcast. Nothing beyond that place is read.
   bool has_passed_frames;  // That are shown, on the way to the latest keyframe.
@@ -47,7 +46,6 @@ typedef struct excerpt {
   int packet_count;
   wanted_frame *wanted;  // Ascending.
   int wanted_count;
-  bool has_decoding_times;
   int64_t end_ms;        // Where the next excerpt begins, or else where the sampling ends, or the clip if that is sooner.
   struct excerpt *next;  // If the sampling goes on into another piece.
 } excerpt;

@@ -9,6 +9,7 @@
 
 #include <libavutil/opt.h>
 
+#include "clip/broadcast.h"
 #include "io/ffmpeg.h"
 #include "sound/decoders.h"
 #include "video/passage.h"
@@ -30,13 +31,18 @@ static AVCodecContext *new_encoder(const sound *source) {
   return encoder;
 }
 
+static const AVStream *find_sound(const timeline *video) {
+  broadcast_find_late_track(video->file, AVMEDIA_TYPE_AUDIO);
+  return container_find_track(video->file, AVMEDIA_TYPE_AUDIO, find_sound_decoder);
+}
+
 static sound *open_sound(const timeline *video) {
-  if (container_find_track(video->file, AVMEDIA_TYPE_AUDIO, NULL) == NULL) return NULL;
+  if (find_sound(video) == NULL) return NULL;
   return sound_open_unless_empty(reader_share(&video->file->source));
 }
 
 bool lacks_sound_decoder(const timeline *video) {
-  const AVStream *track = container_find_track(video->file, AVMEDIA_TYPE_AUDIO, find_sound_decoder);
+  const AVStream *track = find_sound(video);
   return track != NULL && find_sound_decoder(track->codecpar->codec_id) == NULL;
 }
 

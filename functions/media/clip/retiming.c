@@ -1,0 +1,145 @@
+#include "clip/retiming.h"
+
+#include "clip/decoder.h"
+#include "clip/frame_order.h"
+
+// A frame changes places only with those this near to it. A part of an MPEG stream, which has one time, can hold hundreds of empty frames.
+enum { NEARBY_FRAMES = 64, MOST_WAITING_FRAMES = 448, KEPT_FRAMES = NEARBY_FRAMES + MOST_WAITING_FRAMES };
+
+// H.264 need not state its delay. No encoder in use has a longer one than this.
+enum { USUAL_MOST_DELAY = 4 };
+
+typedef struct {
+  AVPacket *packet;  // Until it is taken.
+  frame_rank rank;
+  int64_t time;   // Of decoding.
+  bool is_edited_out;  // An edit list goes by times, so this is about whichever frame is shown in this one's place.
+} stored_frame;
+
+struct retiming {
+  container *file;
+  bool goes_by_dts;
+  int delay;
+  int64_t lag;  // By which all times are brought forward, so that the sound stays in step. Unknown until the first keyframe is taken.
+  int64_t frame_length;
+  frame_order order;
+  int64_t added, taken;
+  int64_t settled;  // The times of the frames before this one are final.
+  bool has_ended;
+  stored_frame frames[KEPT_FRAMES];
+};
+
+static int find_delay(const container *file, const AVPacket *keyframe) {
+  AVCodecContext *decoder = container_new_decoder(file, find_video_decoder);
+  decoder->max_pixels = MAX_FRAME_PIXELS;
+  decoder->skip_loop_filter = AVDISCARD_ALL;
+  container_check(file, avcodec_open2(decoder, NULL, NULL));
+  // Damage is reported to whoever asks for this frame.
+  avcodec_send_packet(decoder, keyframe);
+  int delay = decoder->has_b_frames;
+  avcodec_free_context(&decoder);
+  return delay;
+}
+
+retiming *retiming_new(container *file, const AVPacket *first_keyframe, bool goes_by_dts) {
+  retiming *self = dw_alloc(sizeof *self);
+  self->file = file;
+  self->goes_by_dts = goes_by_dts;
+  self->delay = find_delay(file, first_keyframe);
+  self->lag = AV_NOPTS_VALUE;
+  return self;
+}
+
+void retiming_restart(retiming *self) {
+  while (self->taken < self->added) av_packet_free(&self->frames[self->taken++ % KEPT_FRAMES].packet);
+  frame_order_reset(&self->order);
+  self->added = self->taken = self->settled = 0;
+  self->has_ended = false;
+}
+
+void retiming_free(retiming *self) {
+  retiming_restart(self);
+  free(self);
+}
+
+static stored_frame frame_at(const retiming *self, int64_t index) { return self->frames[index % KEPT_FRAMES]; }
+
+// After the last packet, the decoder gives up its frames at an even pace.
+static int64_t time_at(const retiming *self, int64_t index) {
+  int64_t known = FFMIN(index, self->added - 1);
+  return av_sat_add64(frame_at(self, known).time, (index - known) * FFMAX(1, self->frame_length));
+}
+
+// Of the frames that wait behind the next one.
+static int count_shown_sooner(const retiming *self) {
+  int count = 0;
+  for (int64_t i = self->taken + 1; i < self->added; i++) count += is_shown_before(frame_at(self, i).rank, frame_at(self, self->taken).rank);
+  return count;
+}
+
+// Once more frames than the delay wait to be shown after the next one, none can follow that is shown before it.
+bool retiming_needs_packet(const retiming *self) {
+  return !self->has_ended && self->settled - self->taken - count_shown_sooner(self) <= FFMAX(self->delay, USUAL_MOST_DELAY);
+}
+
+static _Noreturn void fail_untimed(const retiming *self) { container_fail_corrupt(self->file, "a frame has no time"); }
+
+// A packet without a time follows the one before it evenly. The first ones are counted back from the first time.
+static int64_t fill_in_times(retiming *self, int64_t stated) {
+  bool has_earlier = self->added > 0 && frame_at(self, self->added - 1).time != AV_NOPTS_VALUE, has_own = stated != AV_NOPTS_VALUE;
+  if (self->added == 0 || has_earlier == has_own) return stated;
+  if (self->frame_length == 0 && self->order.has_keyframe) fail_untimed(self);
+  if (has_earlier) return time_at(self, self->added);
+  for (int i = 0; i < self->added; i++) self->frames[i].time = av_sat_sub64(stated, (self->added - i) * self->frame_length);
+  return stated;
+}
+
+// A frame that ends where a part of an MPEG stream begins may be given the next frame's time. The following time shows that.
+// It also shows if the frames that were counted are shorter than the first.
+static void settle(retiming *self, int64_t stated) {
+  int64_t first = self->settled, count = self->added - first;
+  self->settled = self->added;
+  if (!self->goes_by_dts || count == 0 || time_at(self, self->added - 1) < stated) return;
+  int64_t from = time_at(self, first) - (time_at(self, self->added - 1) == stated ? self->frame_length : 0);
+  for (int i = 0; i < count; i++) self->frames[(first + i) % KEPT_FRAMES].time = from + (stated - from) * i / count;
+}
+
+void retiming_add(retiming *self, AVPacket *packet) {
+  self->has_ended = packet == NULL;
+  if (self->has_ended) return;
+  if (self->added - self->taken == MOST_WAITING_FRAMES) fail_untimed(self);
+  if (packet->duration > 0) self->frame_length = FFMIN(packet->duration, INT32_MAX);
+  int64_t stated = self->goes_by_dts ? packet->dts : packet->pts, time = fill_in_times(self, stated);
+  if (!self->goes_by_dts && self->order.has_keyframe && time < time_at(self, self->added - 1)) {
+    container_fail_corrupt(self->file, "only some of its times are in the order in which frames are shown");
+  }
+  // A packet without a position has no written time, though FFmpeg may have counted one.
+  if (!self->goes_by_dts || (stated != AV_NOPTS_VALUE && packet->pos >= 0)) settle(self, stated);
+  frame_rank rank = frame_order_next(&self->order, self->file, packet);
+  self->frames[self->added++ % KEPT_FRAMES] = (stored_frame){packet, rank, time, packet->flags & AV_PKT_FLAG_DISCARD};
+}
+
+// A container that knows of the delay says when the first keyframe is shown. Any other has its sound begin without it.
+static int64_t find_lag(const retiming *self, stored_frame first, int64_t shown_at) {
+  const AVPacket *packet = first.packet;
+  if (self->goes_by_dts) {
+    if (packet->pts == AV_NOPTS_VALUE) return 0;
+    if (packet->pts > packet->dts) return av_sat_sub64(shown_at, packet->pts);
+  }
+  return first.is_edited_out ? self->delay * self->frame_length : av_sat_sub64(time_at(self, self->taken + self->delay), first.time);
+}
+
+AVPacket *retiming_take(retiming *self) {
+  if (self->taken == self->added) return NULL;
+  stored_frame next = frame_at(self, self->taken);
+  if (next.time == AV_NOPTS_VALUE) fail_untimed(self);
+  int64_t place = self->taken + count_shown_sooner(self);
+  for (int64_t i = FFMAX(0, self->taken - NEARBY_FRAMES); i < self->taken; i++) place -= is_shown_before(next.rank, frame_at(self, i).rank);
+  int64_t shown_at = time_at(self, place + self->delay);
+  AVPacket *packet = next.packet;
+  if (self->lag == AV_NOPTS_VALUE && (packet->flags & AV_PKT_FLAG_KEY)) self->lag = find_lag(self, next, shown_at);
+  packet->pts = av_sat_sub64(shown_at, self->lag == AV_NOPTS_VALUE ? 0 : self->lag);
+  packet->flags = (packet->flags & ~AV_PKT_FLAG_DISCARD) | (frame_at(self, place).is_edited_out ? AV_PKT_FLAG_DISCARD : 0);
+  self->taken++;
+  return packet;
+}
