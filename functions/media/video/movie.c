@@ -2,6 +2,7 @@
 
 #include "video/movie.h"
 
+#include "clip/frame_order.h"
 #include "video/aac.h"
 #include "video/h264.h"
 
@@ -73,6 +74,8 @@ buffer copy_segment(clip *source, const cut cuts[2]) {
     packet = av_packet_alloc();
   } while (container_read(file, packet) && packet->pos != cuts[1].position && !(packet->flags & AV_PKT_FLAG_DISCARD));
   av_packet_free(&packet);
+  // The clip's first frames did not show that.
+  if (have_decoding_times(file, (AVPacket **)video.packets.bytes, track_count(&video))) return encode_segment(source, cuts, MAX_MOVIE_SIDE);
   coded_track sound = aac_of_segment(timeline, start, end);
   return write_transport_stream(&video, &sound);
 }

@@ -2,6 +2,7 @@
 
 #include "clip/descriptions.h"
 #include "clip/frame_header.h"
+#include "clip/frame_order.h"
 #include "clip/frame_shape.h"
 #include "picture/tone_mapping.h"
 
@@ -117,13 +118,26 @@ static bool can_start_at_each_keyframe(container *file, segments copied) {
   return can;
 }
 
+// A player goes by the times, and not by the decoder's order. The index tells if they ever go back. If not, the first frames are a sample.
+static bool begins_with_decoding_times(container *file, cut first) {
+  enum { SAMPLED_FRAMES = 8 };
+  if (file->track->codecpar->video_delay > 0) return false;
+  AVPacket *packets[SAMPLED_FRAMES] = {read_keyframe_of_cut(file, first)};
+  int count = 1;
+  while (count < SAMPLED_FRAMES && container_read(file, packets[count] = av_packet_alloc())) count++;
+  bool does = have_decoding_times(file, packets, count);
+  for (int i = 0; i < SAMPLED_FRAMES; i++) av_packet_free(&packets[i]);
+  return does;
+}
+
 segments segments_to_copy(timeline *clip, segments keyframes) {
   AVStream *track = clip->file->track;
   if (keyframes.cuts->position == NO_KEYFRAME || !is_playable(track) || count_descriptions(clip->file) > 1) return (segments){0};
   segments copied = regroup(keyframes, false);
   bool fits = longest_segment_ms(copied) <= LONGEST_COPIED_MS && has_frames_throughout(clip);
   for (int i = 0; i < copied.count; i++) fits &= copied.cuts[i + 1].bytes_before - copied.cuts[i].bytes_before <= MOST_COPIED_BYTES;
-  if (fits && has_square_pixels(clip->file) && can_start_at_each_keyframe(clip->file, copied)) return copied;
+  fits = fits && has_square_pixels(clip->file) && !begins_with_decoding_times(clip->file, copied.cuts[0]);
+  if (fits && can_start_at_each_keyframe(clip->file, copied)) return copied;
   free(copied.cuts);
   return (segments){0};
 }

@@ -1,0 +1,170 @@
+package dev.driftwood.lab.functions;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Clips whose containers do not say when each frame is shown. Every frame has its number in eight stripes, which FFmpeg reads. */
+class UntimedClipsTest {
+    private static final int FRAME_MS = 40;
+    private static final String NUMBERED =
+            "-f lavfi -i \"color=s=128x64:d=4,format=yuv420p,geq='30+190*mod(floor(N/pow(2,floor(X/16))),2)':128:128\" -threads 1 ";
+    private static final String X264 = "libx264 -x264-params keyint=32:b-adapt=0:scenecut=0";
+    private static final String X265 =
+            "libx265 -preset ultrafast -x265-params log-level=none:pools=none:keyint=32:b-adapt=0:scenecut=0";
+    private static final String WITH_B_FRAMES = " -q:v 3 -bf 2 -sc_threshold 1000000000";
+
+    private Workbench bench;
+
+    @BeforeEach
+    void makeBench(@TempDir Path folder) {
+        bench = new Workbench(folder);
+    }
+
+    private List<Integer> framesOf(String file) {
+        bench.shell("ffmpeg -nostdin -v fatal -y -i " + file
+                + " -fps_mode passthrough -vf scale=8:2:flags=area -pix_fmt gray -f rawvideo stripes");
+        byte[] stripes = bench.read("stripes");
+        return IntStream.range(0, stripes.length / 16)
+                .mapToObj(frame -> IntStream.range(0, 8)
+                        .map(bit -> stripes[16 * frame + bit] < 0 ? 1 << bit : 0)
+                        .sum())
+                .toList();
+    }
+
+    private Workbench.Ran preview(String clip, String options) {
+        return bench.run(
+                "preview", "'source': 'b/%s', 'output': 'b/out.png', 'max_side': 128, %s".formatted(clip, options));
+    }
+
+    private int frameAt(String clip, int place) {
+        preview(clip, "'at_ms': " + (place * FRAME_MS + 5)).printed();
+        return framesOf("out.png").getFirst();
+    }
+
+    private JsonNode probe(String clip) {
+        return bench.run("probe", "'source': 'b/" + clip + "'").result();
+    }
+
+    private void assertPlaysAsInFfmpeg(String clip) {
+        List<Integer> expected = framesOf(clip);
+        assertThat(expected).hasSizeGreaterThan(40).isSorted();
+        for (int place : List.of(0, 1, 3, 31, expected.size() - 1)) {
+            assertThat(frameAt(clip, place)).isEqualTo(expected.get(place));
+        }
+        int keyframeMs = preview(clip, "'at_ms': 1300, 'keyframe': true")
+                .result()
+                .path("at_ms")
+                .asInt();
+        assertThat(framesOf("out.png")).containsExactly(expected.get(keyframeMs / FRAME_MS));
+        assertStreams(clip, expected);
+    }
+
+    private void assertStreams(String clip, List<Integer> expected) {
+        new Player(bench).watch(clip);
+        assertThat(framesOf("whole.ts").stream().distinct()).isEqualTo(expected);
+        assertThat(bench.ffprobe("whole.ts", "frame=pts")
+                        .lines()
+                        .filter(line -> !line.isBlank())
+                        .map(line -> Long.parseLong(line.replaceAll(",.*", ""))))
+                .as("the times of the frames, as they leave the decoder")
+                .isSorted();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"copy.ts, " + X264, "copy.mp4, " + X264, "copy.mkv, " + X264 + ":open-gop=1:bframes=15"})
+    void aClipThatWasCopiedFromAviKeepsItsOrder(String copy, String encoder) {
+        bench.ffmpeg(NUMBERED + "-c:v " + encoder + " whole.avi");
+        bench.ffmpeg("-fflags +genpts -i whole.avi -c copy " + copy);
+
+        assertPlaysAsInFfmpeg(copy);
+    }
+
+    @Test
+    void soDoesOneWhoseFirstFramesAreNotReordered() {
+        bench.ffmpeg(NUMBERED + "-force_key_frames 'expr:lt(n,12)' -forced-idr 1 -c:v " + X264 + " whole.avi");
+        bench.ffmpeg("-i whole.avi -c copy copy.mp4");
+
+        assertStreams("copy.mp4", framesOf("copy.mp4"));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"libxvid -g 36" + WITH_B_FRAMES, "mpeg2video" + WITH_B_FRAMES, X264 + ":open-gop=1"})
+    void anAviThatWasCutBeginsWithItsKeyframe(String encoder) {
+        bench.ffmpeg(NUMBERED + "-c:v " + encoder + " whole.avi");
+        bench.ffmpeg("-ss 1.7 -i whole.avi -c copy part.avi");
+
+        assertPlaysAsInFfmpeg("part.avi");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"mpeg4" + WITH_B_FRAMES, X264})
+    void aFrameOfAnAviStaysWhileOthersWereDropped(String encoder) {
+        bench.ffmpeg(NUMBERED + "-vf \"select='between(n,10,20)+gte(n,50)+not(mod(n,7))'\" -fps_mode vfr -c:v "
+                + encoder + " uneven.avi");
+
+        assertThat(IntStream.of(6, 7, 19, 27, 28, 41, 49, 52).map(place -> frameAt("uneven.avi", place)))
+                .containsExactly(0, 7, 19, 21, 28, 35, 49, 52);
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "mpeg1video, mpeg1video",
+        "mpeg2video, mpeg2video" + WITH_B_FRAMES,
+        "mpeg4, mpeg4",
+        "h264, " + X264,
+        "hevc, " + X265
+    })
+    void aProgramStreamOfSmallFramesHasAllOfThem(String codec, String encoder) {
+        bench.ffmpeg(NUMBERED + "-c:v " + encoder + " small.mpg");
+
+        assertThat(probe("small.mpg").path("video_codec").asText()).isEqualTo(codec);
+        assertThat(probe("small.mpg").path("duration_ms").asInt()).isEqualTo(4000);
+        assertPlaysAsInFfmpeg("small.mpg");
+    }
+
+    @Test
+    void aProgramStreamHasTheFramesBeforeItsFirstTime() {
+        bench.ffmpeg(NUMBERED + "-vf noise=alls=4:allf=t -c:v mpeg2video" + WITH_B_FRAMES + " whole.mpg");
+        bench.ffmpeg("-ss 1.7 -i whole.mpg -c copy part.mpg");
+        assertThat(bench.ffprobe("part.mpg", "packet=pts -fflags nofillin")).startsWith("N/A");
+
+        assertPlaysAsInFfmpeg("part.mpg");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"mp2", "ac3"})
+    void aProgramStreamsSoundMayBeginAnywhere(String codec) {
+        bench.ffmpeg("-f lavfi -i testsrc2=s=64x64:d=8 -itsoffset 3 -f lavfi -i sine=d=2 -c:v mpeg2video"
+                + " -b:v 8M -minrate 8M -maxrate 8M -bufsize 2M -c:a " + codec + " late.mpg");
+
+        assertThat(probe("late.mpg").path("sound_codec").asText()).isEqualTo(codec);
+        assertThat(probe("late.mpg").path("sample_rate").asInt()).isEqualTo(44_100);
+        bench.run("transcode", "'source': 'b/late.mpg', 'output': 'b/out.mp3'").printed();
+        var player = new Player(bench);
+        player.watch("late.mpg");
+        double[] heard = player.soundtrackOf("whole.ts", player.timesOf("whole.ts", "v")[0]);
+        int onset = IntStream.range(0, heard.length)
+                .filter(i -> heard[i] > 0.06)
+                .findFirst()
+                .orElseThrow();
+        assertThat(onset / Sounds.SAMPLES_PER_MS).isCloseTo(3000, within(FRAME_MS));
+    }
+
+    @Test
+    void packedFramesInAnMpegStreamAreRefused() {
+        bench.ffmpeg(NUMBERED + "-c:v libxvid" + WITH_B_FRAMES + " packed.ts");
+
+        preview("packed.ts", "'at_ms': 160").assertFailedWithoutWriting("bad_media", "packed");
+    }
+}
