@@ -30,8 +30,8 @@ final class FailureDetector {
      * What one round found.
      *
      * @param returned members that were lost and have answered
-     * @param unfit members that are silent or starved of CPU, and so must be given nothing
-     * @param unfitTooLong those that have been one or the other for as long as it takes to be declared lost
+     * @param unfit members that are silent, starved of CPU or unable to save, and so must be given nothing
+     * @param unfitTooLong those that have been any of these for as long as it takes to be declared lost
      */
     record Attendance(
             Set<NodeId> silent,
@@ -110,7 +110,7 @@ final class FailureDetector {
         for (Member member : called) {
             SyncReply reply = replies.get(member);
             answered.put(member.id(), reply != null);
-            fit.put(member.id(), reply != null && !reply.getStarved());
+            fit.put(member.id(), reply != null && !reply.getStarved() && !reply.getSavesNothing());
         }
         boolean hasMajority = !fit.containsValue(false) || reachesMajority();
         long now = System.nanoTime();

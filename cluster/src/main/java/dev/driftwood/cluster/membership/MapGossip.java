@@ -128,6 +128,7 @@ final class MapGossip implements AutoCloseable {
                 .addAllFollowersBehind(
                         own.followersBehind().stream().map(NodeId::toString).toList())
                 .setStarved(transport.lag().isStarved())
+                .setSavesNothing(transport.ownDisk().savesNothing() && !own.isShortOfRoom())
                 .setSlowDisk(transport.ownDisk().isSlow())
                 .setWaiting(isWaitingForWitnesses.getAsBoolean());
         if (theirs.getEpoch() > map.epoch()) {

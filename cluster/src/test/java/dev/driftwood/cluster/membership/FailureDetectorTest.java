@@ -1,6 +1,8 @@
 package dev.driftwood.cluster.membership;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
 
 import dev.driftwood.cluster.balance.InitialLayout;
 import dev.driftwood.net.identity.NodeId;
@@ -15,6 +17,7 @@ import dev.driftwood.replication.map.Member;
 import dev.driftwood.replication.map.Role;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.lang.reflect.Proxy;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -73,6 +76,27 @@ class FailureDetectorTest {
 
         assertThat(failureDetector.impaired())
                 .contains(members.get(1).id(), members.get(2).id());
+    }
+
+    @Test
+    void aMemberWhoseDiskTakesNoWritesIsUnfitThoughItAnswers(@TempDir Path dir) throws IOException {
+        for (Member member : members) {
+            nodes.add(start(member, Files.createDirectory(dir.resolve(member.name()))));
+        }
+        nodes.forEach(node -> node.gossip.start());
+        Node leader = nodes.getFirst();
+        var detector = new FailureDetector(1, Duration.ZERO, leader.gossip, new MapClient(NO_GROUPS, leader.maps));
+        NodeId last = members.getLast().id();
+        assertThatThrownBy(() -> nodes.getLast().transport.ownDisk().time(() -> {
+                    throw new UncheckedIOException(new IOException("Read-only file system"));
+                }))
+                .isInstanceOf(UncheckedIOException.class);
+
+        await().atMost(Duration.ofMinutes(1))
+                .until(
+                        detector::call,
+                        found -> found.unfitTooLong().contains(last)
+                                && !found.silent().contains(last));
     }
 
     private Node start(Member self, Path disk) throws IOException {

@@ -1,5 +1,6 @@
 package dev.driftwood.net.transport;
 
+import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.function.LongSupplier;
 import org.slf4j.Logger;
@@ -29,10 +30,13 @@ public final class SlowDiskDetector {
     /** A disk that has been relieved of its duties looks well for that very reason. */
     private static final long CONVALESCENCE_NANOS = Duration.ofSeconds(10).toNanos();
 
+    private static final Duration HOPELESS_SYNC = Duration.ofSeconds(30);
+
     private static final Logger log = LoggerFactory.getLogger(SlowDiskDetector.class);
 
     private final LongSupplier nanoTime;
     private volatile boolean isSyncing;
+    private volatile boolean wasRefused;
     private volatile long beganAt;
     private volatile long foundSlowAt;
     private volatile long lastSlowSyncAt;
@@ -51,6 +55,10 @@ public final class SlowDiskDetector {
         isSyncing = true;
         try {
             sync.run();
+            wasRefused = false;
+        } catch (UncheckedIOException e) {
+            wasRefused = true;
+            throw e;
         } finally {
             finish(began, nanoTime.getAsLong());
         }
@@ -64,6 +72,11 @@ public final class SlowDiskDetector {
     public boolean isSlow() {
         long now = nanoTime.getAsLong();
         return (isSyncing && showsSlowness(beganAt, now)) || now - foundSlowAt < VERDICT_NANOS;
+    }
+
+    /** Whether it has refused that sync, or has all but stopped. */
+    public boolean savesNothing() {
+        return wasRefused || syncTime().compareTo(HOPELESS_SYNC) > 0;
     }
 
     /** Whether it is slow or has lately been. That is reason enough to give it no lead, but not to take one away. */
