@@ -175,7 +175,8 @@ public final class PendingSubmission {
         return verdict.isDone();
     }
 
-    private Duration deferralLeft() {
+    /** How much longer its gateway waits for its attempt's next word. It may be negative. */
+    public Duration deferralLeft() {
         return deferredUntilAge.minus(age.get());
     }
 

@@ -91,9 +91,9 @@ public final class AttemptHeartbeats {
 
     /** Call this a few times a second, from one thread. It never waits. */
     public void send(long nowNanos) {
-        contested.review(visits, nowNanos);
-        longRuns.review(
-                visits.stream().map(LocalAttempt::attempt).toList(),
+        List<Attempt> here = visits.stream().map(LocalAttempt::attempt).toList();
+        contested.review(here, nowNanos);
+        longRuns.review(here,
                 transport.lag().recent());
         WorkerPool.Crowding crowding = workers.crowding();
         for (LocalAttempt localAttempt : visits) {
@@ -104,7 +104,7 @@ public final class AttemptHeartbeats {
                 noteIfDue(localAttempt);
             } else if (!localAttempt.lodger().isCancelled()) {
                 Thread.startVirtualThread(
-                        () -> claim(localAttempt, FirstStep.newBuilder().setHeldBack(true)));
+                        () -> claim(localAttempt, FirstStep.newBuilder().setHeldBack(true).build()));
             }
         }
 
@@ -151,17 +151,13 @@ public final class AttemptHeartbeats {
         } else if (attempt.isAccepted()) {
             due.add(attempt.number());
         } else {
-            FirstStep.Builder first = FirstStep.newBuilder();
-            if (contested.awaitsCommit(attempt)) {
-                first.setAwaitsCommit(true);
-            }
-            Thread.startVirtualThread(() -> claim(localAttempt, first));
+            Thread.startVirtualThread(() -> claim(localAttempt, contested.reportOf(attempt)));
         }
     }
 
     /** Its acceptance stands for the first report. */
-    private void claim(LocalAttempt localAttempt, FirstStep.Builder first) {
-        gateways.claim(localAttempt.attempt().request(), first.build()).ifPresent(acceptance -> {
+    private void claim(LocalAttempt localAttempt, FirstStep first) {
+        gateways.claim(localAttempt.attempt().request(), first).ifPresent(acceptance -> {
             if (acceptance.hasNumber()) {
                 localAttempt.attempt().acceptedAs(InvocationNumber.of(acceptance.getNumber()));
             } else if (!acceptance.getIsDeferred()) {

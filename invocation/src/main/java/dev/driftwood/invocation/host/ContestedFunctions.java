@@ -1,5 +1,6 @@
 package dev.driftwood.invocation.host;
 
+import dev.driftwood.invocation.wire.FirstStep;
 import dev.driftwood.invocation.attempt.Attempt;
 import dev.driftwood.invocation.home.PendingSubmission;
 import java.time.Duration;
@@ -18,7 +19,7 @@ import java.util.stream.Collectors;
  * key, the others try to be accepted only with their commits. They are all held back while many are late, and for the first moments
  * of a sudden burst, which refuses none.
  */
-final class ContestedFunctions {
+public final class ContestedFunctions {
     private static final int MOST_LATE_CALLS = 4;
     private static final int MOST_UNPROVEN_CALLS = 8;
     private static final Duration PROBATION = Duration.ofSeconds(2);
@@ -36,12 +37,12 @@ final class ContestedFunctions {
     private final Map<String, Long> lastBurstAt = new HashMap<>();
 
     /** Call it a few times a second, from one thread. */
-    void review(Set<LocalAttempt> here, long nowNanos) {
+    public void review(List<Attempt> here, long nowNanos) {
         contestedUntil.values().removeIf(until -> nowNanos - until > 0);
         lastBurstAt.values().removeIf(at -> nowNanos - at > MEMORY.toNanos());
         lastLateAt.values().removeIf(at -> nowNanos - at > MEMORY.toNanos());
         here.stream()
-                .map(LocalAttempt::attempt)
+                
                 .filter(call ->
                         call.task().isEmpty() && isOlder(call, AttemptHeartbeats.INTERVAL.dividedBy(2), nowNanos))
                 .collect(Collectors.groupingBy(call -> call.journey().code()))
@@ -67,6 +68,12 @@ final class ContestedFunctions {
         }
     }
 
+    /** What an attempt that is not accepted tells its gateway, unless something else holds it back. Any thread may ask. */
+    public FirstStep reportOf(Attempt attempt) {
+        FirstStep.Builder report = FirstStep.newBuilder();
+        return (holdsBack(attempt) ? report.setHeldBack(true) : awaitsCommit(attempt) ? report.setAwaitsCommit(true) : report).build();
+    }
+
     /** Whether its acceptance should wait. Any thread may ask. */
     boolean holdsBack(Attempt attempt) {
         return attempt.waitsForKey()
@@ -79,7 +86,7 @@ final class ContestedFunctions {
     }
 
     /** Any thread may ask. */
-    boolean isContested(String code) {
+    public boolean isContested(String code) {
         return contestedUntil.containsKey(code);
     }
 

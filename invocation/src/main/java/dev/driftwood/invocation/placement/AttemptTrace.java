@@ -1,5 +1,6 @@
 package dev.driftwood.invocation.placement;
 
+import dev.driftwood.base.MonotonicClock;
 import dev.driftwood.continuation.Continuation;
 import dev.driftwood.continuation.Effect;
 import dev.driftwood.continuation.Step;
@@ -37,7 +38,11 @@ public final class AttemptTrace {
      *
      * @param count is told the placement of each leg that resumes there
      */
-    public record Stop(String node, FunctionProfiles habits, Consumer<String> count) {
+    public record Stop(String node, FunctionProfiles habits, Consumer<String> count, MonotonicClock clock) {
+        public Stop(String node, FunctionProfiles habits, Consumer<String> count) {
+            this(node, habits, count, MonotonicClock.SYSTEM);
+        }
+
         public Stop(String node, FunctionProfiles habits) {
             this(node, habits, _ -> {});
         }
@@ -70,7 +75,7 @@ public final class AttemptTrace {
         trace = new ArrayList<>(luggage.getTraceList());
         legsBegun = new HashMap<>(luggage.getLegsBegunMap());
         legs = legsBegun.values().stream().mapToInt(Integer::intValue).sum();
-        beganAtNanos = System.nanoTime() - luggage.getElapsedMicros() * 1000;
+        beganAtNanos = here.clock().nanos() - luggage.getElapsedMicros() * 1000;
         admissionMicros = luggage.getAdmissionMicros();
         readBytesBefore = luggage.getReadBytesBefore();
         reportedAtMicros = luggage.getReportedAtMicros();
@@ -278,6 +283,10 @@ public final class AttemptTrace {
         return cpuNanos;
     }
 
+    public MonotonicClock clock() {
+        return here.clock();
+    }
+
     /** On this node's monotonic clock. */
     public long beganAtNanos() {
         return beganAtNanos;
@@ -301,7 +310,7 @@ public final class AttemptTrace {
 
     /** How much longer the attempt can wait for bytes and still be on time. It may be negative. */
     public Duration timeLeftToRead() {
-        return READ_WITHIN.minusNanos(System.nanoTime() - beganAtNanos);
+        return READ_WITHIN.minusNanos(clock().nanos() - beganAtNanos);
     }
 
     /** True once in each {@code interval}, wherever the attempt is. Any thread may ask. */
@@ -315,6 +324,6 @@ public final class AttemptTrace {
     }
 
     public long elapsedMicros() {
-        return (System.nanoTime() - beganAtNanos) / 1000;
+        return (clock().nanos() - beganAtNanos) / 1000;
     }
 }

@@ -1,5 +1,6 @@
 package dev.driftwood.invocation.host;
 
+import java.util.List;
 import static dev.driftwood.invocation.attempt.AttemptsAtKeys.fresh;
 import static dev.driftwood.invocation.attempt.AttemptsAtKeys.holding;
 import static dev.driftwood.invocation.attempt.AttemptsAtKeys.waiting;
@@ -22,10 +23,10 @@ class ContestedFunctionsTest {
     }
 
     @Test
-    @SuppressWarnings("NullAway")
+    
     void onceOneCallIsLateAtAKeyTheOthersAwaitTheirCommitsForAWhileAndNoneIsRefusedForIt() {
         Attempt late = waiting();
-        Set<LocalAttempt> here = Set.of(new LocalAttempt(late, null));
+        List<Attempt> here = List.of(late);
 
         contested.review(here, whenAged(late, 1));
         assertThat(contested.awaitsCommit(fresh())).isFalse();
@@ -34,7 +35,7 @@ class ContestedFunctionsTest {
         assertThat(contested.awaitsCommit(fresh())).isTrue();
         assertThat(contested.holdsBack(fresh())).isFalse();
 
-        contested.review(Set.of(), whenAged(late, 13));
+        contested.review(List.of(), whenAged(late, 13));
         assertThat(contested.awaitsCommit(fresh())).isFalse();
     }
 

@@ -1,5 +1,6 @@
 package dev.driftwood.invocation.simulation;
 
+import java.util.function.Function;
 import dev.driftwood.replication.NotApplied;
 import dev.driftwood.replication.OutcomeUnknown;
 import dev.driftwood.replication.map.GroupRecipient;
@@ -34,6 +35,8 @@ final class Network {
     private final Map<ShardId, Split> splitsByChild = new HashMap<>();
     private final Map<KeyHash, ShardId> dealt = new HashMap<>();
     private Predicate<ShardId> hasMajority = _ -> true;
+    private final Map<ShardId, SimulatedLog> logs = new HashMap<>();
+    private Function<ShardId, Duration> commitTime = _ -> Duration.ZERO;
     private double lossRate;
     private long calls;
 
@@ -93,6 +96,11 @@ final class Network {
         lossRate = rate;
     }
 
+    /** For the entries that begin from now on. */
+    void commitIn(Function<ShardId, Duration> time) {
+        commitTime = time;
+    }
+
     void takeDown(ShardId shard, Duration duration) {
         downUntil.merge(shard, time.nanos() + duration.toNanos(), Math::max);
     }
@@ -117,9 +125,24 @@ final class Network {
             time.sleep(upTo(Duration.ofSeconds(2)));
             throw new OutcomeUnknown("the leader vanished");
         }
+        awaitCommit(shardOf(shard), patience, apply);
         T result = apply.get();
         time.sleep(latency());
         return result;
+    }
+
+    /** A command whose caller runs out of patience is committed all the same. */
+    private void awaitCommit(ShardId shard, Duration patience, Supplier<?> apply) throws OutcomeUnknown {
+        Duration wait = logs.computeIfAbsent(shard, _ -> new SimulatedLog()).append(time.nanos(), commitTime.apply(shard));
+        if (wait.compareTo(patience) > 0) {
+            time.after(wait, () -> {
+                var _ = apply.get();
+            });
+            time.sleep(patience);
+            throw new OutcomeUnknown("the leader did not answer in time");
+        } else if (wait.isPositive()) {
+            time.sleep(wait);
+        }
     }
 
     <T> T ask(GroupRecipient shard, Duration patience, Supplier<T> read) throws NotApplied {

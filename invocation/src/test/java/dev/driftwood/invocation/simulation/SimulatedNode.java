@@ -1,5 +1,8 @@
 package dev.driftwood.invocation.simulation;
 
+import dev.driftwood.invocation.host.ContestedFunctions;
+import java.util.HashSet;
+import java.util.Set;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.driftwood.base.Budget;
@@ -64,8 +67,7 @@ import java.util.stream.IntStream;
 final class SimulatedNode implements InvocationRecovery.Runner {
     private static final Duration NAP = Duration.ofMillis(100);
     private static final int MAX_NAPS = 70;
-    private static final FirstStep HELD_BACK =
-            FirstStep.newBuilder().setHeldBack(true).build();
+    private static final Duration CLAIM_PATIENCE = Duration.ofMillis(600);
     private static final ClusterSecret SECRET = new ClusterSecret("no simulated function makes a rendition");
 
     final Timeline.Life life = new Timeline.Life();
@@ -83,7 +85,9 @@ final class SimulatedNode implements InvocationRecovery.Runner {
     private final Map<ShardId, InvocationRecovery> recoveries = new HashMap<>();
     private final Map<Long, PendingSubmission> sends = new HashMap<>();
     private final List<Attempt> attempts = new ArrayList<>();
-    private final ExcusedAttempts excused = new ExcusedAttempts();
+    private final Set<Attempt> cancelled = new HashSet<>();
+ private final ContestedFunctions contested = new ContestedFunctions();
+ private final ExcusedAttempts excused = new ExcusedAttempts();
 
     SimulatedNode(Simulation world) {
         this.world = world;
@@ -143,6 +147,9 @@ final class SimulatedNode implements InvocationRecovery.Runner {
 
     void tick() {
         breaker.tick();
+        if (world.workload == Workload.HELD_BACK) {
+            contested.review(attempts, world.time.nanos());
+        }
     }
 
     void spend(Duration cpu) {
@@ -191,9 +198,7 @@ final class SimulatedNode implements InvocationRecovery.Runner {
             if (knownObstacle.isPresent()) {
                 send.withdraw(knownObstacle.get());
             } else if (world.workload == Workload.HELD_BACK) {
-                begin(Attempt.beginEarly(request, here()));
-                world.time.sleep(PendingSubmission.LATEST_DEFERRAL.multipliedBy(2));
-                var _ = send.acceptFirst();
+                startThenAccept(send);
             } else if (world.workload == Workload.ACCEPTED_FIRST || world.random.nextBoolean()) {
                 send.acceptFirst().ifPresent(this::start);
             } else {
@@ -211,6 +216,19 @@ final class SimulatedNode implements InvocationRecovery.Runner {
             var _ = breaker.probe(home);
             return !e.mayApply();
         }
+    }
+
+    /** As a real gateway does, but by polling. */
+    private void startThenAccept(PendingSubmission send) throws HomeUnreachable {
+        begin(Attempt.beginEarly(send.request(), here()));
+        world.time.sleep(CLAIM_PATIENCE);
+        do {
+            while (send.deferralLeft().isPositive()) {
+                world.time.sleep(send.deferralLeft());
+            }
+        } while (contested.isContested(send.request().getCode().getHash()) && send.deferOrRefuse());
+        var _ = send.acceptFirst();
+        awaitHome(send);
     }
 
     private boolean isAdmitted(Request request) {
@@ -277,17 +295,32 @@ final class SimulatedNode implements InvocationRecovery.Runner {
                     assertThat(goesOn || world.record.hasEnded(attempt.request()))
                             .as("only the attempts of an ended invocation are stopped")
                             .isTrue();
+                    if (!goesOn) {
+                        cancel(attempt);
+                    }
                 }
             } else if (holder == this && isDueToClaim(attempt)) {
-                world.time.spawn(
-                        life,
-                        () -> claim(
-                                        attempt.request(),
-                                        attempt.waitsForKey() ? HELD_BACK : FirstStep.getDefaultInstance())
-                                .filter(Acceptance::hasNumber)
-                                .ifPresent(
-                                        acceptance -> attempt.acceptedAs(InvocationNumber.of(acceptance.getNumber()))));
+                world.time.spawn(life, () -> reportToGateway(attempt));
             }
+        }
+    }
+
+    private void reportToGateway(Attempt attempt) {
+        FirstStep report = world.workload == Workload.HELD_BACK || attempt.waitsForKey()
+                ? contested.reportOf(attempt) : FirstStep.getDefaultInstance();
+        claim(attempt.request(), report).ifPresent(acceptance -> {
+            if (acceptance.hasNumber()) {
+                attempt.acceptedAs(InvocationNumber.of(acceptance.getNumber()));
+            } else if (!acceptance.getIsDeferred()) {
+                cancel(attempt);
+            }
+        });
+    }
+
+    /** In other workloads it goes on, as if it had not heard. */
+    private void cancel(Attempt attempt) {
+        if (world.workload == Workload.HELD_BACK) {
+            cancelled.add(attempt);
         }
     }
 
@@ -330,6 +363,7 @@ final class SimulatedNode implements InvocationRecovery.Runner {
 
     private void run(Attempt attempt, Step step) {
         attempts.add(attempt);
+ attempt.cancelledWhen(() -> cancelled.contains(attempt));
         world.time.spawn(life, () -> {
             handler.run(attempt, step, () -> handler.turn(attempt, () -> firstStepOf(attempt.request())))
                     .ifPresent(admission::learnFrom);
@@ -392,7 +426,7 @@ final class SimulatedNode implements InvocationRecovery.Runner {
     }
 
     /** It remembers nothing of functions, or the first that went on after an append would keep all others out of lines. */
-    private static AttemptTrace.Stop here() {
-        return new AttemptTrace.Stop("node", new FunctionProfiles());
+    private AttemptTrace.Stop here() {
+        return new AttemptTrace.Stop("node", new FunctionProfiles(), _ -> {}, world.time);
     }
 }

@@ -1,0 +1,109 @@
+package dev.driftwood.invocation.simulation;
+
+import dev.driftwood.invocation.wire.Entry;
+import dev.driftwood.replication.map.ShardId;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/** Waiting clients send four calls a second, and the shards' commits turn slow under them. Nothing fails. */
+final class SlowCommits extends Simulation {
+    static final int CALLS = 120;
+
+    private static final Duration GAP = Duration.ofMillis(250);
+    private static final Duration ONSET = Duration.ofSeconds(5);
+    private static final Duration LENGTH = Duration.ofSeconds(150);
+    private static final Duration ANSWER_TIME = Duration.ofSeconds(30);
+
+    /**
+     * @param sharedKeys how many keys the calls choose theirs from, or 0 if each has its own
+     * @param turn the most that a function computes between two effects
+     * @param slowShards of the eight
+     */
+    record Load(int keysOfEach, int sharedKeys, Duration turn, Duration commit, int slowShards) {
+        Load(int keysOfEach, int sharedKeys, Duration commit) {
+            this(keysOfEach, sharedKeys, Duration.ofMillis(5), commit, 8);
+        }
+    }
+
+    /** @param failed by the platform, and not by their functions */
+    record Tally(long sent, long accepted, long failed, long late) {
+        Tally plus(Tally other) {
+            return new Tally(sent + other.sent, accepted + other.accepted, failed + other.failed, late + other.late);
+        }
+
+        long succeeded() {
+            return accepted - failed;
+        }
+    }
+
+    private final Load load;
+
+    SlowCommits(long seed, Load load) {
+        super(seed, Workload.HELD_BACK, Sabotage.NONE, 4, 8);
+        this.load = load;
+    }
+
+    static Tally tally(int seeds, Load load) {
+        List<Tally> tallies = Collections.synchronizedList(new ArrayList<>());
+        Seeds.forEach(Seeds.FIRST, seeds, seed -> {
+            var simulation = new SlowCommits(seed, load);
+            tallies.add(simulation.tallyOf(Seeds.run(seed, simulation)));
+        });
+        return tallies.stream().reduce(Tally::plus).orElseThrow();
+    }
+
+    private Tally tallyOf(List<Entry> ended) {
+        return new Tally(
+                CALLS,
+                ended.size(),
+                ended.stream().map(Entry::getEnding).filter(ending -> ending.hasFault() && !ending.getFault().getOfFunction()).count(),
+                ended.stream().filter(entry -> record.endedAt(entry) - record.acceptedAt(entry) >= ANSWER_TIME.toNanos()).count());
+    }
+
+    /** Late outcomes are left to the {@link Tally}, so that they can be counted. */
+    @Override
+    List<Entry> run() {
+        Arrays.setAll(nodes, _ -> new SimulatedNode(this));
+        List<String> keys = IntStream.range(0, load.sharedKeys() > 0 ? load.sharedKeys() : CALLS * load.keysOfEach())
+                .mapToObj(i -> "sim/" + i).toList();
+        keys.forEach(tables::create);
+        IntStream.range(0, CALLS).forEach(call -> time.after(
+                GAP.multipliedBy(call),
+                () -> anyNode().send(request(call + ScriptedFunction.UPDATES, keysOf(call, keys)), () -> {})));
+        time.after(ONSET, () -> network.commitIn(shard -> shard.value() <= load.slowShards() ? load.commit() : Duration.ZERO));
+        tick();
+        time.run(LENGTH.multipliedBy(2));
+        return checkPromises(record::endedAt);
+    }
+
+    private List<String> keysOf(int call, List<String> keys) {
+        if (load.sharedKeys() == 0) {
+            return keys.subList(call * load.keysOfEach(), (call + 1) * load.keysOfEach());
+        }
+        List<String> shuffled = new ArrayList<>(keys);
+        Collections.shuffle(shuffled, random);
+        return shuffled.subList(0, load.keysOfEach());
+    }
+
+    @Override
+    void compute(SimulatedNode node) {
+        time.sleep(network.upTo(load.turn()));
+    }
+
+    @Override
+    boolean looksDown(ShardId shard) {
+        return false;
+    }
+
+    private void tick() {
+        tickNodes();
+        network.shards().forEach(shard -> nodes[shard.value() % nodes.length].review(tables.live(shard, true)));
+        if (time.nanos() < LENGTH.toNanos()) {
+            time.after(TICK, this::tick);
+        }
+    }
+}
