@@ -236,6 +236,15 @@ class IsolationChecksTest {
     }
 
     @Test
+    void aCallThatWasDueBeforeItsHomeWentDownExcusesNothingThoughItsClientWalkedAway() {
+        story.place(ID, "s0", "s1", "s2")
+                .call(probe(ID, step(APPEND, ID, LOG), step(APPEND, ID, SPARED)), PENDING)
+                .after(40);
+        loseTheShardOf(ID, 100).after(10).reads(6, SPARED, UNAVAILABLE, 0);
+        assertThat(story.broken()).contains(Promise.ISOLATED);
+    }
+
+    @Test
     void aCommitOfOneKeyBlocksNone() {
         story.place(ID, "s0", "s1", "s2").call(APPENDER, PENDING).after(1);
         loseTheShardOf(ID, 100).after(10).reads(6, LOG, UNAVAILABLE, 0);
