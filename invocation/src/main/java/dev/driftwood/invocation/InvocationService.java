@@ -297,8 +297,7 @@ public final class InvocationService implements AutoCloseable {
                         new V37Closing(homes, cluster.store().commits(), clock),
                         breaker,
                         host,
-                        BootTime.read(),
-                        Instant.now(),
+                        ranks.uptimeFromNow(Duration.between(BootTime.read(), Instant.now())),
                         announce,
                         Thread::startVirtualThread,
                         System::nanoTime));

@@ -4,6 +4,7 @@ import dev.driftwood.base.Deadline;
 import dev.driftwood.base.MonotonicClock;
 import dev.driftwood.invocation.home.HomeClient;
 import dev.driftwood.invocation.home.HomeUnreachable;
+import dev.driftwood.invocation.home.InvocationDeadline;
 import dev.driftwood.invocation.home.InvocationIds;
 import dev.driftwood.invocation.home.InvocationNumber;
 import dev.driftwood.invocation.home.PendingSubmission;
@@ -111,7 +112,7 @@ record Submitter(
             }
             startThenAccept(send, overdueAt);
         } else {
-            send.acceptFirst().ifPresent(host::start);
+            send.acceptFirst().ifPresent(granted -> host.start(granted, InvocationDeadline.GIVE_UP_AFTER));
         }
         return send.verdict();
     }
@@ -167,9 +168,12 @@ record Submitter(
         host.startEarly(send.request(), send.age());
         while (!send.awaitClaim(overdueAt)) {
             boolean isHeldBack = host.isCrowdedBy(send.request().getCode().getHash());
-            if (!isHeldBack || Thread.currentThread().isInterrupted() || !send.deferOrRefuse()) {
+            boolean mayBeLost = !isHeldBack && !send.wasDeferred();
+            if (Thread.currentThread().isInterrupted() || !(isHeldBack ? send.deferOrRefuse() : send.deferUnheard())) {
                 var _ = send.acceptFirst();
                 return;
+            } else if (mayBeLost) {
+                hedge(send.request());
             }
         }
     }

@@ -11,6 +11,7 @@ import dev.driftwood.invocation.home.LedgerTable;
 import dev.driftwood.invocation.home.RecordRetention;
 import dev.driftwood.invocation.home.RoundRecovery;
 import dev.driftwood.invocation.home.RoundStates;
+import dev.driftwood.invocation.home.Uptime;
 import dev.driftwood.invocation.home.v37.V37Closing;
 import dev.driftwood.invocation.trigger.SimulatedShards;
 import dev.driftwood.invocation.trigger.SimulatedShards.Shard;
@@ -91,8 +92,7 @@ public final class MemoryCluster implements GroupCalls, ShardPort {
                 new V37Closing(homes, commits(), clock),
                 LookUps.breakerOfOneHealthyShard(),
                 runner,
-                Instant.EPOCH,
-                Instant.EPOCH,
+                () -> new Uptime(Instant.EPOCH, Instant.EPOCH, Instant.EPOCH.plusNanos(clock.nanos())),
                 _ -> {},
                 Runnable::run,
                 clock::nanos);

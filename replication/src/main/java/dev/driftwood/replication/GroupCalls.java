@@ -3,6 +3,7 @@ package dev.driftwood.replication;
 import com.google.protobuf.ByteString;
 import dev.driftwood.base.Deadline;
 import dev.driftwood.replication.map.GroupRecipient;
+import dev.driftwood.replication.map.KeyHash;
 import java.time.Duration;
 
 /** Commands and queries for any group, from any node. Calls block until their deadline. */
@@ -25,6 +26,11 @@ public interface GroupCalls {
      */
     ByteString propose(GroupRecipient to, MachineId machine, ByteString command, Deadline deadline)
             throws NotApplied, OutcomeUnknown;
+
+    /** How long the key's shard should be expected to take for a command, by this node's latest. Never blocks. */
+    default Duration commandTime(KeyHash key) {
+        return Duration.ZERO;
+    }
 
     /** Answers from a state that includes every command that was committed before this call began. */
     ByteString query(GroupRecipient to, MachineId machine, ByteString query, Deadline deadline) throws NotApplied;

@@ -12,6 +12,7 @@ import dev.driftwood.replication.map.ClusterMap;
 import dev.driftwood.replication.map.GroupId;
 import dev.driftwood.replication.map.GroupRecipient;
 import dev.driftwood.replication.map.HashRange;
+import dev.driftwood.replication.map.KeyHash;
 import dev.driftwood.replication.map.MapCache;
 import dev.driftwood.replication.map.ShardId;
 import dev.driftwood.replication.ratis.BatchingPolicy;
@@ -40,6 +41,7 @@ import dev.driftwood.replication.witness.Witnesses;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.io.IOException;
+import java.time.Duration;
 import java.time.InstantSource;
 import java.util.List;
 import java.util.Map;
@@ -224,6 +226,11 @@ public final class RatisGroups implements Groups, AutoCloseable {
             throw new NotApplied("A command has at most " + MAX_COMMAND_BYTES + " bytes, not " + command.size());
         }
         return router.propose(to, command(machine, command), deadline);
+    }
+
+    @Override
+    public Duration commandTime(KeyHash key) {
+        return router.commandTime(key);
     }
 
     @Override

@@ -3,7 +3,6 @@ package dev.driftwood.replication;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.google.protobuf.MessageLite;
 import dev.driftwood.base.Deadline;
@@ -111,6 +110,14 @@ class SlowDisksTest {
             long term = leader.replica().orElseThrow().term();
             var isHeld = new AtomicBoolean(true);
             for (Node follower : List.of(cluster.node(1), cluster.node(2))) {
+                // On a slow machine the lead would be moved on purpose, and that begins with this question.
+                refuse(
+                        follower,
+                        LocalReplica.STATUS,
+                        List.of(
+                                leader.id(),
+                                cluster.node(1).id(),
+                                cluster.node(2).id()));
                 follower.tap(RaftReplica.MESSAGE, (request, caller, node) -> {
                     Envelope reply = node.handle(request, caller);
                     pauseUntil(() -> !isHeld.get() || request.getKind() != Envelope.Kind.APPEND);
@@ -125,7 +132,7 @@ class SlowDisksTest {
             isHeld.set(false);
 
             boolean keptItsLead = hasLed && leader.replica().orElseThrow().term() == term;
-            assumeTrue(keptItsLead || !isUnwell(leader), "the real machine has been slow");
+
             assertThat(keptItsLead).as("it kept its lead").isTrue();
             cluster.runUntil(() -> electionTimeoutMillis(leader) < 2000);
         }
@@ -525,8 +532,31 @@ class SlowDisksTest {
 
             assertThat(leader.append("slow")).isEqualTo(leader.length());
             assertThat(leader.append("slow again")).isEqualTo(leader.length());
-            assertThat(leader.liveness().slowCommits().persistIn(TestCluster.SHARD))
-                    .isTrue();
+            assertThat(leader.liveness().commandTimes().of(TestCluster.SHARD, () -> true))
+                    .isGreaterThanOrEqualTo(commitTime);
+        }
+    }
+
+    @Test
+    void aCommandIsWaitedForAsLongAsItsLeaderIsHeardAndItsCallerHasTime() throws Exception {
+        try (var cluster = new TestCluster(folder, 3)) {
+            cluster.settle();
+            Node leader = cluster.node(0);
+            slowDown(cluster.node(1));
+            slowDown(cluster.node(2));
+            cluster.runUntil(
+                    () -> knowsOf(leader, cluster.node(1)) && knowsOf(leader, cluster.node(2)) && leader.leads());
+            leader.tap(PROPOSE, (request, caller, node) -> {
+                var reply = node.handle(request, caller);
+                pauseUntil(() -> leader.liveness()
+                                .commandTimes()
+                                .of(TestCluster.SHARD, () -> true)
+                                .toSeconds()
+                        >= 11);
+                return reply;
+            });
+
+            assertThat(leader.append("slow", Duration.ofMinutes(1))).isEqualTo(leader.length());
         }
     }
 
@@ -536,12 +566,6 @@ class SlowDisksTest {
                 node.transport().ownDisk().time(() -> Deadline.after(SLOW_SYNC).pause(SLOW_SYNC));
             }
         });
-    }
-
-    private static boolean isUnwell(Node node) {
-        return node.transport().ownDisk().hasBeenSlow()
-                || node.transport().lag().hasBeenSwamped()
-                || node.transport().isFlapping();
     }
 
     private static boolean knowsOf(Node observer, Node slow) {

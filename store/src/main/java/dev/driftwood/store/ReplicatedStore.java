@@ -243,8 +243,8 @@ public final class ReplicatedStore implements ObjectStore, AutoCloseable {
     }
 
     @Override
-    public void renewTurn(ObjectName name, long holder) {
-        turns.renew(name, holder);
+    public void renewTurn(ObjectName name, long holder, boolean isCommitting) {
+        turns.renew(name, holder, isCommitting);
     }
 
     @Override

@@ -19,6 +19,7 @@ import dev.driftwood.store.commit.TurnAnswer;
 import dev.driftwood.store.object.StoreException;
 import dev.driftwood.store.shard.ShardView;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -74,6 +75,27 @@ class TurnsTest extends StoreScenario {
         b.store().endTurn(NAME, 1);
 
         eventually().until(() -> rig.log.view(ShardView::stagedKeys).isEmpty());
+    }
+
+    @Test
+    void waitersThatAreCancelledOrDieLeaveNoReservation() {
+        var holder = new KeyTurn(1, 1, false, true);
+        List<Long> granted = new ArrayList<>(List.of(holder.holder()));
+        List<Long> queued = new ArrayList<>();
+        for (long waiter = 2; queued.size() < 2; waiter++) {
+            var _ = take(b, holder.holder(), true);
+            // On a busy machine the holder's lease may have run out.
+            var answer = c.store().lookUpInTurn(NAME, new KeyTurn(waiter, waiter, false, true), deadline());
+            (answer instanceof TurnAnswer.Queued ? queued : granted).add(waiter);
+        }
+
+        c.store().endTurn(NAME, queued.getFirst());
+        granted.forEach(each -> b.store().endTurn(NAME, each));
+
+        eventually()
+                .until(() -> rig.log.view(ShardView::stagedKeys).stream()
+                        .noneMatch(key -> granted.contains(key.getReservedFor())));
+        assertThat(rig.log.view(ShardView::stagedKeys)).isEmpty();
     }
 
     @Test

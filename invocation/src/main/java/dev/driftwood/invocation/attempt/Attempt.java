@@ -11,6 +11,7 @@ import dev.driftwood.continuation.overlay.Overlay;
 import dev.driftwood.continuation.wire.OverlayState;
 import dev.driftwood.continuation.wire.Reads;
 import dev.driftwood.invocation.commit.CommittingAttempt;
+import dev.driftwood.invocation.home.InvocationDeadline;
 import dev.driftwood.invocation.home.InvocationNumber;
 import dev.driftwood.invocation.memory.GuestMemoryLease;
 import dev.driftwood.invocation.placement.AttemptTrace;
@@ -25,6 +26,7 @@ import dev.driftwood.invocation.wire.Request;
 import dev.driftwood.invocation.wire.TaskEnding;
 import dev.driftwood.invocation.wire.TaskOrder;
 import dev.driftwood.invocation.wire.Verdict;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.Collection;
 import java.util.Map;
@@ -53,6 +55,7 @@ public final class Attempt implements CommittingAttempt {
     private volatile Request request;
     private final AttemptTrace journey;
     private volatile @Nullable InvocationNumber number;
+    private volatile @Nullable InvocationDeadline deadline;
     private Overlay overlay;
     private volatile AttemptKeyTurns turns = new AttemptKeyTurns(this, PackedTurns.getDefaultInstance());
     private EarlierOutputs earlierOutputs = EarlierOutputs.getDefaultInstance();
@@ -69,10 +72,12 @@ public final class Attempt implements CommittingAttempt {
     private long paidOverlayBytes;
 
     private Attempt(@Nullable InvocationNumber number, Request request, OverlayState overlay, AttemptTrace journey) {
-        this.number = number;
         this.request = request;
         this.overlay = new Overlay(overlay, request.getTimeMillis());
         this.journey = journey;
+        if (number != null) {
+            acceptedAs(number);
+        }
     }
 
     /** @param granted home's verdict on an acceptance or a retry */
@@ -111,7 +116,13 @@ public final class Attempt implements CommittingAttempt {
         attempt.capture = luggage.getCapture();
         attempt.isRetry = luggage.getIsRetry();
         attempt.task = luggage.hasTask() ? luggage.getTask() : null;
-        return attempt;
+        return luggage.hasNumber() ? attempt.within(Duration.ofNanos(1000 * luggage.getTimeLeftMicros())) : attempt;
+    }
+
+    /** For an invocation that has used some of its time. Call it before the attempt runs. */
+    public Attempt within(Duration timeLeft) {
+        deadline = InvocationDeadline.after(journey.clock(), timeLeft);
+        return this;
     }
 
     public Luggage pack() {
@@ -124,7 +135,8 @@ public final class Attempt implements CommittingAttempt {
                 .setElapsedMicros(journey.elapsedMicros())
                 .setReused(reused);
         if (isAccepted()) {
-            luggage.setNumber(number().toWire());
+            luggage.setNumber(number().toWire())
+                    .setTimeLeftMicros(deadline().orElseThrow().moment().remainingNanos() / 1000);
         }
         task().ifPresent(luggage::setTask);
         if (!earlierOutputs.equals(EarlierOutputs.getDefaultInstance())) {
@@ -202,6 +214,11 @@ public final class Attempt implements CommittingAttempt {
     /** Whether it is queueing with its rivals for a key. Any thread may ask. */
     public boolean waitsForKey() {
         return turns.isAsking();
+    }
+
+    /** Call it a few times a second, from any thread. It never waits. */
+    public void extendTurns() {
+        turns.extend();
     }
 
     /** The listener is given the key, every few seconds while the attempt queues for one. */
@@ -325,7 +342,15 @@ public final class Attempt implements CommittingAttempt {
 
     @Override
     public void acceptedAs(InvocationNumber number) {
+        if (deadline == null) {
+            deadline = InvocationDeadline.after(journey.clock(), InvocationDeadline.GIVE_UP_AFTER);
+        }
         this.number = number;
+    }
+
+    @Override
+    public Optional<InvocationDeadline> deadline() {
+        return Optional.ofNullable(deadline);
     }
 
     @Override

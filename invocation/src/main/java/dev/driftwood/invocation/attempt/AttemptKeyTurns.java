@@ -48,6 +48,7 @@ final class AttemptKeyTurns {
     private final PackedTurns.Builder state;
     private volatile boolean isHolding;
     private volatile boolean isAsking;
+    private volatile Runnable extension = () -> {};
 
     AttemptKeyTurns(Attempt attempt, PackedTurns packed) {
         this.attempt = attempt;
@@ -133,6 +134,13 @@ final class AttemptKeyTurns {
             contestAll(lost.key(), commits);
             throw lost;
         }
+        PackedTurns held = pack();
+        extension = () -> held.getHeldList().forEach(key -> store.renewTurn(key, held.getHolder(), true));
+    }
+
+    /** Keeps its turns while its own thread waits for its commit. Any thread may call it. */
+    void extend() {
+        extension.run();
     }
 
     /** Returns the state of each key whose turn it has had to ask for. */
@@ -343,11 +351,12 @@ final class AttemptKeyTurns {
     /** Call it whenever the run has made progress. One that is stuck, as at a silent shard, soon loses its turns. */
     void renewAll(StoreEffects store) {
         if (isHolding && !state.getIsInLine()) {
-            state.getHeldList().forEach(key -> store.renewTurn(key, state.getHolder()));
+            state.getHeldList().forEach(key -> store.renewTurn(key, state.getHolder(), false));
         }
     }
 
     void endAll(StoreEffects store) {
+        extension = () -> {};
         state.getHeldList().forEach(key -> store.endTurn(key, state.getHolder()));
         state.clearHeld().clearHolder().clearIsInLine().clearPredictedSize();
         isHolding = false;

@@ -62,6 +62,7 @@ record OverlaidEffects(Attempt attempt, Grants grants, StoreEffects store) imple
     }
 
     private EffectAnswer write(Effect.Mutation mutation) throws PermanentFailureException {
+        refuseIfStarved(mutation.key());
         Optional<EffectAnswer> rejected = store.rejectWrite(mutation.key());
         if (rejected.isPresent()) {
             return rejected.get();
@@ -82,6 +83,12 @@ record OverlaidEffects(Attempt attempt, Grants grants, StoreEffects store) imple
         return answer;
     }
 
+    private void refuseIfStarved(String key) {
+        if (attempt.mayBeRefused() && StoreEffects.nameOf(key).isPresent()) {
+            store.guardFor(attempt).checkTakesNewWork(key);
+        }
+    }
+
     private Optional<StoredKey> joinLine(Effect.Append append) {
         if (attempt.overlay().checksListings()
                 || attempt.journey()
@@ -97,6 +104,7 @@ record OverlaidEffects(Attempt attempt, Grants grants, StoreEffects store) imple
     private record Beneath(OverlaidEffects of, Effect effect) implements CommittedObjects {
         @Override
         public StoredKey lookUp(String key) {
+            of.refuseIfStarved(key);
             // A task commits nothing, and its parent may hold the key's turn.
             if (of.attempt.task().isPresent()) {
                 return of.store.lookUp(key);

@@ -33,6 +33,14 @@ record SlowShardGuard(ShardCircuitBreaker breaker, KeyHash home) {
         }
     }
 
+    /** @throws ShardUnavailable if the key's shard has time only for work that has been accepted */
+    void checkTakesNewWork(String key) {
+        KeyHash hash = KeyHash.of(key);
+        if (breaker.isOpen(hash)) {
+            throw new ShardUnavailable(key, hash);
+        }
+    }
+
     private boolean isSlow(String key) {
         return breaker.waitsForSlowDisk(KeyHash.of(key));
     }

@@ -109,8 +109,8 @@ public final class StoreEffects {
                 .orElseThrow();
     }
 
-    void renewTurn(String key, long holder) {
-        store.renewTurn(ObjectName.parse(key), holder);
+    void renewTurn(String key, long holder, boolean isCommitting) {
+        store.renewTurn(ObjectName.parse(key), holder, isCommitting);
     }
 
     void endTurn(String key, long holder) {
@@ -179,7 +179,7 @@ public final class StoreEffects {
 
     private void requireAvailable(ObjectName name) {
         KeyHash key = name.hash();
-        if (breaker.isOpen(key)) {
+        if (!breaker.mayAnswer(key)) {
             throw new ShardUnavailable(name.toString(), key);
         }
     }

@@ -200,7 +200,7 @@ public final class CommitCoordinator {
     private Optional<Blocked> unavailableShardOf(ChangeSet changes) {
         return changes.changes().stream()
                 .map(Change::name)
-                .filter(name -> breaker.isOpen(name.hash()))
+                .filter(name -> !breaker.mayAnswer(name.hash()))
                 .findFirst()
                 .map(HomeClient::blockedAt);
     }

@@ -1,7 +1,9 @@
 package dev.driftwood.invocation.commit;
 
+import dev.driftwood.invocation.home.InvocationDeadline;
 import dev.driftwood.invocation.home.InvocationNumber;
 import dev.driftwood.invocation.wire.Request;
+import java.util.Optional;
 
 /** An attempt, as its commit sees it. One that started early learns its number from its first step at home. */
 public interface CommittingAttempt {
@@ -12,6 +14,11 @@ public interface CommittingAttempt {
     InvocationNumber number();
 
     void acceptedAs(InvocationNumber number);
+
+    /** Its time begins to run only when it is accepted. */
+    default Optional<InvocationDeadline> deadline() {
+        return Optional.empty();
+    }
 
     /** Whether rivals may be queueing behind it. Any thread may ask. */
     default boolean holdsTurn() {

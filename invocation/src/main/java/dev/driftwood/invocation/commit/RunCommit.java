@@ -1,9 +1,13 @@
 package dev.driftwood.invocation.commit;
 
+import static dev.driftwood.invocation.home.InvocationDeadline.COMMANDS_OF_A_ROUND;
+
 import com.google.protobuf.ByteString;
 import dev.driftwood.base.Deadline;
 import dev.driftwood.base.MonotonicClock;
+import dev.driftwood.invocation.home.HomeClient;
 import dev.driftwood.invocation.home.HomeUnreachable;
+import dev.driftwood.invocation.home.InvocationDeadline;
 import dev.driftwood.invocation.home.InvocationIds;
 import dev.driftwood.invocation.home.RecordRetention;
 import dev.driftwood.invocation.wire.AppliedWrite;
@@ -35,6 +39,7 @@ import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * Takes the changes of one run by the shortest path that they allow. {@code CommitLedger} has the paths, and why they are safe.
@@ -61,7 +66,8 @@ record RunCommit(
     /** Rows that are not dropped in this time are dropped by whoever meets them. */
     private static final Duration DROP_PATIENCE = Duration.ofSeconds(1);
 
-    /** It needs no limit of its own, since home grants no step once it has given up. */
+    private static final int COMMANDS_WITH_ROWS = 5;
+
     CommitOutcome run() throws HomeUnreachable {
         Optional<ObjectName> deciding = changes.inLine()
                 .map(ChangeSet.InLine::name)
@@ -148,6 +154,7 @@ record RunCommit(
     }
 
     private Optional<CommitOutcome> tryDirectRound(ObjectName deciding) throws HomeUnreachable {
+        requireTimeToPlan();
         List<Change> listed = changes.changes().stream()
                 .filter(change -> change.name().equals(deciding) || !(change.edit() instanceof KeyEdit.None))
                 .toList();
@@ -189,17 +196,17 @@ record RunCommit(
                     : prepared.stage(round, plan.getMark(), answerOfHome(plan), deadline());
         } catch (StoreException.Unavailable | StoreException.OutcomeUnknown silence) {
             // Otherwise home could neither fail the invocation nor run it again until the silent shard returns.
-            var _ = store.commits().settle(round, deciding, plan.getMark(), deadline());
+            var _ = store.commits().settle(round, deciding, plan.getMark(), whileHeard());
             abort(round, Optional.empty());
             throw silence;
         }
-        if (staging instanceof CommitResult.Staged) {
+        if (staging instanceof CommitResult.Staged && (!needsRows() || hasTimeFor(COMMANDS_OF_A_ROUND))) {
             return changes.inLine().isPresent()
-                    ? prepared.commitInLine(round, plan.getMark(), deadline())
-                    : prepared.commitOne(round, plan.getMark(), deadline());
+                    ? prepared.commitInLine(round, plan.getMark(), whileHeard())
+                    : prepared.commitOne(round, plan.getMark(), whileHeard());
         }
-        var _ = store.commits().settle(round, deciding, plan.getMark(), deadline());
-        return staging;
+        var _ = store.commits().settle(round, deciding, plan.getMark(), whileHeard());
+        return staging instanceof CommitResult.Staged ? new CommitResult.Barred() : staging;
     }
 
     /** Home's own keys are staged with the plan, if there are keys to stage. */
@@ -227,6 +234,7 @@ record RunCommit(
     }
 
     private Optional<CommitOutcome> tryStagedRound() throws HomeUnreachable {
+        requireTimeToPlan();
         CommitRound open = CommitRound.newBuilder()
                 .addAllKeys(changes.changes().stream()
                         .filter(change -> !(change.edit() instanceof KeyEdit.None))
@@ -242,6 +250,10 @@ record RunCommit(
         if (!(result instanceof CommitResult.Staged)) {
             abort(round, contestedKeyOf(result));
             return afterRefusal(result);
+        }
+        if (!hasTimeFor(COMMANDS_OF_A_ROUND)) {
+            abort(round, Optional.empty());
+            return Optional.empty();
         }
         Verdict decided = steps.homes().decide(round, ending);
         if (decided.getGranted()) {
@@ -271,7 +283,7 @@ record RunCommit(
     /** Applies the round to the keys that its decision has not written, and ends the invocation. */
     private Optional<CommitOutcome> finish(
             Round round, CommitRound planned, Map<ObjectName, WriteResult.Written> decided) throws HomeUnreachable {
-        var writes = store.commits().applyBeside(round, decided, prepared.names(), deadline());
+        var writes = store.commits().applyBeside(round, decided, prepared.names(), whileHeard());
         return Optional.of(HomeSteps.conclusionOf(steps.homes().finish(round, planned, writes)));
     }
 
@@ -351,7 +363,47 @@ record RunCommit(
         return InvocationIds.homeOf(attempt.request().getId());
     }
 
+    /**
+     * A send that would not get through its whole round is refused. An accepted one has nothing to lose by trying for as long as it
+     * could still be decided. After that it is left to its home, which may know of an outage that has earned it more time.
+     */
+    private void requireTimeToPlan() throws HomeUnreachable {
+        if (!hasTimeFor(needsRows() && !attempt.isAccepted() ? COMMANDS_WITH_ROWS : COMMANDS_OF_A_ROUND)) {
+            steps.block(
+                    attempt,
+                    HomeClient.blockedAt(slowestKey()).toBuilder()
+                            .setIsOverloaded(true)
+                            .build());
+            throw new StoreException.Unavailable("its commit would take longer than the invocation has left", null);
+        }
+    }
+
+    private ObjectName slowestKey() {
+        return Collections.max(
+                prepared.names(), Comparator.comparing(name -> steps.homes().commandTime(List.of(name.hash()))));
+    }
+
+    private boolean hasTimeFor(int commands) {
+        return callsDeadline().leavesTimeFor(commands, steps.homes().commandTime(shards()));
+    }
+
+    private InvocationDeadline callsDeadline() {
+        return attempt.deadline().orElseGet(() -> InvocationDeadline.after(clock, InvocationDeadline.GIVE_UP_AFTER));
+    }
+
+    private List<KeyHash> shards() {
+        return Stream.concat(Stream.of(home()), prepared.names().stream().map(ObjectName::hash))
+                .toList();
+    }
+
+    /** For a step that is of no use once the invocation's time is over. */
     private Deadline deadline() {
-        return Deadline.after(clock, patience);
+        return steps.homes().stepDeadline(shards(), patience, callsDeadline().moment());
+    }
+
+    /** For a step that home would otherwise have to repeat. */
+    private Deadline whileHeard() {
+        return steps.homes()
+                .stepDeadline(shards(), patience, Deadline.after(clock, InvocationDeadline.PROMISED_ANSWER));
     }
 }

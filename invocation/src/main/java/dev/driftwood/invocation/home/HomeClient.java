@@ -5,6 +5,7 @@ import static dev.driftwood.invocation.home.InvocationDeadline.CALL_PATIENCE;
 import com.google.protobuf.ByteString;
 import dev.driftwood.base.Budget;
 import dev.driftwood.base.Deadline;
+import dev.driftwood.base.MonotonicClock;
 import dev.driftwood.continuation.RunSupervisor;
 import dev.driftwood.invocation.wire.Blocked;
 import dev.driftwood.invocation.wire.Command;
@@ -32,6 +33,8 @@ import dev.driftwood.store.object.StoreException;
 import dev.driftwood.store.object.WriteResult;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.Collection;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -53,6 +56,7 @@ public final class HomeClient {
     private static final int MEMORY_OVER_ENTRIES = 4;
 
     private final GroupCalls groups;
+    private final MonotonicClock clock;
     private final Budget largeEntries;
     private final RecordRetention retention;
     private final Function<KeyHash, ShardId> shardOf;
@@ -72,6 +76,16 @@ public final class HomeClient {
      * @param memory large entries that are on their way here may take a part of it
      */
     public HomeClient(GroupCalls groups, RecordRetention retention, Function<KeyHash, ShardId> shardOf, Budget memory) {
+        this(groups, retention, shardOf, memory, MonotonicClock.SYSTEM);
+    }
+
+    public HomeClient(
+            GroupCalls groups,
+            RecordRetention retention,
+            Function<KeyHash, ShardId> shardOf,
+            Budget memory,
+            MonotonicClock clock) {
+        this.clock = clock;
         largeEntries = memory.part("large entries", memory.capacityBytes() / MEMORY_OVER_ENTRIES);
         this.shardOf = shardOf;
         this.groups = groups;
@@ -80,6 +94,24 @@ public final class HomeClient {
 
     public RecordRetention retention() {
         return retention;
+    }
+
+    /** How long a command should be expected to take in the slowest of these keys' shards. */
+    public Duration commandTime(Collection<KeyHash> keys) {
+        return keys.stream()
+                .map(groups::commandTime)
+                .max(Comparator.naturalOrder())
+                .orElse(Duration.ZERO);
+    }
+
+    /** For a step at these keys' shards. It comes sooner than {@code latest} only if they are silent for longer than {@code patience}. */
+    public Deadline stepDeadline(Collection<KeyHash> keys, Duration patience, Deadline latest) {
+        return StepClock.deadline(latest, patience, () -> commandTime(keys));
+    }
+
+    /** The same for a step that somebody has to take, however late it is. */
+    public Deadline stepDeadline(Collection<KeyHash> keys) {
+        return stepDeadline(keys, CALL_PATIENCE, Deadline.after(clock, InvocationDeadline.PROMISED_ANSWER));
     }
 
     public Optional<Entry> find(String id) throws HomeUnreachable {
@@ -145,7 +177,7 @@ public final class HomeClient {
             var first = new KeyHash(last + 1);
             ModulesInUse answer = modulesInUseAt(first);
             if (answer.getLastFence() != fence) {
-                commit(first, Command.newBuilder().setFence(fence), CENSUS_PATIENCE);
+                commit(first, Command.newBuilder().setFence(fence), Deadline.after(clock, CENSUS_PATIENCE));
                 answer = modulesInUseAt(first);
             }
             hashes.addAll(answer.getHashesList());
@@ -180,7 +212,11 @@ public final class HomeClient {
         }
         KeyHash home = InvocationIds.homeOf(request.getId());
         try {
-            Verdict verdict = commit(home, Command.newBuilder().setAccept(accept));
+            Verdict verdict = commit(
+                    home,
+                    Command.newBuilder().setAccept(accept),
+                    stepDeadline(
+                            List.of(home), CALL_PATIENCE, Deadline.after(clock, PendingSubmission.LONGEST_ACCEPTANCE)));
             stamps.put(shardOf.apply(home), verdict.getStamp());
             return verdict.getWithheldBytes() == 0 ? verdict : withItsEntry(request.getId(), verdict);
         } catch (HomeUnreachable e) {
@@ -207,7 +243,7 @@ public final class HomeClient {
 
     /** Sends a command that is safe to repeat. If the invocation has ended, the verdict on a step of its commit holds the entry. */
     public Verdict propose(InvocationNumber number, Command.Builder command) throws HomeUnreachable {
-        return commit(number, command, CALL_PATIENCE);
+        return commit(number, command, stepDeadline(List.of(number.home())));
     }
 
     /** Granted if the round is committed. */
@@ -225,7 +261,7 @@ public final class HomeClient {
 
     Verdict abortIfOpen(Round round, Deadline deadline) throws HomeUnreachable {
         var abort = Command.Abort.newBuilder().setRound(round.number());
-        return commit(numberOf(round), Command.newBuilder().setAbort(abort), deadline.remaining());
+        return commit(numberOf(round), Command.newBuilder().setAbort(abort), deadline);
     }
 
     RoundHomes.State stateOf(Round round, Deadline deadline) throws HomeUnreachable {
@@ -249,9 +285,8 @@ public final class HomeClient {
         return propose(numberOf(round), Command.newBuilder().setFinish(finish));
     }
 
-    /** It waits longer than other commands do, since one that is given up on is repeated behind all that has queued up meanwhile. */
     Verdict giveUp(InvocationNumber number, Command.End.Builder failure) throws HomeUnreachable {
-        return commit(number, Command.newBuilder().setEnd(failure), InvocationDeadline.SLOWEST_COMMIT);
+        return propose(number, Command.newBuilder().setEnd(failure));
     }
 
     Verdict noteLostWrites(InvocationNumber number, Command.LostWrites.Builder loss) throws HomeUnreachable {
@@ -339,25 +374,25 @@ public final class HomeClient {
         return commit(home, Command.newBuilder().setExpire(expire)).getGranted();
     }
 
-    private Verdict commit(InvocationNumber number, Command.Builder command, Duration patience) throws HomeUnreachable {
+    private Verdict commit(InvocationNumber number, Command.Builder command, Deadline deadline) throws HomeUnreachable {
         command.getAddresseeBuilder().setSeries(number.series()).setSequence(number.sequence());
-        return commit(number.home(), command, patience);
+        return commit(number.home(), command, deadline);
     }
 
     private Verdict commit(GroupRecipient home, Command.Builder command) throws HomeUnreachable {
-        return commit(home, command, CALL_PATIENCE);
+        return commit(home, command, Deadline.after(clock, CALL_PATIENCE));
     }
 
-    private Verdict commit(GroupRecipient home, Command.Builder command, Duration patience) throws HomeUnreachable {
+    private Verdict commit(GroupRecipient home, Command.Builder command, Deadline deadline) throws HomeUnreachable {
         ByteString bytes = command.build().toByteString();
-        Deadline deadline = Deadline.after(patience);
+
         for (int proposal = 1; ; proposal++) {
             try {
                 return verdict(groups.propose(home, HomeMachine.ID, bytes, deadline));
             } catch (NotApplied e) {
                 throw new HomeUnreachable(proposal > 1, e);
             } catch (OutcomeUnknown e) {
-                if (proposal == MAX_PROPOSALS) {
+                if (proposal == MAX_PROPOSALS || deadline.hasPassed()) {
                     throw new HomeUnreachable(true, e);
                 }
             }

@@ -1,13 +1,11 @@
 package dev.driftwood.invocation.home;
 
 import dev.driftwood.replication.liveness.ShardCircuitBreaker;
-import dev.driftwood.replication.liveness.ShardCircuitBreaker.Status;
 import dev.driftwood.replication.map.HashRange;
 import dev.driftwood.replication.map.KeyHash;
 import dev.driftwood.replication.map.ShardId;
 import java.time.Duration;
 import java.util.Optional;
-import java.util.Set;
 
 /**
  * What one replica can tell of its own home's majority. The promised time starts again after the majority was lost, but runs on
@@ -15,7 +13,6 @@ import java.util.Set;
  * guards it.
  */
 final class HomeOutages {
-    private static final Set<Status> COMMITTING = Set.of(Status.ANSWERING, Status.STARVED);
 
     /**
      * Ages are committed at every step, so a log that stands still for this long is in trouble. It is longer than the slack
@@ -65,14 +62,14 @@ final class HomeOutages {
             wereHoldersGone = false;
             return false;
         }
-        hasAnswered = hasAnswered || COMMITTING.contains(breaker.probe(key.get()));
+        hasAnswered = hasAnswered || breaker.probe(key.get()).commits();
         if (now - logMovedAt < STALL.toNanos()) {
             wereHoldersGone = !hasAnswered;
             return false;
         }
         // Holders that have restarted are heard from some time before they may vote.
         wereHoldersGone |= breaker.holdersLookGone(key.get());
-        return !COMMITTING.contains(breaker.probe(key.get())) && wereHoldersGone;
+        return !breaker.probe(key.get()).commits() && wereHoldersGone;
     }
 
     /** For how long this replica has heard most of the holders without a break, or a pause of its own. Ask at every review. */

@@ -10,7 +10,6 @@ import dev.driftwood.replication.map.HashRange;
 import dev.driftwood.replication.map.ShardId;
 import dev.driftwood.store.object.StoreException;
 import java.time.Duration;
-import java.time.Instant;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
@@ -22,6 +21,7 @@ import java.util.TreeMap;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -35,7 +35,7 @@ import org.slf4j.MDC;
  *
  * <p>Nothing here bears on safety. A wrong guess, or two replicas that both believe they lead, only makes rival
  * attempts, which the {@link InvocationLedger} stops. Each replica times an invocation by its own monotonic clock, and the leader
- * writes that age to the log. So it survives failovers and restarts, and no time is read from the wall clock.
+ * writes that age to the log. So it survives failovers and restarts, and no two wall clocks are compared.
  */
 public final class InvocationRecovery {
     /** An attempt is quiet after this long without a report, times the number of attempts so far. */
@@ -55,11 +55,8 @@ public final class InvocationRecovery {
         /** Whether the share for retries covers one that computes for so long. If so, it is counted as started. */
         boolean admitRetry(Duration cpu);
 
-        /** How long messages now wait for a thread. */
-        Duration lag();
-
-        /** Starts a fresh run of the entry in the verdict. */
-        void start(Verdict granted);
+        /** Starts a fresh run of the entry in the verdict, which has so long until its {@link InvocationDeadline}. */
+        void start(Verdict granted, Duration timeLeft);
     }
 
     /** Ends the invocations that format V37 left half done. */
@@ -76,8 +73,7 @@ public final class InvocationRecovery {
             ShardCircuitBreaker breaker,
             Runner runner,
 
-            Instant bootedAt,
-            Instant startedAt,
+            Supplier<Uptime> uptime,
             Consumer<Entry> announce,
             Executor tasks,
             LongSupplier nanoTime) {}
@@ -237,7 +233,7 @@ public final class InvocationRecovery {
         for (UnfinishedInvocation invocation : state.active()) {
             AttemptLiveness watch = watches.getOrDefault(invocation.sequence(), new AttemptLiveness(now()));
             watch.see(invocation.age(), isHomeDown, now());
-            watch.precedesRestart |= isFirstLead && invocation.sentAt().isBefore(node.startedAt());
+            watch.precedesRestart |= isFirstLead && node.uptime().get().hasStartedSince(invocation.sentAt());
             watch.usedSinceRestart = watch.precedesRestart && canBeOnTime ? withMajority : Duration.ZERO;
             current.put(invocation.sequence(), watch);
         }

@@ -42,6 +42,9 @@ public final class PendingSubmission {
     /** A client that waits cannot see when it was accepted, so a longer delay would come out of its promised 30 seconds. */
     private static final Duration LATEST_PROPOSAL = Duration.ofSeconds(5);
 
+    /** A slow home is waited for until then. */
+    static final Duration LONGEST_ACCEPTANCE = TIME_TO_ACCEPT.minus(LATEST_PROPOSAL);
+
     /** A deferral is renewed several times in this, unless the attempt has started or is lost. */
     private static final Duration DEFERRAL = Duration.ofSeconds(1);
 
@@ -64,6 +67,7 @@ public final class PendingSubmission {
 
     private volatile Optional<Blocked> obstacle = Optional.empty();
     private volatile Duration deferredUntilAge = Duration.ZERO;
+    private volatile boolean wasLastHeldBack;
     private volatile boolean mayAwaitCommit = true;
     private volatile Duration commitLatency = Duration.ZERO;
 
@@ -112,6 +116,7 @@ public final class PendingSubmission {
     }
 
     private boolean defers(FirstStep first) {
+        wasLastHeldBack = first.hasHeldBack() || first.hasRunsAgain();
         return switch (first.getKindCase()) {
             case HELD_BACK, RUNS_AGAIN -> deferOrRefuse();
             case AWAITS_COMMIT -> mayAwaitCommit && defer();
@@ -128,7 +133,21 @@ public final class PendingSubmission {
         return !isProposed.get() && now.compareTo(deferredUntilAge) < 0;
     }
 
-    /** Whether its attempt has been heard to be alive, and to have rivals that a hedge would only join. */
+    /**
+     * For a send whose attempt has not reported in time. On busy nodes that is likelier to be queueing than lost, so its last
+     * word stands, and its first is waited for. Returns true if its acceptance may wait.
+     */
+    public boolean deferUnheard() {
+        if (wasLastHeldBack) {
+            return deferOrRefuse();
+        } else if (isProposed.get() || age.get().compareTo(LATEST_DEFERRAL) >= 0) {
+            return false;
+        }
+        deferredUntilAge = LATEST_DEFERRAL;
+        return true;
+    }
+
+    /** If so, it has rivals that a hedge would only join, or has had its chance of one. */
     public boolean wasDeferred() {
         return deferredUntilAge.isPositive();
     }

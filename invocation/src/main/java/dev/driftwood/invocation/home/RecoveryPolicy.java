@@ -1,9 +1,6 @@
 package dev.driftwood.invocation.home;
 
-import static dev.driftwood.invocation.home.InvocationDeadline.ABORT_RESERVE;
-import static dev.driftwood.invocation.home.InvocationDeadline.PROMISED_ANSWER;
-import static dev.driftwood.invocation.home.InvocationDeadline.SLOWEST_COMMIT;
-import static dev.driftwood.invocation.home.InvocationDeadline.SLOW_ABORT_RESERVE;
+import static dev.driftwood.invocation.home.InvocationDeadline.GIVE_UP_AFTER;
 import static dev.driftwood.invocation.home.InvocationRecovery.QUIET;
 
 import dev.driftwood.invocation.home.InvocationRecovery.Task;
@@ -15,7 +12,6 @@ import dev.driftwood.replication.map.KeyHash;
 import dev.driftwood.replication.map.ShardId;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -27,7 +23,7 @@ import org.slf4j.LoggerFactory;
  *
  * <ul>
  *   <li>When an attempt goes quiet, it finishes the attempt's round if that has taken effect, and otherwise starts another attempt.
- *   <li>When time or attempts run out, it gives up.
+ *   <li>It gives up when the attempts run out, or when the {@link InvocationDeadline} leaves only the time that this takes.
  *   <li>While a shard that is needed for any of this is silent, it only waits for the node's one probe of that shard.
  * </ul>
  */
@@ -37,8 +33,11 @@ record RecoveryPolicy(ShardId home, InvocationRecovery.Surroundings node) {
     /** A machine may be set to reboot when its node dies, and some sandboxes boot a kernel for each start of a container. */
     static final int MAX_REBOOTS = 15;
 
-    /** Failing an invocation and telling its client wait for a thread about so many times. */
-    private static final int LAGS_TO_FAIL = 80;
+    /** One counts the attempt, and at least one ends it. The attempt itself finds out whether it has the time for more. */
+    private static final int COMMANDS_OF_A_RETRY = 2;
+
+    /** The last round is aborted, and the attempt is counted. */
+    private static final int COMMANDS_OF_ANOTHER_ROUND = 2 + InvocationDeadline.COMMANDS_OF_A_ROUND;
 
     /** Operators search a node's log for one name, whichever part of recovery speaks. */
     private static final Logger log = LoggerFactory.getLogger(InvocationRecovery.class);
@@ -79,7 +78,7 @@ record RecoveryPolicy(ShardId home, InvocationRecovery.Surroundings node) {
     private Optional<Task> retryOrGiveUp(UnfinishedInvocation invocation, AttemptLiveness liveness, boolean isStarved) {
         // A function may have found a way to kill a process, but a reboot is far more likely to be a power cut.
         boolean hasRebooted =
-                node.bootedAt().isAfter(invocation.bootsSeenUntil()) && invocation.attempts() <= MAX_REBOOTS;
+                node.uptime().get().hasBootedSince(invocation.bootsSeenUntil()) && invocation.attempts() <= MAX_REBOOTS;
         boolean isLastExcused =
                 liveness.isAttemptExcused || invocation.blocked().isPresent() || hasRebooted;
         int excused = Math.min(invocation.attempts(), invocation.excused() + (isLastExcused ? 1 : 0));
@@ -87,18 +86,17 @@ record RecoveryPolicy(ShardId home, InvocationRecovery.Surroundings node) {
         Duration quiet = QUIET.multipliedBy(Math.max(1, attempts));
         boolean isQuiet = node.nanoTime().getAsLong() - liveness.heardAt >= quiet.toNanos();
         boolean isUnblocked = invocation.blocked().stream()
-                .allMatch(at -> node.breaker().probe(new KeyHash(at.getKeyHash())) == Status.ANSWERING);
-        Duration limit = PROMISED_ANSWER.minus(abortReserve(invocation, isStarved, isQuiet));
-
-        if (liveness.timeUsed().compareTo(limit) >= 0) {
+                .allMatch(
+                        at -> node.breaker().probe(new KeyHash(at.getKeyHash())).commits());
+        var deadline = InvocationDeadline.after(node.rounds().clock(), GIVE_UP_AFTER.minus(liveness.timeUsed()));
+        if (!hasTimeFor(invocation.commandsToEnd(), invocation, deadline)) {
             boolean wasAShardSlow = isStarved || needsSlowDisk(invocation) || liveness.hasHomeStalled();
-            return Optional.of(() -> giveUp(invocation, lateness(invocation, limit, attempts, wasAShardSlow)));
-        } else if (!isQuiet || isStarved) {
-            // A starved shard has time only for the commits that end the invocation.
+            return Optional.of(() -> giveUp(invocation, lateness(invocation, attempts, wasAShardSlow)));
+        } else if (!isQuiet) {
             return Optional.empty();
         } else if (invocation.isBound()) {
-            return Optional.of(() -> node.rounds().resolve(invocation).ifPresent(node.announce()));
-        } else if (!isUnblocked) {
+            return Optional.of(() -> resolve(invocation, deadline, lateness(invocation, attempts, true)));
+        } else if (!isUnblocked || !hasTimeFor(COMMANDS_OF_A_RETRY, invocation, deadline)) {
             return Optional.empty();
         } else if (attempts >= MAX_ATTEMPTS) {
             String why =
@@ -106,31 +104,22 @@ record RecoveryPolicy(ShardId home, InvocationRecovery.Surroundings node) {
             return Optional.of(() -> giveUp(invocation, fault("too_many_attempts", why)));
         } else if (node.runner().admitRetry(node.runner().usualCpu(invocation.code()))) {
             liveness.isAttemptExcused = false;
-            return Optional.of(() -> retry(invocation, excused));
+            return Optional.of(() -> retry(invocation, excused, deadline));
         }
         return Optional.empty();
     }
 
-    /** One that has no attempt and no round in doubt is failed by a single commit, so it can wait longer for a starved shard to recover. */
-    private Duration abortReserve(UnfinishedInvocation invocation, boolean isStarved, boolean isQuiet) {
-        if (isStarved && (invocation.isBound() || !isQuiet)) {
-            return SLOWEST_COMMIT.multipliedBy(2);
-        } else if (isStarved || needsSlowDisk(invocation)) {
-            return SLOW_ABORT_RESERVE;
-        }
-        Duration withLag = ABORT_RESERVE.plus(node.runner().lag().multipliedBy(LAGS_TO_FAIL));
-        return Collections.min(List.of(withLag, SLOW_ABORT_RESERVE));
+    private boolean hasTimeFor(int commands, UnfinishedInvocation invocation, InvocationDeadline deadline) {
+        return deadline.leavesTimeFor(commands, node.homes().commandTime(invocation.shardsToEnd()));
     }
 
     private boolean needsSlowDisk(UnfinishedInvocation invocation) {
-        return node.breaker().isOnlySlow(invocation.number().home())
-                || invocation.boundTo().stream().anyMatch(node.breaker()::isOnlySlow);
+        return invocation.shardsToEnd().stream().anyMatch(node.breaker()::isOnlySlow);
     }
 
     /** Most calls with rivals lose a key once, so rivals are blamed only if no shard took the time. */
-    private static Fault lateness(
-            UnfinishedInvocation invocation, Duration limit, int attempts, boolean wasAShardSlow) {
-        String late = "it could not be finished within " + limit.toSeconds() + " s: ";
+    private static Fault lateness(UnfinishedInvocation invocation, int attempts, boolean wasAShardSlow) {
+        String late = "it could not be finished within " + GIVE_UP_AFTER.toSeconds() + " s: ";
         if (invocation.blocked().isPresent()) {
             return fault(
                     "timed_out",
@@ -150,16 +139,37 @@ record RecoveryPolicy(ShardId home, InvocationRecovery.Surroundings node) {
                                 : "an object that it reads is unreachable, or the cluster is overloaded"));
     }
 
-    private void retry(UnfinishedInvocation invocation, int excused) throws HomeUnreachable {
-        Verdict verdict = node.homes().retry(invocation.number(), invocation.attempts() + 1, excused, node.bootedAt());
+    private void retry(UnfinishedInvocation invocation, int excused, InvocationDeadline deadline)
+            throws HomeUnreachable {
+        Verdict verdict = node.homes()
+                .retry(
+                        invocation.number(),
+                        invocation.attempts() + 1,
+                        excused,
+                        node.uptime().get().bootedAt());
         if (verdict.getGranted()) {
             log.info("Its attempt went quiet; starting attempt {}", invocation.attempts() + 1);
-            node.runner().start(verdict);
+            node.runner().start(verdict, deadline.moment().remaining());
         }
     }
 
+    /** A round that turns out to be barred is aborted only if a retry can follow. Otherwise that command fails the invocation. */
+    private void resolve(UnfinishedInvocation invocation, InvocationDeadline deadline, Fault ifLate)
+            throws HomeUnreachable {
+        announce(
+                node.rounds()
+                        .resolve(
+                                invocation,
+                                () -> Optional.of(ifLate)
+                                        .filter(_ -> !hasTimeFor(COMMANDS_OF_ANOTHER_ROUND, invocation, deadline))),
+                ifLate);
+    }
+
     private void giveUp(UnfinishedInvocation invocation, Fault fault) throws HomeUnreachable {
-        Optional<Entry> ended = node.rounds().giveUp(invocation, fault);
+        announce(node.rounds().giveUp(invocation, fault), fault);
+    }
+
+    private void announce(Optional<Entry> ended, Fault fault) {
         if (ended.filter(entry -> entry.getEnding().hasFault()).isPresent()) {
             log.warn("Giving up: {}", fault.getMessage().replaceAll("\\p{Cntrl}", " "));
         }

@@ -107,7 +107,7 @@ public final class RevivedHomeSurvey implements PeriodicTask.Round {
                             range.get(),
                             InvocationNumber.firstSeriesSince(epoch),
                             state.floor(),
-                            () -> Deadline.after(clock, InvocationDeadline.SLOWEST_COMMIT)));
+                            () -> Deadline.after(clock, InvocationDeadline.CALL_PATIENCE)));
         }
     }
 

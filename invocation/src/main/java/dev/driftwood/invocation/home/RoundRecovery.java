@@ -15,20 +15,17 @@ import dev.driftwood.store.object.ObjectName;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 
 /** Carries on from where a coordinator has stopped. Anyone may do this, or do it again, also beside a coordinator that lives. */
 public record RoundRecovery(HomeClient homes, Commits commits, MonotonicClock clock) {
-    /** Finishes the invocation if its round has taken effect, and otherwise aborts that round. Returns the entry if it has ended. */
-    Optional<Entry> resolve(UnfinishedInvocation invocation) throws HomeUnreachable {
-        return resolve(invocation, Optional.empty());
-    }
 
     /** Returns the ended entry, unless a new round is in the way. It has succeeded if a round had taken effect. */
     Optional<Entry> giveUp(UnfinishedInvocation invocation, Fault fault) throws HomeUnreachable {
-        var end = Command.End.newBuilder().setEnding(Ending.newBuilder().setFault(fault));
+
         return invocation.isBound()
-                ? resolve(invocation, Optional.of(end))
-                : endedIn(homes.giveUp(invocation.number(), end));
+                ? resolve(invocation, () -> Optional.of(fault))
+                : endedIn(homes.giveUp(invocation.number(), failureWith(fault)));
     }
 
     /** Records which of its round's keys it waits for. Its trigger, if it has one, may then begin another event in its place. */
@@ -42,7 +39,12 @@ public record RoundRecovery(HomeClient homes, Commits commits, MonotonicClock cl
         }
     }
 
-    private Optional<Entry> resolve(UnfinishedInvocation invocation, Optional<Command.End.Builder> ifBarred)
+    /**
+     * Finishes the invocation if its round has taken effect. Returns the entry if it has ended.
+     *
+     * @param ifBarred gives the fault with which it otherwise fails, or nothing if only the round is to be aborted
+     */
+    Optional<Entry> resolve(UnfinishedInvocation invocation, Supplier<Optional<Fault>> ifBarred)
             throws HomeUnreachable {
         Optional<Entry> bound =
                 homes.findUnfinished(invocation.id(), invocation.number()).filter(CommitLedger::isBound);
@@ -52,7 +54,7 @@ public record RoundRecovery(HomeClient homes, Commits commits, MonotonicClock cl
         CommitRound planned = bound.get().getRound();
         Round round = CommitLedger.lastRoundOf(bound.get());
         List<ObjectName> names = CommitLedger.namesOf(planned);
-        Deadline deadline = Deadline.after(clock, InvocationDeadline.SLOWEST_COMMIT);
+        Deadline deadline = homes.stepDeadline(invocation.boundTo());
         if (planned.getPhase() == CommitRound.Phase.COMMITTED) {
             return endedIn(homes.finish(round, planned, commits.apply(round, names, deadline)));
         }
@@ -61,10 +63,16 @@ public record RoundRecovery(HomeClient homes, Commits commits, MonotonicClock cl
         if (made.isPresent()) {
             return endedIn(homes.finish(round, planned, commits.applyBeside(round, made.get(), names, deadline)));
         }
+        Optional<Fault> fault = ifBarred.get();
         return endedIn(
-                ifBarred.isPresent()
-                        ? homes.giveUp(invocation.number(), ifBarred.get().setBarredRound(round.number()))
+                fault.isPresent()
+                        ? homes.giveUp(
+                                invocation.number(), failureWith(fault.get()).setBarredRound(round.number()))
                         : homes.abort(round, true, Optional.empty()));
+    }
+
+    private static Command.End.Builder failureWith(Fault fault) {
+        return Command.End.newBuilder().setEnding(Ending.newBuilder().setFault(fault));
     }
 
     private static Optional<Entry> endedIn(Verdict verdict) {

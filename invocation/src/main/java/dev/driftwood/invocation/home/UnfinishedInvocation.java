@@ -15,6 +15,7 @@ import java.util.stream.Stream;
  * What {@link InvocationRecovery} keeps in memory of an unfinished invocation. The arguments and the outcome stay on disk.
  *
  * @param code the hash of its function's module
+ * @param sentAt by the clock that the nodes share
  * @param bootsSeenUntil a machine that booted later went down while it was unfinished, and no attempt has been excused for that
  * @param boundTo the keys whose shards have to answer before it can end or be run again
  * @param isFromV37 whether it had begun to write, or to fail, under that format
@@ -35,14 +36,15 @@ record UnfinishedInvocation(
         boolean isFromV37) {
     static UnfinishedInvocation of(Entry entry) {
         Request request = entry.getRequest();
+        long sentAtMillis = InvocationNumber.rankMillisOf(request);
         return new UnfinishedInvocation(
                 InvocationNumber.of(entry),
                 request.getId(),
                 request.getCode().getHash(),
                 entry.getAttempts(),
                 entry.getExcused(),
-                Instant.ofEpochMilli(request.getTimeMillis()),
-                Instant.ofEpochMilli(Math.max(request.getTimeMillis(), entry.getLastBootMillis())),
+                Instant.ofEpochMilli(sentAtMillis),
+                Instant.ofEpochMilli(Math.max(sentAtMillis, entry.getLastBootMillis())),
                 Duration.ofMillis(entry.getAgeMillis()),
                 CommitLedger.isBound(entry),
                 namesThatBind(entry).map(KeyHash::of).toList(),
@@ -60,6 +62,16 @@ record UnfinishedInvocation(
 
     long sequence() {
         return number.sequence();
+    }
+
+    /** A key of each shard that has a part in ending it. */
+    List<KeyHash> shardsToEnd() {
+        return Stream.concat(Stream.of(number.home()), boundTo.stream()).toList();
+    }
+
+    /** A round that may have taken effect is first settled or applied. */
+    int commandsToEnd() {
+        return isBound ? 2 : 1;
     }
 
     /** Whether it may have to wait for a shard without limit, so that there is no point in logging its age any more. */

@@ -105,7 +105,7 @@ public final class AttemptExecutor implements InvocationRecovery.Runner {
         return admission.admitQuestion();
     }
 
-    @Override
+    /** How long messages now wait for a thread. */
     public Duration lag() {
         return admission.schedulingDelay();
     }
@@ -121,8 +121,8 @@ public final class AttemptExecutor implements InvocationRecovery.Runner {
     }
 
     @Override
-    public void start(Verdict granted) {
-        run(Attempt.begin(granted, here), granted.getEntry().getAttempts() == 1);
+    public void start(Verdict granted, Duration timeLeft) {
+        run(Attempt.begin(granted, here).within(timeLeft), granted.getEntry().getAttempts() == 1);
     }
 
     /** Starts the first attempt of a send that is not accepted yet. */

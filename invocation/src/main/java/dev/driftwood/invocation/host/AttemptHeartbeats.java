@@ -92,9 +92,9 @@ public final class AttemptHeartbeats {
     /** Call this a few times a second, from one thread. It never waits. */
     public void send(long nowNanos) {
         List<Attempt> here = visits.stream().map(LocalAttempt::attempt).toList();
+        here.forEach(Attempt::extendTurns);
         contested.review(here, nowNanos);
-        longRuns.review(here,
-                transport.lag().recent());
+        longRuns.review(here, transport.lag().recent());
         WorkerPool.Crowding crowding = workers.crowding();
         for (LocalAttempt localAttempt : visits) {
             Attempt attempt = localAttempt.attempt();
@@ -103,8 +103,8 @@ public final class AttemptHeartbeats {
                     || attempt.task().isPresent()) {
                 noteIfDue(localAttempt);
             } else if (!localAttempt.lodger().isCancelled()) {
-                Thread.startVirtualThread(
-                        () -> claim(localAttempt, FirstStep.newBuilder().setHeldBack(true).build()));
+                Thread.startVirtualThread(() -> claim(
+                        localAttempt, FirstStep.newBuilder().setHeldBack(true).build()));
             }
         }
 
@@ -119,8 +119,7 @@ public final class AttemptHeartbeats {
                 .filter(notice -> !transport.isUnresponsive(notice.holder()))
                 .forEach(notice -> reportTo.apply(notice.holder())
                         .addExcused(notice.number().toWire()));
-        // A home that needs a starved replica starts no attempts, and any other has a leader that is well.
-        reports.keySet().removeIf(transport::isStarved);
+
         reports.forEach((holder, report) -> Thread.startVirtualThread(() -> send(holder, report.build())));
     }
 

@@ -1,13 +1,12 @@
 package dev.driftwood.invocation.host;
 
-import dev.driftwood.invocation.wire.FirstStep;
 import dev.driftwood.invocation.attempt.Attempt;
 import dev.driftwood.invocation.home.PendingSubmission;
+import dev.driftwood.invocation.wire.FirstStep;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Collectors;
 
@@ -42,7 +41,6 @@ public final class ContestedFunctions {
         lastBurstAt.values().removeIf(at -> nowNanos - at > MEMORY.toNanos());
         lastLateAt.values().removeIf(at -> nowNanos - at > MEMORY.toNanos());
         here.stream()
-                
                 .filter(call ->
                         call.task().isEmpty() && isOlder(call, AttemptHeartbeats.INTERVAL.dividedBy(2), nowNanos))
                 .collect(Collectors.groupingBy(call -> call.journey().code()))
@@ -71,7 +69,10 @@ public final class ContestedFunctions {
     /** What an attempt that is not accepted tells its gateway, unless something else holds it back. Any thread may ask. */
     public FirstStep reportOf(Attempt attempt) {
         FirstStep.Builder report = FirstStep.newBuilder();
-        return (holdsBack(attempt) ? report.setHeldBack(true) : awaitsCommit(attempt) ? report.setAwaitsCommit(true) : report).build();
+        return (holdsBack(attempt)
+                        ? report.setHeldBack(true)
+                        : awaitsCommit(attempt) ? report.setAwaitsCommit(true) : report)
+                .build();
     }
 
     /** Whether its acceptance should wait. Any thread may ask. */

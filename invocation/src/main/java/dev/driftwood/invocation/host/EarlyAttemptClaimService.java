@@ -1,6 +1,7 @@
 package dev.driftwood.invocation.host;
 
 import dev.driftwood.base.Deadline;
+import dev.driftwood.base.TimeoutScheduler;
 import dev.driftwood.invocation.commit.WaitingGateways;
 import dev.driftwood.invocation.home.PendingSubmission;
 import dev.driftwood.invocation.wire.Acceptance;
@@ -8,7 +9,6 @@ import dev.driftwood.invocation.wire.Claim;
 import dev.driftwood.invocation.wire.FirstStep;
 import dev.driftwood.invocation.wire.Request;
 import dev.driftwood.net.identity.NodeId;
-import dev.driftwood.net.transport.CallFailed;
 import dev.driftwood.net.transport.Rpc;
 import dev.driftwood.net.transport.TrafficClass;
 import dev.driftwood.net.transport.Transport;
@@ -16,14 +16,17 @@ import java.time.Duration;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Future;
 
 /** Takes an early attempt's claim to the {@link PendingSubmission} that started it, for as long as its client waits there. */
 public final class EarlyAttemptClaimService implements WaitingGateways {
     private static final Rpc<Claim, Acceptance> CLAIM =
             Rpc.of("invocation.claim", TrafficClass.CONTINUATION, Claim.parser(), Acceptance.parser());
 
-    /** The gateway may itself have to sit out an election. */
+    /** The gateway may itself have to sit out an election. After this it is waited for only while it is heard. */
     private static final Duration PATIENCE = Duration.ofSeconds(7);
+
+    private static final Duration LOOK_INTERVAL = Duration.ofSeconds(1);
 
     private final Transport transport;
     private final Map<SendId, PendingSubmission> sends = new ConcurrentHashMap<>();
@@ -54,11 +57,16 @@ public final class EarlyAttemptClaimService implements WaitingGateways {
                 .setSeed(request.getSeed())
                 .setFirst(first)
                 .build();
+        NodeId gateway = NodeId.parse(request.getGateway());
+        var answer = transport.callAsync(gateway, CLAIM, claim, Deadline.after(PendingSubmission.TIME_TO_ACCEPT));
         try {
-            return Optional.of(
-                    transport.call(NodeId.parse(request.getGateway()), CLAIM, claim, Deadline.after(PATIENCE)));
-        } catch (CallFailed _) {
-            return Optional.empty();
+            Duration wait = PATIENCE;
+            while (!TimeoutScheduler.await(answer, Deadline.after(wait)) && !transport.isUnresponsive(gateway)) {
+                wait = LOOK_INTERVAL;
+            }
+        } catch (InterruptedException _) {
+            Thread.currentThread().interrupt();
         }
+        return answer.state() == Future.State.SUCCESS ? Optional.of(answer.resultNow()) : Optional.empty();
     }
 }

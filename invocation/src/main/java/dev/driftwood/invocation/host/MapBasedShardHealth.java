@@ -62,8 +62,8 @@ public record MapBasedShardHealth(
     }
 
     @Override
-    public boolean commitsTakeSeconds(ShardId shard) {
-        return liveness.slowCommits().persistIn(shard);
+    public Duration commandTime(ShardId shard) {
+        return liveness.commandTime(shard, maps.current().holders(shard));
     }
 
     @Override

@@ -1,9 +1,12 @@
 package dev.driftwood.invocation.host;
 
 import dev.driftwood.base.MonotonicClock;
+import dev.driftwood.invocation.home.Uptime;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
 
 /**
  * The time by which rivals for a key are ordered, whichever gateways they came through. Thread-safe.
@@ -23,6 +26,15 @@ public final class RankClock {
 
     public long millis() {
         return monotonicMillis() + offsetMillis.get();
+    }
+
+    /** Call it as the node starts, when its machine has been up for so long. */
+    public Supplier<Uptime> uptimeFromNow(Duration sinceBoot) {
+        long startedAt = monotonicMillis();
+        return () -> {
+            Instant start = Instant.ofEpochMilli(startedAt + offsetMillis.get());
+            return new Uptime(start.minus(sinceBoot), start, Instant.ofEpochMilli(millis()));
+        };
     }
 
     void advanceTo(long peersMillis) {

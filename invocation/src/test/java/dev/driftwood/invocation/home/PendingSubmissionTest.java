@@ -207,6 +207,29 @@ class PendingSubmissionTest {
     }
 
     @Test
+    void oneWhoseAttemptIsNotHeardOfWaitsForSecondsAndIsThenAccepted() throws HomeUnreachable {
+        PendingSubmission send = send("id", NOON);
+        now = now.plusSeconds(1);
+        assertThat(send.deferUnheard()).isTrue();
+        assertThat(send.deferralLeft()).hasSeconds(2);
+
+        now = now.plusSeconds(2);
+        assertThat(send.deferUnheard()).isFalse();
+        assertThat(send.acceptFirst()).isPresent();
+    }
+
+    @Test
+    void oneThatWasLastHeardOfInAQueueIsRefused() throws HomeUnreachable {
+        PendingSubmission send = send("id", NOON);
+        send.claim(HELD_BACK);
+        now = now.plusSeconds(3);
+
+        assertThat(send.deferUnheard()).isFalse();
+        assertThat(send.acceptFirst()).isEmpty();
+        assertThat(home.proposals).isEmpty();
+    }
+
+    @Test
     void oneWhoseClientDoesNotWaitIsAcceptedAtOnce() {
         PendingSubmission send = send("id", NOON);
         send.acceptWithoutAwaitingCommit();

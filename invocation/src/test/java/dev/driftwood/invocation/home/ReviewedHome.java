@@ -52,8 +52,7 @@ abstract class ReviewedHome implements GroupCalls, Replica, InvocationRecovery.R
                         new V37Closing(homes, store, MonotonicClock.SYSTEM),
                         breaker,
                         this,
-                        bootedAt,
-                        startedAt,
+                        () -> new Uptime(bootedAt, startedAt, startedAt.plusNanos(now)),
                         _ -> {},
                         Runnable::run,
                         () -> now));
@@ -70,12 +69,7 @@ abstract class ReviewedHome implements GroupCalls, Replica, InvocationRecovery.R
     }
 
     @Override
-    public Duration lag() {
-        return Duration.ZERO;
-    }
-
-    @Override
-    public void start(Verdict granted) {
+    public void start(Verdict granted, Duration timeLeft) {
         started.add(granted.getEntry().getRequest().getId());
     }
 

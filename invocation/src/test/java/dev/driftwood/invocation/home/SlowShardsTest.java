@@ -124,9 +124,6 @@ class SlowShardsTest extends ReviewedHome implements ShardCircuitBreaker.Shards 
     }
 
     @Test
-    @ExpectedToFail(
-            issue = "A gateway whose clock is ahead can make an outcome late after a restart",
-            with = "it has ended")
     void orWhoseGatewayHadAClockThatWasAhead() throws Exception {
         sentAt = STARTED_AT.plusSeconds(3600);
         acceptAndBlock();
@@ -218,18 +215,36 @@ class SlowShardsTest extends ReviewedHome implements ShardCircuitBreaker.Shards 
     }
 
     @Test
+    @ExpectedToFail(issue = "Starved or cold nodes can delay outcomes past 30 s", with = "the time to its outcome")
+    void andOnThoseThatTakeFifteen() throws Exception {
+        isStarved = true;
+        assertThatItEndsInTimeWithCommitsOf(Duration.ofSeconds(15));
+    }
+
+    @Test
+    @ExpectedToFail(issue = "Starved or cold nodes can delay outcomes past 30 s", with = "the time to its outcome")
+    void andOnColdOnesWhoseFirstElectionTakesMostOfItsTime() throws Exception {
+        sentAt = STARTED_AT.minusSeconds(5);
+        acceptAndBlock();
+        electAfter(Duration.ofSeconds(27));
+        assertThatItNowEndsInTimeWithCommitsOf(Duration.ofSeconds(2));
+    }
+
+    @Test
     void oneWithoutARoundEndsInTimeThereToo() throws Exception {
         isStarved = true;
         var _ = accept(FirstStep.newBuilder());
 
-        assertThatItNowEndsInTimeWithCommitsOf(InvocationDeadline.SLOWEST_COMMIT);
+        assertThatItNowEndsInTimeWithCommitsOf(Duration.ofSeconds(10));
     }
 
     @Test
     void andIsRunAgainIfItsNodesRecoverWithinFifteenSeconds() throws Exception {
         isStarved = true;
         var _ = accept(FirstStep.newBuilder());
+        hasRoom = false;
         reviewUntil(Duration.ofSeconds(15));
+        hasRoom = true;
         isStarved = false;
         reviewUntil(Duration.ofSeconds(16));
 
@@ -237,7 +252,6 @@ class SlowShardsTest extends ReviewedHome implements ShardCircuitBreaker.Shards 
     }
 
     @Test
-    @ExpectedToFail(issue = "Starved nodes fail calls that have a majority", with = "the attempts that were started")
     void orIfTheyStayStarvedAndStillCommitQuickly() throws Exception {
         isStarved = true;
         var _ = accept(FirstStep.newBuilder());
@@ -406,8 +420,13 @@ class SlowShardsTest extends ReviewedHome implements ShardCircuitBreaker.Shards 
     }
 
     @Override
-    public boolean commitsTakeSeconds(ShardId shard) {
-        return stepOfAnEnding.isPositive();
+    public Duration commandTime(ShardId shard) {
+        return stepOfAnEnding;
+    }
+
+    @Override
+    public Duration commandTime(KeyHash key) {
+        return stepOfAnEnding;
     }
 
     @Override

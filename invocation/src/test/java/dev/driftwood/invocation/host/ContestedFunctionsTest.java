@@ -1,6 +1,5 @@
 package dev.driftwood.invocation.host;
 
-import java.util.List;
 import static dev.driftwood.invocation.attempt.AttemptsAtKeys.fresh;
 import static dev.driftwood.invocation.attempt.AttemptsAtKeys.holding;
 import static dev.driftwood.invocation.attempt.AttemptsAtKeys.waiting;
@@ -8,7 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.driftwood.invocation.attempt.Attempt;
 import java.time.Duration;
-import java.util.Set;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class ContestedFunctionsTest {
@@ -23,7 +22,6 @@ class ContestedFunctionsTest {
     }
 
     @Test
-    
     void onceOneCallIsLateAtAKeyTheOthersAwaitTheirCommitsForAWhileAndNoneIsRefusedForIt() {
         Attempt late = waiting();
         List<Attempt> here = List.of(late);

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.driftwood.base.VirtualClock;
 import dev.driftwood.invocation.attempt.AttemptsAtKeys;
 import dev.driftwood.invocation.home.InvocationNumber;
+import dev.driftwood.invocation.home.Uptime;
 import dev.driftwood.invocation.wire.Request;
 import dev.driftwood.replication.map.KeyHash;
 import java.time.Duration;
@@ -38,6 +39,18 @@ class RankClockTest {
         assertThat(new Request[] {first, second, third})
                 .extracting(request -> NUMBER.round(0, request).beganMillis())
                 .isSorted();
+    }
+
+    @Test
+    void aNodesBootAndStartKeepTheirAgesWhenAPeersClockIsAhead() {
+        var ranks = new RankClock(clock, NOON);
+        var uptime = ranks.uptimeFromNow(Duration.ofSeconds(40));
+        clock.sleep(Duration.ofSeconds(10));
+        Instant ahead = NOON.plusSeconds(3600);
+
+        ranks.advanceTo(ahead.toEpochMilli());
+
+        assertThat(uptime.get()).isEqualTo(new Uptime(ahead.minusSeconds(50), ahead.minusSeconds(10), ahead));
     }
 
     /** Its rows bear that name. */

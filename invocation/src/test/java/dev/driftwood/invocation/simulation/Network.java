@@ -1,8 +1,9 @@
 package dev.driftwood.invocation.simulation;
 
-import java.util.function.Function;
+import dev.driftwood.base.Deadline;
 import dev.driftwood.replication.NotApplied;
 import dev.driftwood.replication.OutcomeUnknown;
+import dev.driftwood.replication.liveness.CommandTimes;
 import dev.driftwood.replication.map.GroupRecipient;
 import dev.driftwood.replication.map.HashRange;
 import dev.driftwood.replication.map.KeyHash;
@@ -16,6 +17,7 @@ import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Random;
 import java.util.TreeMap;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 
@@ -37,6 +39,7 @@ final class Network {
     private Predicate<ShardId> hasMajority = _ -> true;
     private final Map<ShardId, SimulatedLog> logs = new HashMap<>();
     private Function<ShardId, Duration> commitTime = _ -> Duration.ZERO;
+    private final Map<Timeline.Life, CommandTimes> commandTimes = new HashMap<>();
     private double lossRate;
     private long calls;
 
@@ -101,6 +104,20 @@ final class Network {
         commitTime = time;
     }
 
+    /** A commit takes about three syncs, and a disk is slow from 0.3 s. */
+    boolean needsSlowDisk(ShardId shard) {
+        return commitTime.apply(shard).toSeconds() >= 1;
+    }
+
+    /** As the node has measured it. */
+    Duration commandTime(Timeline.Life node, ShardId shard) {
+        return timesAt(node).of(shard, () -> needsSlowDisk(shard));
+    }
+
+    private CommandTimes timesAt(Timeline.Life node) {
+        return commandTimes.computeIfAbsent(node, _ -> new CommandTimes(time::nanos));
+    }
+
     void takeDown(ShardId shard, Duration duration) {
         downUntil.merge(shard, time.nanos() + duration.toNanos(), Math::max);
     }
@@ -114,7 +131,7 @@ final class Network {
         hasMajority = condition;
     }
 
-    <T> T change(GroupRecipient shard, Duration patience, Supplier<T> apply) throws NotApplied, OutcomeUnknown {
+    <T> T change(GroupRecipient shard, Deadline patience, Supplier<T> apply) throws NotApplied, OutcomeUnknown {
         reach(shard, patience);
         if (loses()) {
             if (random.nextBoolean()) {
@@ -132,20 +149,25 @@ final class Network {
     }
 
     /** A command whose caller runs out of patience is committed all the same. */
-    private void awaitCommit(ShardId shard, Duration patience, Supplier<?> apply) throws OutcomeUnknown {
-        Duration wait = logs.computeIfAbsent(shard, _ -> new SimulatedLog()).append(time.nanos(), commitTime.apply(shard));
-        if (wait.compareTo(patience) > 0) {
-            time.after(wait, () -> {
-                var _ = apply.get();
-            });
-            time.sleep(patience);
-            throw new OutcomeUnknown("the leader did not answer in time");
-        } else if (wait.isPositive()) {
-            time.sleep(wait);
+    private void awaitCommit(ShardId shard, Deadline patience, Supplier<?> apply) throws OutcomeUnknown {
+        Duration wait =
+                logs.computeIfAbsent(shard, _ -> new SimulatedLog()).append(time.nanos(), commitTime.apply(shard));
+        try (var sent = timesAt(time.callersLife()).begin(shard)) {
+            if (wait.compareTo(patience.remaining()) > 0) {
+                time.after(wait, () -> {
+                    var _ = apply.get();
+                });
+                time.sleep(patience.remaining());
+                sent.noteTimeout();
+                throw new OutcomeUnknown("the leader did not answer in time");
+            } else if (wait.isPositive()) {
+                time.sleep(wait);
+            }
+            sent.noteAnswer();
         }
     }
 
-    <T> T ask(GroupRecipient shard, Duration patience, Supplier<T> read) throws NotApplied {
+    <T> T ask(GroupRecipient shard, Deadline patience, Supplier<T> read) throws NotApplied {
         reach(shard, patience);
         T result = read.get();
         time.sleep(latency());
@@ -154,7 +176,7 @@ final class Network {
 
     boolean answers(GroupRecipient shard, Duration patience) {
         try {
-            reach(shard, patience);
+            reach(shard, Deadline.after(time, patience));
             return true;
         } catch (NotApplied _) {
             return false;
@@ -166,12 +188,12 @@ final class Network {
         return calls;
     }
 
-    private void reach(GroupRecipient shard, Duration patience) throws NotApplied {
+    private void reach(GroupRecipient shard, Deadline patience) throws NotApplied {
         calls++;
         time.sleep(latency());
-        long giveUpAt = time.nanos() + patience.toNanos();
+
         while (!isUp(shardOf(shard))) {
-            if (time.nanos() >= giveUpAt) {
+            if (patience.hasPassed()) {
                 throw new NotApplied(shard + " has no majority");
             }
             time.sleep(Duration.ofMillis(500));
@@ -179,6 +201,10 @@ final class Network {
         if (loses()) {
             throw new NotApplied(shard + " is cut off from here");
         }
+    }
+
+    Deadline patience() {
+        return Deadline.after(time, PATIENCE);
     }
 
     long now() {

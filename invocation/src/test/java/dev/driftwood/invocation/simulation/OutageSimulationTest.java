@@ -47,6 +47,20 @@ class OutageSimulationTest {
     }
 
     @Test
+    @ExpectedToFail(
+            issue = "A home that is down blocks the keys of its commits",
+            with = "blocked keys of healthy shards")
+    void aHomeThatIsDownBlocksNoKeyOfAHealthyShard() {
+        Seeds.forEach(0, 250, seed -> {
+            var outage = new LongOutage(seed, Sabotage.NONE);
+            var _ = Seeds.run(seed, outage);
+            assertThat(outage.keysBlockedByADeadHome())
+                    .as("blocked keys of healthy shards, with seed %d", seed)
+                    .isEmpty();
+        });
+    }
+
+    @Test
     void aShardThatIsDownForAnHourDisturbsNoOtherCall() {
         Seeds.forEach(
                 Seeds.FIRST,

@@ -17,6 +17,7 @@ import dev.driftwood.replication.map.GroupRecipient;
 import dev.driftwood.replication.map.KeyHash;
 import dev.driftwood.replication.map.ShardId;
 import dev.driftwood.store.shard.HomeShardChanges;
+import java.time.Duration;
 import java.util.function.Consumer;
 
 /** The way to the homes. It sees every command and verdict, so it can report on them, or make a ledger seem careless. */
@@ -39,7 +40,7 @@ final class SimulatedHomes implements GroupCalls {
     }
 
     @Override
-    public ByteString propose(GroupRecipient to, MachineId id, ByteString bytes, Deadline onTheRealClock)
+    public ByteString propose(GroupRecipient to, MachineId id, ByteString bytes, Deadline deadline)
             throws NotApplied, OutcomeUnknown {
         Command command = LedgerTable.parse(Command.parser(), bytes);
         Command.Accept accept = command.getAccept();
@@ -50,15 +51,35 @@ final class SimulatedHomes implements GroupCalls {
                 ? KeyHash.of(accept.getRequest().getArguments().split(" ", 2)[0])
                 : to;
         return network.change(
-                home,
-                Network.PATIENCE,
-                () -> apply(network.shardOf(home), command).toByteString());
+                home, deadline, () -> apply(network.shardOf(home), command).toByteString());
     }
 
     @Override
     public ByteString query(GroupRecipient to, MachineId id, ByteString query, Deadline onTheRealClock)
             throws NotApplied {
-        return network.ask(to, Network.PATIENCE, () -> tables.queryHomes(network.shardOf(to), query));
+        return network.ask(to, network.patience(), () -> tables.queryHomes(network.shardOf(to), query));
+    }
+
+    /** The same way, with the command times that one node has measured. */
+    GroupCalls from(Timeline.Life node) {
+        return new GroupCalls() {
+            @Override
+            public ByteString propose(GroupRecipient to, MachineId id, ByteString command, Deadline deadline)
+                    throws NotApplied, OutcomeUnknown {
+                return SimulatedHomes.this.propose(to, id, command, deadline);
+            }
+
+            @Override
+            public ByteString query(GroupRecipient to, MachineId id, ByteString query, Deadline deadline)
+                    throws NotApplied {
+                return SimulatedHomes.this.query(to, id, query, deadline);
+            }
+
+            @Override
+            public Duration commandTime(KeyHash key) {
+                return network.commandTime(node, network.shardOf(key));
+            }
+        };
     }
 
     /** How many of the network's calls were to end a period. */

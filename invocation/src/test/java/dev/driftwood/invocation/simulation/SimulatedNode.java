@@ -1,8 +1,5 @@
 package dev.driftwood.invocation.simulation;
 
-import dev.driftwood.invocation.host.ContestedFunctions;
-import java.util.HashSet;
-import java.util.Set;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.driftwood.base.Budget;
@@ -19,6 +16,7 @@ import dev.driftwood.invocation.attempt.StoreEffects;
 import dev.driftwood.invocation.commit.CommitCoordinator;
 import dev.driftwood.invocation.home.HomeClient;
 import dev.driftwood.invocation.home.HomeUnreachable;
+import dev.driftwood.invocation.home.InvocationDeadline;
 import dev.driftwood.invocation.home.InvocationIds;
 import dev.driftwood.invocation.home.InvocationNumber;
 import dev.driftwood.invocation.home.InvocationRecovery;
@@ -27,7 +25,9 @@ import dev.driftwood.invocation.home.RecordRetention;
 import dev.driftwood.invocation.home.RoundRecovery;
 import dev.driftwood.invocation.home.RoundStates;
 import dev.driftwood.invocation.home.UnavailableShardRefusals;
+import dev.driftwood.invocation.home.Uptime;
 import dev.driftwood.invocation.host.AttemptHeartbeats;
+import dev.driftwood.invocation.host.ContestedFunctions;
 import dev.driftwood.invocation.host.ExcusedAttempts;
 import dev.driftwood.invocation.host.InvocationAdmission;
 import dev.driftwood.invocation.placement.AttemptTrace;
@@ -55,9 +55,11 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -86,8 +88,8 @@ final class SimulatedNode implements InvocationRecovery.Runner {
     private final Map<Long, PendingSubmission> sends = new HashMap<>();
     private final List<Attempt> attempts = new ArrayList<>();
     private final Set<Attempt> cancelled = new HashSet<>();
- private final ContestedFunctions contested = new ContestedFunctions();
- private final ExcusedAttempts excused = new ExcusedAttempts();
+    private final ContestedFunctions contested = new ContestedFunctions();
+    private final ExcusedAttempts excused = new ExcusedAttempts();
 
     SimulatedNode(Simulation world) {
         this.world = world;
@@ -95,7 +97,7 @@ final class SimulatedNode implements InvocationRecovery.Runner {
         var meters = new CompositeMeterRegistry();
         var controller = new AdmissionController(
                 SimulatedCores.COUNT,
-                this::lag,
+                () -> Duration.ZERO,
                 world.time::nanos,
                 tick -> world.time.after(AdmissionController.TICK, tick));
         cores = new SimulatedCores(world.time);
@@ -107,7 +109,12 @@ final class SimulatedNode implements InvocationRecovery.Runner {
                 meters);
         breaker = new ShardCircuitBreaker(new Shards(), tasks, world.time::nanos);
         blockedSends = new UnavailableShardRefusals(breaker);
-        homes = new HomeClient(world.homes, RecordRetention.DEFAULT, world.network::believedShardOf);
+        homes = new HomeClient(
+                world.homes.from(life),
+                RecordRetention.DEFAULT,
+                world.network::believedShardOf,
+                new Budget("entries", Integer.MAX_VALUE),
+                world.time);
         store = new SimulatedStore(world, new RoundStates(homes, breaker), tasks);
         var effects = new StoreEffects(store, breaker, new Budget("reads", 1 << 20));
         var coordinator = new CommitCoordinator(homes, this::claim, store, breaker, world.time, world.random::nextLong);
@@ -122,6 +129,7 @@ final class SimulatedNode implements InvocationRecovery.Runner {
                 (_, _, _) -> {},
                 new CapturedOutputs((_, _) -> false, SECRET),
                 new NoRenditions());
+        Instant bootedAt = world.bootedAt;
         surroundings = new InvocationRecovery.Surroundings(
                 homes,
                 new RoundRecovery(homes, store.commits(), world.time),
@@ -130,8 +138,7 @@ final class SimulatedNode implements InvocationRecovery.Runner {
                 },
                 breaker,
                 this,
-                world.bootedAt,
-                Instant.EPOCH,
+                () -> new Uptime(bootedAt, Instant.EPOCH, Instant.EPOCH.plusNanos(world.time.nanos())),
                 _ -> {},
                 tasks,
                 world.time::nanos);
@@ -147,8 +154,26 @@ final class SimulatedNode implements InvocationRecovery.Runner {
 
     void tick() {
         breaker.tick();
+        attempts.forEach(Attempt::extendTurns);
         if (world.workload == Workload.HELD_BACK) {
-            contested.review(attempts, world.time.nanos());
+            beat();
+            world.time.after(Simulation.TICK.dividedBy(2), this::beat);
+        }
+    }
+
+    /** A real node does this twice in each of the simulation's ticks. */
+    private void beat() {
+        contested.review(attempts, world.time.nanos());
+        attempts.forEach(this::reportIfDue);
+    }
+
+    private void reportIfDue(Attempt attempt) {
+        if (world.workload == Workload.HELD_BACK
+                && !attempt.isAccepted()
+                && !cancelled.contains(attempt)
+                && (contested.reportOf(attempt).hasHeldBack()
+                        || attempt.journey().takeReport(AttemptHeartbeats.INTERVAL))) {
+            world.time.spawn(life, () -> reportToGateway(attempt));
         }
     }
 
@@ -200,7 +225,7 @@ final class SimulatedNode implements InvocationRecovery.Runner {
             } else if (world.workload == Workload.HELD_BACK) {
                 startThenAccept(send);
             } else if (world.workload == Workload.ACCEPTED_FIRST || world.random.nextBoolean()) {
-                send.acceptFirst().ifPresent(this::start);
+                send.acceptFirst().ifPresent(granted -> start(granted, InvocationDeadline.GIVE_UP_AFTER));
             } else {
                 begin(Attempt.beginEarly(request, here()));
                 world.time.sleep(world.network.upTo(Duration.ofSeconds(2)));
@@ -226,7 +251,9 @@ final class SimulatedNode implements InvocationRecovery.Runner {
             while (send.deferralLeft().isPositive()) {
                 world.time.sleep(send.deferralLeft());
             }
-        } while (contested.isContested(send.request().getCode().getHash()) && send.deferOrRefuse());
+        } while (contested.isContested(send.request().getCode().getHash())
+                ? send.deferOrRefuse()
+                : send.deferUnheard());
         var _ = send.acceptFirst();
         awaitHome(send);
     }
@@ -299,7 +326,7 @@ final class SimulatedNode implements InvocationRecovery.Runner {
                         cancel(attempt);
                     }
                 }
-            } else if (holder == this && isDueToClaim(attempt)) {
+            } else if (holder == this && world.workload != Workload.HELD_BACK) {
                 world.time.spawn(life, () -> reportToGateway(attempt));
             }
         }
@@ -307,7 +334,11 @@ final class SimulatedNode implements InvocationRecovery.Runner {
 
     private void reportToGateway(Attempt attempt) {
         FirstStep report = world.workload == Workload.HELD_BACK || attempt.waitsForKey()
-                ? contested.reportOf(attempt) : FirstStep.getDefaultInstance();
+                ? contested.reportOf(attempt)
+                : FirstStep.getDefaultInstance();
+        if (world.reportDelay.isPositive()) {
+            world.time.sleep(world.network.upTo(world.reportDelay));
+        }
         claim(attempt.request(), report).ifPresent(acceptance -> {
             if (acceptance.hasNumber()) {
                 attempt.acceptedAs(InvocationNumber.of(acceptance.getNumber()));
@@ -324,17 +355,6 @@ final class SimulatedNode implements InvocationRecovery.Runner {
         }
     }
 
-    private boolean isDueToClaim(Attempt attempt) {
-        Duration age = Duration.ofNanos(world.time.nanos())
-                .minusMillis(attempt.request().getTimeMillis());
-        return world.workload != Workload.HELD_BACK || age.compareTo(AttemptHeartbeats.INTERVAL) >= 0;
-    }
-
-    @Override
-    public Duration lag() {
-        return Duration.ZERO;
-    }
-
     @Override
     public Duration usualCpu(String code) {
         return admission.usualCpu(code);
@@ -346,8 +366,8 @@ final class SimulatedNode implements InvocationRecovery.Runner {
     }
 
     @Override
-    public void start(Verdict granted) {
-        begin(Attempt.begin(granted, here()));
+    public void start(Verdict granted, Duration timeLeft) {
+        begin(Attempt.begin(granted, here()).within(timeLeft));
     }
 
     private void begin(Attempt attempt) {
@@ -363,7 +383,8 @@ final class SimulatedNode implements InvocationRecovery.Runner {
 
     private void run(Attempt attempt, Step step) {
         attempts.add(attempt);
- attempt.cancelledWhen(() -> cancelled.contains(attempt));
+        attempt.cancelledWhen(() -> cancelled.contains(attempt));
+        reportIfDue(attempt);
         world.time.spawn(life, () -> {
             handler.run(attempt, step, () -> handler.turn(attempt, () -> firstStepOf(attempt.request())))
                     .ifPresent(admission::learnFrom);
@@ -417,6 +438,16 @@ final class SimulatedNode implements InvocationRecovery.Runner {
         @Override
         public boolean looksDown(ShardId shard) {
             return world.looksDown(shard);
+        }
+
+        @Override
+        public boolean needsSlowDisk(ShardId shard) {
+            return world.network.needsSlowDisk(shard);
+        }
+
+        @Override
+        public Duration commandTime(ShardId shard) {
+            return world.network.commandTime(life, shard);
         }
 
         @Override

@@ -16,7 +16,6 @@ import dev.driftwood.store.wire.Located;
 import dev.driftwood.store.wire.ReceiptPage;
 import dev.driftwood.store.wire.Scan;
 import dev.driftwood.store.wire.Scanned;
-import java.time.Duration;
 import java.util.List;
 import java.util.function.Function;
 
@@ -25,7 +24,7 @@ record SimulatedPort(Timeline time, Network network, ShardTables tables) impleme
     private static final int MAX_TRIES = 3;
 
     private interface Call<T> {
-        T within(Duration patience) throws NotApplied, OutcomeUnknown;
+        T within(Deadline patience) throws NotApplied, OutcomeUnknown;
     }
 
     @Override
@@ -69,7 +68,7 @@ record SimulatedPort(Timeline time, Network network, ShardTables tables) impleme
         boolean mayApply = false;
         for (int tries = 1; ; tries++) {
             try {
-                return call.within(deadline.remaining());
+                return call.within(deadline);
             } catch (NotApplied | OutcomeUnknown e) {
                 mayApply |= e instanceof OutcomeUnknown;
                 if (tries == MAX_TRIES || deadline.hasPassed()) {

@@ -142,8 +142,8 @@ final class SimulatedStore implements ObjectCalls {
     }
 
     @Override
-    public void renewTurn(ObjectName name, long holder) {
-        world.turns.renew(name, holder);
+    public void renewTurn(ObjectName name, long holder, boolean isCommitting) {
+        world.turns.renew(name, holder, isCommitting);
     }
 
     @Override

@@ -57,8 +57,12 @@ final class SimulatedTurns {
         return new AppendPlace(new KeyStamp(key.getLastNumber(), key.hasVersion(), key.getNextNumber()), size, false);
     }
 
-    void renew(ObjectName name, long holder) {
-        queueOf(name).renew(holder);
+    void renew(ObjectName name, long holder, boolean isCommitting) {
+        if (isCommitting) {
+            queueOf(name).extend(holder);
+        } else {
+            queueOf(name).renew(holder);
+        }
     }
 
     void end(ObjectName name, long holder) {

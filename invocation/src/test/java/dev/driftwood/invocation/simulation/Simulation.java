@@ -46,6 +46,9 @@ abstract class Simulation {
     /** While it is, every commit that begins is rejected. */
     boolean isBucketGone;
 
+    /** The most by which busy nodes delay an attempt's reports to its gateway. */
+    Duration reportDelay = Duration.ZERO;
+
     private long sweptAt;
     private List<KeyRows> stagedAtLastSweep = List.of();
 

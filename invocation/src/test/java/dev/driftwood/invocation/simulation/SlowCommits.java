@@ -23,9 +23,34 @@ final class SlowCommits extends Simulation {
      * @param turn the most that a function computes between two effects
      * @param slowShards of the eight
      */
-    record Load(int keysOfEach, int sharedKeys, Duration turn, Duration commit, int slowShards) {
+    record Load(
+            int keysOfEach,
+            int sharedKeys,
+            Duration commit,
+            int slowShards,
+            Duration turn,
+            Duration reportDelay,
+            String kind) {
+        /** Each call reads and then replaces its keys. */
         Load(int keysOfEach, int sharedKeys, Duration commit) {
-            this(keysOfEach, sharedKeys, Duration.ofMillis(5), commit, 8);
+            this(keysOfEach, sharedKeys, commit, 8, Duration.ofMillis(5), Duration.ZERO, ScriptedFunction.UPDATES);
+        }
+
+        Load inShards(int slow) {
+            return new Load(keysOfEach, sharedKeys, commit, slow, turn, reportDelay, kind);
+        }
+
+        Load computingFor(Duration most) {
+            return new Load(keysOfEach, sharedKeys, commit, slowShards, most, reportDelay, kind);
+        }
+
+        Load reportingLateBy(Duration most) {
+            return new Load(keysOfEach, sharedKeys, commit, slowShards, turn, most, kind);
+        }
+
+        /** Their commits take every path. */
+        Load ofAnyFunctions() {
+            return new Load(keysOfEach, sharedKeys, commit, slowShards, turn, reportDelay, "");
         }
     }
 
@@ -45,6 +70,7 @@ final class SlowCommits extends Simulation {
     SlowCommits(long seed, Load load) {
         super(seed, Workload.HELD_BACK, Sabotage.NONE, 4, 8);
         this.load = load;
+        reportDelay = load.reportDelay();
     }
 
     static Tally tally(int seeds, Load load) {
@@ -60,8 +86,14 @@ final class SlowCommits extends Simulation {
         return new Tally(
                 CALLS,
                 ended.size(),
-                ended.stream().map(Entry::getEnding).filter(ending -> ending.hasFault() && !ending.getFault().getOfFunction()).count(),
-                ended.stream().filter(entry -> record.endedAt(entry) - record.acceptedAt(entry) >= ANSWER_TIME.toNanos()).count());
+                ended.stream()
+                        .map(Entry::getEnding)
+                        .filter(ending ->
+                                ending.hasFault() && !ending.getFault().getOfFunction())
+                        .count(),
+                ended.stream()
+                        .filter(entry -> record.endedAt(entry) - record.acceptedAt(entry) >= ANSWER_TIME.toNanos())
+                        .count());
     }
 
     /** Late outcomes are left to the {@link Tally}, so that they can be counted. */
@@ -69,12 +101,16 @@ final class SlowCommits extends Simulation {
     List<Entry> run() {
         Arrays.setAll(nodes, _ -> new SimulatedNode(this));
         List<String> keys = IntStream.range(0, load.sharedKeys() > 0 ? load.sharedKeys() : CALLS * load.keysOfEach())
-                .mapToObj(i -> "sim/" + i).toList();
+                .mapToObj(i -> "sim/" + i)
+                .toList();
         keys.forEach(tables::create);
-        IntStream.range(0, CALLS).forEach(call -> time.after(
-                GAP.multipliedBy(call),
-                () -> anyNode().send(request(call + ScriptedFunction.UPDATES, keysOf(call, keys)), () -> {})));
-        time.after(ONSET, () -> network.commitIn(shard -> shard.value() <= load.slowShards() ? load.commit() : Duration.ZERO));
+        IntStream.range(0, CALLS)
+                .forEach(call -> time.after(
+                        GAP.multipliedBy(call),
+                        () -> anyNode().send(request(call + load.kind(), keysOf(call, keys)), () -> {})));
+        time.after(
+                ONSET,
+                () -> network.commitIn(shard -> shard.value() <= load.slowShards() ? load.commit() : Duration.ZERO));
         tick();
         time.run(LENGTH.multipliedBy(2));
         return checkPromises(record::endedAt);

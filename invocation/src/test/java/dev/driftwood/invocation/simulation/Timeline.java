@@ -48,6 +48,10 @@ final class Timeline implements MonotonicClock {
         return now;
     }
 
+    Life callersLife() {
+        return Objects.requireNonNull(running, "only spawned code has a node").life();
+    }
+
     /** The action must not block. */
     void after(Duration delay, Runnable action) {
         events.add(new Event(now + delay.toNanos(), order++, action));

@@ -3,8 +3,10 @@ package dev.driftwood.replication.liveness;
 import dev.driftwood.net.identity.NodeId;
 import dev.driftwood.net.transport.Transport;
 import dev.driftwood.replication.map.ClusterMap;
+import dev.driftwood.replication.map.GroupId;
 import dev.driftwood.replication.map.MapCache;
 import dev.driftwood.replication.map.Member;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
@@ -19,7 +21,7 @@ public final class PeerSuspicion {
 
     private final Transport transport;
     private final MapCache maps;
-    private final SlowCommitDetector slowCommits = new SlowCommitDetector(System::nanoTime);
+    private final CommandTimes commandTimes = new CommandTimes(System::nanoTime);
     private final LinkThroughput withinRack = new LinkThroughput(System::nanoTime);
     private final LinkThroughput acrossRacks = new LinkThroughput(System::nanoTime);
 
@@ -75,8 +77,24 @@ public final class PeerSuspicion {
                         <= voters.size() / 2;
     }
 
-    public SlowCommitDetector slowCommits() {
-        return slowCommits;
+    public CommandTimes commandTimes() {
+        return commandTimes;
+    }
+
+    /** How long the group's next command should be expected to take. */
+    public Duration commandTime(GroupId group, Collection<NodeId> voters) {
+        return commandTimes.of(group, () -> waitsForSlowDisk(voters) || needsStarvedVoter(voters));
+    }
+
+    /** Whether the leader is heard, as are enough of its voters, and the others have no reason to replace it. */
+    public boolean mayStillCommit(NodeId leader, Collection<NodeId> voters) {
+        return !isSuspect(leader)
+                && voters.stream()
+                                .filter(voter -> isStarved(voter) || !isSuspect(voter))
+                                .count()
+                        > voters.size() / 2
+                && (!hasSlowDisk(leader) || needsSlowDisk(voters))
+                && (!isStarved(leader) || needsStarvedVoter(voters));
     }
 
     /** Whether a majority of these voters can be had only with the help of a starved one. */

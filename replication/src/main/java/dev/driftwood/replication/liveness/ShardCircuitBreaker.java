@@ -71,9 +71,9 @@ public final class ShardCircuitBreaker {
             return false;
         }
 
-        /** See {@link SlowCommitDetector}. Never blocks. */
-        default boolean commitsTakeSeconds(ShardId shard) {
-            return false;
+        /** See {@link CommandTimes}. Never blocks. */
+        default Duration commandTime(ShardId shard) {
+            return Duration.ZERO;
         }
 
         /** Whether a linearizable read of the key's shard succeeds within {@code patience}. */
@@ -84,12 +84,16 @@ public final class ShardCircuitBreaker {
     public enum Status {
         /** It answered a probe a moment ago. */
         ANSWERING,
-        /** It commits slowly, and should be asked only for what ends an invocation. */
+        /** It commits slowly, and should be given only work that has been accepted. */
         STARVED,
         /** A probe is under way, and it is too early to tell. */
         UNKNOWN,
         /** It has answered no probe for {@link ShardCircuitBreaker#OUTAGE} or longer. */
-        DOWN
+        DOWN;
+
+        public boolean commits() {
+            return this == ANSWERING || this == STARVED;
+        }
     }
 
     private final Shards shards;
@@ -196,7 +200,9 @@ public final class ShardCircuitBreaker {
     /** Of CPU, or of the time of a slow disk. */
     public boolean isStarved(ShardId shard) {
         return shards.isStarved(shard)
-                || (shards.commitsTakeSeconds(shard) && shards.needsSlowDisk(shard) && !shards.looksGone(shard));
+                || (shards.commandTime(shard).compareTo(OUTAGE) >= 0
+                        && shards.needsSlowDisk(shard)
+                        && !shards.looksGone(shard));
     }
 
     public long shardsDown() {

@@ -38,6 +38,8 @@ public record GroupRequestService(ReplicaHost host, LocalReplicas replicas) {
 
     private static final Duration TIME_TO_CONFIRM_THE_LEADER = Duration.ofMillis(200);
 
+    private static final Duration TIME_TO_ASK_ABOUT_ROOM = Duration.ofMillis(1250);
+
     private static final Logger log = LoggerFactory.getLogger(GroupRequestService.class);
 
     /** Work that a stalled disk can hold up, in Ratis or in RocksDB, whatever its deadline. */
@@ -99,7 +101,8 @@ public record GroupRequestService(ReplicaHost host, LocalReplicas replicas) {
         }
         if (!replica.hasRoomFor(request.getCommand())) {
             // Half of the time is left for the refusal, which would otherwise reach its sender as a doubt.
-            if (replica.learnsNewsOfDisks(Deadline.after(deadline.remaining().dividedBy(2)))
+            if (replica.learnsNewsOfDisks(
+                            Deadline.after(deadline.remaining().dividedBy(2)).atMost(TIME_TO_ASK_ABOUT_ROOM))
                     || replica.hasRoomFor(request.getCommand())) {
                 throw Refused.busy("the room on the disks of " + replica.group() + " has just changed");
             }

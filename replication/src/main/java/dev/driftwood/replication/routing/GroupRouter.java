@@ -5,7 +5,6 @@ import dev.driftwood.base.Deadline;
 import dev.driftwood.base.TimeoutScheduler;
 import dev.driftwood.net.identity.NodeId;
 import dev.driftwood.net.transport.CallFailed;
-import dev.driftwood.net.transport.Rpc;
 import dev.driftwood.replication.CompletedSplit;
 import dev.driftwood.replication.NotApplied;
 import dev.driftwood.replication.OutcomeUnknown;
@@ -44,8 +43,8 @@ public final class GroupRouter {
     /** By then a silent leader has been replaced, and the caller had better hear of it than wait out its deadline. */
     private static final Duration PATIENCE_WITH_A_LEADER = Duration.ofMillis(2500);
 
-    /** See {@link #commitsSlowly}. */
-    private static final Duration PATIENCE_WITH_A_SLOW_GROUP = Duration.ofSeconds(10);
+    /** A leader that is only slow looks silent until it has answered a probe. */
+    private static final Duration TIME_TO_ANSWER_A_PROBE = Duration.ofSeconds(1);
 
     /** Doubles after every silence, so that a slow query still gets through. */
     private static final Duration FIRST_PATIENCE_WITH_A_REPLICA = Duration.ofSeconds(1);
@@ -98,6 +97,11 @@ public final class GroupRouter {
         return resultOf(reply);
     }
 
+    public Duration commandTime(KeyHash key) {
+        GroupId group = groupOf(key);
+        return host.liveness().commandTime(group, host.maps().current().holders(group));
+    }
+
     public ByteString query(GroupRecipient to, QueryTarget by, Command query, Deadline deadline) throws NotApplied {
         GroupId group = groupOf(to);
         Reply reply =
@@ -119,16 +123,9 @@ public final class GroupRouter {
             Optional<NodeId> recipient = leader.or(search(group)::relay);
             if (recipient.isPresent() && deadline.remaining().compareTo(SHORTEST_USEFUL_TRY) >= 0) {
                 try {
-                    long sentAt = System.nanoTime();
-                    Reply reply = call(
-                            recipient.get(),
-                            leader.isPresent() ? GroupRequestService.PROPOSE : GroupRequestService.RELAY,
-                            request,
-                            deadline.atMost(
-                                    commitsSlowly(group) ? PATIENCE_WITH_A_SLOW_GROUP : PATIENCE_WITH_A_LEADER));
-                    if (reply.hasResult()) {
-                        host.liveness().slowCommits().note(group, sentAt);
-                    }
+                    Reply reply = leader.isPresent()
+                            ? proposeAt(leader.get(), group, request, deadline)
+                            : relayBy(recipient.get(), request, deadline.atMost(PATIENCE_WITH_A_LEADER));
                     if (!reply.getFrozen()) {
                         return reply;
                     }
@@ -148,10 +145,33 @@ public final class GroupRouter {
         throw new NotApplied("Cannot write to " + group + ": " + obstacle);
     }
 
-    /** Such a group may never confirm a command within the usual patience, and another copy would only add to its work. */
-    private boolean commitsSlowly(GroupId group) {
-        List<NodeId> voters = search(group).voters();
-        return host.liveness().needsSlowDisk(voters) || host.liveness().needsStarvedVoter(voters);
+    /** It waits for as long as the leader may still commit the command, since another copy would only queue behind this one. */
+    private Reply proposeAt(NodeId leader, GroupId group, Request request, Deadline deadline) throws CallFailed {
+        try (var sent = host.liveness().commandTimes().begin(group)) {
+            var reply = host.transport().callAsync(leader, GroupRequestService.PROPOSE, request, deadline);
+            Deadline patience = Deadline.after(PATIENCE_WITH_A_LEADER);
+            Deadline trust = patience;
+            while (!awaitEnd(reply, deadline.atMost(TIME_TO_ANSWER_A_PROBE.dividedBy(4))) && !deadline.hasPassed()) {
+                if (host.liveness().mayStillCommit(leader, search(group).voters())
+                        && leader(group).orElse(leader).equals(leader)) {
+                    trust = Deadline.after(TIME_TO_ANSWER_A_PROBE);
+                } else if (trust.hasPassed() && patience.hasPassed()) {
+                    throw new CallFailed.NoReply(leader.name() + " has fallen silent, or is losing its lead");
+                }
+            }
+            if (deadline.hasPassed()) {
+                sent.noteTimeout();
+            }
+            Reply answer = replyOf(reply, deadline);
+            if (answer.hasResult()) {
+                sent.noteAnswer();
+            }
+            return answer;
+        }
+    }
+
+    private Reply relayBy(NodeId follower, Request request, Deadline deadline) throws CallFailed {
+        return replyOf(host.transport().callAsync(follower, GroupRequestService.RELAY, request, deadline), deadline);
     }
 
     public Applied stateOf(GroupId group, Deadline deadline) throws NotApplied {
@@ -201,11 +221,6 @@ public final class GroupRouter {
                 : host.transport().call(node, GroupRequestService.QUERY, request, deadline);
     }
 
-    private Reply call(NodeId node, Rpc<Request, Reply> rpc, Request request, Deadline deadline) throws CallFailed {
-        GroupRequestService.Step call = () -> host.transport().call(node, rpc, request, deadline);
-        return node.equals(host.self()) ? onItsOwnThread(call, deadline) : call.run();
-    }
-
     /** The replica here gets a thread, as it would for any other node, so that a stalled disk does not hold up the caller. */
     private static Reply onItsOwnThread(GroupRequestService.Step step, Deadline deadline) throws CallFailed {
         var reply = new CompletableFuture<Reply>();
@@ -216,16 +231,25 @@ public final class GroupRouter {
                 reply.completeExceptionally(failure);
             }
         });
+        return replyOf(reply, deadline);
+    }
+
+    /** Returns false if it is worth waiting on. */
+    private static boolean awaitEnd(CompletableFuture<Reply> reply, Deadline deadline) {
         try {
-            var _ = TimeoutScheduler.await(
-                    reply, Deadline.after(deadline.remaining().plus(GRACE_FOR_OWN_REPLICA)));
+            return TimeoutScheduler.await(reply, deadline);
         } catch (InterruptedException _) {
             Thread.currentThread().interrupt();
+            return true;
         }
+    }
+
+    private static Reply replyOf(CompletableFuture<Reply> reply, Deadline deadline) throws CallFailed {
+        var _ = awaitEnd(reply, Deadline.after(deadline.remaining().plus(GRACE_FOR_OWN_REPLICA)));
         return switch (reply.state()) {
             case SUCCESS -> reply.resultNow();
             case FAILED -> throw (CallFailed) reply.exceptionNow();
-            case RUNNING, CANCELLED -> throw new CallFailed.NoReply("this node's own replica did not answer in time");
+            case RUNNING, CANCELLED -> throw new CallFailed.NoReply("the replica did not answer in time");
         };
     }
 

@@ -149,6 +149,12 @@ final class AppendLine {
                                 && !Collections.disjoint(ticket.beside, request.getBesideList()));
     }
 
+    synchronized void extend(long holder) {
+        find(holder)
+                .filter(ticket -> ticket.leaseEnd != null)
+                .ifPresent(ticket -> ticket.leaseEnd = Deadline.after(clock, ticket.lease));
+    }
+
     synchronized void leave(long holder) {
         find(holder)
                 .filter(ticket -> --ticket.askers == 0 && ticket.write == null)

@@ -8,8 +8,10 @@ import dev.driftwood.store.wire.KeyRows;
 import dev.driftwood.store.wire.Located;
 import dev.driftwood.store.wire.Place;
 import dev.driftwood.store.wire.PlaceRequest;
+import dev.driftwood.store.wire.RowNote;
 import java.time.Duration;
 import java.util.Comparator;
+import java.util.List;
 import java.util.NavigableSet;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -26,7 +28,8 @@ import java.util.function.Supplier;
  * Otherwise it is sent away at once, to give that turn back.
  *
  * <p><b>Why no two wait for each other.</b> Such a caller waits only for a holder that is younger, or that is committing and so
- * needs no further turn. The oldest of all is never sent away, so every caller gets its keys in the end.
+ * needs no further turn. Only a row that is newer than the holder's last request shows that.
+ * The oldest of all is never sent away, so every caller gets its keys in the end.
  *
  * <p><b>Why writers who take no turns are not shut out.</b> One that has been passed reserves the key, and has a lease's time to write
  * before the next turn begins.
@@ -57,8 +60,12 @@ public final class TurnQueue {
     /** @param serial that of the reservation */
     private record WaitingWriter(long serial, Deadline end) {}
 
-    /** It has no version while the key is being looked up. */
-    private record Grant(KeyTurn turn, OptionalLong version, Deadline leaseEnd, Deadline latestEnd) {}
+    /**
+     * @param version is absent while the key is being looked up
+     * @param earlierRows those that the key had by then, which are not the holder's
+     */
+    private record Grant(
+            KeyTurn turn, OptionalLong version, List<RowNote> earlierRows, Deadline leaseEnd, Deadline latestEnd) {}
 
     private final Supplier<Located> keyHere;
     private final MonotonicClock clock;
@@ -94,7 +101,10 @@ public final class TurnQueue {
             Optional<Grant> begun = Optional.empty();
             try {
                 Located key = look.get();
-                begun = Optional.of(grantOf(turn, OptionalLong.of(key.getLastNumber())));
+                begun = Optional.of(grantOf(
+                        turn,
+                        OptionalLong.of(key.getLastNumber()),
+                        key.getStaged().getRowsList()));
                 return key;
             } finally {
                 replace(grant, begun);
@@ -130,9 +140,19 @@ public final class TurnQueue {
                         ? new Grant(
                                 grant.turn(),
                                 grant.version(),
+                                grant.earlierRows(),
                                 grant.latestEnd().atMost(grant.turn().lease()),
                                 grant.latestEnd())
                         : grant);
+    }
+
+    /** For a holder whose commit is under way. A rival that got the turn now would be accepted with a plan that must lose. */
+    public synchronized void extend(long holder) {
+        current = current.map(
+                grant -> grant.turn().holder() == holder && grant.version().isPresent()
+                        ? grantOf(grant.turn(), grant.version(), grant.earlierRows())
+                        : grant);
+        appends.extend(holder);
     }
 
     public synchronized void end(long holder) {
@@ -177,9 +197,9 @@ public final class TurnQueue {
                     && !isKeptForAWriter(key.getStaged())) {
                 return Optional.of(grant(turn));
             }
-            isNext = key.getStaged().getRowsCount() > 0
-                    || current.stream()
-                            .allMatch(grant -> turn.rank() < grant.turn().rank());
+            isNext = current.stream()
+                    .allMatch(grant -> turn.rank() < grant.turn().rank()
+                            || !grant.earlierRows().containsAll(key.getStaged().getRowsList()));
         }
 
         if (wait.hasPassed() || (turn.holdsOthers() && !isNext)) {
@@ -207,15 +227,16 @@ public final class TurnQueue {
     }
 
     private TurnAnswer<Grant> grant(KeyTurn turn) {
-        current = Optional.of(grantOf(turn, OptionalLong.empty()));
+        current = Optional.of(grantOf(turn, OptionalLong.empty(), List.of()));
         return new TurnAnswer.Granted<>(current.get());
     }
 
     /** The look may have to wait for a dead round, and abort it. */
-    private Grant grantOf(KeyTurn turn, OptionalLong version) {
+    private Grant grantOf(KeyTurn turn, OptionalLong version, List<RowNote> earlierRows) {
         return new Grant(
                 turn,
                 version,
+                earlierRows,
                 Deadline.after(leases, version.isPresent() ? turn.lease() : KeyTurn.LONGEST_LEASE),
                 Deadline.after(leases, KeyTurn.LONGEST_LEASE));
     }

@@ -37,6 +37,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.function.ObjLongConsumer;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -55,6 +56,9 @@ public final class TurnService {
 
     private static final Rpc<Reservation, Reservation> RENEW =
             Rpc.of("turn.renew", TrafficClass.CONTROL, Reservation.parser(), Reservation.parser());
+
+    private static final Rpc<Reservation, Reservation> EXTEND =
+            Rpc.of("turn.extend", TrafficClass.CONTROL, Reservation.parser(), Reservation.parser());
 
     /** Well within the shortest lease. Most turns end sooner, and are never renewed. */
     private static final Duration RENEWAL_INTERVAL = Duration.ofMillis(250);
@@ -107,7 +111,8 @@ public final class TurnService {
         transport.serve(TAKE, (request, caller) -> grant(request, caller));
         transport.serve(JOIN, (request, caller) -> place(request, caller));
         transport.serve(APPEND, (write, caller) -> appendHere(write, caller.deadline()));
-        transport.serve(RENEW, (turn, _) -> renewHere(turn));
+        transport.serve(RENEW, (turn, _) -> renewHere(turn, TurnQueue::renew));
+        transport.serve(EXTEND, (turn, _) -> renewHere(turn, TurnQueue::extend));
         transport.serve(END, (turn, caller) -> endHere(turn, caller.deadline()));
     }
 
@@ -123,6 +128,7 @@ public final class TurnService {
 
     public TurnAnswer<AppendPlace> joinAppends(
             ObjectName name, KeyTurn turn, long length, List<ObjectName> beside, Supplier<KeyState> lookUp) {
+        latelyRenewed.add(new Held(name, turn.holder()));
         PlaceRequest request = PlaceRequest.newBuilder()
                 .setTurn(requestFor(name, turn))
                 .setLength(length)
@@ -179,10 +185,10 @@ public final class TurnService {
                 .build();
     }
 
-    public void renew(ObjectName name, long holder) {
+    public void renew(ObjectName name, long holder, boolean isCommitting) {
         var turn = new Held(name, holder);
         if (!latelyRenewed.contains(turn) && latelyRenewed.add(turn)) {
-            tellLeader(name, RENEW, holder);
+            tellLeader(name, isCommitting ? EXTEND : RENEW, holder);
         }
     }
 
@@ -291,9 +297,9 @@ public final class TurnService {
         return rows.lookAsWriter(name, deadline);
     }
 
-    private Reservation renewHere(Reservation turn) {
+    private Reservation renewHere(Reservation turn, ObjLongConsumer<TurnQueue> renewal) {
         Optional.ofNullable(queues.getIfPresent(ObjectName.ofStored(turn.getName())))
-                .ifPresent(queue -> queue.renew(turn.getHolder()));
+                .ifPresent(queue -> renewal.accept(queue, turn.getHolder()));
         return Reservation.getDefaultInstance();
     }
 

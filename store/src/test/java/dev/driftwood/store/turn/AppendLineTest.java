@@ -66,6 +66,17 @@ class AppendLineTest {
     }
 
     @Test
+    void oneThatIsCommittingKeepsItsPlace() {
+        join(1);
+        for (int beat = 0; beat < 8; beat++) {
+            clock.sleep(LEASE.dividedBy(2));
+            line.extend(1);
+        }
+
+        assertThat(join(2).getIsPredicted()).isTrue();
+    }
+
+    @Test
     void aSilentHolderKeepsItsPlaceOnlyForItsLease() {
         join(1);
         clock.sleep(LEASE.multipliedBy(2));

@@ -133,6 +133,29 @@ class TurnQueueTest implements MonotonicClock {
         assertThat(isNext(ask(6, true))).isTrue();
     }
 
+    /** That holder may be waiting for the caller's other key. */
+    @Test
+    void aRowThatAnotherHasLeftDoesNotPassForTheHoldersCommit() {
+        key = key.toBuilder()
+                .setStaged(KeyRows.newBuilder().addRows(RowNote.newBuilder().setKind(RowNote.Kind.CHECK)))
+                .build();
+        var _ = ask(5, false);
+
+        assertThat(isNext(ask(6, true))).isFalse();
+    }
+
+    @Test
+    void aHolderThatIsCommittingKeepsItsTurnUntilItFallsSilent() {
+        var _ = ask(1, false);
+        while (now < 3 * KeyTurn.LONGEST_LEASE.toNanos()) {
+            assertThat(ask(2, false)).isInstanceOf(TurnAnswer.Queued.class);
+            queue.extend(1);
+        }
+
+        sleep(KeyTurn.USUAL_LEASE);
+        assertThat(ask(2, false)).isEqualTo(granted());
+    }
+
     @Override
     public long nanos() {
         return now;

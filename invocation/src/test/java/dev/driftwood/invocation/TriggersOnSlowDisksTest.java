@@ -1,0 +1,105 @@
+package dev.driftwood.invocation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.driftwood.base.Budget;
+import dev.driftwood.base.MonotonicClock;
+import dev.driftwood.invocation.function.Grants;
+import dev.driftwood.invocation.host.RankClock;
+import dev.driftwood.invocation.host.SlowStart;
+import dev.driftwood.invocation.tracing.Tracing;
+import dev.driftwood.invocation.wire.Code;
+import dev.driftwood.invocation.wire.Origin;
+import dev.driftwood.invocation.wire.RenditionOrder;
+import dev.driftwood.replication.liveness.ShardCircuitBreaker;
+import dev.driftwood.replication.map.KeyHash;
+import dev.driftwood.replication.map.ShardId;
+import dev.driftwood.testing.ExpectedToFail;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.Optional;
+import org.junit.jupiter.api.Test;
+
+/** An event's invocation, at a node whose one shard needs a slow disk. */
+class TriggersOnSlowDisksTest implements ShardCircuitBreaker.Shards {
+    private Duration commandTime = Duration.ofSeconds(5);
+
+    @SuppressWarnings("NullAway")
+    private final SendAdmission admission = new SendAdmission(
+            LoneTransport.SELF,
+            null,
+            new ShardCircuitBreaker(this, Runnable::run, () -> 0),
+            null,
+            new Budget("waiters", 1 << 20),
+            Tracing.OFF,
+            warm(),
+            new RankClock(MonotonicClock.SYSTEM, Instant.EPOCH),
+            MonotonicClock.SYSTEM);
+
+    @Test
+    void aTriggersWorkGoesOnWhileCommandsTakeFourSeconds() {
+        commandTime = Duration.ofSeconds(4);
+
+        assertThat(sendAnEvent()).isInstanceOf(SendAdmission.Admitted.class);
+    }
+
+    @Test
+    @ExpectedToFail(issue = "Triggers wait while their shard's commands take 5 s", with = "the answer to its event")
+    void andWhileTheyTakeFive() {
+        assertThat(sendAnEvent()).as("the answer to its event").isInstanceOf(SendAdmission.Admitted.class);
+    }
+
+    @Test
+    void itDoesGoOnOnceTheyAreQuick() {
+        var _ = sendAnEvent();
+        commandTime = Duration.ZERO;
+
+        assertThat(sendAnEvent()).isInstanceOf(SendAdmission.Admitted.class);
+    }
+
+    /** It brings its code, so that no catalog is needed. */
+    private SendAdmission.Answer sendAnEvent() {
+        var order = Optional.of(
+                RenditionOrder.newBuilder().setCode(Code.getDefaultInstance()).build());
+        return admission.admit(
+                new InvocationRequest("id", "", "{}", Grants.ALL, order, "", ""),
+                Optional.of(Origin.getDefaultInstance()));
+    }
+
+    private static SlowStart warm() {
+        var slowStart = new SlowStart(() -> 0);
+        slowStart.skip();
+        return slowStart;
+    }
+
+    @Override
+    public ShardId shardFor(KeyHash key) {
+        return new ShardId(1);
+    }
+
+    @Override
+    public List<KeyHash> oneKeyOfEach() {
+        return List.of(new KeyHash(0));
+    }
+
+    @Override
+    public boolean looksDown(ShardId shard) {
+        return false;
+    }
+
+    @Override
+    public boolean needsSlowDisk(ShardId shard) {
+        return true;
+    }
+
+    @Override
+    public Duration commandTime(ShardId shard) {
+        return commandTime;
+    }
+
+    @Override
+    public boolean answers(KeyHash key, Duration patience) {
+        return true;
+    }
+}

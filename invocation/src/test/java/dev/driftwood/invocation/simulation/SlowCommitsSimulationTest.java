@@ -1,0 +1,87 @@
+package dev.driftwood.invocation.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.driftwood.invocation.simulation.SlowCommits.Load;
+import dev.driftwood.invocation.simulation.SlowCommits.Tally;
+import dev.driftwood.testing.ExpectedToFail;
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class SlowCommitsSimulationTest {
+    private static final int SEEDS = 10;
+
+    @ParameterizedTest
+    @CsvSource({"1, 0, 2000", "3, 0, 2000", "2, 3, 0"})
+    void belowCapacityEveryCallSucceeds(int keysOfEach, int sharedKeys, int commitMillis) {
+        Tally tally = run(new Load(keysOfEach, sharedKeys, Duration.ofMillis(commitMillis)));
+
+        assertThat(tally.succeeded()).isEqualTo(tally.sent());
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1, 5, 8", "1, 7, 8", "3, 4, 8", "3, 5, 8", "1, 7, 2", "3, 7, 2"})
+    void everyOutcomeIsOnTimeWhenCommitsTurnSlow(int keys, int commitSeconds, int slowShards) {
+        assertThat(run(new Load(keys, 0, Duration.ofSeconds(commitSeconds)).inShards(slowShards))
+                        .late())
+                .isZero();
+    }
+
+    @Test
+    void onEveryPathOfACommit() {
+        assertThat(run(new Load(3, 0, Duration.ofSeconds(5)).ofAnyFunctions()).late())
+                .isZero();
+    }
+
+    @Test
+    @ExpectedToFail(issue = "Two slow disks under heavy writes can delay outcomes past 30 s", with = "late outcomes")
+    void evenIfARoundIsDecidedJustAsTheyBeginToTakeSixSeconds() {
+        assertThat(run(new Load(3, 0, Duration.ofSeconds(6))).late())
+                .as("late outcomes")
+                .isZero();
+    }
+
+    @Test
+    void aCallOfOneKeyWaitsForCommandsThatOutlastItsPatienceWithASilentShard() {
+        Tally tally = run(new Load(1, 0, Duration.ofSeconds(4)));
+
+        assertThat(100 * tally.succeeded()).isGreaterThanOrEqualTo(99 * tally.accepted());
+    }
+
+    @ParameterizedTest
+    @CsvSource({"2, 3, 200", "2, 3, 500", "1, 1, 2000"})
+    void ofCallsThatQueueForKeysOnlyThoseThatSucceedAreAccepted(int keysOfEach, int sharedKeys, int commitMillis) {
+        assertThatTheKeysServeAndNoneFails(new Load(keysOfEach, sharedKeys, Duration.ofMillis(commitMillis)));
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {500, 1500})
+    void thoughTheirGatewaysHearOfThemLate(int millis) {
+        assertThatTheKeysServeAndNoneFails(
+                new Load(2, 3, Duration.ofMillis(500)).reportingLateBy(Duration.ofMillis(millis)));
+    }
+
+    @Test
+    @ExpectedToFail(issue = "Calls that contend for the same keys can be accepted and then fail", with = "failed calls")
+    void orTheyComputeForSecondsBeforeTheyQueue() {
+        assertThatTheKeysServeAndNoneFails(new Load(2, 3, Duration.ofMillis(200)).computingFor(Duration.ofSeconds(2)));
+    }
+
+    /** A sixth of the calls come before the commits turn slow. */
+    private static void assertThatTheKeysServeAndNoneFails(Load load) {
+        Tally tally = run(load);
+
+        assertThat(tally.late()).isZero();
+        assertThat(tally.failed()).as("failed calls").isZero();
+        assertThat(tally.succeeded()).isGreaterThan(tally.sent() / 4);
+    }
+
+    private static Tally run(Load load) {
+        Tally tally = SlowCommits.tally(SEEDS, load);
+        System.out.println(load + ": " + tally);
+        return tally;
+    }
+}
