@@ -10,6 +10,7 @@ import dev.driftwood.base.Deadline;
 import dev.driftwood.replication.TestCluster.Node;
 import dev.driftwood.replication.revival.Revival;
 import dev.driftwood.replication.revival.RevivalPlan;
+import dev.driftwood.testing.ExpectedToFail;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -131,6 +132,16 @@ class LoneReplicaTest {
 
         assertThat(plan.withoutCopy()).containsExactly(TestCluster.SHARD);
         assertThat(files).isNotEmpty().allMatch(Files::exists);
+    }
+
+    @Test
+    @ExpectedToFail(issue = "Damage beyond the reach of parity can stop a whole shard", with = "Cannot read from")
+    void theRowsOfAStateThatHasLostItsManifestStayReadable() throws Exception {
+        saved.dropFromLogs();
+        node.powerOff();
+        Damage.flip(Damage.filesOf(node, "MANIFEST.*").getFirst(), 10, 0);
+
+        assertThat(node.start().query(Lists.HOW_LONG, Duration.ofSeconds(12))).isNotEmpty();
     }
 
     @Test
