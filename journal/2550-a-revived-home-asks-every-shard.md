@@ -17,7 +17,7 @@ An invocation with receipts gets a record, `writes_lost`, that lists them. One w
 | Sort receipts by time alone | Every revived home would read all of them. They are sorted by home within 16 batches of a life |
 
 **Left.** A call of which nothing is left runs again if it is resent, and may then give another result: all disks are as if it had never been sent.
-Receipts expire, so a home that is revived later than that finds none. The writes of earlier releases have none.
+Receipts expire, so a home that is revived later than that finds none, and a test of that is expected to fail. To keep them, a shard would have to hear from every home before it drops a batch, and one dead home would fill all disks. That was not built. The writes of earlier releases have none.
 
 **Tests.** `RevivedShardsTest` takes every set of four shards back from every entry of a commit to every earlier one, with a coordinator that dies and one that lives. `RevivalCampaignTest` has real nodes, and a trigger.
 `InvocationLedgerTest.anInvocationThatItsRevivedHomeHasLostDoesNotWriteAgain` asked the home alone to tell two ids apart of which it knew nothing. It now gets the receipt, and must also refuse the id before that.

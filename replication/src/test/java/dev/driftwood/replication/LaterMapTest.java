@@ -11,6 +11,7 @@ import dev.driftwood.base.Deadline;
 import dev.driftwood.replication.TestCluster.Node;
 import dev.driftwood.replication.map.HashRange;
 import dev.driftwood.replication.map.KeyHash;
+import dev.driftwood.testing.ExpectedToFail;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -48,11 +49,7 @@ class LaterMapTest {
     @Test
     void aShardThatMovedAfterTheBackupServesWhatTheBackupHolds() throws Exception {
         try (var cluster = new TestCluster(folder, 5)) {
-            Change move = () -> {
-                cluster.want(cluster.node(3), cluster.node(4));
-                cluster.settle();
-            };
-            assertThat(countAfterUndoing(move, cluster, 5)).hasValue("1");
+            assertThat(countAfterUndoing(() -> move(cluster), cluster, 5)).hasValue("1");
         }
     }
 
@@ -73,6 +70,25 @@ class LaterMapTest {
         }
     }
 
+@Test
+    @ExpectedToFail(
+            issue = "A node that outlives a restore stops the shards that moved or split since",
+            with = "the count without a revival")
+    void aShardThatSplitAfterTheBackupNeedsNoRevival() throws Exception {
+try (var cluster = new TestCluster(folder, 1)) {
+undo(() -> split(cluster), cluster, 1);
+
+            assertThat(countAt(cluster.node(0), SEVERAL_ELECTIONS))
+                    .as("the count without a revival")
+                    .hasValue("1");
+        }
+    }
+
+    private static void move(TestCluster cluster) throws Exception {
+        cluster.want(cluster.node(3), cluster.node(4));
+        cluster.settle();
+    }
+
     private static void split(TestCluster cluster) throws GroupFailure {
         Node first = cluster.node(0);
         first.groups().split(SHARD, Deadline.after(PATIENCE));
@@ -87,6 +103,20 @@ class LaterMapTest {
     /** The key's count is 1 in the backup. */
     private Optional<String> countAfterUndoing(Change change, Change beforeRevival, TestCluster cluster, int size)
             throws Exception {
+        List<Node> nodes = undo(change, cluster, size);
+        Node first = nodes.getFirst();
+
+        assertThat(countAt(nodes.getLast(), SEVERAL_ELECTIONS))
+                .as("before the revival")
+                .isNotEqualTo(Optional.of("0"));
+        beforeRevival.make();
+        assertThat(first.revive()).contains(SHARD);
+        // A real map hears of the heir from the heir itself.
+        cluster.runUntil(() -> nodes.stream().anyMatch(Node::leads));
+        return countAt(nodes.stream().filter(Node::leads).findAny().orElseThrow(), PATIENCE);
+    }
+
+    private List<Node> undo(Change change, TestCluster cluster, int size) throws Exception {
         List<Node> nodes = IntStream.range(0, size).mapToObj(cluster::node).toList();
         Node first = nodes.getFirst();
         cluster.settle();
@@ -109,15 +139,7 @@ class LaterMapTest {
         }
         first.save("the backup serves");
         cluster.publish();
-
-        assertThat(countAt(nodes.getLast(), SEVERAL_ELECTIONS))
-                .as("before the revival")
-                .isNotEqualTo(Optional.of("0"));
-        beforeRevival.make();
-        assertThat(first.revive()).contains(SHARD);
-        // A real map hears of the heir from the heir itself.
-        cluster.runUntil(() -> nodes.stream().anyMatch(Node::leads));
-        return countAt(nodes.stream().filter(Node::leads).findAny().orElseThrow(), PATIENCE);
+        return nodes;
     }
 
     private static Optional<String> countAt(Node node, Duration patience) {

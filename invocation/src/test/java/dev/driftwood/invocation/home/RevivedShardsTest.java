@@ -3,6 +3,7 @@ package dev.driftwood.invocation.home;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.protobuf.ByteString;
 import dev.driftwood.cluster.balance.InitialLayout;
 import dev.driftwood.invocation.InlineEncoder;
 import dev.driftwood.invocation.InvocationRecord;
@@ -33,7 +34,11 @@ import dev.driftwood.store.commit.Change;
 import dev.driftwood.store.commit.ChangeSet;
 import dev.driftwood.store.object.ObjectName;
 import dev.driftwood.store.object.StoreException;
+import dev.driftwood.store.outbox.OutboxMachine;
+import dev.driftwood.store.shard.KeyEvents;
 import dev.driftwood.store.shard.WriteCommands;
+import dev.driftwood.store.wire.OutboxQuery;
+import dev.driftwood.store.wire.OutboxReport;
 import dev.driftwood.testing.ExpectedToFail;
 import java.lang.reflect.Proxy;
 import java.time.Duration;
@@ -51,6 +56,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The real commit, on four shards of which any may go back to an earlier state. Each key has a shard, and the home has its own. */
 class RevivedShardsTest {
@@ -67,8 +73,9 @@ class RevivedShardsTest {
 
     private SimulatedShards shards = fourShards();
     private MemoryCluster cluster = new MemoryCluster(shards);
-    private final String id = nameIn(0, "id");
+    private String id = nameIn(0, "id");
     private long seeds;
+    private final Request.Builder request = Request.newBuilder();
 
     /**
      * Every set of shards falls behind at every entry, and is revived at every later one. The coordinator dies with them, or goes on. A
@@ -188,9 +195,7 @@ class RevivedShardsTest {
     void aReceiptLastsAsLongAsARecord(int hours, boolean isKnown) throws Exception {
         Runnable revival = shards.leaveAReplicaBehind(0);
         send(Way.ONE_KEY, "first");
-        var tick = dev.driftwood.store.wire.Command.newBuilder();
-        tick.getTickBuilder().setElapsedMillis(Duration.ofHours(hours).toMillis());
-        cluster.propose(KeyHash.of(keys("first").getFirst()), tick.build(), cluster.deadline());
+        letHoursPassAtTheFirstKey(hours);
 
         revival.run();
         survey();
@@ -211,6 +216,69 @@ class RevivedShardsTest {
         assertThat(written("first").size()).as("the keys that are left").isIn(0, 3);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void anEventWhoseDeliveryIsLostIsNotActedOnAgainUnderAnotherId(boolean isAWriteLost) throws Exception {
+        String source = nameIn(0, "box/source");
+        var put = dev.driftwood.store.wire.Command.newBuilder();
+        put.getWriteBuilder()
+                .setName(source)
+                .setPut(WriteCommands.inline(ByteString.EMPTY))
+                .getNotifyBuilder()
+                .addSubscriptions(1);
+        cluster.propose(KeyHash.of(source), put.build(), cluster.deadline());
+        request.getOriginBuilder()
+                .setSubscription(1)
+                .setSerial(1)
+                .setObject(source)
+                .setVersion(1);
+        List<Runnable> revivals = IntStream.range(0, isAWriteLost ? 2 : 1)
+                .mapToObj(shards::leaveAReplicaBehind)
+                .toList();
+        id = InvocationIds.routed("lost", source);
+        send(Way.DECIDED_AT_HOME, "first");
+        revivals.forEach(Runnable::run);
+        survey();
+
+        id = InvocationIds.routed("again", source);
+        send(Way.DECIDED_AT_HOME, "second");
+
+        assertThat(written("second")).isEmpty();
+        assertThat(keysIn(entry())).containsExactlyInAnyOrderElementsOf(written("first"));
+        ByteString failures = OutboxQuery.newBuilder()
+                .setSubscription(1)
+                .setFailures(1)
+                .build()
+                .toByteString();
+        assertThat(shards.all()
+                        .getFirst()
+                        .query(new OutboxMachine(KeyEvents::visitHeads), failures, OutboxReport.parser())
+                        .getFailuresList())
+                .hasSize(isAWriteLost ? 1 : 0);
+    }
+
+    @Test
+    @ExpectedToFail(
+            issue = "A home that is revived after more than a day misses what its calls wrote",
+            with = "the writes in its record")
+    void aCallThatItsHomeHasAsUnfinishedListsItsWritesHoweverLateTheRevivalIs() throws Exception {
+        cluster.homes.accept(request.setId(id).build(), FirstStep.getDefaultInstance(), Stamp.getDefaultInstance());
+        Runnable revival = shards.leaveAReplicaBehind(0);
+        send(Way.ONE_KEY, "first");
+        letHoursPassAtTheFirstKey(48);
+
+        revival.run();
+        survey();
+
+        assertThat(keysIn(entry())).as("the writes in its record").isEqualTo(written("first"));
+    }
+
+    private void letHoursPassAtTheFirstKey(int hours) {
+        var tick = dev.driftwood.store.wire.Command.newBuilder();
+        tick.getTickBuilder().setElapsedMillis(Duration.ofHours(hours).toMillis());
+        cluster.propose(KeyHash.of(keys("first").getFirst()), tick.build(), cluster.deadline());
+    }
+
     private void send(Way way, String run) throws HomeUnreachable {
         List<String> keys = keys(run).subList(0, way == Way.ONE_KEY ? 1 : 3);
         send(
@@ -221,9 +289,11 @@ class RevivedShardsTest {
 
     /** An invocation that is unfinished is run too, as by another attempt. */
     private void send(List<String> keys, Optional<ChangeSet.InLine> inLine) throws HomeUnreachable {
-        Request request = Request.newBuilder().setId(id).setSeed(++seeds).build();
         Entry entry = cluster.homes
-                .accept(request, FirstStep.getDefaultInstance(), Stamp.getDefaultInstance())
+                .accept(
+                        request.setId(id).setSeed(++seeds).build(),
+                        FirstStep.getDefaultInstance(),
+                        Stamp.getDefaultInstance())
                 .getEntry();
         var store = (ObjectCalls) Proxy.newProxyInstance(
                 getClass().getClassLoader(), new Class<?>[] {ObjectCalls.class}, (_, _, _) -> cluster.commits());
