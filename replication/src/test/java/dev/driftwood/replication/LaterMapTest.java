@@ -70,13 +70,13 @@ class LaterMapTest {
         }
     }
 
-@Test
+    @Test
     @ExpectedToFail(
             issue = "A node that outlives a restore stops the shards that moved or split since",
             with = "the count without a revival")
     void aShardThatSplitAfterTheBackupNeedsNoRevival() throws Exception {
-try (var cluster = new TestCluster(folder, 1)) {
-undo(() -> split(cluster), cluster, 1);
+        try (var cluster = new TestCluster(folder, 1)) {
+            undo(() -> split(cluster), cluster, 1);
 
             assertThat(countAt(cluster.node(0), SEVERAL_ELECTIONS))
                     .as("the count without a revival")
