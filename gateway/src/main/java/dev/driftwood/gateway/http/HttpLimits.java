@@ -5,7 +5,7 @@ import java.time.Duration;
 /**
  * How much of a node a client may hold on to, and for how long.
  *
- * @param connections open connections; one more is closed at once, unless a stranger gives way
+ * @param connections open connections; one more is refused, unless a stranger gives way
  * @param memoryBytes for the connections themselves, and for the heads and replies that they hold
  * @param idle how long a connection may wait for its next request
  * @param head how long a request's line and headers may take, from their first byte

@@ -25,6 +25,7 @@ import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
@@ -59,6 +60,7 @@ public final class HttpServer implements AutoCloseable {
     /** For what connections hold beyond an ordinary request and a small reply. */
     private final Budget held;
 
+    private final Semaphore refusals;
     private final HttpHandler handler;
     private final Channel listener;
     private volatile boolean finishing;
@@ -80,6 +82,7 @@ public final class HttpServer implements AutoCloseable {
         this.tls = tls;
         this.handshakes = new UnfinishedHandshakes(limits.memoryBytes());
         this.limits = limits;
+        this.refusals = new Semaphore(Math.ceilDiv(limits.connections(), SLOTS_OVER_RESERVE));
         var memory = Budget.forClients("http_connections", limits.memoryBytes(), limits.memoryBytes());
         this.slots = memory.part("http_slots", (long) limits.connections() * HttpLimits.BUDGET_FOR_EACH_CONNECTION);
         this.held = memory.part("http_held", limits.memoryBytes() / 2, limits.memoryBytes() / 3);
@@ -178,7 +181,7 @@ public final class HttpServer implements AutoCloseable {
         var client = new ClientMemoryAccount(channel, held, limits.patience());
         Optional<Budget.Lease> slot = slots.tryTake(HttpLimits.BUDGET_FOR_EACH_CONNECTION, client);
         if (slot.isEmpty()) {
-            var _ = channel.close();
+            refuse(channel);
             return;
         }
         connections.add(channel);
@@ -192,6 +195,17 @@ public final class HttpServer implements AutoCloseable {
                 ScopedValue.where(BudgetOwner.CURRENT, client).run(connection);
             }
         });
+    }
+
+    /** Even a client within the limit may find no slot: replies share their budget, and a closed connection keeps its own for a moment. */
+    private void refuse(SocketChannel channel) {
+        if (!refusals.tryAcquire()) {
+            var _ = channel.close();
+            return;
+        }
+        var _ = channel.closeFuture().addListener(_ -> refusals.release());
+        tls.ifPresent(keys -> channel.pipeline().addLast(keys.forClient(channel.alloc(), handshakes)));
+        RefusedConnection.refuse(channel);
     }
 
     @Override
