@@ -38,6 +38,11 @@ public final class ForkTaskRouter implements TaskRunner {
     /** The copies of one fork take at most this part of the node's budget, unless a single copy is larger. */
     private static final int BUDGET_OVER_COPIES = 8;
 
+    /** The pool spills a smaller parent by itself, when its tasks need the room. */
+    private static final int BUDGET_OVER_RESIDENT_PARENT = 4;
+
+    private static final int BUDGET_OVER_RESIDENT_COPY = 3;
+
     /** Running a task again that is only slow to be heard would make a lagging node lag more. */
     private static final int LAGS_IN_PATIENCE = 8;
 
@@ -61,21 +66,21 @@ public final class ForkTaskRouter implements TaskRunner {
         host = node;
     }
 
-    /** A large parent waits on disk, and its tasks are copied from there, so that the fork needs its heap once and not three times. */
+    /** A parent waits on disk if three of its heaps would not fit. If two would hardly fit, its tasks are copied from there, which is slower. */
     @Override
     public Optional<Copies> copy(Attempt parent, Continuation rest) {
         int size = rest.encodedBytes();
         long bytesOfACopy = Math.max(size, rest.residentBytes());
         GuestMemoryLease lodger = parent.lodger().orElseThrow();
-        boolean isLarge = bytesOfACopy > memory.capacityBytes() / BUDGET_OVER_COPIES;
+        boolean isLarge = bytesOfACopy > memory.capacityBytes() / BUDGET_OVER_RESIDENT_PARENT;
         Optional<ContinuationBytes> onDisk = isLarge ? GuestMemoryLease.spill(rest) : Optional.empty();
-        if (onDisk.isPresent()) {
+        if (onDisk.isPresent() && bytesOfACopy > memory.capacityBytes() / BUDGET_OVER_RESIDENT_COPY) {
             lodger.keepsForTasks(0);
             return Optional.of(new EncodedCopies(onDisk.get(), bytesOfACopy, lodger, () -> {}));
         } else if (!lodger.tryReserve(size)) {
             return Optional.empty();
         }
-        lodger.keepsForTasks(size + (isLarge ? rest.residentBytes() : 0));
+        lodger.keepsForTasks(size + (isLarge && onDisk.isEmpty() ? rest.residentBytes() : 0));
         // An allocator would keep these pages after the fork, outside every budget.
         var mapping = new AnonymousMapping(size);
         var copies = new EncodedCopies(ContinuationBytes.of(mapping.bytes()), bytesOfACopy, lodger, () -> {

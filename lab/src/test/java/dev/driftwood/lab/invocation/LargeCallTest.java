@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.driftwood.client.InvocationReply;
 import dev.driftwood.lab.cluster.ClusterFixture;
 import dev.driftwood.lab.cluster.ClusterSpec;
+import dev.driftwood.testing.ExpectedToFail;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -45,6 +46,14 @@ class LargeCallTest {
 
         assertThat(reply.errorCode()).as("%s", reply).isEqualTo("memory_limit");
         assertThat(reply.errorMessage()).contains("its node has");
+    }
+
+    @Test
+    @ExpectedToFail(issue = "A fork of very many tasks with a large heap times out", with = "timed_out")
+    void aLargeHeapCanBeForkedIntoTheMostTasks() {
+        InvocationReply reply = invoke("many", "heavy_fork", Map.of("live_state_kib", 230 << 10, "tasks", 256));
+
+        assertThat(reply.errorCode()).isNotEqualTo("timed_out");
     }
 
     private static InvocationReply invoke(String id, String function, Object arguments) {
