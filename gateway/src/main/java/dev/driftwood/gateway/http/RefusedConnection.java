@@ -18,16 +18,13 @@ final class RefusedConnection extends SimpleChannelInboundHandler<Object> {
     /** Unless its client closes it first. Closing with unread input could destroy the answer on its way. */
     private static final Duration LIFE = Duration.ofSeconds(5);
 
-    private final SocketChannel channel;
     private boolean isAnswered;
 
-    private RefusedConnection(SocketChannel channel) {
-        this.channel = channel;
-    }
+    private RefusedConnection() {}
 
     static void refuse(SocketChannel channel) {
         channel.config().setAllowHalfClosure(false);
-        channel.pipeline().addLast(new RefusedConnection(channel));
+        channel.pipeline().addLast(new RefusedConnection());
         var end = channel.eventLoop()
                 .schedule(
                         () -> {
