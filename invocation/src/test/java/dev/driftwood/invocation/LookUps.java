@@ -5,6 +5,7 @@ import dev.driftwood.replication.liveness.ShardCircuitBreaker;
 import dev.driftwood.replication.map.KeyHash;
 import dev.driftwood.replication.map.ShardId;
 import dev.driftwood.store.ObjectCalls;
+import dev.driftwood.store.commit.Commits;
 import dev.driftwood.store.commit.KeyStamp;
 import dev.driftwood.store.commit.KeyState;
 import java.lang.reflect.Proxy;
@@ -16,6 +17,9 @@ import java.util.function.Consumer;
 
 /** A store that has no objects, and may only be asked to look them up. */
 public final class LookUps {
+    /** That of every bucket. */
+    public static final long BUCKET_ID = 7;
+
     private LookUps() {}
 
     public static ShardCircuitBreaker breakerOfOneHealthyShard() {
@@ -57,6 +61,10 @@ public final class LookUps {
     public static ObjectCalls thatFirst(Consumer<Deadline> wait) {
         Class<?>[] calls = {ObjectCalls.class};
         return (ObjectCalls) Proxy.newProxyInstance(LookUps.class.getClassLoader(), calls, (_, method, arguments) -> {
+            if (method.getName().equals("commits")) {
+                return Proxy.newProxyInstance(
+                        LookUps.class.getClassLoader(), new Class<?>[] {Commits.class}, (_, _, _) -> BUCKET_ID);
+            }
             if (!List.of("open", "lookUp").contains(method.getName())) {
                 throw new AssertionError("nothing should " + method.getName());
             }

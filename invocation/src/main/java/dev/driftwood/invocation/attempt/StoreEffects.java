@@ -138,12 +138,16 @@ public final class StoreEffects {
         return found.build();
     }
 
-    /** Looks each of the prefix's keys up afresh, and compares. */
+    /** Looks each of the prefix's keys and buckets up afresh, and compares. */
     public boolean wouldAnswerAlike(Prefix prefix) {
         try {
             return prefix.getFoundList().stream()
-                    .allMatch(seen -> !seen.hasLatest() && lookUp(seen.getKey()).equals(seen.getFirst()));
-        } catch (ShardUnavailable _) {
+                            .allMatch(seen ->
+                                    !seen.hasLatest() && lookUp(seen.getKey()).equals(seen.getFirst()))
+                    && prefix.getBucketIdsMap().entrySet().stream()
+                            .allMatch(bucket ->
+                                    store.commits().bucketId(bucket.getKey(), patience(0)) == bucket.getValue());
+        } catch (ShardUnavailable | StoreException.Unavailable _) {
             return false;
         }
     }

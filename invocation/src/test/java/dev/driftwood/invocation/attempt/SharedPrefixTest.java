@@ -39,6 +39,8 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** No guest code runs here. A test says what the leader came to, and sees who takes that over. */
 @Timeout(60)
@@ -115,6 +117,16 @@ class SharedPrefixTest {
         leader.share(finished(), sharing);
 
         assertThat(follows(attempt())).isFalse();
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {LookUps.BUCKET_ID, LookUps.BUCKET_ID - 1})
+    void aRunIsSharedOnlyWhileItsBucketsAreTheSame(long id) throws Exception {
+        Attempt leader = leader();
+        leader.overlay().reads().noteBucket("out", id);
+        leader.share(finished(), sharing);
+
+        assertThat(follows(attempt())).isEqualTo(id == LookUps.BUCKET_ID);
     }
 
     @Test
