@@ -10,6 +10,7 @@ import dev.driftwood.testing.ExpectedToFail;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -21,7 +22,17 @@ class RestoredImagesTest {
 
     private enum Image {
         OF_THE_DATA,
-        OF_THE_MACHINE
+        OF_THE_MACHINE;
+
+        void beforePowerCut(TestCluster cluster, Node node) {
+            if (this == OF_THE_DATA) {
+                awaitOutsideCounter(cluster, node);
+            }
+        }
+
+        Duration patience() {
+            return this == OF_THE_DATA ? Duration.ofSeconds(15) : TestCluster.PATIENCE;
+        }
     }
 
     @TempDir
@@ -80,7 +91,7 @@ class RestoredImagesTest {
 
             rebootOn(Image.OF_THE_DATA, node);
 
-            assertHidesNothing(node);
+            assertHidesNothing(Image.OF_THE_DATA, node);
         }
     }
 
@@ -97,7 +108,7 @@ class RestoredImagesTest {
 
             for (int i = 0; i < 2; i++) {
                 rebootOn(Image.OF_THE_DATA, node);
-                assertHidesNothing(node);
+                assertHidesNothing(Image.OF_THE_DATA, node);
             }
             cluster.runUntil(node.groups().witnesses()::trustDisk);
             node.save("third");
@@ -122,14 +133,16 @@ class RestoredImagesTest {
             cluster.node(0).start();
             cluster.settle();
             cluster.node(0).save("second");
-            restored.forEach(node -> awaitOutsideCounter(cluster, node));
+            restored.forEach(node -> image.beforePowerCut(cluster, node));
             cluster.cutPower();
 
             for (Node node : restored) {
                 rebootOn(image, node);
             }
 
-            assertHidesNothing(cluster.node(2).start());
+            assertHidesNothing(image, cluster.node(2).start());
+            cluster.node(0).start();
+            cluster.runUntil(() -> restored.stream().allMatch(Node::hasRetired));
         }
     }
 
@@ -143,14 +156,14 @@ class RestoredImagesTest {
             takeImage(node);
             cluster.runUntil(node.start().groups()::isReady);
             leader.save("second");
-            awaitOutsideCounter(cluster, node);
+            image.beforePowerCut(cluster, node);
             cluster.close();
 
             FileTree.delete(leader.folder);
             leader.start();
             rebootOn(image, node);
 
-            assertHidesNothing(cluster.node(2).start());
+            assertHidesNothing(image, cluster.node(2).start());
         }
     }
 
@@ -163,17 +176,19 @@ class RestoredImagesTest {
             cluster.want(first.start(), cluster.startAnother(), cluster.startAnother());
             cluster.settle();
             first.save("second");
-            awaitOutsideCounter(cluster, first);
+            image.beforePowerCut(cluster, first);
             cluster.cutPower();
 
             rebootOn(image, first);
 
-            assertHidesNothing(first);
+            assertHidesNothing(image, first);
+            cluster.node(1).start();
+            assertThat(cluster.node(2).start().items()).contains("second");
         }
     }
 
-    private static void assertHidesNothing(Node node) {
-        assertThat(RebootsTest.answerOf(node, TestCluster.PATIENCE.dividedBy(4)))
+    private static void assertHidesNothing(Image image, Node node) {
+        assertThat(RebootsTest.answerOf(node, image.patience()))
                 .as("what was saved")
                 .matches("|.*second.*");
     }
