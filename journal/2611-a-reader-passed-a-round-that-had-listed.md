@@ -10,6 +10,9 @@ So the client had come before the run. The run then committed an index without t
 **Fix.** The rows of a round that has listed hold their readers until it is decided. It thus takes effect when its last row is staged, which lies between its two listings.
 A reader aborts a round that stays open for 3 s, as a writer does after 1 s. Locking the range in every shard would have made each such commit need them all twice more.
 
+**What stays open.** Two equal listings do not prove that the range was so between them. A key that comes and goes in step with both is missed, which `RepeatedListingsTest` shows.
+A page would have to carry the deletions in its range, as a look-up carries its key's. That has not been tried.
+
 **Test.** `LateChangesTest.aRoundThatHasListedDoesNotCommitAfterAReaderHasMissedIt`.
 
 **Cost.** Readers of those keys wait for the second listing and the decision, or for 3 s if the run's node has died. A run whose listings take longer than that can be aborted by a reader that polls, and then fails without writing.

@@ -6,4 +6,6 @@
 
 **Fix.** The one place that decodes a body drops it, and so does the converter of the commands' JSON.
 
+Afterwards, 370 other ways to save arguments, keys, triggers, presets, policies, CORS and lifecycle rules, a node's settings and its secrets were tried. Each gave the clean result, kept its own text, or was refused.
+
 **Tests.** `JsonTest.aByteOrderMarkIsNoPartOfABody` and `JsonArgumentTest`. **Cost.** None.

@@ -24,6 +24,9 @@ With it `DeadlyFunctionTest` passed. But:
 
 That is worse than the bug, which needs a function that kills nodes, and whose caller could as well take a new id each time.
 
+Two cheaper notes were thought through, and not built. One in the gateway's own folder bounds the kills only by the number of nodes. One in its peers' memory is lost to the very kills that it counts.
+Speed is also not the log's only cost: a send must be proposed within 5 s, so a commit before its run would halve the slowest disk on which calls are accepted.
+
 ## Test
 
 `DeadlyFunctionTest` is expected to fail.
