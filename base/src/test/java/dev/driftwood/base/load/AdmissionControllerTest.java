@@ -2,6 +2,7 @@ package dev.driftwood.base.load;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.driftwood.testing.ExpectedToFail;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.List;
@@ -45,6 +46,20 @@ class AdmissionControllerTest {
             pass(Duration.ofMillis(100));
 
             assertThat(send(THUMBNAILS, THUMBNAIL, 1).getFirst()).isCompletedWithValue(true);
+        }
+    }
+
+    /** The small flow asks for a fifth of the cores, as it does above. */
+    @Test
+    @ExpectedToFail(issue = "A surge on crowded cores makes other calls late", with = "the small flow's call")
+    void norDoesTheLagOfOneThatFillsCrowdedCores() {
+        schedulingDelay = Duration.ofMillis(80);
+        for (int tenth = 0; tenth < 50; tenth++) {
+            var _ = send(AdmissionFlow.ofInvocations("photos/viral"), THUMBNAIL, 100);
+            pass(Duration.ofMillis(100));
+            assertThat(send(THUMBNAILS, THUMBNAIL, 1).getFirst())
+                    .as("the small flow's call")
+                    .isCompletedWithValue(true);
         }
     }
 
