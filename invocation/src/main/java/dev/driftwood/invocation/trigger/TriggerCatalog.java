@@ -53,7 +53,7 @@ public final class TriggerCatalog {
         /** A node that is cut off may have confirmed writes under this, which can only be matched later. */
         record FilterStillNeeded(EventFilter filter) implements PutResult {}
 
-        /** The trigger has run without a walk, and one would act again on all that it has acted on. */
+        /** The trigger has run without a walk of all those names, and one would act again on all that it has acted on. */
         record TooLateForAWalk() implements PutResult {}
 
         /** A job that has the name does something else. */
@@ -122,9 +122,7 @@ public final class TriggerCatalog {
         if (old.isPresent() && !EventFilters.includes(draft.filter(), old.get().filter())) {
             return new PutResult.FilterStillNeeded(old.get().filter());
         }
-        if (old.isPresent()
-                && draft.walk().isPresent()
-                && !old.get().subscription().hasWalk()) {
+        if (old.isPresent() && draft.walk().isPresent() && !walksAllOf(draft.filter(), old.get())) {
             return new PutResult.TooLateForAWalk();
         }
         Optional<String> slot =
@@ -143,6 +141,11 @@ public final class TriggerCatalog {
                         .setIsStarting(draft.walk().equals(OptionalLong.of(0))));
         removeAllBut(slot, name, transaction);
         return new PutResult.Saved(write(transaction, slot.get(), filledIn(subscription, draft)));
+    }
+
+    private static boolean walksAllOf(EventFilter filter, Trigger trigger) {
+        return trigger.subscription().hasWalk()
+                && EventFilters.includesNames(trigger.subscription().getWalk().getFilter(), filter);
     }
 
     private static Subscription filledIn(Subscription.Builder subscription, Draft draft) {

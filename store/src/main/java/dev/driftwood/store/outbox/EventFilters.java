@@ -28,11 +28,16 @@ public final class EventFilters {
 
     /** Whether every change that passes the narrower one passes the wider one too. */
     public static boolean includes(EventFilter wider, EventFilter narrower) {
-        List<String> endings = narrower.getSuffixesCount() == 0 ? List.of("") : narrower.getSuffixesList();
-        return narrower.getPrefix().startsWith(wider.getPrefix())
-                && endings.stream().allMatch(ending -> coversEnding(wider, ending))
+        return includesNames(wider, narrower)
                 && (narrower.getSkipsWrites() || !wider.getSkipsWrites())
                 && (wider.getTakesDeletes() || !narrower.getTakesDeletes());
+    }
+
+    /** The same for the names alone, whatever is done to them. */
+    public static boolean includesNames(EventFilter wider, EventFilter narrower) {
+        List<String> endings = narrower.getSuffixesCount() == 0 ? List.of("") : narrower.getSuffixesList();
+        return narrower.getPrefix().startsWith(wider.getPrefix())
+                && endings.stream().allMatch(ending -> coversEnding(wider, ending));
     }
 
     private static boolean coversEnding(EventFilter filter, String name) {
