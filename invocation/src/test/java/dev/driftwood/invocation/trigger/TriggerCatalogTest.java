@@ -51,13 +51,19 @@ class TriggerCatalogTest {
 
     @Test
     void aTriggerThatIsWidenedCannotCoverTheExistingObjectsThatItAdds() {
-        var first = EventFilter.newBuilder().setPrefix("box/in/").addSuffixes(".jpg").build();
+        var first = EventFilter.newBuilder()
+                .setPrefix("box/in/")
+                .addSuffixes(".jpg")
+                .build();
         var definition = Triggers.draft("box/in/", "{}", "key").definition();
         Function<EventFilter.Builder, PutResult> cover = filter -> triggers.save(
                 "covering", new TriggerCatalog.Draft(filter.build(), definition, OptionalLong.of(0)), _ -> true);
         assertThat(cover.apply(first.toBuilder())).isInstanceOf(PutResult.Saved.class);
 
-        assertThat(Stream.of(first.toBuilder().addSuffixes(".heic"), first.toBuilder().setPrefix("box/")).map(cover))
+        assertThat(Stream.of(
+                                first.toBuilder().addSuffixes(".heic"),
+                                first.toBuilder().setPrefix("box/"))
+                        .map(cover))
                 .containsOnly(new PutResult.TooLateForAWalk());
         assertThat(cover.apply(first.toBuilder().setTakesDeletes(true))).isInstanceOf(PutResult.Saved.class);
     }
