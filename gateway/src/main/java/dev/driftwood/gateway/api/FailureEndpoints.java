@@ -128,7 +128,8 @@ public record FailureEndpoints(
                         notice.getAttempts(),
                         notice.getError(),
                         notice.hasDueMillis()
-                                ? Instant.ofEpochMilli(notice.getDueMillis()).toString()
+                                ? Instant.ofEpochMilli(notice.getShownDueMillis())
+                                        .toString()
                                 : null))
                 .toList();
         return Json.response(200, new FailingNotices(found, Pages.next(page.next()), page.unreachableShards()));

@@ -3,7 +3,7 @@ package dev.driftwood.invocation.notice;
 import dev.driftwood.invocation.wire.Notice;
 import java.time.Duration;
 
-/** When a notice is posted again. It goes by wall clocks, on which only the spacing of the posts depends. */
+/** When a notice is posted again. The wall clock decides nothing, and only tells people when that will be. */
 final class NoticeBackoff {
     static final Duration LONGEST = Duration.ofHours(1);
     private static final Duration SHORTEST = Duration.ofSeconds(1);
@@ -14,24 +14,27 @@ final class NoticeBackoff {
 
     private NoticeBackoff() {}
 
-    static Notice afterFailure(Notice notice, String error, long nowMillis) {
-        long since = notice.getFailingSinceMillis() == 0 ? nowMillis : notice.getFailingSinceMillis();
-        long pause = Math.clamp((nowMillis - since) / FAILING_TIME_OVER_PAUSE, SHORTEST.toMillis(), LONGEST.toMillis());
+    static Notice afterFailure(Notice notice, String error, NoticeClock clock, long wallMillis) {
+        long failingFor = notice.getDueMillis() == NoticeClock.AT_ONCE
+                ? 0
+                : notice.getFailingForMillis() + clock.measuredSince(notice.getFailedMillis());
+        long pause = Math.clamp(failingFor / FAILING_TIME_OVER_PAUSE, SHORTEST.toMillis(), LONGEST.toMillis());
+        long now = clock.millis();
         Notice.Builder failed = notice.toBuilder()
                 .setAttempts(notice.getAttempts() + 1)
-                .setFailingSinceMillis(since)
+                .setFailedMillis(now)
+                .setFailingForMillis(failingFor)
+                .setShownDueMillis(wallMillis + pause)
                 .setError(error);
-        return (nowMillis - since < GIVE_UP_AFTER.toMillis()
-                        ? failed.setDueMillis(nowMillis + pause)
-                        : failed.clearDueMillis())
+        return (failingFor < GIVE_UP_AFTER.toMillis() ? failed.setDueMillis(now + pause) : failed.clearDueMillis())
                 .build();
     }
 
     /** A person has asked for it, so it is due at once and gets another day. */
-    static Notice afresh(Notice notice, long nowMillis) {
+    static Notice afresh(Notice notice, long wallMillis) {
         return notice.toBuilder()
-                .clearFailingSinceMillis()
-                .setDueMillis(nowMillis)
+                .setDueMillis(NoticeClock.AT_ONCE)
+                .setShownDueMillis(wallMillis)
                 .build();
     }
 }

@@ -41,16 +41,20 @@ public final class NoticeMachine implements ReplicatedMachine {
                     .setInvocation(request.getId())
                     .setAccount(request.getAccount())
                     .setUrl(request.getNotify())
-                    .setDueMillis(request.getTimeMillis())
+                    .setDueMillis(NoticeClock.AT_ONCE)
                     .build();
             callers.of(ID).put(NoticeTable.recordKey(notice), ended.toByteString());
             add(callers.of(ID), notice);
         }
     }
 
+    static String serverOf(String url) {
+        return String.join("/", Arrays.copyOf(url.split("[/?]", 4), 3));
+    }
+
     private static long laneOf(Request request) {
         String[] parts = request.getNotify().replaceFirst("\\?.*", "").split("/", 4);
-        String server = String.join("/", Arrays.copyOf(parts, 3));
+        String server = serverOf(request.getNotify());
         long path = parts.length < 4 ? 0 : Math.floorMod(KeyHash.of(parts[3]).value(), LANES_OF_A_SERVER);
         return KeyHash.of(request.getAccount() + " " + server + " " + path).value();
     }
@@ -97,13 +101,14 @@ public final class NoticeMachine implements ReplicatedMachine {
                     .lane(notice.getLane())
                     .orElse(NoticeLane.newBuilder()
                             .setId(notice.getLane())
-                            .setFirstDueMillis(Long.MAX_VALUE)
+                            .setFirstRank(Long.MAX_VALUE)
                             .build());
             save(
                     table,
                     lane.toBuilder()
                             .setCount(lane.getCount() + 1)
-                            .setFirstDueMillis(Math.min(lane.getFirstDueMillis(), notice.getDueMillis())));
+                            .setFailedMillis(Math.max(lane.getFailedMillis(), notice.getFailedMillis()))
+                            .setFirstRank(Math.min(lane.getFirstRank(), NoticeTable.rankOf(notice))));
         }
     }
 
@@ -118,14 +123,13 @@ public final class NoticeMachine implements ReplicatedMachine {
             if (lane.getCount() == 1) {
                 table.delete(NoticeTable.laneKey(lane.getId()));
             } else {
-                long first = lane.getFirstDueMillis();
-                if (first == notice.getDueMillis()) {
-                    first = notices.due(lane.getId(), first, Long.MAX_VALUE)
+                long first = lane.getFirstRank();
+                if (first == NoticeTable.rankOf(notice)) {
+                    first = NoticeTable.rankOf(notices.ranked(lane, first, Long.MAX_VALUE)
                             .findFirst()
-                            .orElseThrow()
-                            .getDueMillis();
+                            .orElseThrow());
                 }
-                save(table, lane.toBuilder().setCount(lane.getCount() - 1).setFirstDueMillis(first));
+                save(table, lane.toBuilder().setCount(lane.getCount() - 1).setFirstRank(first));
             }
         }
     }

@@ -54,6 +54,7 @@ public final class NoticeService implements AutoCloseable {
                 counting(sender, metrics),
                 groups,
                 clock,
+                timer,
                 patience,
                 task -> Thread.startVirtualThread(() -> {
                     task.run();

@@ -21,12 +21,21 @@ import java.util.stream.StreamSupport;
  *
  * <pre>
  *   'l' | lane:8                     NoticeLane
- *   'w' | lane:8 | due:8 | seed:8    Notice, until it is delivered or given up
+ *   'w' | lane:8 | rank:8 | seed:8   Notice, until it is delivered or given up
  *   'f' | ...                        the {@link FailureIndex} of those whose last post failed
  *   'r' | time:8 | seed:8            Entry, which is posted
  * </pre>
  */
 record NoticeTable(TableView view) {
+    /** Notices that are due at once are ranked by when their invocations were sent, and the others follow from here on. */
+    private static final long FIRST_PAUSED_RANK = 1L << 62;
+
+    static long rankOf(Notice notice) {
+        return notice.getDueMillis() == NoticeClock.AT_ONCE
+                ? notice.getPosition().getTimeMillis()
+                : FIRST_PAUSED_RANK + notice.getDueMillis();
+    }
+
     /** At most so many lanes, from the one that follows this id in the order of their keys, or else from the first. */
     List<NoticeLane> lanes(OptionalLong after, int limit) {
         ByteString from = after.isPresent() ? TableView.endOf(laneKey(after.getAsLong())) : key('l');
@@ -39,11 +48,24 @@ record NoticeTable(TableView view) {
         return view.get(laneKey(id)).map(row -> LedgerTable.parse(NoticeLane.parser(), row));
     }
 
-    /** Those that are due from the first time and before the second, in order. They are read as the stream asks for them. */
-    Stream<Notice> due(long lane, long fromMillis, long beforeMillis) {
-        return fromMillis >= beforeMillis
+    Stream<Notice> dueAtOnce(NoticeLane lane) {
+        return ranked(lane, 0, FIRST_PAUSED_RANK);
+    }
+
+    Stream<Notice> paused(NoticeLane lane) {
+        return ranked(lane, FIRST_PAUSED_RANK, Long.MAX_VALUE);
+    }
+
+    Stream<Notice> dueAgain(NoticeLane lane, long nowMillis) {
+        return ranked(lane, FIRST_PAUSED_RANK, FIRST_PAUSED_RANK + nowMillis + 1);
+    }
+
+    /** Those from the first rank and before the second, in order. They are read as the stream asks for them. */
+    Stream<Notice> ranked(NoticeLane lane, long from, long before) {
+        long first = Math.max(from, lane.getFirstRank());
+        return first >= before
                 ? Stream.empty()
-                : scan(key('w', lane, fromMillis), key('w', lane, beforeMillis), Notice.parser());
+                : scan(key('w', lane.getId(), first), key('w', lane.getId(), before), Notice.parser());
     }
 
     Optional<Entry> recordOf(Notice notice) {
@@ -60,11 +82,7 @@ record NoticeTable(TableView view) {
     }
 
     static ByteString waitingKey(Notice notice) {
-        return key(
-                'w',
-                notice.getLane(),
-                notice.getDueMillis(),
-                notice.getPosition().getSeed());
+        return key('w', notice.getLane(), rankOf(notice), notice.getPosition().getSeed());
     }
 
     static ByteString recordKey(Notice notice) {

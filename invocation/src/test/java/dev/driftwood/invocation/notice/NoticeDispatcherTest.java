@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Empty;
 import dev.driftwood.base.Deadline;
+import dev.driftwood.base.VirtualClock;
 import dev.driftwood.invocation.failure.FailureIndex;
 import dev.driftwood.invocation.home.LedgerTable;
 import dev.driftwood.invocation.trigger.SimulatedShards;
@@ -30,6 +31,8 @@ import java.util.List;
 import java.util.Queue;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The real machines and the dispatcher, in virtual time. */
 class NoticeDispatcherTest {
@@ -40,6 +43,9 @@ class NoticeDispatcherTest {
     private final List<String> taken = new ArrayList<>();
     private final List<Instant> refusedAt = new ArrayList<>();
     private Instant now = Instant.parse("2027-01-01T00:00:00Z");
+    private final VirtualClock timer = new VirtualClock(0);
+    private Duration leadersError = Duration.ZERO;
+    private String account = "";
     private boolean isDown;
     private boolean losesCommands;
 
@@ -62,8 +68,77 @@ class NoticeDispatcherTest {
         }
     };
 
-    private final NoticeDispatcher dispatcher =
-            new NoticeDispatcher(this::receive, groups, () -> now, () -> Deadline.after(Duration.ZERO), tasks::add);
+    private NoticeDispatcher dispatcher = newLeader();
+
+    @Test
+    void aGatewayWhoseClockIsAheadHoldsNoNoticeBack() {
+        leadersError = Duration.ofHours(-1);
+        end(1, "http://app/hook");
+
+        runFor(Duration.ofSeconds(1), Duration.ofSeconds(1));
+
+        assertThat(taken).hasSize(1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {-48, 1, 48})
+    void aJumpOfTheLeadersClockNeitherDelaysANoticeNorGivesItUp(int hours) {
+        isDown = true;
+        end(1, "http://app/hook");
+        for (int error : List.of(0, hours, 0)) {
+            leadersError = Duration.ofHours(error);
+            refusedAt.clear();
+            runFor(Duration.ofSeconds(10), Duration.ofSeconds(1));
+            assertThat(refusedAt).isNotEmpty();
+        }
+        isDown = false;
+
+        runFor(Duration.ofSeconds(10), Duration.ofSeconds(1));
+
+        assertThat(taken).hasSize(1);
+    }
+
+    @Test
+    void newLeadersNeitherDelayANoticeNorShortenItsDay() {
+        isDown = true;
+        end(1, "http://app/hook");
+        runFor(Duration.ofHours(5), Duration.ofSeconds(20));
+
+        for (int leader = 0; leader < 100; leader++) {
+            dispatcher = newLeader();
+            leadersError = Duration.ofHours(leader);
+            refusedAt.clear();
+            runFor(Duration.ofSeconds(5), Duration.ofSeconds(1));
+            assertThat(refusedAt).hasSize(1);
+        }
+
+        assertThat(listed()).singleElement().matches(Notice::hasDueMillis);
+    }
+
+    @Test
+    void aBacklogOfNewNoticesHoldsNoRepeatBack() {
+        isDown = true;
+        end(100, "http://app/hook");
+
+        runFor(Duration.ofSeconds(10), Duration.ofSeconds(1));
+
+        assertThat(listed()).hasSizeGreaterThan(2).anyMatch(notice -> notice.getAttempts() > 1);
+    }
+
+    @Test
+    void aHangingServerLeavesRoomForAnotherHoweverManyKeysPostToIt() {
+        for (int key = 0; key < 300; key++) {
+            account = "key" + key;
+            end(1, "http://silent/" + account + "/");
+        }
+        IntStream.range(0, 10).forEach(_ -> dispatcher.dispatch(List.copyOf(shards.all())));
+        tasks.clear();
+        List<String> others = end(3, "http://other/hook");
+
+        runFor(Duration.ofSeconds(5), Duration.ofMillis(100));
+
+        assertThat(taken).containsAll(others);
+    }
 
     @Test
     void aServerThatBeginsToHangLeavesRoomForAnother() {
@@ -163,6 +238,16 @@ class NoticeDispatcherTest {
         assertThat(taken).hasSize(1);
     }
 
+    private NoticeDispatcher newLeader() {
+        return new NoticeDispatcher(
+                this::receive,
+                groups,
+                () -> now.plus(leadersError),
+                timer,
+                () -> Deadline.after(Duration.ZERO),
+                tasks::add);
+    }
+
     private void receive(Notice notice, Entry record) throws IOException {
         if (isDown) {
             refusedAt.add(now);
@@ -179,6 +264,7 @@ class NoticeDispatcherTest {
             command.getAcceptBuilder()
                     .getRequestBuilder()
                     .setId(id)
+                    .setAccount(account)
                     .setArguments("{}")
                     .setSeed(KeyHash.of(id).value())
                     .setTimeMillis(now.toEpochMilli())
@@ -195,6 +281,7 @@ class NoticeDispatcherTest {
             while (!tasks.isEmpty()) {
                 tasks.remove().run();
             }
+            timer.sleep(step);
         }
     }
 
