@@ -13,6 +13,7 @@ import dev.driftwood.store.wire.ShardsLeft;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.UnaryOperator;
 
 /**
  * Small named values that belong to a bucket. They are kept in the bucket's own entry of
@@ -52,12 +53,16 @@ public record BucketSettings(Catalog catalog) {
 
     /** Sets or removes a value, and returns once no node would use the old one. Returns false if there is no such bucket. */
     public boolean set(String bucket, String name, Optional<ByteString> value, Deadline deadline) {
+        return update(bucket, name, _ -> value, deadline);
+    }
+
+    private boolean update(String bucket, String name, UnaryOperator<Optional<ByteString>> change, Deadline deadline) {
         boolean exists = catalog.change(deadline, transaction -> {
             Optional<CatalogSection.Entry<BucketRecord>> entry =
                     transaction.get(BucketEntries.BUCKETS, bucket).filter(BucketEntries::isLive);
             entry.ifPresent(found -> {
                 BucketRecord.Builder record = found.value().toBuilder().removeSettings(name);
-                value.ifPresent(bytes -> record.putSettings(name, bytes));
+                change.apply(valueIn(entry, name)).ifPresent(bytes -> record.putSettings(name, bytes));
                 transaction.put(BucketEntries.BUCKETS, bucket, record.build());
             });
             return entry.isPresent();
@@ -69,14 +74,19 @@ public record BucketSettings(Catalog catalog) {
     }
 
     /** Like {@link #set}, but it returns only once every shard refuses the writes that were sent under the old value. */
-    boolean setAndFence(String bucket, String name, Optional<ByteString> value, ShardClient shards, Deadline deadline) {
+    boolean setAndFence(
+            String bucket,
+            String name,
+            UnaryOperator<Optional<ByteString>> change,
+            ShardClient shards,
+            Deadline deadline) {
         Optional<CatalogSection.Entry<BucketRecord>> entry = catalog.change(
                 deadline,
                 transaction -> transaction
                         .get(BucketEntries.BUCKETS, bucket)
                         .filter(found -> unfencedIn(found).isPresent() && !transaction.predatesRevival(found)));
-        if (entry.isEmpty() || !valueIn(entry, name).equals(value)) {
-            if (!set(bucket, name, value, deadline)) {
+        if (entry.isEmpty() || !valueIn(entry, name).equals(change.apply(valueIn(entry, name)))) {
+            if (!update(bucket, name, change, deadline)) {
                 return false;
             }
             try {

@@ -22,6 +22,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.function.UnaryOperator;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 
@@ -50,9 +51,20 @@ public final class BucketVersioning {
 
     /** Returns false if there is no such bucket, and otherwise once every write obeys it. Versioning can be suspended, but not ended. */
     public boolean set(String bucket, boolean isEnabled, Deadline deadline) {
-        String state = (isEnabled ? Versioning.ENABLED : Versioning.SUSPENDED).name();
-        return new BucketSettings(catalog)
-                .setAndFence(bucket, SETTING, Optional.of(ByteString.copyFromUtf8(state)), shards, deadline);
+        return change(bucket, _ -> encode(isEnabled ? Versioning.ENABLED : Versioning.SUSPENDED), deadline);
+    }
+
+    /** Like {@link #set}, but versioning that has been suspended stays so. */
+    public boolean enableIfNeverSet(String bucket, Deadline deadline) {
+        return change(bucket, present -> present.or(() -> encode(Versioning.ENABLED)), deadline);
+    }
+
+    private boolean change(String bucket, UnaryOperator<Optional<ByteString>> change, Deadline deadline) {
+        return new BucketSettings(catalog).setAndFence(bucket, SETTING, change, shards, deadline);
+    }
+
+    private static Optional<ByteString> encode(Versioning state) {
+        return Optional.of(ByteString.copyFromUtf8(state.name()));
     }
 
     public Versioning get(String bucket, Deadline deadline) {

@@ -225,8 +225,10 @@ public record CatalogBackupEndpoints(ObjectStore store, FunctionBackups function
         }
         Versioning versioning = BucketVersioning.of(saved);
         if (versioning != Versioning.UNVERSIONED) {
-            var _ = store.versioning()
-                    .set(name, isBeginning || versioning == Versioning.ENABLED, Api.transferDeadline());
+            // Another run may have finished the bucket meanwhile.
+            var _ = isBeginning
+                    ? store.versioning().enableIfNeverSet(name, Api.transferDeadline())
+                    : store.versioning().set(name, versioning == Versioning.ENABLED, Api.transferDeadline());
         }
         if (!isBeginning) {
             var _ = settings.set(name, HAS_ITS_OBJECTS, source, Api.transferDeadline());

@@ -184,7 +184,7 @@ public record ObjectBackupEndpoints(ObjectStore store) {
             // Versioning may have been enabled after the backup had read the bucket's settings.
             if ((wanted.version().versionId() != 0 || wanted.version().isDeleteMarker())
                     && store.versioning().get(name.bucket(), Api.deadline()) == Versioning.UNVERSIONED) {
-                var _ = store.versioning().set(name.bucket(), true, Api.deadline());
+                var _ = store.versioning().enableIfNeverSet(name.bucket(), Api.deadline());
             }
             Optional<Condition.Unchanged> unchanged = store.following(name, wanted.follows(), Api.deadline());
             // In this order, a send that its client gave up on cannot follow anything that was written after the
