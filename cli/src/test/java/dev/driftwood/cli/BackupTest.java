@@ -32,6 +32,7 @@ import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.BiPredicate;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -354,37 +355,9 @@ class BackupTest {
         source.delete("kept/w/deleted").orThrow();
         source.put("kept/w/later", "new").orThrow();
         Map<String, Supplier<Response>> withheld = new ConcurrentHashMap<>();
-        HttpServer proxy = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
-        proxy.createContext("/", exchange -> {
-            String method = exchange.getRequestMethod();
-            String path = exchange.getRequestURI().toString();
-            String[] headers = exchange.getRequestHeaders().entrySet().stream()
-                    .filter(header -> header.getKey().startsWith("X-"))
-                    .flatMap(header ->
-                            Stream.of(header.getKey(), header.getValue().getFirst()))
-                    .toArray(String[]::new);
-            Supplier<Response> send = () -> source.send(method, path, headers);
-            if (!method.equals("GET") && withheld.putIfAbsent(path, send) == null) {
-                exchange.sendResponseHeaders(504, -1);
-            } else {
-                Response reply = send.get();
-                exchange.sendResponseHeaders(reply.status(), reply.body().length == 0 ? -1 : reply.body().length);
-                if (reply.body().length > 0) {
-                    exchange.getResponseBody().write(reply.body());
-                }
-            }
-            exchange.close();
-        });
-        proxy.start();
-        try {
-            String url = "http://127.0.0.1:" + proxy.getAddress().getPort();
-            assertThat(OLD.run(
-                            Terminal.command("undelete", "kept/w/", "--at", before, "--url", url),
-                            Map.of("DRIFTWOOD_TOKEN", OLD.cluster().token())))
-                    .matches(result -> result.out().contains("2 restored, 1 hidden"));
-        } finally {
-            proxy.stop(0);
-        }
+        assertThat(undeleteThroughAProxy("kept/w/", before, (path, send) -> withheld.putIfAbsent(path, send) == null)
+                        .out())
+                .contains("2 restored, 1 hidden");
         source.put("kept/w/changed", "new").orThrow();
         source.delete("kept/w/deleted").orThrow();
         source.put("kept/w/later", "new").orThrow();
@@ -419,15 +392,8 @@ class BackupTest {
         byte[] module = Folders.readBytes(Checkout.root().resolve("build/functions/append.wasm"));
         source.send("PUT", "/v1/functions/narrow?write=plain/logs/", BodyPublishers.ofByteArray(module))
                 .orThrow();
-        JsonNode saved = source.send("GET", "/v1/backup/catalog")
-                .json()
-                .path("entries")
-                .valueStream()
-                .filter(entry -> entry.path("name").asText().equals("narrow"))
-                .findAny()
-                .orElseThrow();
         String withoutCode =
-                Json.compact(((ObjectNode) saved).put("name", "restored").put("module", ""));
+                Json.compact(catalogEntry("narrow").put("name", "restored").put("module", ""));
         source.send("POST", "/v1/backup/catalog?backup=any", BodyPublishers.ofString(withoutCode))
                 .orThrow();
         assertThat(source.send("GET", "/v1/functions/restored").status()).isEqualTo(404);
@@ -478,6 +444,86 @@ class BackupTest {
         var _ = backUp("--keep", "2");
 
         OLD.succeeds("restore", "--verify", "--backup", sound, "--from", FOLDER.toString());
+    }
+
+    @Test
+    @Order(20)
+    void undeleteSucceedsThoughAnotherRunIsAlwaysAStepAhead() throws IOException {
+        source.put("kept/t/changed", "old").orThrow();
+        source.put("kept/t/deleted", "old").orThrow();
+        Instant then = Instant.now();
+        await().until(() -> Instant.now().isAfter(then.plusMillis(1)));
+        source.put("kept/t/changed", "new").orThrow();
+        source.delete("kept/t/deleted").orThrow();
+        source.put("kept/t/later", "new").orThrow();
+
+        assertThat(undeleteThroughAProxy(
+                                "kept/t/",
+                                then.toString(),
+                                (_, send) -> !send.get().ok())
+                        .out())
+                .contains("2 restored, 1 hidden");
+    }
+
+    @Test
+    @Order(21)
+    void aRestoreThatBeginsLateLeavesAFinishedBucketSuspended() {
+        source.createBucket("resting").orThrow();
+        set("resting?versioning", VERSIONING.formatted("Suspended"));
+        String entry = Json.compact(catalogEntry("resting").put("name", "still-resting"));
+
+        for (String step : List.of("&begin", "", "&begin")) {
+            Retrying.untilOk(
+                    Duration.ofMinutes(2),
+                    () -> source.send("POST", "/v1/backup/catalog?backup=any" + step, BodyPublishers.ofString(entry)));
+        }
+
+        assertThat(source.send("GET", "/still-resting?versioning").text()).contains("Suspended");
+    }
+
+    private static ObjectNode catalogEntry(String name) {
+        return (ObjectNode) source.send("GET", "/v1/backup/catalog")
+                .json()
+                .path("entries")
+                .valueStream()
+                .filter(entry -> entry.path("name").asText().equals(name))
+                .findAny()
+                .orElseThrow();
+    }
+
+    /** @param withholds is given each write's path and a way to send it, and says whether the proxy answers 504 in its place */
+    private static Terminal.Result undeleteThroughAProxy(
+            String prefix, String at, BiPredicate<String, Supplier<Response>> withholds) throws IOException {
+        HttpServer proxy = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+        proxy.createContext("/", exchange -> {
+            String method = exchange.getRequestMethod();
+            String path = exchange.getRequestURI().toString();
+            String[] headers = exchange.getRequestHeaders().entrySet().stream()
+                    .filter(header -> header.getKey().startsWith("X-"))
+                    .flatMap(header ->
+                            Stream.of(header.getKey(), header.getValue().getFirst()))
+                    .toArray(String[]::new);
+            Supplier<Response> send = () -> source.send(method, path, headers);
+            if (!method.equals("GET") && withholds.test(path, send)) {
+                exchange.sendResponseHeaders(504, -1);
+            } else {
+                Response reply = send.get();
+                exchange.sendResponseHeaders(reply.status(), reply.body().length == 0 ? -1 : reply.body().length);
+                if (reply.body().length > 0) {
+                    exchange.getResponseBody().write(reply.body());
+                }
+            }
+            exchange.close();
+        });
+        proxy.start();
+        try {
+            String url = "http://127.0.0.1:" + proxy.getAddress().getPort();
+            return OLD.run(
+                    Terminal.command("undelete", prefix, "--at", at, "--url", url),
+                    Map.of("DRIFTWOOD_TOKEN", OLD.cluster().token()));
+        } finally {
+            proxy.stop(0);
+        }
     }
 
     private static List<JsonNode> firstPageOf(String bucketAndQuery) {

@@ -28,6 +28,7 @@ import picocli.CommandLine.Parameters;
         footer = {"", "Example:", "  ./driftwood undelete photos/2027/ --at 2027-01-31T09:30:00Z --dry-run"})
 public final class UndeleteCommand implements Runnable {
     private static final String IF_VERSION = "X-Driftwood-If-Version";
+    private static final int NOT_FOUND = 404;
     private static final int PRECONDITION_FAILED = 412;
 
     @Parameters(paramLabel = "BUCKET/PREFIX")
@@ -122,14 +123,15 @@ public final class UndeleteCommand implements Runnable {
         }
         if (!isDryRun) {
             Response reply = nodes.send(node -> replace(node, bucket, now, then));
-            if (reply.status() == PRECONDITION_FAILED) {
-                // An earlier send has applied, or another client has written.
-                List<Version> since = nodes.versionsOf(bucket, now.key());
-                if (!since.isEmpty()) {
-                    var _ = putBack(nodes, bucket, since, millis);
-                }
-            } else {
+            // An earlier send may have applied, or another client may have written.
+            // A condition on a key that is now hidden gives 404, as does a source that is gone.
+            List<Version> since = reply.status() == PRECONDITION_FAILED || reply.status() == NOT_FOUND
+                    ? nodes.versionsOf(bucket, now.key())
+                    : newestFirst;
+            if (reply.status() != PRECONDITION_FAILED && since.equals(newestFirst)) {
                 Replies.require(reply);
+            } else if (!since.isEmpty() && putBack(nodes, bucket, since, millis) == Change.UNKNOWN) {
+                return Change.UNKNOWN;
             }
         }
         return then.isPresent() ? Change.RESTORED : Change.HIDDEN;
