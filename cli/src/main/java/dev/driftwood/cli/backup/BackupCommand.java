@@ -3,8 +3,6 @@ package dev.driftwood.cli.backup;
 import dev.driftwood.cli.Output;
 import dev.driftwood.cli.client.Connection;
 import dev.driftwood.tooling.CommandException;
-import java.io.IOException;
-import java.util.ArrayList;
 import java.util.Optional;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -68,31 +66,15 @@ public final class BackupCommand implements Runnable {
                     (own.isPresent() ? "This part, which is no backup yet," : "The backup " + result.backup()) + " has "
                             + Progress.amount(result.versions(), result.bytes()) + ". It copied "
                             + Progress.amount(result.copiedVersions(), result.copiedBytes()) + ".");
-            if (keep < Integer.MAX_VALUE) {
-                prune(backups);
+            if (!result.unreadable().isEmpty()) {
+                throw new CommandException(
+                        "the cluster cannot read the following. The backup has all else, and no older one was removed:\n  "
+                                + String.join("\n  ", result.unreadable())
+                                + "\nIf they are lost, delete those versions and deploy those functions again.");
+            }
+            if (keep < Integer.MAX_VALUE && !backups.prune(result.backup(), keep)) {
+                System.err.println("driftwood: no backup was removed, since another to the same place has begun");
             }
         });
-    }
-
-    private void prune(Backups backups) throws IOException {
-        var kept = new ArrayList<Backups.Manifest>();
-        var unwanted = new ArrayList<String>();
-        for (String name : backups.names().reversed()) {
-            if (kept.size() == keep || backups.manifestFileOf(name).isEmpty()) {
-                unwanted.add(name);
-            } else {
-                // A damaged one does not count, and stays until enough sound ones are newer.
-                backups.soundManifestFileOf(name)
-                        .map(backups::read)
-                        .filter(backups::hasSoundListsAndModules)
-                        .ifPresent(kept::add);
-            }
-        }
-        for (String name : unwanted) {
-            backups.remove(name, kept);
-        }
-        for (String draft : backups.storage().list(Backups.DRAFTS)) {
-            backups.storage().delete(Backups.DRAFTS + "/" + draft);
-        }
     }
 }

@@ -1,27 +1,19 @@
 package dev.driftwood.cli.backup;
 
 import dev.driftwood.base.Deadline;
-import dev.driftwood.cli.client.Replies;
 import dev.driftwood.client.NodeClient;
-import dev.driftwood.client.Response;
 import dev.driftwood.tooling.CommandException;
 import dev.driftwood.tooling.Json;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.net.http.HttpRequest.BodyPublishers;
-import java.net.http.HttpResponse.BodyHandler;
-import java.net.http.HttpResponse.BodySubscribers;
-import java.nio.file.Files;
-import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.UnaryOperator;
 
 /**
  * Makes one backup. It lists everything afresh, and copies what neither the last complete backup nor an unfinished one since has.
@@ -39,14 +31,24 @@ final class BackupRun {
             long bytes,
             long copiedVersions,
             long copiedBytes,
-            List<String> functionsWithoutModule) {}
+            List<String> functionsWithoutModule,
+            List<String> unreadable) {}
 
     record Catalog(long cluster, List<Backups.CatalogEntry> entries) {}
 
-    private record Outcome(Version version, Optional<SavedVersion> saved) {}
+    private record Outcome(Version version, Optional<SavedVersion> saved, boolean isUnreadable) {
+        Outcome(Version version, Optional<SavedVersion> saved) {
+            this(version, saved, false);
+        }
+
+        boolean isGone() {
+            return saved.isEmpty() && !isUnreadable;
+        }
+    }
 
     private final Nodes nodes;
     private final Backups backups;
+    private final Downloads downloads;
     private final Optional<Part> part;
     private final Instant began = Instant.now();
     private final String name;
@@ -56,44 +58,49 @@ final class BackupRun {
     private final List<SavedVersion> unlisted = new ArrayList<>();
     private final AtomicLong copiedVersions = new AtomicLong();
     private final AtomicLong copiedBytes = new AtomicLong();
+    private final List<String> unreadable = new ArrayList<>();
     private Deadline nextList = Deadline.after(LIST_INTERVAL);
 
     BackupRun(Nodes nodes, Backups backups, Optional<Part> part) throws IOException {
         this.part = part;
         this.nodes = nodes;
         this.backups = backups;
-        this.source = Json.parse(
-                Replies.require(nodes.send(node -> node.send("GET", "/v1/backup/catalog")))
-                        .text(),
-                Catalog.class);
+        this.downloads = new Downloads(nodes, backups.storage());
+        this.source = downloads.readCatalog();
         this.name = backups.nextName(began, part.orElse(new Part(1, 1)));
+        requireOwnPlace();
+        // From here on, no other run prunes what this one may rely on.
+        writeList();
         for (String backup : backups.names().reversed()) {
             earlier.add(new VersionCursor(backups.readableVersionsOf(backup)));
-            Optional<SavedFile> manifest = backups.soundManifestFileOf(backup);
-            // Otherwise the empty successor of a lost cluster would push that one's backups out.
-            if (manifest.isPresent() && backups.read(manifest.get()).cluster() != source.cluster()) {
-                throw new CommandException(
-                        "this place has the backups of another cluster. Choose a new folder or prefix");
-            }
-            if (manifest.isPresent()) {
+            if (backups.soundManifestFileOf(backup)
+                    .map(backups::read)
+                    .filter(manifest -> manifest.unreadable().isEmpty())
+                    .isPresent()) {
                 break;
             }
         }
     }
 
-    Result run() throws IOException {
-        List<Backups.CatalogEntry> catalog = source.entries();
-        var modules = new TreeMap<String, SavedFile>();
-        for (Backups.CatalogEntry function : catalog) {
-            if (!function.module().isEmpty() && !modules.containsKey(function.module())) {
-                modules.put(
-                        function.module(),
-                        download(
-                                        "/v1/backup/modules/" + function.module(),
-                                        0,
-                                        hash -> Backups.fileIn(name, "module-" + hash))
-                                .orElseThrow());
+    /** Otherwise the empty successor of a lost cluster would push that one's backups out. */
+    private void requireOwnPlace() throws IOException {
+        for (String backup : backups.names().reversed()) {
+            Optional<SavedFile> manifest = backups.soundManifestFileOf(backup);
+            if (manifest.isPresent()) {
+                if (backups.read(manifest.get()).cluster() != source.cluster()) {
+                    throw new CommandException(
+                            "this place has the backups of another cluster. Choose a new folder or prefix");
+                }
+                return;
             }
+        }
+    }
+
+    Result run() throws IOException {
+        var catalog = new ArrayList<Backups.CatalogEntry>();
+        var modules = new TreeMap<String, SavedFile>();
+        for (Backups.CatalogEntry entry : source.entries()) {
+            catalog.add(saveModule(entry, modules));
         }
         try (var progress = new Progress("backed up", " so far")) {
             catalog.stream()
@@ -114,7 +121,8 @@ final class BackupRun {
                                 progress.bytes(),
                                 catalog,
                                 modules,
-                                lists));
+                                lists,
+                                unreadable));
             }
             return new Result(
                     name,
@@ -122,10 +130,33 @@ final class BackupRun {
                     progress.bytes(),
                     copiedVersions.get(),
                     copiedBytes.get(),
-                    catalog.stream()
+                    source.entries().stream()
                             .filter(Backups.CatalogEntry::lacksItsModule)
                             .map(Backups.CatalogEntry::name)
-                            .toList());
+                            .toList(),
+                    unreadable);
+        }
+    }
+
+    /** Returns the entry as the backup has it. */
+    private Backups.CatalogEntry saveModule(Backups.CatalogEntry entry, Map<String, SavedFile> modules)
+            throws IOException {
+        if (entry.module().isEmpty() || modules.containsKey(entry.module())) {
+            return entry;
+        }
+        try {
+            modules.put(
+                    entry.module(),
+                    downloads
+                            .download(
+                                    "/v1/backup/modules/" + entry.module(),
+                                    0,
+                                    hash -> Backups.fileIn(name, "module-" + hash))
+                            .orElseThrow());
+            return entry;
+        } catch (Downloads.Unreadable _) {
+            unreadable.add("the code of " + entry.name());
+            return new Backups.CatalogEntry(entry.section(), entry.name(), entry.value(), "");
         }
     }
 
@@ -140,15 +171,21 @@ final class BackupRun {
                 .forEachOrdered(outcomes -> {
                     String key = outcomes.getFirst().version().key();
                     List<Outcome> last = outcomes;
-                    while (last.stream().anyMatch(outcome -> outcome.saved().isEmpty())) {
+                    while (last.stream().anyMatch(Outcome::isGone)) {
                         last = nodes.versionsOf(bucket, key).stream()
                                 .map(version -> save(new SavedVersion(bucket, version, List.of())))
                                 .toList();
                     }
-                    last.forEach(outcome -> {
-                        unlisted.add(outcome.saved().orElseThrow());
-                        progress.add(outcome.version());
-                    });
+                    for (Outcome outcome : last) {
+                        if (outcome.isUnreadable()) {
+                            long id = outcome.version().versionId();
+                            unreadable.add("the version " + (id == 0 ? "null" : id) + " of "
+                                    + Json.compact(bucket + "/" + key));
+                        } else {
+                            unlisted.add(outcome.saved().orElseThrow());
+                            progress.add(outcome.version());
+                        }
+                    }
                     if (unlisted.size() >= LIST_VERSIONS || nextList.hasPassed()) {
                         writeList();
                     }
@@ -177,33 +214,13 @@ final class BackupRun {
                     + "&size=" + version.size();
             return new Outcome(
                     version,
-                    download(target, version.size(), _ -> listed.contentName())
+                    downloads
+                            .download(target, version.size(), _ -> listed.contentName())
                             .map(file -> new SavedVersion(listed.bucket(), version, List.of(file))));
+        } catch (Downloads.Unreadable _) {
+            return new Outcome(version, Optional.empty(), true);
         } catch (IOException e) {
             throw new UncheckedIOException(e);
-        }
-    }
-
-    /** Nothing if the version is no longer kept. */
-    private Optional<SavedFile> download(String target, long bytes, UnaryOperator<String> nameForHash)
-            throws IOException {
-        Path draft = backups.storage().newDraft();
-        try {
-            BodyHandler<byte[]> toDraft = reply -> reply.statusCode() == 200
-                    ? BodySubscribers.mapping(
-                            BodySubscribers.ofFile(
-                                    draft, StandardOpenOption.WRITE, StandardOpenOption.TRUNCATE_EXISTING),
-                            _ -> new byte[0])
-                    : BodySubscribers.ofByteArray();
-            Response response = nodes.send(
-                    node -> Nodes.forBytes(node, bytes).send("GET", target, BodyPublishers.noBody(), toDraft));
-            if (Nodes.hasError(response, "no_such_version")) {
-                return Optional.empty();
-            }
-            Replies.require(response);
-            return Optional.of(SavedFile.publish(backups.storage(), draft, nameForHash));
-        } finally {
-            Files.deleteIfExists(draft);
         }
     }
 

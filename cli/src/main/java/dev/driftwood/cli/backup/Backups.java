@@ -1,5 +1,7 @@
 package dev.driftwood.cli.backup;
 
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
 import dev.driftwood.tooling.CommandException;
 import dev.driftwood.tooling.Json;
 import java.io.IOException;
@@ -50,6 +52,7 @@ record Backups(Storage storage) {
         }
     }
 
+    /** @param unreadable names, for people, each version and module that it lacks because the cluster could not read it */
     record Manifest(
             int format,
             long cluster,
@@ -59,7 +62,8 @@ record Backups(Storage storage) {
             long bytes,
             List<CatalogEntry> catalog,
             Map<String, SavedFile> modules,
-            List<SavedFile> lists) {}
+            List<SavedFile> lists,
+            @JsonSetter(nulls = Nulls.AS_EMPTY) List<String> unreadable) {}
 
     /** The oldest first, whether or not they are complete. */
     List<String> names() throws IOException {
@@ -144,6 +148,45 @@ record Backups(Storage storage) {
 
     static String fileIn(String backup, String name) {
         return FOLDER + "/" + backup + "/" + name;
+    }
+
+    /**
+     * Removes all but so many whole backups, the newest of which the caller has just completed.
+     *
+     * <p><b>Why no other run loses by it.</b> Each writes a list before it looks for content. One with an earlier name can no longer complete.
+     * One with a later name is either seen here, or finds this backup complete and relies on no older one.
+     *
+     * @return false if a later backup has begun, and nothing was removed
+     */
+    boolean prune(String own, int keep) throws IOException {
+        List<String> drafts = storage.list(DRAFTS);
+        List<String> names = names();
+        if (!names.getLast().equals(own)) {
+            return false;
+        }
+        var kept = new ArrayList<Manifest>();
+        var unwanted = new ArrayList<String>();
+        for (String name : names.reversed()) {
+            long whole = kept.stream()
+                    .filter(manifest -> manifest.unreadable().isEmpty())
+                    .count();
+            if (whole == keep || manifestFileOf(name).isEmpty()) {
+                unwanted.add(name);
+            } else {
+                // One that is damaged or lacks something does not count, and stays until enough whole ones are newer.
+                soundManifestFileOf(name)
+                        .map(this::read)
+                        .filter(this::hasSoundListsAndModules)
+                        .ifPresent(kept::add);
+            }
+        }
+        for (String name : unwanted) {
+            remove(name, kept);
+        }
+        for (String draft : drafts) {
+            storage.delete(DRAFTS + "/" + draft);
+        }
+        return true;
     }
 
     /**

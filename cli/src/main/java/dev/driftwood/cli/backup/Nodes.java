@@ -1,6 +1,7 @@
 package dev.driftwood.cli.backup;
 
 import dev.driftwood.base.Deadline;
+import dev.driftwood.base.MonotonicClock;
 import dev.driftwood.cli.client.Connection;
 import dev.driftwood.cli.client.Replies;
 import dev.driftwood.client.NoReplyException;
@@ -22,21 +23,31 @@ import java.util.stream.Stream;
 /** Spreads bulk work over a cluster's nodes, and backs off when they refuse it. Thread-safe. */
 final class Nodes {
     private static final int REQUESTS_PER_NODE = 8;
-    private static final Duration PATIENCE = Duration.ofMinutes(5);
+    static final Duration PATIENCE = Duration.ofMinutes(5);
     private static final long FIRST_PAUSE_MILLIS = 50;
     private static final long LONGEST_PAUSE_MILLIS = 5000;
     private static final Set<Integer> PASSING_FAILURES = Set.of(408, 429, 503, 504);
     private static final long SLOWEST_BYTES_A_SECOND = 512 << 10;
 
     private final List<NodeClient> nodes;
+    private final MonotonicClock clock;
     private final AtomicInteger turn = new AtomicInteger();
 
     record Page(List<Version> versions, boolean more, String after, long before) {}
 
     Nodes(Connection connection) {
+        this(running(connection), MonotonicClock.SYSTEM);
+    }
+
+    Nodes(List<NodeClient> nodes, MonotonicClock clock) {
+        this.nodes = nodes;
+        this.clock = clock;
+    }
+
+    private static List<NodeClient> running(Connection connection) {
         // This says at once, and in words, if the cluster is not running.
         var _ = connection.client();
-        nodes = connection.nodes();
+        return connection.nodes();
     }
 
     /** Does so many at once as suits the cluster's size, and keeps their order. */
@@ -50,7 +61,11 @@ final class Nodes {
 
     /** For a request that may be repeated. */
     Response send(Function<NodeClient, Response> request) {
-        Deadline patience = Deadline.after(PATIENCE);
+        return send(request, PATIENCE);
+    }
+
+    Response send(Function<NodeClient, Response> request, Duration atLeast) {
+        Deadline patience = Deadline.after(clock, atLeast);
         int first = turn.getAndIncrement();
         long pause = FIRST_PAUSE_MILLIS;
         for (int tries = 0; ; tries++) {

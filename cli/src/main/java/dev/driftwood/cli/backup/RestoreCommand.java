@@ -55,7 +55,8 @@ public final class RestoreCommand implements Runnable {
     @Mixin
     Connection connection;
 
-    private record Result(String backup, String began, long versions, long bytes, List<String> leftToDo) {}
+    private record Result(
+            String backup, String began, long versions, long bytes, List<String> leftToDo, List<String> unreadable) {}
 
     @Override
     public void run() {
@@ -82,13 +83,31 @@ public final class RestoreCommand implements Runnable {
             run.ifPresent(restore -> restore.restoreObjects(isOwn));
             List<String> leftToDo =
                     run.filter(_ -> part.isEmpty()).map(RestoreRun::finish).orElse(List.of());
-            output.print(new Result(name, manifest.began(), manifest.versions(), manifest.bytes(), leftToDo), () -> {
-                String verdict = name + " is " + (onlyVerifies ? "whole" : "restored");
-                System.out.println(part.map(own -> "Part " + own + " of the backup " + verdict + ".")
-                        .orElse("The backup " + verdict + ", with "
-                                + Progress.amount(manifest.versions(), manifest.bytes()) + "."));
-                leftToDo.forEach(System.out::println);
-            });
+            output.print(
+                    new Result(
+                            name,
+                            manifest.began(),
+                            manifest.versions(),
+                            manifest.bytes(),
+                            leftToDo,
+                            manifest.unreadable()),
+                    () -> {
+                        String verdict = name + " is "
+                                + (!onlyVerifies
+                                        ? "restored"
+                                        : manifest.unreadable().isEmpty() ? "whole" : "undamaged");
+                        System.out.println(part.map(own -> "Part " + own + " of the backup " + verdict + ".")
+                                .orElse("The backup " + verdict + ", with "
+                                        + Progress.amount(manifest.versions(), manifest.bytes()) + "."));
+                        leftToDo.forEach(System.out::println);
+                        manifest.unreadable()
+                                .forEach(what ->
+                                        System.out.println("It lacks " + what + ", which its cluster could not read."));
+                    });
+            if (!onlyVerifies && part.isEmpty() && !manifest.unreadable().isEmpty()) {
+                throw new CommandException(
+                        "the restore has ended, but the backup was not whole. An object that lacks its newest version is at the one before, if it has any");
+            }
         });
     }
 

@@ -33,7 +33,8 @@ class BackupsTest {
 
         backups.remove(
                 PARTS,
-                List.of(new Backups.Manifest(Backups.FORMAT, 1, "", "", 4, 4, List.of(), Map.of(), List.of(kept))));
+                List.of(new Backups.Manifest(
+                        Backups.FORMAT, 1, "", "", 4, 4, List.of(), Map.of(), List.of(kept), List.of())));
 
         assertThat(versions)
                 .filteredOn(version ->

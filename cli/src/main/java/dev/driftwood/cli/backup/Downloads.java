@@ -1,0 +1,95 @@
+package dev.driftwood.cli.backup;
+
+import dev.driftwood.cli.client.Replies;
+import dev.driftwood.client.NoReplyException;
+import dev.driftwood.client.NodeClient;
+import dev.driftwood.client.Response;
+import dev.driftwood.tooling.Json;
+import java.io.IOException;
+import java.net.http.HttpRequest.BodyPublishers;
+import java.net.http.HttpResponse.BodyHandler;
+import java.net.http.HttpResponse.BodySubscribers;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.time.Duration;
+import java.util.Optional;
+import java.util.function.Function;
+import java.util.function.UnaryOperator;
+
+/** Copies bytes out of a cluster, and tells those that it cannot read from a cluster that is busy or down. Thread-safe. */
+final class Downloads {
+    /** Once the backup lacks something anyway, each further lost file must not cost minutes. */
+    private static final Duration PATIENCE_AFTER_A_LOSS = Duration.ofSeconds(3);
+
+    /** The cluster answers, but keeps failing to give out these bytes. */
+    static final class Unreadable extends Exception {}
+
+    private final Nodes nodes;
+    private final Storage storage;
+    private volatile boolean hasMetALoss;
+
+    Downloads(Nodes nodes, Storage storage) {
+        this.nodes = nodes;
+        this.storage = storage;
+    }
+
+    /** Nothing if the version is no longer kept. */
+    Optional<SavedFile> download(String target, long bytes, UnaryOperator<String> nameForHash)
+            throws IOException, Unreadable {
+        Path draft = storage.newDraft();
+        try {
+            BodyHandler<byte[]> toDraft = reply -> reply.statusCode() == 200
+                    ? BodySubscribers.mapping(
+                            BodySubscribers.ofFile(
+                                    draft, StandardOpenOption.WRITE, StandardOpenOption.TRUNCATE_EXISTING),
+                            _ -> new byte[0])
+                    : BodySubscribers.ofByteArray();
+            Response response =
+                    read(node -> Nodes.forBytes(node, bytes).send("GET", target, BodyPublishers.noBody(), toDraft));
+            if (Nodes.hasError(response, "no_such_version")) {
+                return Optional.empty();
+            }
+            Replies.require(response);
+            return Optional.of(SavedFile.publish(storage, draft, nameForHash));
+        } finally {
+            Files.deleteIfExists(draft);
+        }
+    }
+
+    private Response read(Function<NodeClient, Response> request) throws Unreadable {
+        Optional<Response> response = tryToRead(request, PATIENCE_AFTER_A_LOSS);
+        if (response.map(Downloads::isBusy).orElse(!hasMetALoss)) {
+            response = tryToRead(request, Nodes.PATIENCE);
+        }
+        if (response.isEmpty()) {
+            // A cluster that is down has lost nothing. This waits for it, or ends the run.
+            var _ = readCatalog();
+            response = tryToRead(request, Duration.ZERO).filter(reply -> !isBusy(reply));
+        }
+        if (response.isEmpty()) {
+            hasMetALoss = true;
+        }
+        return response.orElseThrow(Unreadable::new);
+    }
+
+    private Optional<Response> tryToRead(Function<NodeClient, Response> request, Duration patience) {
+        try {
+            return Optional.of(nodes.send(request, patience)).filter(reply -> reply.status() < 500 || isBusy(reply));
+        } catch (NoReplyException _) {
+            // Damage that lies past a reply's first bytes cuts it off.
+            return Optional.empty();
+        }
+    }
+
+    private static boolean isBusy(Response response) {
+        return response.status() == 429 || Nodes.hasError(response, "slow_down");
+    }
+
+    BackupRun.Catalog readCatalog() {
+        return Json.parse(
+                Replies.require(nodes.send(node -> node.send("GET", "/v1/backup/catalog")))
+                        .text(),
+                BackupRun.Catalog.class);
+    }
+}

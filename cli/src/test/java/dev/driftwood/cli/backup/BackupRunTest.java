@@ -1,0 +1,157 @@
+package dev.driftwood.cli.backup;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.sun.net.httpserver.HttpExchange;
+import com.sun.net.httpserver.HttpServer;
+import dev.driftwood.base.MonotonicClock;
+import dev.driftwood.client.NodeClient;
+import dev.driftwood.tooling.CommandException;
+import dev.driftwood.tooling.Json;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.URI;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicLong;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Backs up a mock of a node, in which each object's bytes are its key. Pauses take no time. */
+class BackupRunTest implements MonotonicClock {
+    private static final int CUT_OFF = 0;
+
+    private final AtomicLong nanos = new AtomicLong();
+    private volatile List<String> keys = List.of("a", "b", "c");
+    /** Statuses, by the last part of a request's path. */
+    private volatile Map<String, Integer> failures = Map.of();
+
+    private HttpServer node;
+    private Backups backups;
+
+    @BeforeEach
+    void start(@TempDir Path folder) throws IOException {
+        backups = new Backups(new FolderStorage(folder));
+        node = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0, "/", this::answer);
+        node.start();
+    }
+
+    @AfterEach
+    void stop() {
+        node.stop(0);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {500, 503, CUT_OFF})
+    void whatCannotBeReadIsNamedAndAllElseIsSaved(int status) throws IOException {
+        failures = Map.of("b", status, "hash", status);
+
+        String name = begin().run().backup();
+
+        assertThat(contentOf(name)).containsExactly("a", "c");
+        assertThat(manifestOf(name).unreadable()).containsExactly("the code of tool", "the version 7 of \"box/b\"");
+        assertThat(manifestOf(name).catalog()).anyMatch(Backups.CatalogEntry::lacksItsModule);
+    }
+
+    @Test
+    void aClusterThatIsBusyOrDownGivesNoBackup() throws IOException {
+        for (Map<String, Integer> failing : List.of(Map.of("b", 429), Map.of("b", 503, "catalog", 503))) {
+            BackupRun run = begin();
+            failures = failing;
+
+            assertThatThrownBy(run::run).isInstanceOf(CommandException.class);
+        }
+    }
+
+    @Test
+    void aBackupThatLacksSomethingTakesNoWholeOnesPlace() throws IOException {
+        String whole = begin().run().backup();
+        keys = List.of("d", "e");
+        failures = Map.of("d", 500);
+        String lacking = begin().run().backup();
+        keys = List.of("f");
+
+        assertThat(backups.prune(begin().run().backup(), 2)).isTrue();
+
+        assertThat(contentOf(whole)).containsExactly("a", "b", "c");
+        assertThat(contentOf(lacking)).containsExactly("e");
+    }
+
+    @Test
+    void aRunPrunesNothingOnceALaterOneHasBegun() throws IOException {
+        String old = begin().run().backup();
+        keys = List.of("a");
+        String first = begin().run().backup();
+        BackupRun second = begin();
+
+        assertThat(backups.prune(first, 1)).isFalse();
+
+        assertThat(contentOf(old)).containsExactly("a", "b", "c");
+        String last = second.run().backup();
+        assertThat(backups.prune(last, 1)).isTrue();
+        assertThat(backups.names()).containsExactly(last);
+        assertThat(contentOf(last)).containsExactly("a");
+    }
+
+    private BackupRun begin() throws IOException {
+        var client = new NodeClient(
+                URI.create("http://127.0.0.1:" + node.getAddress().getPort()), "token");
+        return new BackupRun(new Nodes(List.of(client), this), backups, Optional.empty());
+    }
+
+    private Backups.Manifest manifestOf(String name) throws IOException {
+        return backups.read(backups.manifestFileOf(name).orElseThrow());
+    }
+
+    private List<String> contentOf(String name) throws IOException {
+        return backups.versionsIn(manifestOf(name).lists())
+                .map(saved -> saved.content().getFirst().readText(backups.storage()))
+                .toList();
+    }
+
+    private void answer(HttpExchange exchange) throws IOException {
+        String last = exchange.getRequestURI().getPath().replaceFirst(".*/", "");
+        String text = switch (last) {
+            case "catalog" ->
+                Json.compact(new BackupRun.Catalog(
+                        1,
+                        List.of(
+                                new Backups.CatalogEntry("buckets", "box", "", ""),
+                                new Backups.CatalogEntry("functions", "tool", "", "hash"))));
+            case "box" ->
+                Json.compact(Map.of(
+                        "versions",
+                        keys.stream()
+                                .map(key -> Map.of("key", key, "version_id", 7, "size", 1, "etag", key))
+                                .toList()));
+            default -> last;
+        };
+        int status = failures.getOrDefault(last, 200);
+        try (exchange) {
+            exchange.getResponseHeaders().add("Connection", "close");
+            exchange.sendResponseHeaders(
+                    status == CUT_OFF ? 200 : status, text.length() + (status == CUT_OFF ? 1L : 0L));
+            exchange.getResponseBody().write(text.getBytes(StandardCharsets.UTF_8));
+        }
+    }
+
+    @Override
+    public long nanos() {
+        return nanos.get();
+    }
+
+    @Override
+    public void sleep(Duration time) {
+        nanos.addAndGet(time.toNanos());
+    }
+}
