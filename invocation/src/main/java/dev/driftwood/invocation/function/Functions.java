@@ -108,6 +108,7 @@ public final class Functions {
             return Optional.empty();
         }
         GrantsExceededException.check(Grants.of(target.get().getCode()), allowed);
+        services.registry().requireReadable(target.get().getCode().getHash());
         FunctionRecord next = FunctionHistory.afterRollingBack(target.get(), seen, number);
         boolean hasTakenOver = catalog.change(Deadline.after(CHANGE_PATIENCE), transaction -> {
             long current = transaction

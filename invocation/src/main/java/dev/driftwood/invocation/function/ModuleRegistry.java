@@ -10,6 +10,7 @@ import dev.driftwood.invocation.wire.ModuleRecordOrBuilder;
 import dev.driftwood.invocation.wire.StoredCode;
 import dev.driftwood.store.catalog.Catalog;
 import dev.driftwood.store.catalog.CatalogSection.Entry;
+import dev.driftwood.store.catalog.CatalogSnapshot;
 import dev.driftwood.store.catalog.CatalogTransaction;
 import dev.driftwood.store.object.StoreException;
 import dev.driftwood.wasm.mapped.MappedBytes;
@@ -19,6 +20,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.BiFunction;
 import java.util.function.Function;
+import java.util.stream.Stream;
 
 /**
  * Saves the two parts of a module for a deployment, unless the cluster has them already. A part's record comes before its
@@ -88,6 +90,25 @@ final class ModuleRegistry {
         });
         return save(
                 save(awaited, bytes), original, ModuleRecordOrBuilder::getOriginal, ModuleRecord.Builder::setOriginal);
+    }
+
+    /** Throws unless a node that has nothing of this image could fetch it, with its code. */
+    void requireReadable(String imageHash) {
+        CatalogSnapshot known = catalog.lastKnown();
+        Function<String, ModuleRecord> recordOf = hash -> known.get(MODULES, hash)
+                .orElseThrow(() -> new StoreException.Unavailable("the cluster has no record of it", null))
+                .value();
+        try {
+            ModuleRecord image = recordOf.apply(imageHash);
+            ModuleRecord code = recordOf.apply(image.getCodeHash());
+            Stream.concat(
+                            Stream.of(image.getPortable(), code.getPortable()),
+                            code.getNativeBuildsMap().values().stream())
+                    .forEach(codeStore::read);
+        } catch (StoreException e) {
+            throw new StoreException.Unavailable(
+                    "that version's code cannot be read. If it is lost, deploy it again: " + e.getMessage(), e);
+        }
     }
 
     MappedBytes read(StoredCode stored) {

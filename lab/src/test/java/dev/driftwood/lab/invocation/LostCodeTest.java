@@ -24,12 +24,7 @@ class LostCodeTest {
     void codeWhoseFilesAreLostWithoutARevivalCanBeDeployedAgain(@TempDir Path folder) throws IOException {
         var cluster = new TestCluster(LAB.start(ClusterSpec.of(1, 0)));
         LabNode node = cluster.nodes().nodes().getFirst();
-        String tooLargeForATable =
-                new Random(1).ints(400_000, 0, 256).mapToObj(Integer::toString).collect(Collectors.joining(","));
-        byte[] module = cluster.compileGuest(Files.writeString(
-                folder.resolve("large.c"),
-                "volatile unsigned char data[] = {0,%s};\nint main(void) { return data[0]; }\n"
-                        .formatted(tooLargeForATable)));
+        byte[] module = tooLargeForATable(cluster, folder);
         cluster.deploy("large", module);
         node.stop();
         FileTree.delete(node.objectsDir());
@@ -38,5 +33,33 @@ class LostCodeTest {
         cluster.deploy("large", module);
 
         assertThat(cluster.invoke(node, "after", "large", Map.of()).status()).isEqualTo(200);
+    }
+
+    @Test
+    void aRollbackToLostCodeLeavesTheWorkingVersionInPlace(@TempDir Path folder) throws IOException {
+        var cluster = new TestCluster(LAB.start(ClusterSpec.of(1, 0)));
+        LabNode node = cluster.nodes().nodes().getFirst();
+        cluster.deploy("tool", tooLargeForATable(cluster, folder));
+        node.stop();
+        FileTree.delete(node.objectsDir());
+        node.start().awaitListening();
+        cluster.deploy(
+                "tool", cluster.compileGuest(Files.writeString(folder.resolve("small.c"), "int main(void) {}\n")));
+
+        assertThat(node.client()
+                        .withTimeout(TestCluster.PATIENCE)
+                        .send("POST", "/v1/functions/tool/rollback")
+                        .text())
+                .contains("deploy it again");
+
+        assertThat(cluster.invoke(node, "after", "tool", Map.of()).status()).isEqualTo(200);
+    }
+
+    private static byte[] tooLargeForATable(TestCluster cluster, Path folder) throws IOException {
+        String data =
+                new Random(1).ints(400_000, 0, 256).mapToObj(Integer::toString).collect(Collectors.joining(","));
+        return cluster.compileGuest(Files.writeString(
+                folder.resolve("large.c"),
+                "volatile unsigned char data[] = {0,%s};\nint main(void) { return data[0]; }\n".formatted(data)));
     }
 }
