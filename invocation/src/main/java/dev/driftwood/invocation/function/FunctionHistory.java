@@ -39,6 +39,13 @@ final class FunctionHistory {
                 .addAllKept(before.stream()
                         .skip(isRepeat ? 1 : 0)
                         .limit(MAX_VERSIONS - 1)
+                        .map(kept -> isRepeat
+                                        && kept.getReplacedVersion()
+                                                == serving.getCode().getVersion()
+                                ? kept.toBuilder()
+                                        .setReplacedVersion(deployed.getCode().getVersion())
+                                        .build()
+                                : kept)
                         .toList())
                 .build();
     }

@@ -67,6 +67,18 @@ class RollbackTest {
     }
 
     @Test
+    void aVersionThatIsDeployedAgainIsStillTheStepBackFromItsSuccessor() throws IOException {
+        deploy(owner, "again", "sample").orThrow();
+        JsonNode bad = deploy(owner, "again", "append").orThrow().json();
+        owner.send("POST", "/v1/functions/again/rollback").orThrow();
+        JsonNode good = deploy(owner, "again", "sample").orThrow().json();
+        owner.send("POST", "/v1/functions/again/rollback?version=" + bad.path("version"))
+                .orThrow();
+
+        assertThat(owner.send("POST", "/v1/functions/again/rollback").json()).isEqualTo(good);
+    }
+
+    @Test
     void aKeyDeploysOnlyUnderItsPrefixAndWithinItsGrants() throws IOException {
         JsonNode key = owner.send("POST", "/v1/keys", BodyPublishers.ofString("""
                 {"read": ["box/team/"], "deploy": ["team-"]}"""))
