@@ -52,6 +52,14 @@ public final class ReadSet {
         more.getBucketIdsMap().forEach(this::noteBucket);
     }
 
+    /** Whether another run has found some key in another state than this one last did. */
+    public boolean disagreesWith(Reads other) {
+        return other.getSightingsList().stream()
+                .anyMatch(seen -> latest(seen.getKey())
+                        .filter(own -> !Overlay.answerTo(own).equals(Overlay.answerTo(seen.getFirst())))
+                        .isPresent());
+    }
+
     public Map<String, Long> bucketIds() {
         return Collections.unmodifiableMap(bucketIds);
     }

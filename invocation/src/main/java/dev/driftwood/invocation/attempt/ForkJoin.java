@@ -12,12 +12,14 @@ import dev.driftwood.invocation.wire.TaskOrder;
 import dev.driftwood.invocation.wire.TaskReport;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Predicate;
@@ -33,6 +35,9 @@ import java.util.stream.IntStream;
  *
  * <p><b>Why no task has read an older state than an earlier one.</b> A task counts once all before it do, if it began after that or what it
  * has read is still current, so that it could have. Otherwise it runs again, and from then on tasks run one at a time.
+ *
+ * <p><b>Why a task's renditions are of the versions that its parent looked up.</b> Those look-ups may be many, so tasks start without them.
+ * One that finds any of those keys changed runs again, and from then on tasks start with them.
  *
  * <p><b>Why it cannot multiply the load.</b> The runs in flight are together allowed no more CPU time than the invocation
  * has left. If one needs more than its share, the rest run one at a time with all that is left, so at most one limit's worth is
@@ -62,6 +67,8 @@ final class ForkJoin {
     private final NavigableMap<Integer, TaskEnding> ended = new TreeMap<>();
     private final Predicate<Reads> areOutdated;
     private final int[] losses;
+    private final Set<Integer> startedWithLookUps = new HashSet<>();
+    private boolean handsOnLookUps;
     private int width;
     private int counted;
     private int lastBegunInTurn;
@@ -93,8 +100,11 @@ final class ForkJoin {
 
     private void countInOrder() {
         while (counted <= lastThatCounts() && ended.containsKey(counted)) {
-            if (lastBegunInTurn != counted
-                    && areOutdated.test(ended.get(counted).getReads())) {
+            Reads reads = ended.get(counted).getReads();
+            boolean lackedALookUp = !startedWithLookUps.contains(counted)
+                    && parent.overlay().reads().disagreesWith(reads);
+            handsOnLookUps |= lackedALookUp;
+            if (lackedALookUp || (lastBegunInTurn != counted && areOutdated.test(reads))) {
                 runAgain(counted);
             } else {
                 counted++;
@@ -153,8 +163,17 @@ final class ForkJoin {
                 .setIsAwaited(parent.journey().isAwaited())
                 .build();
         unallottedCpuNanos -= order.getCpuLimitNanos();
+        Attempt task = parent.branch(order);
+        if (handsOnLookUps) {
+            startedWithLookUps.add(index);
+            task.overlay()
+                    .reads()
+                    .join(Reads.newBuilder()
+                            .addAllSightings(parent.overlay().reads().sightings())
+                            .build());
+        }
         // Copying a large heap takes long, and the task cannot be heard from meanwhile.
-        copies.start(parent.branch(order));
+        copies.start(task);
         running.put(order.getRun(), new Run(order, copies.nanoTime()));
     }
 

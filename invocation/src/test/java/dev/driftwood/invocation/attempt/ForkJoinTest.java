@@ -5,8 +5,12 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
 import dev.driftwood.continuation.Effect;
+import dev.driftwood.continuation.EffectAnswer;
 import dev.driftwood.continuation.Limits;
 import dev.driftwood.continuation.Outcome;
+import dev.driftwood.continuation.wire.Reads;
+import dev.driftwood.continuation.wire.Sighting;
+import dev.driftwood.continuation.wire.StoredKey;
 import dev.driftwood.invocation.placement.AttemptTrace;
 import dev.driftwood.invocation.placement.FunctionProfiles;
 import dev.driftwood.invocation.wire.Entry;
@@ -20,6 +24,7 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.Optional;
 import java.util.Queue;
+import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 
 class ForkJoinTest {
@@ -73,6 +78,43 @@ class ForkJoinTest {
     void tasksWhoseInputKeepsChangingRunInTurnOnceThatShows() throws Exception {
         assertThat(runsOfAHundredTasks(true)).isEqualTo(100 + WIDTH - 1);
         assertThat(runsOfAHundredTasks(false)).isEqualTo(100);
+    }
+
+    /** Each task picks a rendition's source as {@link RenditionOpeningEffects} does. */
+    @Test
+    void aTaskTakesItsParentsVersionOfASourceThatHasChangedSince() throws Exception {
+        Attempt parent = newParent();
+        parent.overlay().reads().join(sourceAt(1));
+        var copies = new InstantTasks();
+        copies.body = task -> {
+            if (task.overlay().lastFound("box/source").isEmpty()) {
+                task.overlay().reads().join(sourceAt(2));
+            }
+            var source =
+                    (EffectAnswer.Found) task.overlay().lastFound("box/source").orElseThrow();
+            return TaskEnding.newBuilder()
+                    .setReads(task.overlay().reads().pack())
+                    .setResult(ByteString.copyFromUtf8(Long.toString(source.version())))
+                    .build();
+        };
+
+        var joined = new ForkJoin(parent, new Effect.Fork(2 * WIDTH), Limits.DEFAULT, copies, _ -> false).run();
+
+        assertThat(joined.tasks())
+                .map(task -> ((Outcome.Returned) task.outcome()).result().toStringUtf8())
+                .hasSize(2 * WIDTH)
+                .containsOnly("1");
+    }
+
+    private static Reads sourceAt(long version) {
+        return Reads.newBuilder()
+                .addSightings(Sighting.newBuilder()
+                        .setKey("box/source")
+                        .setFirst(StoredKey.newBuilder()
+                                .setExists(true)
+                                .setVersion(version)
+                                .setNextVersion(version + 1)))
+                .build();
     }
 
     private static Attempt newParent() {
@@ -134,6 +176,8 @@ class ForkJoinTest {
         private final Queue<TaskReport> reports = new ArrayDeque<>();
         int started;
 
+        Function<Attempt, TaskEnding> body = _ -> TaskEnding.getDefaultInstance();
+
         @Override
         public int width() {
             return WIDTH;
@@ -148,7 +192,7 @@ class ForkJoinTest {
         public void start(Attempt task) {
             reports.add(TaskReport.newBuilder()
                     .setRun(started++)
-                    .setEnding(TaskEnding.getDefaultInstance())
+                    .setEnding(body.apply(task))
                     .build());
         }
 
