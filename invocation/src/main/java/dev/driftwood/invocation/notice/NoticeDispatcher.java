@@ -50,6 +50,9 @@ final class NoticeDispatcher {
     /** A lane that has this much in flight begins no further post. */
     private static final long BYTES_OF_A_LANE = MAX_BYTES / 32;
 
+    /** First posts go before repeats, but a backlog of them must not hold those back for good. */
+    private static final int MAX_FIRSTS_IN_A_ROW = 16;
+
     private static final int LANES_AT_ONCE = 64;
 
     /** Bounds the results that wait for a slow shard, and so the size of its command. */
@@ -59,8 +62,7 @@ final class NoticeDispatcher {
         int size = 1;
         int posts;
         long bytes;
-        /** First posts and repeats take turns, so that a backlog of one holds none of the other back. */
-        boolean isRepeatNext;
+        int firstsInARow;
     }
 
     private static final class Home {
@@ -138,7 +140,9 @@ final class NoticeDispatcher {
             clock.catchUpWith(lane.getFailedMillis());
             Stream<Notice> firsts = table.dueAtOnce(lane);
             Stream<Notice> repeats = table.dueAgain(lane, clock.millis());
-            (window.isRepeatNext ? Stream.concat(repeats, firsts) : Stream.concat(firsts, repeats))
+            (window.firstsInARow == MAX_FIRSTS_IN_A_ROW
+                            ? Stream.concat(repeats, firsts)
+                            : Stream.concat(firsts, repeats))
                     .takeWhile(notice -> hasRoom(notice, window, home))
                     .filter(notice -> home.unsettled.add(notice.getPosition()))
                     .forEach(notice -> {
@@ -184,7 +188,9 @@ final class NoticeDispatcher {
 
     private void begin(Notice notice, Entry record, Home home, Window window, NoticeClock clock) {
         count(notice, window, record, 1);
-        window.isRepeatNext = notice.getDueMillis() == NoticeClock.AT_ONCE;
+        window.firstsInARow = notice.getDueMillis() == NoticeClock.AT_ONCE
+                ? Math.min(window.firstsInARow + 1, MAX_FIRSTS_IN_A_ROW)
+                : 0;
         tasks.execute(() -> {
             Change result = post(notice, record, clock);
             synchronized (this) {

@@ -120,7 +120,7 @@ class NoticeDispatcherTest {
         isDown = true;
         end(100, "http://app/hook");
 
-        runFor(Duration.ofSeconds(10), Duration.ofSeconds(1));
+        runFor(Duration.ofSeconds(40), Duration.ofSeconds(1));
 
         assertThat(listed()).hasSizeGreaterThan(2).anyMatch(notice -> notice.getAttempts() > 1);
     }
