@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.driftwood.continuation.Outcome;
+import dev.driftwood.testing.ExpectedToFail;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -159,6 +161,19 @@ class UntimedClipsTest {
                 .findFirst()
                 .orElseThrow();
         assertThat(onset / Sounds.SAMPLES_PER_MS).isCloseTo(3000, within(FRAME_MS));
+    }
+
+    @Test
+    @ExpectedToFail(issue = "A program stream whose times contradict each other gives nearby frames", with = "the copy's frames")
+    void aProgramStreamKeepsItsOrderThoughItsFewTimesAreThoseOfDecoding() {
+        bench.ffmpeg(NUMBERED + "-c:v mpeg2video" + WITH_B_FRAMES + " whole.mp4");
+        bench.ffmpeg("-i whole.mp4 -c copy -bsf:v 'setts=ts=N/(25*TB)' copy.mpg");
+
+        for (int place : List.of(2, 3, 21, 30, 47, 60, 75, 90)) {
+            Outcome outcome = preview("copy.mpg", "'at_ms': " + place * FRAME_MS).outcome();
+            assertThat(outcome).as("the copy's frames").isInstanceOf(Outcome.Succeeded.class);
+            assertThat(framesOf("out.png")).as("the copy's frames").containsExactly(place);
+        }
     }
 
     @Test
