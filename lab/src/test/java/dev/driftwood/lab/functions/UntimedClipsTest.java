@@ -164,13 +164,16 @@ class UntimedClipsTest {
     }
 
     @Test
-    @ExpectedToFail(issue = "A program stream whose times contradict each other gives nearby frames", with = "the copy's frames")
+    @ExpectedToFail(
+            issue = "A program stream whose times contradict each other gives nearby frames",
+            with = "the copy's frames")
     void aProgramStreamKeepsItsOrderThoughItsFewTimesAreThoseOfDecoding() {
         bench.ffmpeg(NUMBERED + "-c:v mpeg2video" + WITH_B_FRAMES + " whole.mp4");
         bench.ffmpeg("-i whole.mp4 -c copy -bsf:v 'setts=ts=N/(25*TB)' copy.mpg");
 
         for (int place : List.of(2, 3, 21, 30, 47, 60, 75, 90)) {
-            Outcome outcome = preview("copy.mpg", "'at_ms': " + place * FRAME_MS).outcome();
+            Outcome outcome =
+                    preview("copy.mpg", "'at_ms': " + place * FRAME_MS).outcome();
             assertThat(outcome).as("the copy's frames").isInstanceOf(Outcome.Succeeded.class);
             assertThat(framesOf("out.png")).as("the copy's frames").containsExactly(place);
         }
