@@ -1,4 +1,4 @@
-# Calls that were short of memory were accepted, and timed out
+# Calls that were short of memory were accepted, and timed out (partly mended)
 
 **Found** as a lead by an outside test of overload. Sixty clients called a fork with 24 MiB of results, on a node of 1 GiB that has room for one or two. 48 of 60 calls were accepted and failed as `timed_out`.
 
@@ -17,6 +17,9 @@ Three nodes shared three cores, and each load ran once for 8 s:
 
 All other calls got 429. Holding back alone was the first guess, but calls that are held back keep their memory.
 
+**Still open.** In one of four runs of the first load with this fix, 41 of 59 accepted calls timed out. Probably the cores were so slow that nobody had lacked memory yet when the burst was accepted.
+Admission would have to forecast a call's memory. `aBurstThatIsStillFillingTheMemoryIsNotAcceptedWhole` is expected to fail.
+
 **Tests.** `LongRunLimiterTest.onlyAFewOfABurstThatIsShortOfMemoryAreAccepted` and `GuestMemoryPoolTest.aDeadlockEvictsTheYoungerHalfOfTheCallsThatCanBeRefused`.
 
-**Cost.** In a shortage, a call of over 3 s can be refused though it would have succeeded.
+**Cost.** In a shortage, a call of over 3 s can be refused though it would have succeeded. Of 100 clients that each read 60 MiB, 111 calls succeeded before, and 20 and 49 after, on cores whose other load varied.

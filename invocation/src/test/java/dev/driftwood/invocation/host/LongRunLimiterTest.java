@@ -16,6 +16,7 @@ import dev.driftwood.invocation.memory.GuestMemoryLease;
 import dev.driftwood.invocation.memory.GuestMemoryPool;
 import dev.driftwood.invocation.memory.SpillFolder;
 import dev.driftwood.replication.map.KeyHash;
+import dev.driftwood.testing.ExpectedToFail;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -64,6 +65,27 @@ class LongRunLimiterTest {
 
             assertThat(acceptedAfterAReviewOf(burst, Duration.ZERO))
                     .isEqualTo(burst.subList(0, LongRunLimiter.LEAST_PLACES_IN_A_SHORTAGE));
+        }
+    }
+
+    @Test
+    @ExpectedToFail(
+            issue = "A burst that runs short of memory only after it is accepted can time out",
+            with = "accepted while growing")
+    void aBurstThatIsStillFillingTheMemoryIsNotAcceptedWhole(@TempDir Path folder) throws IOException {
+        var budget = new Budget("functions", 100 << 20);
+        List<Attempt> burst = callsWith(1);
+        try (var pool = new GuestMemoryPool(budget, new SpillFolder(folder, 0), () -> () -> {})) {
+            burst.forEach(call -> call.lodgeWith(pool.newLodger(0, call::heapBytes)));
+            for (int round = 0; round < 3; round++) {
+                limiter.review(burst, BUSY);
+                burst.forEach(call -> assertThat(call.lodger().orElseThrow().tryReserve(256 << 10))
+                        .isTrue());
+            }
+
+            assertThat(acceptedAfterAReviewOf(burst, BUSY).size())
+                    .as("accepted while growing")
+                    .isLessThan(burst.size());
         }
     }
 
