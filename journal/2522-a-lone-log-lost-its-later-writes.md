@@ -13,3 +13,4 @@ A power cut can take the newest parity, since it is not synced. That would be a 
 **Test.** `SameDamageEverywhereTest.soDoesOneInAnEntryThatALoneNodeHasOnlyInItsLog`. All of `LoneReplicaTest` now runs without parity.
 
 **Cost.** For each commit a sole voter reads the entry back and writes 16 KiB, both in the page cache. There is a new folder, `parity/`, beside the log's.
+With this and the other fixes since c7a8a1bc, a lone node took 761 and 801 puts of 9 KB a second from eight clients, against 898 and 944 before, on a busy machine. Each took 3.0 ms of CPU, against 2.5.

@@ -230,19 +230,21 @@ class LoneReplicaTest {
     }
 
     @Test
-    void anOperatorCanCarryOnFromBeforeASavedCommandThatNowMeetsDamage() throws Exception {
+    void aRevivalGivesUpOnlyTheSavedCommandThatNowMeetsDamage() throws Exception {
         String item = saved.add(1, 2000).getFirst();
         saved.dropFromLogs();
         int length = node.length();
         node.save(Lists.COPY_OF_THE_FIRST);
+        node.save("later");
         node.powerOff();
         Damage.find(node, ".*blob", item.substring(0, 12)).flip();
         node.start();
         cluster.runUntil(node.groups()::isStoppedByDamage);
 
-        assertThat(node.revive()).contains(TestCluster.SHARD);
+        RevivalPlan plan = node.reviveWithin(TestCluster.PATIENCE);
 
-        assertThat(node.length()).isEqualTo(length);
+        assertThat(plan.lossOf(plan.steps().getFirst())).contains("damaged rows");
+        assertThat(node.length()).isGreaterThan(length);
     }
 
     @Test

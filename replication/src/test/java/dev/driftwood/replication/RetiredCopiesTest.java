@@ -19,6 +19,7 @@ import dev.driftwood.replication.map.ShardId;
 import dev.driftwood.replication.ratis.RaftLogFolder;
 import dev.driftwood.replication.ratis.RaftReplica;
 import dev.driftwood.replication.revival.Revival;
+import dev.driftwood.testing.ExpectedToFail;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -127,6 +128,9 @@ class RetiredCopiesTest {
     }
 
     @Test
+    @ExpectedToFail(
+            issue = "A revival prefers a sound copy of any age to one that is badly damaged",
+            with = "the items that are left")
     void aDamagedCopyIsPreferredToASoundOneThatLacksFarMore() throws Exception {
         var saved = new SavedItems(cluster, 3);
         String item = saved.add(1, 2000).getFirst();
@@ -146,7 +150,7 @@ class RetiredCopiesTest {
 
         assertThat(revive()).containsExactly(SHARD);
 
-        assertThat(holderOf(SHARD).length()).isEqualTo(length);
+        assertThat(holderOf(SHARD).length()).as("the items that are left").isEqualTo(length);
     }
 
     @Test

@@ -116,7 +116,7 @@ public record RevivalEndpoints(Groups groups, MapCache maps, Invocations invocat
                         step.group().toString(),
                         step.heir().name(),
                         step.source().map(copy -> copy.entry().getFolder()).orElse(null),
-                        step.loss()))
+                        plan.lossOf(step)))
                 .toList();
         return new Plan(
                 isDryRun ? List.of() : print(plan.revived()),

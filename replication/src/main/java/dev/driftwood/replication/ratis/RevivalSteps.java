@@ -5,16 +5,21 @@ import static org.apache.ratis.proto.RaftProtos.RaftPeerRole.FOLLOWER;
 import com.google.protobuf.InvalidProtocolBufferException;
 import dev.driftwood.net.identity.NodeId;
 import dev.driftwood.replication.CommittedMembers;
+import dev.driftwood.replication.NotApplied;
 import dev.driftwood.replication.RecoveryEpoch;
 import dev.driftwood.replication.map.KeyHash;
 import dev.driftwood.replication.state.DamagedReplicaException;
 import dev.driftwood.replication.state.MachineRegistry;
 import dev.driftwood.replication.state.ReplicaDatabase;
+import dev.driftwood.replication.state.TableScrub;
 import dev.driftwood.replication.wire.Batch;
 import dev.driftwood.replication.wire.Command;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalInt;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.proto.RaftProtos.RaftConfigurationProto;
@@ -46,11 +51,35 @@ public final class RevivalSteps {
     /** Takes the log as committed in a copy of its state, since any of it may be, but only as far as the shard had that hash. */
     public static void applyLogTo(ReplicaDatabase copy, Log log, KeyHash hash, MachineRegistry machines)
             throws IOException {
+        var isProvedDamaged = new AtomicBoolean();
         log.readAfter(copy.applied().getIndex(), entry -> {
             if (!copy.lineage().isFrozenFor(hash)) {
-                apply(entry, copy, machines);
+                try {
+                    apply(entry, copy, machines);
+                } catch (DamagedReplicaException e) {
+                    // An error that has passed must cost nothing.
+                    if (!isProvedDamaged.getAndSet(true) && TableScrub.passes(copy)) {
+                        throw e;
+                    }
+                    applyAroundDamage(entry, copy, machines);
+                }
             }
         });
+    }
+
+    /** Gives up just the commands that need a damaged row. */
+    private static void applyAroundDamage(LogEntryProto entry, ReplicaDatabase copy, MachineRegistry machines) {
+        var commands = new ArrayList<>(commandsIn(entry));
+        try {
+            OptionalInt bad = copy.firstToMeetDamage(commands, machines);
+            while (bad.isPresent()) {
+                commands.remove(bad.getAsInt());
+                bad = copy.firstToMeetDamage(commands, machines);
+            }
+        } catch (NotApplied e) {
+            throw new DamagedReplicaException(String.valueOf(e.getMessage()));
+        }
+        var _ = copy.apply(entry.getTerm(), entry.getIndex(), commands, machines);
     }
 
     public static void apply(LogEntryProto entry, ReplicaDatabase copy, MachineRegistry machines) {

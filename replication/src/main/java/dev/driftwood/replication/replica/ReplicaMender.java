@@ -3,6 +3,7 @@ package dev.driftwood.replication.replica;
 import dev.driftwood.base.Deadline;
 import dev.driftwood.base.FileTree;
 import dev.driftwood.base.MonotonicClock;
+import dev.driftwood.replication.NotApplied;
 import dev.driftwood.replication.map.GroupId;
 import dev.driftwood.replication.ratis.ReplicaHost;
 import dev.driftwood.replication.state.DamagedReplicaException;
@@ -166,9 +167,20 @@ final class ReplicaMender implements AutoCloseable {
     }
 
     private boolean restoreFiles(LocalReplica open) {
+        List<Path> live;
+        try {
+            live = TableScrub.filesOf(open.state()).stream()
+                    .map(Path::getFileName)
+                    .toList();
+        } catch (NotApplied _) {
+            return false;
+        }
         var parity = new StateParity(open.folder().state());
         return useParity(open.group(), made -> {
-            List<Path> restored = parity.restoreRowsIn(made);
+            // A compaction may have deleted a file whose parity is still there.
+            List<Path> restored = parity.restoreRowsIn(made).stream()
+                    .filter(file -> live.contains(file.getFileName()))
+                    .toList();
             replicas.whileOpen(open, () -> parity.adopt(restored));
             return !restored.isEmpty();
         });

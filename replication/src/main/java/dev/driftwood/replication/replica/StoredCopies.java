@@ -111,8 +111,8 @@ record StoredCopies(ReplicaHost host, LocalReplicas replicas) {
         new StateParity(into).mend();
         try (var state = ReplicaDatabase.despiteDamage(from, into, host.memory())) {
             var first = new KeyHash(new SplitState(family).range().first());
-            boolean hasAll = !appliesAll(entries, state, first)
-                    || state.lineage().isFrozenFor(first)
+            RevivalSteps.applyLogTo(state, entries, first, host.machines());
+            boolean hasAll = state.lineage().isFrozenFor(first)
                     || state.applied().getIndex() >= source.getEnd().getIndex();
             if (!hasAll || (family.hasRange() && !state.lineage().hasRowsOf(first))) {
                 throw changed(source);
@@ -120,20 +120,6 @@ record StoredCopies(ReplicaHost host, LocalReplicas replicas) {
             state.flush();
         } catch (DamagedReplicaException e) {
             throw new NotApplied(source.getFolder() + " is damaged. Move it away, and ask again: " + e.getMessage());
-        }
-    }
-
-    /** An entry that needs a damaged row is given up, with all after it, as one that is damaged itself is. */
-    private boolean appliesAll(RevivalSteps.Log entries, ReplicaDatabase state, KeyHash first) throws IOException {
-        try {
-            RevivalSteps.applyLogTo(state, entries, first, host.machines());
-            return true;
-        } catch (DamagedReplicaException e) {
-            if (TableScrub.passes(state)) {
-                throw e;
-            }
-            log.warn("A damaged copy is revived only as far as {}: {}", state.context(), e.getMessage());
-            return false;
         }
     }
 

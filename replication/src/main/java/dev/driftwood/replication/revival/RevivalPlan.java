@@ -16,7 +16,7 @@ import java.util.stream.Stream;
  * @param banned the members that may never take part again, once any step is taken
  * @param steps in the order in which they are taken
  * @param withoutCopy groups that cannot go on, and stay down because no node has anything of them
- * @param damaged copies that failed their check. One is a source only if its epoch has no sound copy that is nearly as new
+ * @param damaged copies that failed their check. One is a source only if its epoch has no sound copy
  */
 public record RevivalPlan(
         RecoveryEpoch epoch, Set<NodeId> banned, List<Step> steps, List<GroupId> withoutCopy, Set<GroupCopy> damaged) {
@@ -35,6 +35,14 @@ public record RevivalPlan(
                             : "every write since it was split off " + copy.group())
                     .orElse("everything");
         }
+    }
+
+    /** In words, for an operator. */
+    public String lossOf(Step step) {
+        return step.loss()
+                + (step.source().filter(damaged::contains).isPresent()
+                        ? ", its damaged rows, and any write that needs those"
+                        : "");
     }
 
     public Stream<GroupCopy> sources() {

@@ -39,9 +39,6 @@ final class RevivalPlanner {
     /** The map's group comes first, since an heir may need it to join. */
     private static final int FIRST_ROUND = Integer.MIN_VALUE;
 
-    /** For a sound copy instead of a damaged one. It is about the number of rows that a bad block hides. */
-    private static final int MOST_ENTRIES_GIVEN_UP = 100;
-
     private final RevivalSurvey survey;
     private final ClusterMap map;
     private final RecoveryEpoch epoch;
@@ -141,11 +138,7 @@ final class RevivalPlanner {
     }
 
     private void revive(GroupId group, Stream<GroupCopy> copies, Family family, int round) {
-        List<GroupCopy> ranked = copies.sorted(byMeritFor(group).reversed()).toList();
-        Optional<GroupCopy> newest = ranked.stream()
-                .filter(copy -> !damaged.contains(copy) && mayStandIn(copy, ranked.getFirst()))
-                .findFirst()
-                .or(() -> ranked.stream().findFirst());
+        Optional<GroupCopy> newest = copies.max(byMeritFor(group));
         newest.map(GroupCopy::holder)
                 .or(() -> mayBeEmpty.contains(group) ? anyStorageNode(group) : Optional.empty())
                 .ifPresentOrElse(
@@ -153,17 +146,13 @@ final class RevivalPlanner {
                         () -> withoutCopy.add(group));
     }
 
-    private static boolean mayStandIn(GroupCopy sound, GroupCopy newest) {
-        return sound.epoch() == newest.epoch()
-                && newest.end().index() - sound.end().index() <= MOST_ENTRIES_GIVEN_UP;
-    }
-
     /**
-     * A later epoch has given up all that it did not begin with. A shard has a higher number than its ancestors,
+     * A later epoch has given up all that it did not begin with. Within one, sound copies come first. A shard has a higher number than its ancestors,
      * and began with all that they had of its keys. Of copies with the same log, a voter's disk is sure to have the files.
      */
     private Comparator<GroupCopy> byMeritFor(GroupId group) {
         return Comparator.comparingInt(GroupCopy::epoch)
+                .thenComparing(copy -> !damaged.contains(copy))
                 .thenComparingInt(copy -> copy.group().value())
                 .thenComparing(GroupCopy::end)
                 .thenComparing(GroupCopy::holder, byClaimTo(group));

@@ -22,7 +22,7 @@ public class DamagedReplicaException extends RuntimeException {
 
     /** How RocksDB says that a file is gone, or that the disk cannot read it. A write that fails proves neither. */
     private static final Pattern GONE_OR_UNREADABLE =
-            Pattern.compile("No such file or directory|[Ww]hile [a-z ]*read.*: " + BAD_SECTOR);
+            Pattern.compile("No such file or directory|wal_dir not found|[Ww]hile [a-z ]*read.*: " + BAD_SECTOR);
 
     public DamagedReplicaException(String what) {
         this(what, null);

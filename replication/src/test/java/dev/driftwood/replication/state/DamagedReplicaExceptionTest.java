@@ -14,6 +14,11 @@ import org.rocksdb.RocksDBException;
 import org.rocksdb.Status;
 
 class DamagedReplicaExceptionTest {
+    @Test
+    void aCopyWhoseFolderIsCollectedWhileItOpensDoesNotStopTheNode() {
+        assertThat(DamagedReplicaException.isProvedBy(new RocksDBException("wal_dir not found: kept/state")))
+                .isTrue();
+    }
 
     @Test
     void aProcessThatIsShortOfSomethingDoesNotBlameItsFiles() {
