@@ -17,3 +17,11 @@ All had [one deadline](2651-one-deadline-for-a-call.md) and [the new rule of acc
 | Three cores | 367 of 367 | 25.1 s |
 | Three cores, shared with other clusters | 385 of 385 | 24.7 s |
 | Two cores, where [four earlier runs](2365-a-starved-shard-failed-calls-early.md) each failed 12 to 23 calls | 844 of 844 | 23.3 s |
+
+`./driftwood chaos --minutes 4` ran three times, with seven nodes on five cores that builds and simulations used too. None passed, and none lost data or gave a wrong answer. The last two had the change that was then undone.
+
+| Seed and options | Code | Slowest outcome | Broken |
+|---|---|---|---|
+| 26501 | Before | 131.5 s | ANSWER, ISOLATED, EXPLICIT, BOUNDED and PROGRESS. Resends grew to over 1,000 requests a second, and the cluster never settled. That load was not tried again |
+| 26502, `--rate 20` | After | 26.9 s | PROGRESS, with 2,562 of 2,579. Most failures came in the minute after all nodes were killed, and the three that we read needed a lock or a shared log |
+| 26503, `--rate 20 --faults two_slow_disks` | After | 25.4 s | ISOLATED, with 97.6% and 97.3% on time. That was not traced |

@@ -19,4 +19,5 @@ Exempting small flows would pass the test. But cold nodes have just such lags, a
 - `SlowDisksTest` skips nothing. Its followers refuse the question with which a deliberate move of the lead begins.
 - `CommitsInFlight` excuses nothing by a call that had its majorities for the 30 s after its acceptance.
 - `TurnsTest.waitersThatAreCancelledOrDieLeaveNoReservation` is back.
+- Each kind of storm has 4,000 seeds again, for about 900 s of CPU in all. The other simulations keep their smaller counts.
 - `LongOutage`'s 99% for each seed with shared keys is still an expected failure.

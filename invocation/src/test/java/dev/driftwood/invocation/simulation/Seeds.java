@@ -20,6 +20,9 @@ final class Seeds {
     static final long FIRST = Long.getLong("simulation.first", 0);
     static final long COUNT = Long.getLong("simulation.seeds", USUAL);
 
+    /** More would take the cores of the real clusters that other tests run meanwhile. */
+    private static final int MOST_AT_ONCE = 10;
+
     private Seeds() {}
 
     /** Returns how many invocations ended in each way. It stops at the first seed that fails. */
@@ -55,7 +58,7 @@ final class Seeds {
         };
         try (var threads = Executors.newVirtualThreadPerTaskExecutor()) {
             CompletableFuture.allOf(Stream.generate(() -> CompletableFuture.runAsync(driver, threads))
-                            .limit(2L * Runtime.getRuntime().availableProcessors())
+                            .limit(MOST_AT_ONCE)
                             .toArray(CompletableFuture[]::new))
                     .join();
         } catch (CompletionException e) {

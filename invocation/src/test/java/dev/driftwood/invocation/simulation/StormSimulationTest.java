@@ -11,6 +11,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
 class StormSimulationTest {
+    private static final long STORMS = Seeds.COUNT == Seeds.USUAL ? 4000 : Seeds.COUNT;
     private static final Set<String> ENDINGS = new ConcurrentSkipListSet<>();
 
     @AfterAll
@@ -26,7 +27,7 @@ class StormSimulationTest {
     @EnumSource(names = {"ACCEPTED_FIRST", "STARTED_EARLY", "SPLITTING", "ROUTED", "FORKING", "LOCKING"})
     void everyPromiseHoldsWhateverFails(Workload workload) {
         Set<String> steps = new ConcurrentSkipListSet<>();
-        Map<String, Long> endings = Seeds.runEach(Seeds.FIRST, Seeds.COUNT, seed -> {
+        Map<String, Long> endings = Seeds.runEach(Seeds.FIRST, STORMS, seed -> {
             var storm = new Storm(seed, workload, Sabotage.NONE);
             storm.homes.reportStepsTo(steps::add);
             return storm;
