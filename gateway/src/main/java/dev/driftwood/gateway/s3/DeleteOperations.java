@@ -14,6 +14,7 @@ import dev.driftwood.store.object.ObjectName;
 import dev.driftwood.store.object.StoreException;
 import dev.driftwood.store.object.WriteResult;
 import java.io.IOException;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -78,16 +79,22 @@ final class DeleteOperations {
                     ? SelfMoveGuard.endsNoMove(request, caller)
                     : Condition.ALWAYS;
             var result = XmlDocument.of("DeleteResult");
-            batch.items().stream()
+            List<Answer> answers = batch.items().stream()
                     .gather(Gatherers.mapConcurrent(
                             CONCURRENCY, item -> tryDelete(bucket, item, quiet, caller, guard, deadline)))
-                    .forEachOrdered(answer -> answer.accept(result));
+                    .toList();
+            // Several clients report no key's error.
+            if (!answers.isEmpty() && answers.stream().allMatch(Answer::keptAMovedObject)) {
+                throw SelfMoveGuard.refusal();
+            }
+            answers.forEach(answer -> answer.entry().accept(result));
             return result.toResponse();
         }
     }
 
-    /** Returns what adds the key's answer to the reply. */
-    private Consumer<XmlDocument> tryDelete(
+    private record Answer(Consumer<XmlDocument> entry, boolean keptAMovedObject) {}
+
+    private Answer tryDelete(
             String bucket, Map<String, String> item, boolean quiet, Caller caller, Condition guard, Deadline deadline) {
         String etag = item.get("ETag");
         Condition condition = etag == null ? Condition.ALWAYS : Preconditions.matching(etag);
@@ -97,11 +104,13 @@ final class DeleteOperations {
             OptionalLong id = VersionIds.parse(Optional.ofNullable(item.get("VersionId")));
             WriteResult.Written written =
                     delete(name, Preconditions.permitted(condition, name, caller), guard, id, caller, deadline);
-            return quiet ? _ -> {} : result -> addDeleted(result, item, written);
+            return new Answer(quiet ? _ -> {} : result -> addDeleted(result, item, written), false);
         } catch (RequestFailure failure) {
-            return error(item, failure);
+            return new Answer(
+                    error(item, failure),
+                    failure.explanation().equals(SelfMoveGuard.refusal().explanation()));
         } catch (StoreException | InvalidNameException e) {
-            return error(item, StoreFailures.explain(e));
+            return new Answer(error(item, StoreFailures.explain(e)), false);
         }
     }
 

@@ -34,6 +34,8 @@ public record SelfMoveGuard(ObjectStore store) {
     /** Longer than tools go on repeating a delete that fails. The shard's clock is coarse, which adds about a minute. */
     private static final Duration MARK_LIFE = Duration.ofMinutes(1);
 
+    private static final String FILE_TIME = "x-amz-meta-mtime";
+
     private static final Duration LOOK_UP_PATIENCE = Duration.ofSeconds(1);
 
     /** How a program says which of its commands sends a request, as version 2 of the AWS CLI does. */
@@ -48,6 +50,14 @@ public record SelfMoveGuard(ObjectStore store) {
         return Map.of(ATTRIBUTE, clientOf(request, caller));
     }
 
+    /** That is how rclone touches a file, which it may delete next without a look. Its moves keep the time. */
+    static boolean onlyTouches(Request copy, ObjectVersion source) {
+        String before = source.metadata().user().get(FILE_TIME);
+        return programOf(copy).startsWith("rclone/")
+                && before != null
+                && !copy.header(FILE_TIME).orElse(before).equals(before);
+    }
+
     /** For a delete that names neither a condition nor a version. */
     static Condition endsNoMove(Request request, Caller caller) {
         return new Condition.NotFreshlyMarked(ATTRIBUTE, clientOf(request, caller), MARK_LIFE);
@@ -59,8 +69,11 @@ public record SelfMoveGuard(ObjectStore store) {
                         + " It is kept, with its new metadata. To delete it, send a HEAD for it first, or wait two minutes.");
     }
 
-    /** A move deletes only what it has copied. A batch with any other object in it empties a folder. */
+    /** A move deletes only what it has copied. A batch with any other object in it empties a folder, as do all of s3cmd's, which alone gives no name. */
     boolean mayEndAMove(Stream<ObjectName> batch, Request request, Caller caller, Deadline deadline) {
+        if (programOf(request).isEmpty()) {
+            return false;
+        }
         Deadline patience = deadline.atMost(LOOK_UP_PATIENCE);
         try {
             return batch.takeWhile(_ -> !patience.hasPassed())
@@ -96,9 +109,12 @@ public record SelfMoveGuard(ObjectStore store) {
 
     /** One program with one key. What follows the first word of a user agent differs from one request to the next. */
     private static String clientOf(Request request, Caller caller) {
-        String program = request.header("User-Agent").orElse("").split(" ", 2)[0];
-        return Integer.toHexString(
-                List.of(caller.accessKey(), program, commandOf(request)).hashCode());
+        return Integer.toHexString(List.of(caller.accessKey(), programOf(request), commandOf(request))
+                .hashCode());
+    }
+
+    private static String programOf(Request request) {
+        return request.header("User-Agent").orElse("").split(" ", 2)[0];
     }
 
     private static String commandOf(Request request) {

@@ -3,6 +3,7 @@ package dev.driftwood.lab.http;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.driftwood.client.NodeClient;
+import dev.driftwood.client.Response;
 import dev.driftwood.lab.client.Retrying;
 import dev.driftwood.lab.cluster.ClusterFixture;
 import dev.driftwood.lab.cluster.ClusterSpec;
@@ -57,6 +58,43 @@ class SelfMoveTest {
 
         assertThat(deleteInBatch("a", "b", "c")).doesNotContain("<Error>");
         assertThat(other.get("box/b").status()).isEqualTo(404);
+    }
+
+    @Test
+    void aBatchOfWhichAllIsRefusedFailsAsAWhole() {
+        copyOntoItself("box/loud", MOVER);
+
+        assertThat(deleteInBatchAs(MOVER, "loud").status()).isEqualTo(400);
+    }
+
+    @Test
+    void s3cmdMayEmptyAFolderWhoseMetadataItHasChanged() {
+        copyOntoItself("box/modified", "");
+
+        assertThat(other.delete("box/modified", AGENT, "").status()).isEqualTo(400);
+        deleteInBatchAs("", "modified").orThrow();
+        assertThat(other.get("box/modified").status()).isEqualTo(404);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"rclone/v1.60, 2, 204", "rclone/v1.60, 1, 400", "mover/1.0, 2, 400"})
+    void rcloneMayDeleteWhatItHasGivenAnotherTime(String agent, String time, int status) {
+        String name = "box/touched";
+        one.put(name, "bytes", "x-amz-meta-mtime", "1").orThrow();
+        one.put(
+                        name,
+                        "",
+                        AGENT,
+                        agent,
+                        "x-amz-copy-source",
+                        name,
+                        "x-amz-metadata-directive",
+                        "REPLACE",
+                        "x-amz-meta-mtime",
+                        time)
+                .orThrow();
+
+        assertThat(other.delete(name, AGENT, agent).status()).isEqualTo(status);
     }
 
     @Test
@@ -121,10 +159,12 @@ class SelfMoveTest {
     }
 
     private static String deleteInBatch(String... keys) {
+        return deleteInBatchAs(MOVER, keys).orThrow().text();
+    }
+
+    private static Response deleteInBatchAs(String agent, String... keys) {
         String body = "<Delete><Object><Key>" + String.join("</Key></Object><Object><Key>", keys)
                 + "</Key></Object></Delete>";
-        return other.send("POST", "/box?delete", BodyPublishers.ofString(body), AGENT, MOVER)
-                .orThrow()
-                .text();
+        return other.send("POST", "/box?delete", BodyPublishers.ofString(body), AGENT, agent);
     }
 }
