@@ -35,6 +35,13 @@ static void render(const char *further) {
   length += dw_read(dw_open_rendition(DW_SELF, "test/source", options), 0, learnt + length, 100);
 }
 
+// Reads the names in a folder as the function "narrow" sees them, if need be through a rendition of its own.
+static void render_narrowly(const char *folder, int is_nested) {
+  char options[300];
+  snprintf(options, sizeof options, "{\"steps\": \"%s %s output -\"}", is_nested ? "narrow" : "readdir", folder);
+  length += dw_read(dw_open_rendition(is_nested ? DW_SELF : "narrow", "test/source", options), 0, learnt + length, 100);
+}
+
 static void run(const char *step, const char *name) {
   char path[200];
   char other[220];
@@ -48,6 +55,8 @@ static void run(const char *step, const char *name) {
   else if (!strcmp(step, "put")) dw_put(name, learnt, length, NULL);
   else if (!strcmp(step, "output")) dw_put(dw_arg_string("output"), learnt, length, NULL);
   else if (!strcmp(step, "render")) render(name);
+  else if (!strcmp(step, "narrow")) render_narrowly(name, 0);
+  else if (!strcmp(step, "nested")) render_narrowly(name, 1);
   else if (!strcmp(step, "delete")) dw_delete(name);
   else if (!strcmp(step, "lock")) dw_write_if(name, "", 0, DW_IF_ABSENT, NULL);
   else if (!strcmp(step, "edit")) edit(path);

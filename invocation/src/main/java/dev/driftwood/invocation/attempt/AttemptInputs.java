@@ -63,7 +63,8 @@ record AttemptInputs(Attempt attempt, List<KeyCommit> commits, StoreEffects stor
     @Override
     public boolean haveOthersChanged() {
         return haveListingsChanged(Optional.empty())
-                || !new RenditionDependencies(store, _ -> Optional.empty()).areCurrent(readByRenditions(), grants());
+                || !new RenditionDependencies(store, _ -> Optional.empty())
+                        .areCurrent(readByRenditions(), grants().withoutWriting());
     }
 
     @Override

@@ -24,7 +24,7 @@ record FolderListing(Grants grants, KeyListing store) {
 
         // The catalog alone says whether a bucket exists, and the grants alone say that a folder of theirs does.
         if (!prefix.isEmpty() && !(list.takesAnyEntry() && isBucket(prefix))) {
-            for (String readable : readablePrefixesWithin(prefix)) {
+            for (String readable : readablePrefixesWithin(prefix, grants)) {
                 if (list.takesAnyEntry() && !entries.isEmpty()) {
                     break;
                 }
@@ -39,6 +39,26 @@ record FolderListing(Grants grants, KeyListing store) {
                 .toList());
     }
 
+    /**
+     * The further listings that one with wider grants needs to learn all that a folder shows under narrower ones. Its own page of
+     * the folder may be full of other names.
+     */
+    static List<Effect.List> partsOf(Effect.List list, Grants narrower, Grants wider) {
+        if (!list.asFolder() || list.prefix().isEmpty() || list.asksOnlyForItsBucket()) {
+            return List.of();
+        }
+        return readablePrefixesWithin(list.prefix(), narrower).stream()
+                .map(readable -> {
+                    // Folders that exist only by the wider grants would take the places of objects.
+                    boolean asFolder = grantedFoldersWithin(readable, narrower)
+                            .toList()
+                            .containsAll(grantedFoldersWithin(readable, wider).toList());
+                    return new Effect.List(readable, list.after(), list.limit(), asFolder);
+                })
+                .filter(part -> !part.equals(list))
+                .toList();
+    }
+
     /** Those that exist whether or not they hold an object. */
     private Stream<String> foldersWithin(String prefix) {
         if (prefix.isEmpty() || isBucket(prefix)) {
@@ -48,19 +68,19 @@ record FolderListing(Grants grants, KeyListing store) {
                     .toList();
             return prefix.isEmpty() || visible.isEmpty()
                     ? visible.stream()
-                    : Stream.concat(visible.stream(), grantedFoldersWithin(prefix));
+                    : Stream.concat(visible.stream(), grantedFoldersWithin(prefix, grants));
         }
-        return grantedFoldersWithin(prefix);
+        return grantedFoldersWithin(prefix, grants);
     }
 
-    private Stream<String> grantedFoldersWithin(String prefix) {
+    private static Stream<String> grantedFoldersWithin(String prefix, Grants grants) {
         return Stream.concat(grants.read().stream(), grants.write().stream())
                 .map(grant -> grant.substring(0, grant.lastIndexOf('/') + 1))
                 .filter(folder -> folder.startsWith(prefix));
     }
 
     /** A grant in a deeper folder is left out, since that folder already stands for all that it covers. */
-    private List<String> readablePrefixesWithin(String prefix) {
+    private static List<String> readablePrefixesWithin(String prefix, Grants grants) {
         return grants.mayRead(prefix)
                 ? List.of(prefix)
                 : grants.read().stream()

@@ -10,6 +10,7 @@ import dev.driftwood.invocation.wire.CaptureProgress;
 import dev.driftwood.invocation.wire.Code;
 import dev.driftwood.invocation.wire.Dependency;
 import dev.driftwood.invocation.wire.Prefix;
+import dev.driftwood.invocation.wire.Prefixes;
 import dev.driftwood.invocation.wire.RecordedAnswer;
 import dev.driftwood.store.object.StoreException;
 import java.util.List;
@@ -109,12 +110,32 @@ public record RenditionDependencies(StoreEffects store, Function<String, Optiona
                 : new Effect.Stat(dependency.getKey());
     }
 
+    /** A dependency of a function that was deployed with these grants, as its opener keeps it. They decide what a folder shows. */
+    static Dependency shownWithin(Dependency dependency, Grants deployed) {
+        if (!dependency.getListing().getAsFolder() || deployed.equals(Grants.ALL)) {
+            return dependency;
+        }
+        Dependency.Builder narrowed = dependency.toBuilder();
+        narrowed.getListingBuilder()
+                .setShownWithin(Prefixes.newBuilder()
+                        .addAllRead(grantsBehind(dependency, deployed).read()));
+        return narrowed.build();
+    }
+
+    /** The grants under which its question is asked, if the outermost function has these. */
+    static Grants grantsBehind(Dependency dependency, Grants outermost) {
+        Dependency.Listing listing = dependency.getListing();
+        return listing.hasShownWithin()
+                ? new Grants(listing.getShownWithin().getReadList(), List.of()).within(outermost)
+                : outermost;
+    }
+
     private EffectAnswer ask(Dependency dependency, Grants grants) {
         Effect question = questionOf(dependency);
         try {
             return AuthorizedEffects.deny(question, grants)
                     .orElseGet(() -> question instanceof Effect.List list
-                            ? store.list(list, grants)
+                            ? store.list(list, grantsBehind(dependency, grants))
                             : Overlay.answerTo(store.lookUp(question.key())));
         } catch (ShardUnavailable unavailable) {
             throw new StoreException.Unavailable("the shard of an object that the function reads is down", unavailable);

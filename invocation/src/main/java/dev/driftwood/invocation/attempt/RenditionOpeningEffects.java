@@ -110,14 +110,16 @@ record RenditionOpeningEffects(Attempt attempt, RenditionSource renditions, Stor
                                 .setMayReuse(renditions.mayReuse(request))
                                 .setOnlyForSend(renditions.mayReuse(request) ? 0 : request.getSeed()))
                         .build(),
+                open.function().isEmpty() ? Grants.ALL : Grants.of(code.get()),
                 lookUp);
     }
 
-    private EffectAnswer await(RenditionOrder order, OwnLookUp lookUp)
+    /** @param deployed what confines the other function, whoever opens it */
+    private EffectAnswer await(RenditionOrder order, Grants deployed, OwnLookUp lookUp)
             throws PermanentFailureException, SupersededException {
         return switch (renditions.open(order, attempt.request())) {
             case RenditionSource.Opened(var key, var dependencies) ->
-                adopt(dependencies, order, lookUp)
+                adopt(dependencies, order, deployed, lookUp)
                         .orElseGet(() -> new EffectAnswer.Rendition(
                                 key.toString(), order.getCapture().getSourceVersion(), key.size()));
             case RenditionSource.Failed(var failure) -> {
@@ -126,7 +128,7 @@ record RenditionOpeningEffects(Attempt attempt, RenditionSource renditions, Stor
                         || failure.getProgress().getHasTooManyDependencies()) {
                     throw new PermanentFailureException(fault);
                 }
-                yield adopt(failure.getProgress().getDependenciesList(), order, lookUp)
+                yield adopt(failure.getProgress().getDependenciesList(), order, deployed, lookUp)
                         .orElseGet(() -> new EffectAnswer.Declined(fault.getCode(), fault.getMessage()));
             }
             case RenditionSource.Unavailable(var why) -> throw new SupersededException(why);
@@ -134,8 +136,12 @@ record RenditionOpeningEffects(Attempt attempt, RenditionSource renditions, Stor
     }
 
     /** Counts what the other function has read as read by the opener. Returns a refusal if it has missed one of the opener's writes. */
-    private Optional<EffectAnswer> adopt(List<Dependency> dependencies, RenditionOrder order, OwnLookUp lookUp)
+    private Optional<EffectAnswer> adopt(
+            List<Dependency> asked, RenditionOrder order, Grants deployed, OwnLookUp lookUp)
             throws PermanentFailureException, SupersededException {
+        List<Dependency> dependencies = asked.stream()
+                .map(each -> RenditionDependencies.shownWithin(each, deployed))
+                .toList();
         dependOn(dependencies);
         // An opener that is a rendition itself commits nothing.
         if (attempt.request().hasCapture()) {
@@ -155,6 +161,13 @@ record RenditionOpeningEffects(Attempt attempt, RenditionSource renditions, Stor
                     && Grants.of(order.getCode()).mayRead(key)
                     && !RenditionDependencies.digestOf(lookUp.of(question)).equals(read.getAnswerDigest())) {
                 overlay.reads().noteShownOtherwise(key);
+            }
+            if (question instanceof Effect.List list) {
+                Grants theirs = RenditionDependencies.grantsBehind(read, Grants.of(order.getCode()));
+                for (Effect.List part : FolderListing.partsOf(
+                        list, theirs, Grants.of(attempt.request().getCode()))) {
+                    var _ = lookUp.of(part);
+                }
             }
             // The opener may be shown more, so an answer that differs is asked for again under the other's grants.
             if (question instanceof Effect.List

@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -148,6 +149,25 @@ class OvertakenCallsTest {
         overtaken("lock ~lock render ~in/ put ~out", () -> put("in/b", ""));
 
         assertThat(cluster.text(folder + "out")).isEqualTo("a;b;");
+    }
+
+    /** The opener's own page of the folder is full before it reaches what the rendition is shown. */
+    @ParameterizedTest
+    @ValueSource(strings = {"narrow", "nested"})
+    void aLockGuardsWhatARenditionWithNarrowerGrantsListed(String how) throws Exception {
+        byte[] module = cluster.compileGuest("derive");
+        String target = "/v1/functions/narrow?read=test/source&read=" + folder + "in/vote-";
+        ok(() -> cluster.client()
+                .withTimeout(TestCluster.PATIENCE)
+                .send("PUT", target, BodyPublishers.ofByteArray(module)));
+        IntStream.range(0, 1100).parallel().forEach(i -> put("in/a" + i, ""));
+        put("in/vote-0", "");
+        succeed(how + " ~in/");
+
+        InvocationReply reply = overtaken("lock ~lock " + how + " ~in/ put ~out", () -> put("in/vote-1", ""));
+
+        assertThat(reply.succeeded()).as("%s", reply).isTrue();
+        assertThat(cluster.text(folder + "out")).isEqualTo("vote-0;vote-1;");
     }
 
     @Test
