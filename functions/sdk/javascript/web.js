@@ -89,13 +89,13 @@ const timers = new Map();
 let lastTimerId = 0;
 let sleptMillis = 0;
 
-function schedule(callback, delay, repeats) {
+function schedule(callback, delay, repeats, isUnref = false) {
   const millis = delay > 0 && delay < 2 ** 31 ? Number(delay) : 0;
-  timers.set(++lastTimerId, { callback, due: sleptMillis + millis, period: repeats ? Math.max(1, millis) : 0 });
+  timers.set(++lastTimerId, { callback, isUnref, due: sleptMillis + millis, period: repeats ? Math.max(1, millis) : 0 });
   return lastTimerId;
 }
 
-export const setTimeout = (callback, delay, ...values) => schedule(() => callback(...values), delay, false);
+export const setTimeout = (callback, delay, ...values) => schedule(() => callback(...values), delay, false, callback[Symbol.for("driftwood.unref")]);
 export const setInterval = (callback, delay, ...values) => schedule(() => callback(...values), delay, true);
 export const clearTimeout = (id) => void timers.delete(id);
 export const clearInterval = clearTimeout;
@@ -103,7 +103,7 @@ export const clearInterval = clearTimeout;
 // The runtime calls this whenever no promise has work to do. It says whether there was a timer.
 host.runNextTimer = () => {
   reportUnhandledRejection();
-  if (timers.size === 0) return false;
+  if ([...timers.values()].every((timer) => timer.isUnref)) return false;
   const [id, timer] = [...timers].reduce((first, other) => (other[1].due < first[1].due ? other : first));
   if (timer.due > sleptMillis) host.sleep(timer.due - sleptMillis);
   sleptMillis = timer.due;

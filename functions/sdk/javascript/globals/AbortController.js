@@ -2,6 +2,9 @@
 
 import { AbortController, AbortSignal } from "abort-controller";
 
+// As on Node, a signal's timer does not keep the script alive.
+const UNREF = Symbol.for("driftwood.unref");
+
 const { abort } = AbortController.prototype;
 
 /** @type {() => Error} */
@@ -34,7 +37,7 @@ Object.assign(AbortSignal, {
   /** @type {(reason?: unknown) => AbortSignal} */
   abort: (reason) => newSignal((abortFor) => abortFor(reason)),
   /** @type {(millis: number) => AbortSignal} */
-  timeout: (millis) => newSignal((abortFor) => setTimeout(() => abortFor(timeoutError()), millis)),
+  timeout: (millis) => newSignal((abortFor) => setTimeout(Object.assign(() => abortFor(timeoutError()), { [UNREF]: true }), millis)),
   /** @type {(signals: (AbortSignal & {reason: unknown})[]) => AbortSignal} */
   any: (signals) => newSignal((abortFor) => {
     for (const signal of signals) {

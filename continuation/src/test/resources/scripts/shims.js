@@ -131,6 +131,7 @@ checkLoosely("URL", () => [oneOf(["", "//h", "http://H:80", "ws:"]) + somePath()
 checkLoosely("base64", () => [someText()], (text) => [new TextEncoder().encodeInto(text, new Uint8Array(4)), btoa(text), atob(text)]);
 checkLoosely("hash", () => [oneOf(["md5", "sha1", "SHA256"]), someText(), oneOf([someEncoding(), someEncoding(), null, ""])], (name, text, encoding) => createHmac(name, text, { encoding }).update(text + text, encoding).digest(encoding));
 
+AbortSignal.timeout(20_000).addEventListener("abort", () => console.log("a signal has kept the script alive"));
 const expiring = AbortSignal.timeout(1);
 await new Promise((resolve) => setTimeout(resolve, 20));
 console.log(expiring.reason.name);
