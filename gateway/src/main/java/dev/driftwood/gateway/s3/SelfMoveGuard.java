@@ -34,6 +34,9 @@ public record SelfMoveGuard(ObjectStore store) {
     /** Longer than tools go on repeating a delete that fails. The shard's clock is coarse, which adds about a minute. */
     private static final Duration MARK_LIFE = Duration.ofMinutes(1);
 
+    /** mc and s5cmd end all the moves of one command with one batch. */
+    private static final Pattern BATCHING_MOVERS = Pattern.compile("MinIO|aws-sdk-go/1\\..*");
+
     private static final String FILE_TIME = "x-amz-meta-mtime";
 
     private static final Duration LOOK_UP_PATIENCE = Duration.ofSeconds(1);
@@ -73,6 +76,9 @@ public record SelfMoveGuard(ObjectStore store) {
     boolean mayEndAMove(Stream<ObjectName> batch, Request request, Caller caller, Deadline deadline) {
         if (programOf(request).isEmpty()) {
             return false;
+        }
+        if (BATCHING_MOVERS.matcher(programOf(request)).matches()) {
+            return true;
         }
         Deadline patience = deadline.atMost(LOOK_UP_PATIENCE);
         try {

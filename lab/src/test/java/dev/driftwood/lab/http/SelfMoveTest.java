@@ -60,6 +60,18 @@ class SelfMoveTest {
         assertThat(other.get("box/b").status()).isEqualTo(404);
     }
 
+    @ParameterizedTest
+    @CsvSource({"MinIO (linux; amd64) minio-go/v7", "aws-sdk-go/1.44"})
+    void aToolThatEndsItsMovesWithOneBatchLosesNoneAmongThem(String agent) {
+        copyOntoItself("box/stays", agent);
+        one.put("box/leaves", "bytes").orThrow();
+
+        deleteInBatchAs(agent, "leaves", "stays").orThrow();
+
+        assertThat(other.get("box/stays").status()).isEqualTo(200);
+        assertThat(other.get("box/leaves").status()).isEqualTo(404);
+    }
+
     @Test
     void aBatchOfWhichAllIsRefusedFailsAsAWhole() {
         copyOntoItself("box/loud", MOVER);
