@@ -215,7 +215,7 @@ class RestoredImagesTest {
         node.powerOff();
         restore(node, imageOf(node));
         if (image == Image.OF_THE_MACHINE) {
-            Files.delete(node.outsideCounter());
+            Files.deleteIfExists(node.outsideCounter());
         }
         node.start();
     }

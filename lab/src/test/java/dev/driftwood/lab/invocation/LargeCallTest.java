@@ -8,10 +8,14 @@ import dev.driftwood.lab.cluster.ClusterSpec;
 import dev.driftwood.testing.ExpectedToFail;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.MethodOrderer;
+import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
 /** Each call has an idle node to itself, which can give it about 240 MiB. */
+@TestMethodOrder(MethodOrderer.OrderAnnotation.class)
 class LargeCallTest {
     @RegisterExtension
     static final ClusterFixture LAB = new ClusterFixture();
@@ -48,7 +52,9 @@ class LargeCallTest {
         assertThat(reply.errorMessage()).contains("its node has");
     }
 
+    /** It comes last, since its tasks may outlast it. */
     @Test
+    @Order(Integer.MAX_VALUE)
     @ExpectedToFail(issue = "A fork of very many tasks with a large heap times out", with = "timed_out")
     void aLargeHeapCanBeForkedIntoTheMostTasks() {
         InvocationReply reply = invoke("many", "heavy_fork", Map.of("live_state_kib", 230 << 10, "tasks", 256));

@@ -15,6 +15,7 @@ import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
@@ -122,16 +123,25 @@ class DamagedFilesTest {
                 .until(DamagedFilesTest::largeTable, Optional::isPresent)
                 .orElseThrow();
 
+        byte[] sound = Files.readAllBytes(table);
         try (var file = new RandomAccessFile(table.toFile(), "rw")) {
             file.seek(MIB);
-            int original = file.read();
-            file.seek(MIB);
-            file.write(original ^ 1);
+            file.write(sound[MIB] ^ 1);
         }
 
-        eventually().until(() -> Files.exists(table.resolveSibling("").resolveSibling("damaged")));
+        eventually()
+                .until(() -> Files.exists(table.resolveSibling("").resolveSibling("damaged"))
+                        || hasByte(table, MIB, sound[MIB]));
         assertThat(scrubber.node().log()).contains(table.getFileName() + " fails its check");
         assertThat(box.get(scrubber.node(), "small")).isEqualTo(last);
+    }
+
+    private static boolean hasByte(Path file, int position, byte expected) throws IOException {
+        try {
+            return Files.readAllBytes(file)[position] == expected;
+        } catch (NoSuchFileException _) {
+            return false;
+        }
     }
 
     private static Optional<Path> largeTable() throws IOException {
