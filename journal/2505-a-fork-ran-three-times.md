@@ -4,10 +4,14 @@
 
 **Cause.** The fix of [2213](2213-a-later-task-read-an-older-version.md) checked the tasks only when all had ended, ran the outdated ones again side by side, and only then in turn.
 
-**Fix.** Each task is checked as soon as all before it count. One that began after that needs no check. The first that is outdated makes the rest run in turn, so only the tasks that had already begun run twice.
+**Fix.** Each task is checked as soon as all before it count. One that began after that needs no check. One that is outdated runs again in turn. If a task that began after that is outdated too, all the rest run in turn.
+
+The first version gave up running side by side at the first outdated task. A second outside test showed that one put then made a fork of 40 renditions time out.
 
 Keeping results whose versions never fall from task to task was suggested. It misses two keys of one commit.
 
-**Test.** `ForkJoinTest.tasksWhoseInputKeepsChangingRunInTurnOnceThatShows` counts 103 runs of 100 tasks, and 297 without the fix.
+**Test.** `ForkJoinTest.tasksWhoseInputKeepsChangingRunInTurnOnceThatShows` counts 106 runs of 100 tasks, and 297 without the fix.
 
-**Cost.** A single change of an input now ends a fork's parallel work.
+`oneChangeOfAnInputLeavesTheLaterTasksSideBySide` fails on the first version.
+
+**Cost.** Two changes of its inputs, at different times, end a fork's parallel work. One whose tasks wait for over 20 s in all then times out.

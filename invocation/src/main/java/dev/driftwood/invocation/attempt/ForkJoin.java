@@ -34,7 +34,7 @@ import java.util.stream.IntStream;
  * that is lost or late has changed nothing, so the task is simply run again.
  *
  * <p><b>Why no task has read an older state than an earlier one.</b> A task counts once all before it do, if it began after that or what it
- * has read is still current, so that it could have. Otherwise it runs again, and from then on tasks run one at a time.
+ * has read is still current, so that it could have. Otherwise it runs again in turn. If one that began after that is outdated too, all the rest run in turn.
  *
  * <p><b>Why a task's renditions are of the versions that its parent looked up.</b> Those look-ups may be many, so tasks start without them.
  * One that finds any of those keys changed runs again, and from then on tasks start with them.
@@ -71,6 +71,8 @@ final class ForkJoin {
     private boolean handsOnLookUps;
     private int width;
     private int counted;
+    private int lastBegun;
+    private int lastInTurn = -1;
     private int lastBegunInTurn;
     private boolean mustStay;
     private long unallottedCpuNanos;
@@ -118,7 +120,9 @@ final class ForkJoin {
         unallottedCpuNanos += dropped.getCpuNanos();
         effectsLeft += dropped.getEffects();
         resultBytesLeft += dropped.getResult().size();
-        width = 1;
+        if (outdated > lastInTurn) {
+            lastInTurn = lastInTurn < 0 ? lastBegun : losses.length;
+        }
         IntStream.rangeClosed(outdated, lastThatCounts())
                 .filter(index -> !ended.containsKey(index))
                 .forEach(waiting::add);
@@ -130,7 +134,7 @@ final class ForkJoin {
             if (parent.isCancelled()) {
                 throw new SupersededException("it was cancelled while it waited for its tasks");
             }
-            while (!waiting.isEmpty() && running.size() < width) {
+            while (!waiting.isEmpty() && running.size() < widthNow()) {
                 start(waiting.removeFirst());
             }
             Optional<TaskReport> report = copies.await(POLL);
@@ -150,11 +154,16 @@ final class ForkJoin {
         return join();
     }
 
+    private int widthNow() {
+        return counted <= lastInTurn ? 1 : width;
+    }
+
     private void start(int index) {
+        lastBegun = Math.max(lastBegun, index);
         if (index == counted) {
             lastBegunInTurn = index;
         }
-        int shares = Math.min(width - running.size(), waiting.size() + 1);
+        int shares = Math.min(widthNow() - running.size(), waiting.size() + 1);
         TaskOrder order = copies.newOrder()
                 .setIndex(index)
                 .setCpuLimitNanos(Math.max(0, unallottedCpuNanos / shares))

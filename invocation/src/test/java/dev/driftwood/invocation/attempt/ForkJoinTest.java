@@ -24,6 +24,7 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.Optional;
 import java.util.Queue;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 
@@ -76,7 +77,7 @@ class ForkJoinTest {
 
     @Test
     void tasksWhoseInputKeepsChangingRunInTurnOnceThatShows() throws Exception {
-        assertThat(runsOfAHundredTasks(true)).isEqualTo(100 + WIDTH - 1);
+        assertThat(runsOfAHundredTasks(true)).isEqualTo(100 + 2 * (WIDTH - 1));
         assertThat(runsOfAHundredTasks(false)).isEqualTo(100);
     }
 
@@ -119,6 +120,18 @@ class ForkJoinTest {
 
     private static Attempt newParent() {
         return Attempt.beginEarly(Request.getDefaultInstance(), new AttemptTrace.Stop("s0", new FunctionProfiles()));
+    }
+
+    @Test
+    void oneChangeOfAnInputLeavesTheLaterTasksSideBySide() throws Exception {
+        var checks = new AtomicInteger();
+        var copies = new InstantTasks();
+
+        new ForkJoin(newParent(), new Effect.Fork(100), Limits.DEFAULT, copies, _ -> checks.incrementAndGet() == 1)
+                .run();
+
+        assertThat(copies.started).isEqualTo(101);
+        assertThat(checks).as("tasks that began beside an earlier one").hasValue(100 - 100 / WIDTH);
     }
 
     private static int runsOfAHundredTasks(boolean areOutdated) throws Exception {
