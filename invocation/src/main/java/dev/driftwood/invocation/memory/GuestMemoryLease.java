@@ -200,18 +200,22 @@ public final class GuestMemoryLease implements RunSupervisor, AutoCloseable {
         return lease.isPresent();
     }
 
-    /** A lease goes back whole or not at all, so what is left over stays here as spare. */
+    /** What is spare goes back too. Which lease paid for which bytes does not matter, so the last may go back in part. */
     @Override
     public synchronized void release(long bytes) {
         spareBytes += bytes;
-        for (var each = drawn.iterator(); each.hasNext() && spareBytes > 0; ) {
-            Drawn next = each.next();
-            if (next.bytes() <= spareBytes) {
-                each.remove();
+        while (spareBytes > 0 && !drawn.isEmpty()) {
+            Drawn next = drawn.pop();
+            long returned = Math.min(next.bytes(), spareBytes);
+            long kept = next.bytes() - returned;
+            if (kept == 0) {
                 next.lease().close();
-                spareBytes -= next.bytes();
-                drawnBytes -= next.bytes();
+            } else {
+                next.lease().shrinkTo(kept);
+                drawn.push(new Drawn(next.lease(), kept));
             }
+            spareBytes -= returned;
+            drawnBytes -= returned;
         }
     }
 

@@ -41,6 +41,20 @@ class GuestMemoryPoolTest {
     }
 
     @Test
+    void aHeapComesFreeThoughSmallerLeasesWereDrawnAfterIt() throws IOException {
+        try (var lodgings = lodgings();
+                GuestMemoryLease parent = lodgings.newLodger(1, () -> 0);
+                GuestMemoryLease task = parent.newTask(() -> 0)) {
+            assertThat(parent.tryReserve(60 * MIB) && parent.tryReserve(MIB)).isTrue();
+
+            parent.release(60 * MIB);
+
+            assertThat(parent.bytes()).isEqualTo(MIB);
+            assertThat(task.tryReserve(60 * MIB)).isTrue();
+        }
+    }
+
+    @Test
     void aDeadlockEvictsTheYoungerHalfOfTheCallsThatCanBeRefused() throws IOException {
         try (var lodgings = lodgings()) {
             List<GuestMemoryLease> parents = IntStream.range(0, 8)
