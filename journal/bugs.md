@@ -136,6 +136,77 @@ Each entry says how a bug showed, its cause, its fix, its test and its cost. The
 | [2426](2426-an-edited-list-of-seeds.md) | An edited list of seeds voided the founding mark |
 | [2427](2427-the-suite-needed-vips.md) | The suite needed a program that it did not install |
 | [2428](2428-a-test-stopped-a-node-before-its-first-entry.md) | A test of revivals stopped a node before its first entry |
+| [2500](2500-an-image-passed-for-a-power-cut.md) | An image of the data's file system passed for a power cut |
+| [2501](2501-a-returning-disk-ended-a-drain.md) | A disk that came back ended its node's drain |
+| [2502](2502-a-forgotten-node-was-drained.md) | A node that was down and forgotten counted as drained |
+| [2503](2503-lost-code-without-a-revival.md) | Code that was lost without a revival could not be deployed again |
+| [2504](2504-a-missing-key-seemed-newer.md) | A call that had found a key missing overwrote a confirmed write to it |
+| [2505](2505-a-fork-ran-three-times.md) | A fork whose input kept changing ran three times, and timed out |
+| [2506](2506-restored-grants-were-collected.md) | The grants of a restored function were collected after two hours |
+| [2507](2507-a-new-member-erased-the-outside-counter.md) | A new member erased the counter that would catch its predecessor's image |
+| [2508](2508-shared-work-kept-a-deleted-bucket.md) | Shared work kept a deleted bucket's id |
+| [2509](2509-the-guard-of-moves-stopped-plain-deletes.md) | The guard against moves onto themselves stopped ordinary deletes |
+| [2510](2510-a-signals-timeout-always-fired.md) | A script's `AbortSignal.timeout` always fired |
+| [2511](2511-mc-moved-an-object-onto-itself.md) | `mc mv` deleted an object that it moved onto itself beside another |
+| [2520](2520-a-state-restores-its-own-pages.md) | Damage that hid the same keys on every holder stopped their shard |
+| [2521](2521-a-command-that-met-damage-stopped-its-shard.md) | A command that met a damaged value stopped its shard |
+| [2522](2522-a-lone-log-lost-its-later-writes.md) | One flipped bit in a lone node's log cost all later writes |
+| [2523](2523-one-bit-in-a-small-file-took-a-node.md) | One flipped bit in a small file took a whole node |
+| [2524](2524-a-revival-gave-up-too-much-for-damage.md) | A revival gave up too much for a little damage |
+| [2525](2525-a-file-on-a-lost-node-was-given-up-for-good.md) | A file that only a lost node had was given up for good |
+| [2526](2526-the-last-waits-for-a-silent-disk.md) | A silent disk could still hold an upload, the collector and the map |
+| [2527](2527-a-disk-that-saved-nothing-kept-its-replicas.md) | A disk that saved nothing kept its replicas |
+| [2550](2550-a-revived-home-asks-every-shard.md) | A revived home ran lost invocations again |
+| [2551](2551-a-commit-that-a-revival-cut-in-two.md) | A call in mid-commit succeeded without all its writes |
+| [2552](2552-silence-passed-for-success.md) | A silent shard let a record pass for a success |
+| [2553](2553-the-clock-orders-revivals-that-share-nothing.md) | A revival from a banned disk gave lower versions (partly mended) |
+| [2554](2554-a-moved-object-lost-its-etag.md) | An object that moved to `recovered-ID` got a new version, time and ETag |
+| [2555](2555-a-restored-key-was-ahead-of-its-epoch.md) | After a restore, a revival gave out lost versions again |
+| [2556](2556-a-campaign-of-revivals.md) | A campaign of revivals, and banned nodes that stayed voters |
+| [2557](2557-a-node-that-outlives-a-restore.md) | A node that outlives a restore stops shards that moved or split (open) |
+| [2580](2580-calls-short-of-memory-were-accepted.md) | Calls that were short of memory were accepted, and timed out (partly mended) |
+| [2581](2581-connections-within-the-limit-were-closed.md) | Connections within the limit were closed without a reply |
+| [2610](2610-a-rule-for-moves-onto-themselves.md) | A move onto itself by an unknown tool deleted its objects |
+| [2611](2611-a-reader-passed-a-round-that-had-listed.md) | A lock's listings were checked before its commit, and not with it |
+| [2612](2612-a-lock-missed-a-renditions-listing.md) | A lock did not guard what a rendition had listed |
+| [2613](2613-undelete-hid-an-old-object.md) | `undelete` hid an object whose old versions were all gone |
+| [2614](2614-three-corners-of-s3.md) | Three corners of S3 |
+| [2615](2615-a-variable-within-a-token.md) | A variable within a token was not noticed |
+| [2616](2616-a-failed-revocation-revoked.md) | `certs --revoke` failed, and had revoked all the same |
+| [2617](2617-more-of-scripts-differed-from-node.md) | More of scripts' globals and modules differed from Node's |
+| [2618](2618-parts-of-media-are-honoured-or-named.md) | Parts of media were dropped without a word |
+| [2619](2619-json-with-a-byte-order-mark.md) | JSON with a byte order mark was refused |
+| [2620](2620-undelete-trusted-a-version-that-came-back.md) | `undelete` took a version that had come back for current all along |
+| [2650](2650-the-simulator-could-not-see-slow-commits.md) | The simulator could not see slow commits |
+| [2651](2651-one-deadline-for-a-call.md) | Each step of a call had its own timeout |
+| [2652](2652-a-late-report-got-a-queueing-call-accepted.md) | A late report, or a lapsed turn, got a queueing call accepted |
+| [2653](2653-two-calls-waited-for-each-others-turns.md) | Two calls waited for each other's turns |
+| [2654](2654-recovery-compared-wall-clocks.md) | Recovery compared two machines' wall clocks |
+| [2655](2655-what-the-campaigns-still-fail.md) | What the campaigns still fail (open) |
+| [2656](2656-surges-dead-homes-and-moving-leads.md) | Surges, dead homes and moving leads (open) |
+| [2680](2680-our-own-headers-were-passed-over.md) | A put ignored `X-Driftwood-If-Version` |
+| [2681](2681-a-filter-as-an-attribute-selected-everything.md) | A lifecycle filter that was written as an attribute selected everything |
+| [2682](2682-a-repeated-completion-had-no-checksum.md) | A repeated completion's reply had no checksum |
+| [2683](2683-run-replaced-the-files-that-it-wrote.md) | `run` changed a file's owner and broke its hard links |
+| [2684](2684-the-signer-dropped-a-map-of-options.md) | The signer for Node.js dropped options that were given as a `Map` |
+| [2685](2685-frames-get-their-times-before-they-are-decoded.md) | Clips with times of decoding, or with missing times, gave wrong frames |
+| [2686](2686-a-stream-copied-times-of-decoding.md) | `stream` copied times of decoding |
+| [2687](2687-video-in-a-program-stream-was-taken-for-mp3.md) | H.264 in MPEG-PS was taken for MP3 |
+| [2688](2688-late-sound-in-a-program-stream.md) | Sound that began late in an MPEG-PS was missed |
+| [2689](2689-a-program-stream-lost-its-last-frames.md) | The stream of an MPEG-PS lost its last frames |
+| [2690](2690-a-tiffs-fourth-band-was-taken-as-premultiplied.md) | A TIFF's unspecified fourth band was taken for premultiplied alpha |
+| [2691](2691-a-scripts-map-of-options-was-dropped.md) | A script's options were dropped if they were a `Map` |
+| [2710](2710-existing-on-a-widened-trigger.md) | A widened trigger took `existing`, and ignored it |
+| [2711](2711-notices-went-by-wall-clocks.md) | Wrong clocks held notices back, or gave them up |
+| [2712](2712-a-hanging-server-took-all-room-for-notices.md) | Many keys' posts to one hanging server took all the room |
+| [2713](2713-one-unreadable-version-stopped-backups.md) | One unreadable version or module stopped every backup |
+| [2714](2714-two-backups-pruned-each-other.md) | Two backups with `--keep` could prune each other |
+| [2715](2715-a-second-restore-enabled-versioning.md) | A second restore enabled a suspended bucket's versioning |
+| [2716](2716-two-undeletes-stopped-each-other.md) | Simultaneous undeletes stopped each other |
+| [2717](2717-a-rollback-to-lost-code.md) | A rollback replaced a working version with lost code |
+| [2718](2718-a-repeated-deployment-broke-the-way-back.md) | A repeated deployment broke the way back |
+| [2719](2719-a-task-lacked-its-parents-look-up.md) | A task's rendition was not of the version that its parent looked up |
+| [2730](2730-a-lock-missed-a-narrower-renditions-listing.md) | A lock did not guard what a rendition with narrower grants had listed |
 
 ## Saved data: consensus, old disks and full disks
 
