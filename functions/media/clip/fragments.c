@@ -117,10 +117,15 @@ static bool states_later_end(container *file) {
   return is_known && stated / ticks_in_a_second > seconds + BLURRED_SECONDS;
 }
 
+// mfra is written after the last fragment. It outweighs mehd, in which GStreamer counts a late start that no track shows.
+static bool has_closing_index(container *file, int64_t at) {
+  return !box_is_empty(box_find(&file->source, (byte_range){at, file->stream.end}, "mfra"));
+}
+
 bool lacks_fragments(container *file) {
   int64_t demuxers_position = file->source.position, end = end_of_packets(file);
   bool lacks = end > file->stream.end || runs_into_zeros(file, end) || has_part_of_a_fragment(file, end) ||
-               lists_later_fragment(file, end) || states_later_end(file);
+               lists_later_fragment(file, end) || (states_later_end(file) && !has_closing_index(file, end));
   file->source.position = demuxers_position;
   return lacks;
 }

@@ -115,7 +115,7 @@ class InterruptedClipsTest {
 
     @Test
     void orStatesItsLength() {
-        bench.derive("fragments.mp4", "stated", InterruptedClipsTest::statingThreeSeconds);
+        bench.derive("fragments.mp4", "stated", file -> stating(3000, file));
         assertThat(transcode("stated").printed())
                 .isEqualTo(transcode("fragments.mp4").printed());
 
@@ -123,14 +123,25 @@ class InterruptedClipsTest {
         assertIsRefused("cut");
     }
 
+    /** GStreamer counts a track's late start in that length, and in no track's own. */
+    @Test
+    void aClipWithItsClosingIndexIsWholeWhateverLengthItStates() {
+        bench.derive("fragments.mp4", "overstated", file -> stating(4000, file));
+
+        assertThat(transcode("overstated").printed())
+                .isEqualTo(transcode("fragments.mp4").printed());
+        assertThat(preview("overstated", "'at_ms': 2990").printed())
+                .isEqualTo(preview("fragments.mp4", "'at_ms': 2990").printed());
+    }
+
     /** FFmpeg writes no mehd. So its mvex takes in the udta that follows, which becomes one. */
-    private static byte[] statingThreeSeconds(byte[] file) {
+    private static byte[] stating(int lengthMs, byte[] file) {
         var boxes = ByteBuffer.wrap(file);
         int mvex = new String(file, ISO_8859_1).indexOf("mvex") - 4;
         int udta = mvex + boxes.getInt(mvex);
         return boxes.putInt(mvex, boxes.getInt(mvex) + boxes.getInt(udta))
                 .put(udta + 4, "mehd".getBytes(ISO_8859_1))
-                .putLong(udta + 8, 3000)
+                .putLong(udta + 8, lengthMs)
                 .array();
     }
 
@@ -153,6 +164,19 @@ class InterruptedClipsTest {
         bench.run("thumbnail", "'source': 'b/cut.gif', 'output': 'b/out.webp'")
                 .assertFailedWithoutWriting("bad_media", "truncated");
         bench.run("thumbnail", "'source': 'b/cut.gif', 'output': 'b/out.png'").result();
+    }
+
+    @Test
+    void anAnimatedGifThatIsCutAfterItsFirstFrameFails() {
+        bench.ffmpeg("-f lavfi -i testsrc=s=64x64:r=5 -frames:v 2 two.gif");
+        bench.derive(
+                "two.gif",
+                "first.gif",
+                file -> Arrays.copyOf(file, new String(file, ISO_8859_1).lastIndexOf("!\u00f9\4")));
+
+        var ran = bench.run("thumbnail", "'source': 'b/first.gif', 'output': 'b/out.webp'");
+
+        assertThat(ran.outcome()).as("the cut GIF").isInstanceOf(Outcome.Failed.class);
     }
 
     @Test
