@@ -201,7 +201,8 @@ final class RevivalLedger {
 
     private static String nameOfEvent(Origin origin) {
         return InvocationIds.routed(
-                "event." + HexFormat.of().toHexDigits(origin.getSubscription()) + "." + origin.getVersion(),
+                "event." + HexFormat.of().toHexDigits(origin.getSubscription()) + "."
+                        + (origin.getIsOfJob() ? 0 : origin.getVersion()),
                 origin.getObject());
     }
 

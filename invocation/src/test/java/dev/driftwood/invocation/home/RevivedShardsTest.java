@@ -14,11 +14,13 @@ import dev.driftwood.invocation.commit.CommittingAttempt;
 import dev.driftwood.invocation.trigger.SimulatedShards;
 import dev.driftwood.invocation.trigger.SimulatedShards.Shard;
 import dev.driftwood.invocation.wire.AppliedWrite;
+import dev.driftwood.invocation.wire.Command;
 import dev.driftwood.invocation.wire.Ending;
 import dev.driftwood.invocation.wire.Entry;
 import dev.driftwood.invocation.wire.FirstStep;
 import dev.driftwood.invocation.wire.Request;
 import dev.driftwood.invocation.wire.Stamp;
+import dev.driftwood.invocation.wire.Verdict;
 import dev.driftwood.net.identity.NodeId;
 import dev.driftwood.net.transport.Address;
 import dev.driftwood.replication.RecoveryEpoch;
@@ -37,8 +39,10 @@ import dev.driftwood.store.object.StoreException;
 import dev.driftwood.store.outbox.OutboxMachine;
 import dev.driftwood.store.shard.KeyEvents;
 import dev.driftwood.store.shard.WriteCommands;
+import dev.driftwood.store.wire.OutboxCommand;
 import dev.driftwood.store.wire.OutboxQuery;
 import dev.driftwood.store.wire.OutboxReport;
+import dev.driftwood.store.wire.OutboxResult;
 import dev.driftwood.testing.ExpectedToFail;
 import java.lang.reflect.Proxy;
 import java.time.Duration;
@@ -75,6 +79,7 @@ class RevivedShardsTest {
     private MemoryCluster cluster = new MemoryCluster(shards);
     private String id = nameIn(0, "id");
     private long seeds;
+    private final Stamp.Builder stamp = Stamp.newBuilder();
     private final Request.Builder request = Request.newBuilder();
 
     /**
@@ -219,29 +224,9 @@ class RevivedShardsTest {
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void anEventWhoseDeliveryIsLostIsNotActedOnAgainUnderAnotherId(boolean isAWriteLost) throws Exception {
-        String source = nameIn(0, "box/source");
-        var put = dev.driftwood.store.wire.Command.newBuilder();
-        put.getWriteBuilder()
-                .setName(source)
-                .setPut(WriteCommands.inline(ByteString.EMPTY))
-                .getNotifyBuilder()
-                .addSubscriptions(1);
-        cluster.propose(KeyHash.of(source), put.build(), cluster.deadline());
-        request.getOriginBuilder()
-                .setSubscription(1)
-                .setSerial(1)
-                .setObject(source)
-                .setVersion(1);
-        List<Runnable> revivals = IntStream.range(0, isAWriteLost ? 2 : 1)
-                .mapToObj(shards::leaveAReplicaBehind)
-                .toList();
-        id = InvocationIds.routed("lost", source);
-        send(Way.DECIDED_AT_HOME, "first");
-        revivals.forEach(Runnable::run);
-        survey();
+        loseADelivery(1, isAWriteLost);
 
-        id = InvocationIds.routed("again", source);
-        send(Way.DECIDED_AT_HOME, "second");
+        deliver("again", 1, 1, "second");
 
         assertThat(written("second")).isEmpty();
         assertThat(keysIn(entry())).containsExactlyInAnyOrderElementsOf(written("first"));
@@ -273,6 +258,95 @@ class RevivedShardsTest {
         assertThat(keysIn(entry())).as("the writes in its record").isEqualTo(written("first"));
     }
 
+    @Test
+    void aJobDoesNotActAgainOnAnObjectThatHasGoneBackToAnEarlierVersion() throws Exception {
+        request.getOriginBuilder().setIsOfJob(true);
+        loseADelivery(2, false);
+
+        deliver("again", 1, 1, "second");
+
+        assertThat(written("second")).isEmpty();
+        assertThat(keysIn(entry())).hasSize(3);
+    }
+
+    @Test
+    @ExpectedToFail(issue = "After a revival, a trigger can still act twice", with = "the second writes")
+    void anEventIsNotActedOnAgainHoweverLongItWaitsAfterTheRevival() throws Exception {
+        loseADelivery(1, false);
+        stamp.setSeries(shards.all()
+                .getFirst()
+                .read(HomeMachine.ID, (table, context) -> new LedgerTable(table).seriesIn(context)));
+        var expire = Command.newBuilder();
+        for (int period = 1; period < 100; period++) {
+            stamp.setPeriod(period);
+            expire.getExpireBuilder().setPeriod(period).setPeriodsKept(1);
+            shards.all().getFirst().apply(SimulatedShards.HOMES, expire.build(), Verdict.parser());
+        }
+
+        deliver("again", 1, 1, "second");
+
+        assertThat(written("second")).as("the second writes").isEmpty();
+    }
+
+    @Test
+    @ExpectedToFail(issue = "After a revival, a trigger can still act twice", with = "the second writes")
+    void retryingAllFailuresRepeatsNoWriteThatIsLeft() throws Exception {
+        loseADelivery(1, true);
+        var all = OutboxCommand.newBuilder();
+        all.getRedriveBuilder().setSubscription(1).setThroughSerial(2);
+        deliver("again", 1, 1, "second");
+        tellTheOutbox(all);
+
+        deliver("retried", 3, 1, "second");
+
+        assertThat(written("second")).as("the second writes").isEmpty();
+    }
+
+    /** The home goes back to when the source's first version was waiting, and forgets that this version was acted on. */
+    private void loseADelivery(int version, boolean isAWriteLost) throws HomeUnreachable {
+        putTheSource();
+        List<Runnable> revivals = IntStream.range(0, isAWriteLost ? 2 : 1)
+                .mapToObj(shards::leaveAReplicaBehind)
+                .toList();
+        for (int earlier = 1; earlier < version; earlier++) {
+            putTheSource();
+            var reject = OutboxCommand.newBuilder();
+            reject.getRejectBuilder().setSubscription(1).setSerial(earlier);
+            tellTheOutbox(reject);
+        }
+        deliver("lost", version, version, "first");
+        assertThat(written("first")).hasSize(3);
+        revivals.forEach(Runnable::run);
+        survey();
+    }
+
+    private void putTheSource() {
+        String source = nameIn(0, "box/source");
+        var put = dev.driftwood.store.wire.Command.newBuilder();
+        put.getWriteBuilder()
+                .setName(source)
+                .setPut(WriteCommands.inline(ByteString.EMPTY))
+                .getNotifyBuilder()
+                .addSubscriptions(1);
+        put.getWriteBuilder().getTicketBuilder().setNonce(++seeds);
+        cluster.propose(KeyHash.of(source), put.build(), cluster.deadline());
+    }
+
+    private void deliver(String stem, int serial, int version, String run) throws HomeUnreachable {
+        String source = nameIn(0, "box/source");
+        request.getOriginBuilder()
+                .setSubscription(1)
+                .setSerial(serial)
+                .setObject(source)
+                .setVersion(version);
+        id = InvocationIds.routed(stem, source);
+        send(Way.DECIDED_AT_HOME, run);
+    }
+
+    private void tellTheOutbox(OutboxCommand.Builder command) {
+        shards.all().getFirst().apply(new OutboxMachine(KeyEvents::visitHeads), command.build(), OutboxResult.parser());
+    }
+
     private void letHoursPassAtTheFirstKey(int hours) {
         var tick = dev.driftwood.store.wire.Command.newBuilder();
         tick.getTickBuilder().setElapsedMillis(Duration.ofHours(hours).toMillis());
@@ -290,10 +364,7 @@ class RevivedShardsTest {
     /** An invocation that is unfinished is run too, as by another attempt. */
     private void send(List<String> keys, Optional<ChangeSet.InLine> inLine) throws HomeUnreachable {
         Entry entry = cluster.homes
-                .accept(
-                        request.setId(id).setSeed(++seeds).build(),
-                        FirstStep.getDefaultInstance(),
-                        Stamp.getDefaultInstance())
+                .accept(request.setId(id).setSeed(++seeds).build(), FirstStep.getDefaultInstance(), stamp.build())
                 .getEntry();
         var store = (ObjectCalls) Proxy.newProxyInstance(
                 getClass().getClassLoader(), new Class<?>[] {ObjectCalls.class}, (_, _, _) -> cluster.commits());
