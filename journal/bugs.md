@@ -207,6 +207,9 @@ Each entry says how a bug showed, its cause, its fix, its test and its cost. The
 | [2718](2718-a-repeated-deployment-broke-the-way-back.md) | A repeated deployment broke the way back |
 | [2719](2719-a-task-lacked-its-parents-look-up.md) | A task's rendition was not of the version that its parent looked up |
 | [2730](2730-a-lock-missed-a-narrower-renditions-listing.md) | A lock did not guard what a rendition with narrower grants had listed |
+| [2512](2512-a-job-acted-twice-after-a-revival.md) | A job acted twice after a revival |
+| [2732](2732-a-spilled-heap-stayed-drawn.md) | A spilled heap stayed drawn, and its own tasks waited for it |
+| [2740](2740-a-whole-mp4-with-a-late-track-was-refused.md) | A whole fragmented MP4 was refused if a track began late |
 
 ## Saved data: consensus, old disks and full disks
 
