@@ -106,6 +106,15 @@ class OutageSimulationTest {
     }
 
     @Test
+    @ExpectedToFail(issue = "Five kills of the process that runs it fail an invocation", with = "the endings of sound calls")
+    void orHoweverOftenItsProcessIsKilled() {
+        var endings = Seeds.runEach(0, 20, seed -> new FatalOutages(seed, 0)).keySet();
+
+        assertThat(endings).isSubsetOf("succeeded", "recovered", "trap", "too_many_attempts");
+        assertThat(endings).as("the endings of sound calls").doesNotContain("too_many_attempts");
+    }
+
+    @Test
     void anInvocationWhoseAttemptsAreAllKilledFailsWithoutWriting() {
         assertThat(Seeds.runEach(0, 20, seed -> new FatalOutages(seed, 0))).containsKey("too_many_attempts");
     }
