@@ -17,6 +17,7 @@ import dev.driftwood.invocation.function.EngineChoice;
 import dev.driftwood.invocation.function.FunctionService;
 import dev.driftwood.invocation.function.Functions;
 import dev.driftwood.invocation.home.HomeClient;
+import dev.driftwood.invocation.home.InvocationDeadline;
 import dev.driftwood.invocation.home.InvocationRecovery;
 import dev.driftwood.invocation.home.LostWriteAudit;
 import dev.driftwood.invocation.home.RecordRetention;
@@ -68,6 +69,7 @@ import dev.driftwood.replication.map.MapCache;
 import dev.driftwood.replication.map.Member;
 import dev.driftwood.store.ObjectStore;
 import dev.driftwood.store.heat.ObjectHeat;
+import dev.driftwood.store.outbox.Subscriptions;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -246,6 +248,9 @@ public final class InvocationService implements AutoCloseable {
                 new RevivedHomeSurvey(
                         cluster.groups()::replicas,
                         cluster.maps()::current,
+                        () -> Subscriptions.idsIn(cluster.store()
+                                .catalog()
+                                .latest(Deadline.after(clock, InvocationDeadline.CALL_PATIENCE))),
                         cluster.store().commits(),
                         homes,
                         clock,

@@ -56,7 +56,11 @@ public record RecoveryEpoch(int number) {
 
     /** The epoch that its revival began. */
     public RecoveryEpoch atRevival() {
-        return new RecoveryEpoch(revival() * SPACING);
+        return ofRevival(revival());
+    }
+
+    public static RecoveryEpoch ofRevival(int revival) {
+        return new RecoveryEpoch(revival * SPACING);
     }
 
     public long firstIndex() {

@@ -31,6 +31,11 @@ public interface Table extends TableView {
         return commandFormat().compareTo(FormatVersion.V40) <= 0;
     }
 
+    /** This release's own commands never are. */
+    default boolean isCommandFromV44OrEarlier() {
+        return commandFormat() != FormatVersion.current() && commandFormat().compareTo(FormatVersion.V44) <= 0;
+    }
+
     /** A machine may do what is new in a format only once its group has reached that format. */
     default FormatVersion format() {
         return FormatMachine.formatIn(of(FormatMachine.ID));

@@ -132,7 +132,13 @@ public final class ReplicatedStore implements ObjectStore, AutoCloseable {
         shards = new ShardClient(groups, maps, bucketIds);
         upkeep = new StoreMaintenance(
                 new StoreMaintenance.Node(
-                        transport.self(), settings, shards, shelf, deletionFence, transport.lag()::isStarved),
+                        transport.self(),
+                        settings,
+                        shards,
+                        shelf,
+                        deletionFence,
+                        transport.lag()::isStarved,
+                        liveness::silentRanges),
                 bucketIds,
                 new LostBuckets(this, catalog, MonotonicClock.SYSTEM)::recover,
                 transport,

@@ -19,7 +19,8 @@ final class FailureCommands {
         String object;
 
         void change(String method, String suffix, String verb) {
-            String query = object == null ? "" : "?object=" + NodeClient.escape(object);
+            String query =
+                    object == null ? "" : (suffix.contains("?") ? "&" : "?") + "object=" + NodeClient.escape(object);
             JsonNode reply = connection.ask(method, path() + suffix + query);
             output.print(reply, () -> System.out.println(reply.path(verb).asLong() + " " + verb));
             if (reply.path("unreachable_shards").asInt() > 0) {
@@ -65,11 +66,16 @@ final class FailureCommands {
         }
     }
 
-    @Command(name = "retry", header = "Send the failed versions again. Writes that their failures list are made again.")
+    @Command(name = "retry", header = "Send the failed versions again.")
     static final class Retry extends OnFailures {
+        @Option(
+                names = "--writes-lost",
+                description = "Also those with the code writes_lost. Whatever they have written is written again.")
+        boolean includesWritesLost;
+
         @Override
         public void run() {
-            change("POST", "/failures/retry", "retried");
+            change("POST", "/failures/retry" + (includesWritesLost ? "?writes_lost=true" : ""), "retried");
         }
     }
 

@@ -2,13 +2,16 @@ package dev.driftwood.gateway.api;
 
 import dev.driftwood.base.Budget;
 import dev.driftwood.gateway.auth.Caller;
+import dev.driftwood.gateway.http.ErrorCode;
 import dev.driftwood.gateway.http.Request;
 import dev.driftwood.gateway.http.RequestFailure;
 import dev.driftwood.gateway.http.Response;
 import dev.driftwood.gateway.route.AcceptedInputs;
 import dev.driftwood.gateway.route.RequestAdmission;
 import java.io.IOException;
+import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Function;
 
 /**
@@ -44,7 +47,16 @@ public record Endpoint(
     }
 
     /** @param variable the decoded text that stood for the path's variable; empty if it has none */
-    public record Call(Request request, Caller caller, String variable, RequestAdmission admission) {}
+    public record Call(Request request, Caller caller, String variable, RequestAdmission admission) {
+        /** A parameter that is false unless it is given. */
+        boolean flag(String name) throws RequestFailure {
+            List<String> values = request.target().all(name);
+            if (!Set.of("true", "false").containsAll(values)) {
+                throw ErrorCode.INVALID_ARGUMENT.because(name + " is true or false.");
+            }
+            return values.contains("true");
+        }
+    }
 
     @FunctionalInterface
     public interface Action {

@@ -60,11 +60,7 @@ public record RevivalEndpoints(Groups groups, MapCache maps, Invocations invocat
         for (String name : split(String.join(",", target.all("empty")))) {
             mayBeEmpty.add(groupNamed(name));
         }
-        List<String> dryRun = target.all("dry_run");
-        if (!Set.of("true", "false").containsAll(dryRun)) {
-            throw ErrorCode.INVALID_ARGUMENT.because("dry_run is true or false.");
-        }
-        var request = new Revival.Request(Set.copyOf(split(call.variable())), mayBeEmpty, dryRun.contains("true"));
+        var request = new Revival.Request(Set.copyOf(split(call.variable())), mayBeEmpty, call.flag("dry_run"));
         Deadline deadline = Deadline.after(clock, WAIT);
         RevivalPlan plan = run(request, deadline);
         if (!request.isDryRun() && !plan.withoutCopy().isEmpty()) {

@@ -26,12 +26,8 @@ record TriggerFailureEndpoints(TriggerAccess access, TriggerBacklogs backlogs, S
         return Stream.of(
                 Endpoint.of("list_" + failures, "GET", path, surveys.inTurn(this::list))
                         .accepting(AcceptedInputs.NONE.withParameters("limit", "from")),
-                Endpoint.of(
-                                "retry_" + failures,
-                                "POST",
-                                path + "/retry",
-                                surveys.inTurn(call -> changeFailures(call, "retried", backlogs::retry)))
-                        .accepting(object),
+                Endpoint.of("retry_" + failures, "POST", path + "/retry", surveys.inTurn(this::retry))
+                        .accepting(AcceptedInputs.NONE.withParameters("object", "writes_lost")),
                 Endpoint.of(
                                 "discard_" + failures,
                                 "DELETE",
@@ -50,6 +46,12 @@ record TriggerFailureEndpoints(TriggerAccess access, TriggerBacklogs backlogs, S
         return Json.response(
                 200,
                 new TriggerReplies.Failures(failures, Pages.next(page.value().next()), page.unreachableShards()));
+    }
+
+    private Response retry(Endpoint.Call call) throws RequestFailure {
+        boolean includesWritesLost = call.flag("writes_lost");
+        return changeFailures(
+                call, "retried", (trigger, object) -> backlogs.retry(trigger, object, includesWritesLost));
     }
 
     private Response changeFailures(

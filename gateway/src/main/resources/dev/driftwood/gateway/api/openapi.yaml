@@ -411,6 +411,7 @@ paths:
       operationId: retry_trigger_failures
       summary: Send the failed versions again, each as a new invocation
       parameters:
+        - {name: writes_lost, in: query, description: "Also those with that code, which may then write twice", schema: {type: boolean}}
         - {name: object, in: query, description: "BUCKET/KEY, to mean only its failures", schema: {type: string}}
       responses:
         "200": {$ref: "#/components/responses/RetriedFailures"}
@@ -519,6 +520,7 @@ paths:
       operationId: retry_job_failures
       summary: Send the failed versions again, each as a new invocation
       parameters:
+        - {name: writes_lost, in: query, description: "Also those with that code, which may then write twice", schema: {type: boolean}}
         - {name: object, in: query, description: "BUCKET/KEY, to mean only its failures", schema: {type: string}}
       responses:
         "200": {$ref: "#/components/responses/RetriedFailures"}
@@ -1220,7 +1222,7 @@ components:
             properties:
               error: {$ref: "#/components/schemas/Problem"}
     Failed:
-      description: Final. It wrote nothing, and never will. Only a record from format V37 may list writes
+      description: Final. It wrote nothing, and never will. Only the code writes_lost, or a record from format V37, may come with writes
       content:
         application/json:
           schema: {$ref: "#/components/schemas/Invocation", properties: {state: {const: failed}, error: {type: object}}}

@@ -211,8 +211,7 @@ record RunCommit(
 
     /** Home's own keys are staged with the plan, if there are keys to stage. */
     private Verdict plan(CommitRound round) throws HomeUnreachable {
-        // A trigger has to act once however briefly records are kept.
-        Duration least = attempt.request().hasOrigin() ? RecordRetention.DEFAULT.length() : Duration.ZERO;
+        Duration least = attempt.request().hasOrigin() ? RecordRetention.LEAST_FOR_DELIVERIES : Duration.ZERO;
         Duration receiptLife =
                 Collections.max(List.of(least, steps.homes().retention().length()));
         Command.Plan.Builder command = Command.Plan.newBuilder()

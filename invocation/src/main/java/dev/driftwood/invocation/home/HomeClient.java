@@ -299,10 +299,12 @@ public final class HomeClient {
         var _ = commit(home, Command.newBuilder().setRestore(restore));
     }
 
-    void endSurvey(ShardId home, int revival) throws HomeUnreachable {
+    void endSurvey(ShardId home, int revival, Optional<Command.MissingReceipts> missing) throws HomeUnreachable {
+        Command.Builder end = Command.newBuilder().setEndSurvey(revival);
+        missing.ifPresent(end::setMissingReceipts);
         boolean hasMore = true;
         while (hasMore) {
-            hasMore = commit(home, Command.newBuilder().setEndSurvey(revival)).getGranted();
+            hasMore = commit(home, end).getGranted();
         }
     }
 

@@ -44,6 +44,7 @@ final class InvocationLedger {
     private final TriggerDeliveries deliveries;
     private final CommitLedger commits;
     private final RevivalLedger revivals;
+    private final LostDeliveries lostDeliveries;
 
     InvocationLedger(Table table, ApplyContext context) {
         this.context = context;
@@ -51,6 +52,7 @@ final class InvocationLedger {
         deliveries = new TriggerDeliveries(table);
         commits = new CommitLedger(table, context);
         revivals = new RevivalLedger(table, context);
+        lostDeliveries = new LostDeliveries(table, context);
     }
 
     /** Any command may be repeated, however late. At worst that aborts a round, or moves the moment at which home gives up. */
@@ -71,7 +73,7 @@ final class InvocationLedger {
             case CONTESTED_KEY -> step(command, entry -> commits.noteContested(entry, command.getContestedKey()));
             case LOST_WRITES -> noteLostWrites(command);
             case RESTORE -> revivals.restore(command.getRestore());
-            case END_SURVEY -> revivals.endSurvey(command.getEndSurvey());
+            case END_SURVEY -> revivals.endSurvey(command);
             case AUDITED_REVIVALS -> noteAudit(command.getAuditedRevivals());
             case RETRY -> retry(command.getRetry());
             case AGE -> age(command.getAge());
@@ -114,7 +116,7 @@ final class InvocationLedger {
         if (known.isEmpty() && !deliveries.begin(request)) {
             return DENIED;
         }
-        Entry entry = known.orElseGet(() -> revivals.takeOverLostDelivery(entries.add(Entry.newBuilder()
+        Entry entry = known.orElseGet(() -> lostDeliveries.endIfActedOn(entries.add(Entry.newBuilder()
                 .setSeries(entries.seriesIn(context))
                 .setRequest(request)
                 .setRequestDigest(RequestDigests.ofRequest(request.getCode().getFunction(), request.getArguments()))
@@ -206,7 +208,8 @@ final class InvocationLedger {
     private Verdict expire(Command.Expire expire) {
         entries.enterPeriod(expire.getPeriod());
         long lastToDrop = entries.counters().getPeriod() - expire.getPeriodsKept();
-        boolean isMoreDue = entries.dropOldest(entry -> entry.getEndedInPeriod() <= lastToDrop, MAX_EXPIRED_AT_ONCE);
+        boolean isMoreDue = entries.dropOldest(
+                entry -> entry.getEndedInPeriod() <= lastToDrop, MAX_EXPIRED_AT_ONCE, lostDeliveries::renewIfAwaited);
         return Verdict.newBuilder().setGranted(isMoreDue).build();
     }
 

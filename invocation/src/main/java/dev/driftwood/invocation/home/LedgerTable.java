@@ -35,6 +35,7 @@ import java.util.stream.StreamSupport;
  *   'u' | sequence:8             Entry, unfinished
  *   'e' | sequence:8             Entry, ended
  *   'a' | account                bytes:8, of its ended entries, while it has any
+ *   'd' | subscription:8         epoch:8, of the last revival after which some of its receipts were missing
  *   'f' | ...                    the {@link FailureIndex}
  *   's' | sequence:8             Entry, unfinished, that format V37 suspended
  *   'h' | sequence:8 | step:4    V37Intent, until the invocation ends
@@ -155,7 +156,7 @@ public class LedgerTable {
             long sequence = counters.getNextSequence();
             save(counters.toBuilder().setNextSequence(sequence + 1));
             table.put(nameKey(entry.getRequest().getId()), number(sequence));
-            return update(entry.setSequence(sequence));
+            return update(entry.setSequence(sequence).setAfterV44(!table.isCommandFromV44OrEarlier()));
         }
 
         public Entry update(Entry.Builder unfinished) {
@@ -317,7 +318,7 @@ public class LedgerTable {
         }
 
         /** Drops ended entries from the oldest on, for as long as they are expired. Returns whether more may be. */
-        boolean dropOldest(Predicate<Entry> expired, int atMost) {
+        boolean dropOldest(Predicate<Entry> expired, int atMost, Consumer<Entry> afterEach) {
             Counters counters = counters();
             long leastPeriod = counters.getLeastPeriod();
             int dropped = 0;
@@ -333,6 +334,7 @@ public class LedgerTable {
                             entry.get().getEndedInPeriod(), counters.getPeriod() - RecordRetention.SPARE_PERIODS);
                     leastPeriod = Math.max(leastPeriod, owedUntil + 1);
                     forget(entry.get());
+                    afterEach.accept(entry.get());
                 } else {
                     // It was unfinished at a split, and went with the other half. Only its intents may have stayed.
                     table.scanPrefix(key(V37_INTENT, sequence)).forEach(intent -> table.delete(intent.key()));
@@ -340,7 +342,9 @@ public class LedgerTable {
                 dropped++;
                 mayDropMore = dropped < atMost && !table.isEntryFull();
             }
-            save(counters.toBuilder().setOldest(counters.getOldest() + dropped).setLeastPeriod(leastPeriod));
+            save(counters().toBuilder()
+                    .setOldest(counters.getOldest() + dropped)
+                    .setLeastPeriod(leastPeriod));
             return !mayDropMore;
         }
 
@@ -392,7 +396,7 @@ public class LedgerTable {
                 ByteBuffer.allocate(9).put((byte) kind).putLong(sequence).flip());
     }
 
-    private static ByteString number(long value) {
+    static ByteString number(long value) {
         return ByteString.copyFrom(ByteBuffer.allocate(8).putLong(value).flip());
     }
 }

@@ -22,6 +22,7 @@ import dev.driftwood.store.commit.Commits;
 import dev.driftwood.store.commit.ReceiptSurvey;
 import dev.driftwood.store.object.ObjectName;
 import dev.driftwood.store.object.StoreException;
+import dev.driftwood.store.outbox.Outbox;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -48,7 +49,7 @@ public final class LostWriteAudit implements PeriodicTask.Round {
     public static final Duration INTERVAL = Duration.ofSeconds(1);
 
     static final Fault FAULT = Fault.newBuilder()
-            .setCode("writes_lost")
+            .setCode(Outbox.WRITES_LOST)
             .setMessage("It had succeeded, but a revival has lost some of its writes. Those that are listed are left.")
             .build();
 
@@ -105,7 +106,9 @@ public final class LostWriteAudit implements PeriodicTask.Round {
     }
 
     static Ending withWritesLost(Ending ending) {
-        return ending.toBuilder().clearResult().setFault(FAULT).build();
+        return ending.getFault().getMayHaveUnlistedWrites()
+                ? ending
+                : ending.toBuilder().clearResult().setFault(FAULT).build();
     }
 
     /** Rises with every revival. */
@@ -196,7 +199,7 @@ public final class LostWriteAudit implements PeriodicTask.Round {
         long sequence = entry.getWritesMade() == 0 ? entry.getSequence() : 0;
         var found = new AtomicReference<AppliedWrite>();
         var _ = commits.survey(
-                new ReceiptSurvey(new HashRange(home, home), entry.getSeries() + 1, sequence, this::deadline),
+                new ReceiptSurvey(new HashRange(home, home), 0, entry.getSeries() + 1, sequence, this::deadline),
                 KeyHash.of(key),
                 (label, writes) -> {
                     if (LedgerTable.parse(Entry.parser(), label).getRequest().getSeed()

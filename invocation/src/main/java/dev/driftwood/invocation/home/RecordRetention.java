@@ -17,6 +17,9 @@ public record RecordRetention(Duration length) {
     private static final Duration SHORTEST_PERIOD = Duration.ofSeconds(1);
     private static final Duration LONGEST_PERIOD = Duration.ofMinutes(10);
 
+    /** For the receipts of a trigger's writes, since it has to act once however briefly records are kept. */
+    public static final Duration LEAST_FOR_DELIVERIES = Duration.ofHours(24);
+
     public static final RecordRetention DEFAULT = new RecordRetention(Duration.ofHours(24));
 
     public RecordRetention {

@@ -5,14 +5,12 @@ import dev.driftwood.invocation.wire.AppliedWrite;
 import dev.driftwood.invocation.wire.Command;
 import dev.driftwood.invocation.wire.Ending;
 import dev.driftwood.invocation.wire.Entry;
-import dev.driftwood.invocation.wire.Origin;
 import dev.driftwood.invocation.wire.PlannedKey;
 import dev.driftwood.invocation.wire.Request;
 import dev.driftwood.invocation.wire.Verdict;
 import dev.driftwood.replication.ApplyContext;
 import dev.driftwood.replication.RecoveryEpoch;
 import dev.driftwood.replication.Table;
-import java.util.HexFormat;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -32,12 +30,21 @@ import java.util.stream.Stream;
  *       key's shard, which is lost or kept with the write, and lasts as long as a record.
  *   <li>The survey stops all rounds from before the revival, and then finds all of their receipts from the home's mark on.
  *   <li>An invocation that has a receipt gets an ended entry, which resends are shown. Of any other no write is left, so it may run.
+ *   <li>Receipts that have expired, and those that an earlier release did not make, are known to be missing. An unfinished invocation
+ *       then says that it may have written.
  * </ol>
  *
- * A trigger's ids are given out again, and an event may come to have another. So a lost delivery is entered under a name that stands for
- * its event, and the next delivery of that event takes its writes over and does not run.
+ * {@link LostDeliveries} has the rules for a trigger's invocations.
  */
 final class RevivalLedger {
+    static final Ending UNKNOWN_WRITES = Ending.newBuilder()
+            .setFault(LostWriteAudit.FAULT.toBuilder()
+                    .setMayHaveUnlistedWrites(true)
+                    .setMessage(
+                            "A revival has lost its outcome, if it had one, and receipts from that time are missing."
+                                    + " It may have made writes that are not listed."))
+            .build();
+
     private final Table table;
     private final ApplyContext context;
     private final LedgerTable.Editor entries;
@@ -54,7 +61,7 @@ final class RevivalLedger {
     static ByteString labelOf(Entry planned) {
         Request whole = planned.getRequest();
         Request.Builder request = Request.newBuilder()
-                .setId(whole.hasOrigin() ? nameOfEvent(whole.getOrigin()) : whole.getId())
+                .setId(whole.hasOrigin() ? LostDeliveries.nameOfEvent(whole.getOrigin()) : whole.getId())
                 .setSeed(whole.getSeed())
                 .setTimeMillis(whole.getTimeMillis())
                 .setAccount(whole.getAccount());
@@ -85,6 +92,8 @@ final class RevivalLedger {
             }
             case END, PLAN, DECIDE, FINISH, RETRY -> true;
             case ABORT -> command.getAbort().getIsBarred();
+            // No client can read a record that the survey has made until it ends.
+            case EXPIRE -> !table.isCommandFromV44OrEarlier();
             default -> false;
         };
     }
@@ -128,15 +137,19 @@ final class RevivalLedger {
     }
 
     /** Ends the invocations that were unfinished at the revival. Granted if some may be left, since they did not fit. */
-    Verdict endSurvey(int revival) {
+    Verdict endSurvey(Command end) {
+        int revival = end.getEndSurvey();
         if (isSurveying(revival)) {
+            end.getMissingReceipts()
+                    .getSubscriptionsList()
+                    .forEach(new LostDeliveries(table, context)::noteMissingReceipts);
             entries.keepSurveyFloor();
             long firstSeries = InvocationNumber.firstSeriesSince(RecoveryEpoch.of(context.index()));
             List<Long> doubtful = entries.unfinished()
                     .filter(entry -> entry.getSeries() < firstSeries && !LedgerTable.isFromV37(entry))
                     .map(Entry::getSequence)
                     .toList();
-            if (entries.forEachThatFits(doubtful, this::endAsFound) > 0) {
+            if (entries.forEachThatFits(doubtful, entry -> endAsFound(entry, mayLackReceipts(entry, end))) > 0) {
                 return Verdict.newBuilder().setGranted(true).build();
             }
             entries.save(
@@ -145,8 +158,22 @@ final class RevivalLedger {
         return Verdict.getDefaultInstance();
     }
 
-    private void endAsFound(Entry entry) {
-        if (CommitLedger.isBound(entry) && entry.getWritesCount() > 0) {
+    private boolean mayLackReceipts(Entry unfinished, Command end) {
+        Request request = unfinished.getRequest();
+        if (!unfinished.getAfterV44()) {
+            return !table.isCommandFromV44OrEarlier();
+        }
+        return request.hasOrigin()
+                ? end.getMissingReceipts()
+                        .getSubscriptionsList()
+                        .contains(request.getOrigin().getSubscription())
+                : end.hasMissingReceipts();
+    }
+
+    private void endAsFound(Entry entry, boolean mayLackReceipts) {
+        if (mayLackReceipts && !hasAllItsWrites(entry)) {
+            var _ = commits.conclude(entry, UNKNOWN_WRITES, entry.getWritesList());
+        } else if (CommitLedger.isBound(entry) && entry.getWritesCount() > 0) {
             Map<String, AppliedWrite> found =
                     entry.getWritesList().stream().collect(Collectors.toMap(AppliedWrite::getKey, write -> write));
             var finish = Command.Finish.newBuilder().setRound(entry.getRounds() - 1);
@@ -158,25 +185,6 @@ final class RevivalLedger {
         } else {
             var _ = commits.conclude(entry, endingOf(entry, entry.getWritesList()), entry.getWritesList());
         }
-    }
-
-    /** Ends a delivery that has just been accepted, if a lost one has written for its event. Returns its entry. */
-    Entry takeOverLostDelivery(Entry accepted) {
-        if (!accepted.getRequest().hasOrigin()
-                || RecoveryEpoch.of(context.index()).revival() == 0) {
-            return accepted;
-        }
-        return entries.named(nameOfEvent(accepted.getRequest().getOrigin()))
-                .filter(lost -> lost.getWritesMade() > 0 && lost.getWritesCount() > 0)
-                .map(lost -> {
-                    entries.forget(lost);
-                    Entry heir = accepted.toBuilder()
-                            .setWritesMade(lost.getWritesMade())
-                            .build();
-                    return commits.conclude(heir, lost.getEnding(), lost.getWritesList())
-                            .getEntry();
-                })
-                .orElse(accepted);
     }
 
     /** For an ended invocation whose writes were in other shards that have been revived. */
@@ -199,13 +207,6 @@ final class RevivalLedger {
                 && revival == RecoveryEpoch.of(context.index()).revival();
     }
 
-    private static String nameOfEvent(Origin origin) {
-        return InvocationIds.routed(
-                "event." + HexFormat.of().toHexDigits(origin.getSubscription()) + "."
-                        + (origin.getIsOfJob() ? 0 : origin.getVersion()),
-                origin.getObject());
-    }
-
     private static List<AppliedWrite> writesOf(Entry entry, List<AppliedWrite> found) {
         return Stream.concat(entry.getWritesList().stream(), found.stream())
                 .collect(Collectors.toMap(AppliedWrite::getKey, write -> write, (_, later) -> later, TreeMap::new))
@@ -218,7 +219,7 @@ final class RevivalLedger {
         String message = left.isEmpty()
                 ? "A revival has lost its outcome, if it had one. No shard has a receipt for any write of it."
                 : "It had succeeded, but a revival has lost its result. Of its " + entry.getWritesMade()
-                        + " writes, the " + left.size() + " that are listed are left.";
+                        + " writes, the " + left.size() + " that are listed are known to be left.";
         return Ending.newBuilder()
                 .setFault(LostWriteAudit.FAULT.toBuilder().setMessage(message))
                 .build();

@@ -17,11 +17,12 @@ import dev.driftwood.replication.map.KeyHash;
 import dev.driftwood.replication.map.ShardId;
 import dev.driftwood.store.commit.Commits;
 import dev.driftwood.store.commit.ReceiptSurvey;
+import dev.driftwood.store.commit.ReceiptSurvey.Answer;
 import dev.driftwood.store.object.StoreException;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -43,24 +44,28 @@ public final class RevivedHomeSurvey implements PeriodicTask.Round {
 
     private final Supplier<List<Replica>> replicas;
     private final Supplier<ClusterMap> maps;
+    private final Supplier<List<Long>> subscriptions;
     private final Commits commits;
     private final HomeClient homes;
     private final MonotonicClock clock;
     private final Executor tasks;
     private final Set<GroupId> underWay = ConcurrentHashMap.newKeySet();
 
-    /** For each survey that was cut short, the first hash of the shard that did not answer. */
-    private final Map<Subject, Long> stoppedAt = new ConcurrentHashMap<>();
+    /** For each survey that was cut short, the answers of the shards before the one that was silent, as one. */
+    private final Map<Subject, Answer> stoppedAt = new ConcurrentHashMap<>();
 
+    /** @param subscriptions gives the ids of all that there are now, or throws a {@link StoreException} */
     public RevivedHomeSurvey(
             Supplier<List<Replica>> replicas,
             Supplier<ClusterMap> maps,
+            Supplier<List<Long>> subscriptions,
             Commits commits,
             HomeClient homes,
             MonotonicClock clock,
             Executor tasks) {
         this.replicas = replicas;
         this.maps = maps;
+        this.subscriptions = subscriptions;
         this.commits = commits;
         this.homes = homes;
         this.clock = clock;
@@ -76,7 +81,7 @@ public final class RevivedHomeSurvey implements PeriodicTask.Round {
                 tasks.execute(() -> {
                     try {
                         surveyIfDue(replica);
-                    } catch (NotApplied | HomeUnreachable e) {
+                    } catch (NotApplied | HomeUnreachable | StoreException e) {
                         log.debug("The survey for {} will go on later: {}", replica.group(), e.getMessage());
                     } finally {
                         underWay.remove(replica.group());
@@ -87,10 +92,14 @@ public final class RevivedHomeSurvey implements PeriodicTask.Round {
     }
 
     private void surveyIfDue(Replica replica) throws NotApplied, HomeUnreachable {
-        record State(ApplyContext context, boolean isDue, long floor) {}
+        record State(ApplyContext context, boolean isDue, long floor, int lastSurveyed) {}
         State state = replica.read(HomeMachine.ID, (table, context) -> {
             var entries = new LedgerTable(table);
-            return new State(context, entries.awaitsSurvey(context), entries.surveyFloor());
+            return new State(
+                    context,
+                    entries.awaitsSurvey(context),
+                    entries.surveyFloor(),
+                    entries.counters().getSurveyedRevival());
         });
         if (!state.isDue() || !(replica.group() instanceof ShardId home)) {
             return;
@@ -105,6 +114,7 @@ public final class RevivedHomeSurvey implements PeriodicTask.Round {
                     new Subject(home, epoch.revival()),
                     new ReceiptSurvey(
                             range.get(),
+                            InvocationNumber.firstSeriesSince(RecoveryEpoch.ofRevival(state.lastSurveyed())),
                             InvocationNumber.firstSeriesSince(epoch),
                             state.floor(),
                             () -> Deadline.after(clock, InvocationDeadline.CALL_PATIENCE)));
@@ -112,16 +122,20 @@ public final class RevivedHomeSurvey implements PeriodicTask.Round {
     }
 
     private void askEveryShard(Subject subject, ReceiptSurvey survey) throws HomeUnreachable {
-        long last = stoppedAt.getOrDefault(subject, Long.MIN_VALUE) - 1;
+        // The least hash follows the greatest.
+        Answer all = stoppedAt.getOrDefault(subject, new Answer(Long.MAX_VALUE, Duration.ZERO));
         do {
-            var first = new KeyHash(last + 1);
+            var first = new KeyHash(all.lastHash() + 1);
             try {
                 commits.fence(survey, first, survey.deadlines().get());
-                long answered =
+                Answer answer =
                         commits.survey(survey, first, (label, writes) -> restore(subject.revival(), label, writes));
-                last = Math.min(answered, maps.get().rangeAround(first).last());
+                all = new Answer(
+                        Math.min(
+                                answer.lastHash(), maps.get().rangeAround(first).last()),
+                        Collections.max(List.of(all.expiredLife(), answer.expiredLife())));
             } catch (StoreException silence) {
-                if (!Objects.equals(stoppedAt.put(subject, first.value()), first.value())) {
+                if (!all.equals(stoppedAt.put(subject, all))) {
                     log.warn(
                             "{} was revived, and takes no calls until {} has said what earlier ones wrote: {}",
                             subject.home(),
@@ -130,9 +144,19 @@ public final class RevivedHomeSurvey implements PeriodicTask.Round {
                 }
                 return;
             }
-        } while (last < Long.MAX_VALUE);
-        homes.endSurvey(subject.home(), subject.revival());
+        } while (all.lastHash() < Long.MAX_VALUE);
+        homes.endSurvey(
+                subject.home(),
+                subject.revival(),
+                Optional.of(all.expiredLife()).filter(Duration::isPositive).map(this::missingAfter));
         stoppedAt.remove(subject);
+    }
+
+    private Command.MissingReceipts missingAfter(Duration expiredLife) {
+        boolean hasDeliveries = expiredLife.compareTo(RecordRetention.LEAST_FOR_DELIVERIES) >= 0;
+        return Command.MissingReceipts.newBuilder()
+                .addAllSubscriptions(hasDeliveries ? subscriptions.get() : List.of())
+                .build();
     }
 
     private void restore(int revival, ByteString label, List<ReceiptSurvey.Written> writes) {

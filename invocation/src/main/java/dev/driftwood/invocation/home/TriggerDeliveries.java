@@ -79,7 +79,9 @@ public final class TriggerDeliveries {
         // Waiting for a shard that is down says nothing about the function, so it uses up no retry.
         int retries =
                 outbox.begun(subscription, serial).map(Event::getRetries).orElse(0) + (unfinished.hasBlocked() ? 0 : 1);
-        if (!ended.getEnding().getFault().getOfFunction() && ended.getWritesCount() == 0 && retries <= MAX_RETRIES) {
+        Fault fault = ended.getEnding().getFault();
+        boolean mayHaveWritten = ended.getWritesCount() > 0 || fault.getMayHaveUnlistedWrites();
+        if (!fault.getOfFunction() && !mayHaveWritten && retries <= MAX_RETRIES) {
             outbox.retry(subscription, serial, retries);
             return false;
         }

@@ -52,8 +52,8 @@ public record MapBasedShardHealth(
     @Override
     public boolean looksGone(ShardId shard) {
         List<NodeId> holders = maps.current().holders(shard);
-        long silent = holders.stream().filter(liveness::isSuspect).count();
-        return 2 * silent >= holders.size() || (silent > 0 && lacksWitnesses.getAsBoolean());
+        return liveness.lacksMajority(holders)
+                || (holders.stream().anyMatch(liveness::isSuspect) && lacksWitnesses.getAsBoolean());
     }
 
     @Override

@@ -73,9 +73,16 @@ public final class TriggerBacklogs {
         return new Partial<>(page, survey.unreachableShards());
     }
 
-    /** Has the events that have failed so far wait again, or only those of one object. Returns how many. */
-    public Partial<Integer> retry(Trigger trigger, Optional<String> object) {
-        return change(trigger, object, OutboxCommand.Builder::setRedrive);
+    /**
+     * Has the events that have failed so far wait again, or only those of one object. Returns how many.
+     *
+     * @param includesWritesLost also those whose deliveries may have written
+     */
+    public Partial<Integer> retry(Trigger trigger, Optional<String> object, boolean includesWritesLost) {
+        return change(
+                trigger,
+                object,
+                (command, chosen) -> command.setRedrive(chosen.toBuilder().setIncludesWritesLost(includesWritesLost)));
     }
 
     public Partial<Integer> discard(Trigger trigger, Optional<String> object) {

@@ -2,6 +2,7 @@ package dev.driftwood.invocation.home;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.driftwood.base.FormatVersion;
 import dev.driftwood.invocation.wire.Command;
 import dev.driftwood.invocation.wire.CommitRound;
 import dev.driftwood.invocation.wire.Entry;
@@ -13,6 +14,7 @@ import dev.driftwood.replication.MemoryTable;
 import dev.driftwood.replication.RecoveryEpoch;
 import dev.driftwood.replication.map.HashRange;
 import dev.driftwood.replication.map.ShardId;
+import dev.driftwood.testing.ExpectedToFail;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -150,6 +152,20 @@ class InvocationLedgerTest {
         revived.apply(Command.newBuilder().setEndSurvey(revival).build());
 
         assertThat(isAcceptedBy(revived, "never-sent")).isTrue();
+        assertThat(isAcceptedBy(revived, "id")).as("a second run").isFalse();
+    }
+
+    @Test
+    @ExpectedToFail(issue = "A call from before the upgrade can write again after a revival", with = "a second run")
+    void anInvocationThatLeftNoReceiptsDoesNotWriteAgain() {
+        InvocationLedger revived = revivedFrom(table.copy());
+        table.takeCommandsFrom(FormatVersion.V40);
+        ledger.apply(planToWrite(accept("id", 1).getEntry().getSequence(), "test/one"));
+
+        revived.apply(Command.newBuilder()
+                .setEndSurvey(new RecoveryEpoch(0).next(0).revival())
+                .build());
+
         assertThat(isAcceptedBy(revived, "id")).as("a second run").isFalse();
     }
 

@@ -43,6 +43,7 @@ import dev.driftwood.store.wire.OutboxCommand;
 import dev.driftwood.store.wire.OutboxQuery;
 import dev.driftwood.store.wire.OutboxReport;
 import dev.driftwood.store.wire.OutboxResult;
+import dev.driftwood.store.wire.Tick;
 import dev.driftwood.testing.ExpectedToFail;
 import java.lang.reflect.Proxy;
 import java.time.Duration;
@@ -67,6 +68,8 @@ class RevivedShardsTest {
     private static final ClusterMap FOUNDED = InitialLayout.of(
             1, List.of(new Member(new NodeId("s0", 1), Role.STORAGE, "rack", new Address("machine", 1))), 1);
 
+    private static final String UNLISTED = "may have made writes that are not listed";
+
     private static final class Killed extends Error {}
 
     enum Way {
@@ -79,6 +82,7 @@ class RevivedShardsTest {
     private MemoryCluster cluster = new MemoryCluster(shards);
     private String id = nameIn(0, "id");
     private long seeds;
+    private final Tick.Builder tick = Tick.newBuilder();
     private final Stamp.Builder stamp = Stamp.newBuilder();
     private final Request.Builder request = Request.newBuilder();
 
@@ -200,7 +204,7 @@ class RevivedShardsTest {
     void aReceiptLastsAsLongAsARecord(int hours, boolean isKnown) throws Exception {
         Runnable revival = shards.leaveAReplicaBehind(0);
         send(Way.ONE_KEY, "first");
-        letHoursPassAtTheFirstKey(hours);
+        letHoursPassAtEveryKey(hours);
 
         revival.run();
         survey();
@@ -243,19 +247,111 @@ class RevivedShardsTest {
     }
 
     @Test
-    @ExpectedToFail(
-            issue = "A home that is revived after more than a day misses what its calls wrote",
-            with = "the writes in its record")
-    void aCallThatItsHomeHasAsUnfinishedListsItsWritesHoweverLateTheRevivalIs() throws Exception {
-        cluster.homes.accept(request.setId(id).build(), FirstStep.getDefaultInstance(), Stamp.getDefaultInstance());
-        Runnable revival = shards.leaveAReplicaBehind(0);
-        send(Way.ONE_KEY, "first");
-        letHoursPassAtTheFirstKey(48);
+    void aCallThatItsHomeHasAsUnfinishedListsItsWritesHoweverLongTheHomeWasDown() throws Exception {
+        Runnable revival = loseTheEndOfACall();
+        tick.addSilentHomesBuilder().setFirst(Long.MIN_VALUE).setLast(Long.MIN_VALUE / 2 - 1);
+        IntStream.range(0, 3).forEach(_ -> letHoursPassAtEveryKey(100));
 
         revival.run();
         survey();
 
-        assertThat(keysIn(entry())).as("the writes in its record").isEqualTo(written("first"));
+        assertThat(keysIn(entry())).isNotEmpty().isEqualTo(written("first"));
+    }
+
+    @Test
+    void aCallSaysThatItMayHaveWrittenIfItsHomeGoesBackFurtherThanReceiptsLast() throws Exception {
+        Runnable revival = loseTheEndOfACall();
+        letHoursPassAtEveryKey(48);
+
+        revival.run();
+        survey();
+
+        assertThat(entry().getEnding().getFault().getMessage()).contains(UNLISTED);
+    }
+
+    @Test
+    void anEventWhoseReceiptsHaveExpiredIsActedOnAgainOnlyAtAPersonsWord() throws Exception {
+        putTheSource();
+        Runnable revival = shards.leaveAReplicaBehind(0);
+        deliver("lost", 1, 1, "first");
+        letHoursPassAtEveryKey(48);
+        revival.run();
+        survey();
+
+        deliver("again", 1, 1, "second");
+        assertThat(written("second")).isEmpty();
+        assertThat(entry().getEnding().getFault().getMessage()).contains(UNLISTED);
+
+        var all = OutboxCommand.newBuilder();
+        all.getRedriveBuilder().setSubscription(1).setThroughSerial(2).setIncludesWritesLost(true);
+        tellTheOutbox(all);
+        deliver("confirmed", 3, 1, "second");
+        assertThat(written("second")).hasSize(3);
+    }
+
+    @Test
+    void theExpiredReceiptsOfCallsThatTheCopyHasAsEndedStopNoEvent() throws Exception {
+        send(Way.DECIDED_AT_HOME, "first");
+        letHoursPassAtEveryKey(48);
+        putTheSource();
+        shards.leaveAReplicaBehind(0).run();
+        survey();
+
+        deliver("only", 1, 1, "second");
+
+        assertThat(written("second")).hasSize(3);
+    }
+
+    @Test
+    void aRecordThatASurveyHasMadeOutlastsTheWaitForOtherShards() throws Exception {
+        Runnable revival = shards.leaveAReplicaBehind(0);
+        send(Way.ONE_KEY, "first");
+        revival.run();
+        cluster.beforeEachEntry(_ -> letRecordsExpire());
+
+        survey();
+
+        assertThat(cluster.homes.find(id)).isPresent();
+    }
+
+    @Test
+    void aCallThatAnEarlierReleaseLeftUnfinishedSaysThatItMayHaveWritten() throws Exception {
+        shards.all().getFirst().fromV40();
+        cluster.homes.accept(request.setId(id).build(), FirstStep.getDefaultInstance(), Stamp.getDefaultInstance());
+
+        shards.leaveAReplicaBehind(0).run();
+        survey();
+
+        assertThat(entry().getEnding().getFault().getMessage()).contains(UNLISTED);
+    }
+
+    @Test
+    void anEventThatAnEarlierReleaseMayHaveDeliveredIsNotActedOn() throws Exception {
+        shards.all().getFirst().fromV40();
+        putTheSource();
+        shards.leaveAReplicaBehind(0).run();
+        survey();
+
+        deliver("again", 1, 1, "second");
+
+        assertThat(written("second")).isEmpty();
+        assertThat(entry().getEnding().getFault().getMessage()).contains(UNLISTED);
+    }
+
+    private Runnable loseTheEndOfACall() throws HomeUnreachable {
+        cluster.homes.accept(request.setId(id).build(), FirstStep.getDefaultInstance(), Stamp.getDefaultInstance());
+        Runnable revival = shards.leaveAReplicaBehind(0);
+        send(Way.ONE_KEY, "first");
+        return revival;
+    }
+
+    private void letRecordsExpire() {
+        var expire = Command.newBuilder();
+        for (int periods = 1; periods < 100; periods++) {
+            stamp.setPeriod(stamp.getPeriod() + 1);
+            expire.getExpireBuilder().setPeriod(stamp.getPeriod()).setPeriodsKept(1);
+            shards.all().getFirst().apply(SimulatedShards.HOMES, expire.build(), Verdict.parser());
+        }
     }
 
     @Test
@@ -270,18 +366,12 @@ class RevivedShardsTest {
     }
 
     @Test
-    @ExpectedToFail(issue = "After a revival, a trigger can still act twice", with = "the second writes")
     void anEventIsNotActedOnAgainHoweverLongItWaitsAfterTheRevival() throws Exception {
         loseADelivery(1, false);
         stamp.setSeries(shards.all()
                 .getFirst()
                 .read(HomeMachine.ID, (table, context) -> new LedgerTable(table).seriesIn(context)));
-        var expire = Command.newBuilder();
-        for (int period = 1; period < 100; period++) {
-            stamp.setPeriod(period);
-            expire.getExpireBuilder().setPeriod(period).setPeriodsKept(1);
-            shards.all().getFirst().apply(SimulatedShards.HOMES, expire.build(), Verdict.parser());
-        }
+        letRecordsExpire();
 
         deliver("again", 1, 1, "second");
 
@@ -289,7 +379,6 @@ class RevivedShardsTest {
     }
 
     @Test
-    @ExpectedToFail(issue = "After a revival, a trigger can still act twice", with = "the second writes")
     void retryingAllFailuresRepeatsNoWriteThatIsLeft() throws Exception {
         loseADelivery(1, true);
         var all = OutboxCommand.newBuilder();
@@ -347,10 +436,12 @@ class RevivedShardsTest {
         shards.all().getFirst().apply(new OutboxMachine(KeyEvents::visitHeads), command.build(), OutboxResult.parser());
     }
 
-    private void letHoursPassAtTheFirstKey(int hours) {
-        var tick = dev.driftwood.store.wire.Command.newBuilder();
-        tick.getTickBuilder().setElapsedMillis(Duration.ofHours(hours).toMillis());
-        cluster.propose(KeyHash.of(keys("first").getFirst()), tick.build(), cluster.deadline());
+    private void letHoursPassAtEveryKey(int hours) {
+        tick.setFrom(tick.getFrom() + tick.getElapsedMillis())
+                .setElapsedMillis(Duration.ofHours(hours).toMillis());
+        var command =
+                dev.driftwood.store.wire.Command.newBuilder().setTick(tick).build();
+        keys("first").forEach(key -> cluster.propose(KeyHash.of(key), command, cluster.deadline()));
     }
 
     private void send(Way way, String run) throws HomeUnreachable {
@@ -395,7 +486,13 @@ class RevivedShardsTest {
 
     private void survey() {
         new RevivedHomeSurvey(
-                        this::replicas, () -> FOUNDED, cluster.commits(), cluster.homes, cluster.clock, Runnable::run)
+                        this::replicas,
+                        () -> FOUNDED,
+                        () -> List.of(1L),
+                        cluster.commits(),
+                        cluster.homes,
+                        cluster.clock,
+                        Runnable::run)
                 .run();
     }
 

@@ -106,7 +106,9 @@ class OutageSimulationTest {
     }
 
     @Test
-    @ExpectedToFail(issue = "Five kills of the process that runs it fail an invocation", with = "the endings of sound calls")
+    @ExpectedToFail(
+            issue = "Five kills of the process that runs it fail an invocation",
+            with = "the endings of sound calls")
     void orHoweverOftenItsProcessIsKilled() {
         var endings = Seeds.runEach(0, 20, seed -> new FatalOutages(seed, 0)).keySet();
 

@@ -52,7 +52,9 @@ class TriggerBacklogsTest {
             throws IOException {
         TriggerBacklogs backlogs = withFailures(FAILURES, folder);
 
-        var changed = isRetry ? backlogs.retry(TRIGGER, Optional.empty()) : backlogs.discard(TRIGGER, Optional.empty());
+        var changed = isRetry
+                ? backlogs.retry(TRIGGER, Optional.empty(), false)
+                : backlogs.discard(TRIGGER, Optional.empty());
 
         assertThat(changed).isEqualTo(new TriggerBacklogs.Partial<>(FAILURES, 0));
         assertThat(listAll(backlogs, FAILURES)).isEmpty();
@@ -71,7 +73,7 @@ class TriggerBacklogsTest {
                         .mapToObj(serial -> "box/k" + serial)
                         .toList()
                         .reversed());
-        assertThat(backlogs.retry(TRIGGER, Optional.empty()).value()).isEqualTo(failures - 1);
+        assertThat(backlogs.retry(TRIGGER, Optional.empty(), false).value()).isEqualTo(failures - 1);
         assertThat(listAll(backlogs, limit)).isEmpty();
     }
 

@@ -57,10 +57,6 @@ public interface Commits {
     /** From now on the survey's rounds can neither stage a row at that shard, nor write there without one. */
     void fence(ReceiptSurvey survey, KeyHash shard, Deadline deadline);
 
-    /**
-     * Shows the visitor what the survey's rounds have written at one shard, once they have no row left there.
-     *
-     * @return the last hash that the shard has answered for
-     */
-    long survey(ReceiptSurvey survey, KeyHash shard, ReceiptSurvey.Visitor visitor);
+    /** Shows the visitor what the survey's rounds have written at one shard, once they have no row left there. */
+    ReceiptSurvey.Answer survey(ReceiptSurvey survey, KeyHash shard, ReceiptSurvey.Visitor visitor);
 }

@@ -118,7 +118,7 @@ public final class Committer implements Commits {
     }
 
     @Override
-    public long survey(ReceiptSurvey survey, KeyHash shard, ReceiptSurvey.Visitor visitor) {
+    public ReceiptSurvey.Answer survey(ReceiptSurvey survey, KeyHash shard, ReceiptSurvey.Visitor visitor) {
         return survey.run(shards, rows, shard, visitor);
     }
 

@@ -8,6 +8,7 @@ import dev.driftwood.store.wire.FormerRounds;
 import dev.driftwood.store.wire.ListReceipts;
 import dev.driftwood.store.wire.Receipt;
 import dev.driftwood.store.wire.ReceiptPage;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -18,13 +19,21 @@ import java.util.function.Supplier;
  * A home's question to a shard after a revival: what is left there of what its rounds wrote?
  *
  * @param homes the hashes that lead to that home
+ * @param leastSeries it does not matter whether receipts of a lower one have expired
  * @param belowSeries only rounds of a lower series count
  * @param leastSequence receipts with a lower one are not wanted
  * @param deadlines gives one for each call to a shard
  */
-public record ReceiptSurvey(HashRange homes, long belowSeries, long leastSequence, Supplier<Deadline> deadlines) {
+public record ReceiptSurvey(
+        HashRange homes, long leastSeries, long belowSeries, long leastSequence, Supplier<Deadline> deadlines) {
     /** @param size of the version, if an append made it */
     public record Written(String name, long version, OptionalLong size) {}
+
+    /**
+     * @param lastHash the last that the shard has answered for
+     * @param expiredLife the longest life of a wanted receipt that has expired, or zero
+     */
+    public record Answer(long lastHash, Duration expiredLife) {}
 
     /** It may be called on several threads at once, and be told of a write more than once. */
     @FunctionalInterface
@@ -41,8 +50,11 @@ public record ReceiptSurvey(HashRange homes, long belowSeries, long leastSequenc
                 .build();
     }
 
-    long run(ShardPort shards, StagedRowResolver rows, KeyHash shard, Visitor visitor) {
-        ListReceipts.Builder query = ListReceipts.newBuilder().setOf(rounds()).setLeastSequence(leastSequence);
+    Answer run(ShardPort shards, StagedRowResolver rows, KeyHash shard, Visitor visitor) {
+        ListReceipts.Builder query = ListReceipts.newBuilder()
+                .setOf(rounds())
+                .setLeastSeries(leastSeries)
+                .setLeastSequence(leastSequence);
         while (true) {
             ReceiptPage page = shards.listReceipts(shard, query.build(), deadlines.get());
             if (page.getStagedCount() > 0) {
@@ -58,7 +70,7 @@ public record ReceiptSurvey(HashRange homes, long belowSeries, long leastSequenc
                 return found;
             });
             if (page.getNext().isEmpty()) {
-                return page.getLastHash();
+                return new Answer(page.getLastHash(), Duration.ofMillis(page.getExpiredLifeMillis()));
             }
             query.setFrom(page.getNext());
         }

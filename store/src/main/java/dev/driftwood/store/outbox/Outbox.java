@@ -1,6 +1,8 @@
 package dev.driftwood.store.outbox;
 
 import com.google.protobuf.ByteString;
+import dev.driftwood.replication.ApplyContext;
+import dev.driftwood.replication.RecoveryEpoch;
 import dev.driftwood.replication.Table;
 import dev.driftwood.replication.TableView;
 import dev.driftwood.replication.map.HashRange;
@@ -18,6 +20,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 
 /**
  * The events of one shard, while a command changes them. Each subscription has a queue, in which an event is at one stage.
@@ -52,6 +55,9 @@ public final class Outbox extends OutboxView {
 
     /** The failure of an event that its own subscription caused, or that has {@link #MAX_CAUSES}. */
     public static final String LOOP = "trigger_loop";
+
+    /** The failure of a delivery that a revival has harmed. No other may have written. */
+    public static final String WRITES_LOST = "writes_lost";
 
     public static final int MAX_CAUSES = 8;
 
@@ -199,21 +205,23 @@ public final class Outbox extends OutboxView {
         return result(purged, purged == MAX_EVENTS_AT_ONCE);
     }
 
-    OutboxResult redrive(OutboxCommand.Failures chosen, HashRange range) {
-        return takeFailures(
-                chosen,
-                range,
-                event -> append(
-                        chosen.getSubscription(),
-                        Stage.WAITING,
-                        event.toBuilder().clearRetries()));
+    OutboxResult redrive(OutboxCommand.Failures chosen, ApplyContext context) {
+        boolean takesAll = chosen.getIncludesWritesLost() || table.isCommandFromV44OrEarlier();
+        return takeFailures(chosen, context.range(), code -> takesAll || !code.equals(WRITES_LOST), event -> {
+            Event.Builder again = event.toBuilder().clearRetries();
+            if (chosen.getIncludesWritesLost()) {
+                again.setConfirmedAfterRevival(RecoveryEpoch.of(context.index()).revival());
+            }
+            append(chosen.getSubscription(), Stage.WAITING, again);
+        });
     }
 
     OutboxResult discard(OutboxCommand.Failures chosen, HashRange range) {
-        return takeFailures(chosen, range, _ -> {});
+        return takeFailures(chosen, range, _ -> true, _ -> {});
     }
 
-    private OutboxResult takeFailures(OutboxCommand.Failures chosen, HashRange range, Consumer<Event> next) {
+    private OutboxResult takeFailures(
+            OutboxCommand.Failures chosen, HashRange range, Predicate<String> codes, Consumer<Event> next) {
         Iterator<Event> failures = events(chosen.getSubscription(), Stage.FAILED, chosen.getAfterSerial())
                 .takeWhile(event -> event.getSerial() <= chosen.getThroughSerial())
                 .iterator();
@@ -225,6 +233,7 @@ public final class Outbox extends OutboxView {
             Event event = failures.next();
             searchedThrough = event.getSerial();
             if ((chosen.getObject().isEmpty() || chosen.getObject().equals(event.getObject()))
+                    && codes.test(event.getFailure().getCode())
                     && range.contains(KeyHash.of(event.getObject()))) {
                 batch.add(withoutFailure(event));
             }

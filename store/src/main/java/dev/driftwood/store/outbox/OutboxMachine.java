@@ -55,7 +55,7 @@ public final class OutboxMachine implements ReplicatedMachine {
                 }
                 yield outbox.purge(command.getPurge());
             }
-            case REDRIVE -> outbox.redrive(command.getRedrive(), context.range());
+            case REDRIVE -> outbox.redrive(command.getRedrive(), context);
             case DISCARD -> outbox.discard(command.getDiscard(), context.range());
             case DROP_STRAYS -> outbox.dropStrays(context.range());
             case KIND_NOT_SET -> throw new IllegalStateException("a command from a newer version: upgrade");

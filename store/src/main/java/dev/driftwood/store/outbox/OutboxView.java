@@ -95,6 +95,11 @@ public class OutboxView {
         return queue(subscription).getStages(stage.getNumber()).getCount();
     }
 
+    /** Whether the subscription has an event at any stage, or a walk. */
+    public boolean hasQueue(long subscription) {
+        return view.get(queueKey(subscription)).isPresent();
+    }
+
     public boolean hasParked(long subscription, KeyHash object) {
         return view.get(parkedKey(subscription, object)).isPresent();
     }

@@ -36,6 +36,12 @@ public final class Subscriptions {
         return decode(catalog).entries();
     }
 
+    public static List<Long> idsIn(CatalogSnapshot catalog) {
+        return catalog.list(SECTION).stream()
+                .map(entry -> entry.value().getId())
+                .toList();
+    }
+
     private Decoded decode(CatalogSnapshot catalog) {
         Decoded decoded = last.filter(known -> known.from().equals(catalog)).orElse(null);
         if (decoded == null) {

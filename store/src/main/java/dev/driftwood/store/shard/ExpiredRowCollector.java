@@ -12,6 +12,7 @@ import dev.driftwood.store.wire.ShardState;
 import dev.driftwood.store.wire.Tick;
 import dev.driftwood.store.wire.Version;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 
@@ -52,7 +53,7 @@ final class ExpiredRowCollector {
         });
         forgetRetiredTickets();
         forgetMultipartEnds();
-        forgetReceipts();
+        forgetReceipts(tick);
         collectSince(now - tick.getKeepReplacedMillis());
         dropStrays();
         return rowsLeft == 0;
@@ -137,12 +138,17 @@ final class ExpiredRowCollector {
         }
     }
 
-    private void forgetReceipts() {
+    private void forgetReceipts(Tick tick) {
+        var dropped = new ArrayList<TableView.Entry>();
         for (var row : ShardView.rowsFrom(table, RowKeys.RECEIPTS, state.getReceiptsForgottenThrough())) {
             if (RowKeys.expiryOfReceipt(row.key()) > state.getClock() || !drop(row.key())) {
-                return;
+                break;
             }
             state.setReceiptsForgottenThrough(row.key());
+            dropped.add(row);
+        }
+        if (!table.isCommandFromV44OrEarlier()) {
+            dropped.forEach(row -> ReceiptExpiry.renewOrNote(table, row, tick, state.getClock()));
         }
     }
 

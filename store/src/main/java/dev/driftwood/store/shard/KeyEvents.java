@@ -21,11 +21,13 @@ public final class KeyEvents {
     private final Write write;
     private final Outbox outbox;
     private final WalkState walks;
+    private final boolean isAfterV44;
 
     KeyEvents(Table table, Write write) {
         this.write = write;
         outbox = Outbox.beside(table);
         walks = outbox.walkState();
+        isAfterV44 = !table.isCommandFromV44OrEarlier();
     }
 
     /** As {@link Walks.Heads#visit}. */
@@ -74,6 +76,7 @@ public final class KeyEvents {
                     .setObjectBytes(write.getNameBytes())
                     .setVersion(version)
                     .setIsDelete(isDelete)
+                    .setAfterV44(isAfterV44)
                     .setWrittenMillis(notify.hasWrittenMillis() ? notify.getWrittenMillis() : write.getModifiedMillis())
                     .addAllCauses(notify.getCausesList())
                     .build();

@@ -47,6 +47,9 @@ final class Receipts {
             if (write.hasAppend()) {
                 receipt.setSize(written.size());
             }
+            if (!shard.table().isCommandFromV44OrEarlier()) {
+                receipt.setSeries(round.writer()).setLifeMillis(blank.getLifeMillis());
+            }
             long serial = shard.state().getReceiptsMade();
             shard.state().setReceiptsMade(serial + 1);
             shard.table()
@@ -79,7 +82,10 @@ final class Receipts {
                 .limit(MAX_STAGED_KEYS_LISTED)
                 .toList();
         if (open.isEmpty()) {
-            return pageOf(table, query).setLastHash(range.last()).build();
+            return pageOf(table, query)
+                    .setLastHash(range.last())
+                    .setExpiredLifeMillis(ReceiptExpiry.longestExpiredLife(table, query))
+                    .build();
         }
         ReceiptPage.Builder page = ReceiptPage.newBuilder();
         StagedRowConflicts.byRound(open).stream()

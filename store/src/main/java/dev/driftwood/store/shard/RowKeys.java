@@ -33,6 +33,7 @@ import java.nio.ByteBuffer;
  * o serial                   Write       of a staged row
  * i expiry home serial seq   Receipt     of a version that a round made. The sign of the home's hash is flipped, so that it sorts
  * j                          FencedRounds
+ * y series life              ExpiredReceipts
  * </pre>
  */
 final class RowKeys {
@@ -41,6 +42,7 @@ final class RowKeys {
     static final ByteString HISTORY = ByteString.copyFromUtf8("n");
     static final ByteString STAGED = ByteString.copyFromUtf8("p");
     static final ByteString RECEIPTS = ByteString.copyFromUtf8("i");
+    static final ByteString EXPIRED_RECEIPTS = ByteString.copyFromUtf8("y");
     static final ByteString FENCED_ROUNDS = ByteString.copyFromUtf8("j");
 
     /** Sorts after any byte of UTF-8, so a name followed by this is above all names that begin with it. */
@@ -164,6 +166,14 @@ final class RowKeys {
 
     static ByteString receipt(long expiry, long home, long serial, long sequence) {
         return numbered('i', expiry, home ^ Long.MIN_VALUE, serial, sequence);
+    }
+
+    static ByteString withExpiry(ByteString receipt, long expiry) {
+        return numbered('i', expiry).concat(receipt.substring(1 + Long.BYTES));
+    }
+
+    static ByteString expiredReceipts(long series, long lifeMillis) {
+        return numbered('y', series, lifeMillis);
     }
 
     static long expiryOfReceipt(ByteString key) {

@@ -82,6 +82,10 @@ final class ShardClockTicker implements PeriodicTask.Round {
                 .setKeepReplacedMillis(
                         node.settings().keepReplaced().plus(period).toMillis())
                 .setTicketLifeMillis(node.settings().uploadLife().plus(period).toMillis());
+        node.silentRanges()
+                .get()
+                .forEach(range ->
+                        tick.addSilentHomesBuilder().setFirst(range.first()).setLast(range.last()));
         Command command = Command.newBuilder().setTick(tick).build();
         // A repeat leaves the clock alone, and collects the next batch.
         boolean more = true;

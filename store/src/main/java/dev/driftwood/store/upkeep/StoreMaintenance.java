@@ -5,6 +5,7 @@ import dev.driftwood.net.identity.NodeId;
 import dev.driftwood.net.transport.Transport;
 import dev.driftwood.replication.FileHoldings;
 import dev.driftwood.replication.Replica;
+import dev.driftwood.replication.map.HashRange;
 import dev.driftwood.replication.map.ShardId;
 import dev.driftwood.store.StoreSettings;
 import dev.driftwood.store.file.BlobStore;
@@ -31,6 +32,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiPredicate;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -65,7 +67,8 @@ public final class StoreMaintenance implements LostFileListener, AutoCloseable {
             ShardClient shards,
             BlobStore shelf,
             DeletionFence custody,
-            BooleanSupplier isStarved) {}
+            BooleanSupplier isStarved,
+            Supplier<List<HashRange>> silentRanges) {}
 
     private record Crew(ReplicaFileRepair restock, PeriodicTask restocking, PeriodicTask clock, AtomicLong seenIndex) {
         void wakeIfNeeded(long appliedIndex, boolean roomMatters) {

@@ -1,0 +1,65 @@
+package dev.driftwood.store.shard;
+
+import com.google.protobuf.ByteString;
+import dev.driftwood.replication.Table;
+import dev.driftwood.replication.TableView;
+import dev.driftwood.store.wire.ExpiredReceipts;
+import dev.driftwood.store.wire.FormerRounds;
+import dev.driftwood.store.wire.HomeRange;
+import dev.driftwood.store.wire.ListReceipts;
+import dev.driftwood.store.wire.Receipt;
+import dev.driftwood.store.wire.Tick;
+import java.time.Duration;
+import java.util.stream.StreamSupport;
+
+/**
+ * Ends the lives of {@link Receipts}, so that a revived home either finds all of its own or is told that some are gone.
+ *
+ * <p>Those of a silent home are kept. It begins no rounds meanwhile, so they take no more room than they did.
+ */
+final class ReceiptExpiry {
+    private static final long RENEWAL_MILLIS = Duration.ofDays(1).toMillis();
+
+    private ReceiptExpiry() {}
+
+    /** For a receipt whose row has just been deleted. */
+    static void renewOrNote(Table table, TableView.Entry row, Tick tick, long now) {
+        long home = RowKeys.homeOfReceipt(row.key());
+        if (tick.getSilentHomesList().stream().anyMatch(silent -> overlaps(silent, home, home))) {
+            table.put(
+                    RowKeys.withExpiry(row.key(), (Math.ceilDiv(now, RENEWAL_MILLIS) + 1) * RENEWAL_MILLIS),
+                    row.value());
+            return;
+        }
+        Receipt receipt = RowDecoder.parse(row.value(), Receipt.parser());
+        ByteString key = RowKeys.expiredReceipts(receipt.getSeries(), receipt.getLifeMillis());
+        ExpiredReceipts.Builder expired = RowDecoder.get(table, key, ExpiredReceipts.parser())
+                .map(ExpiredReceipts::toBuilder)
+                .orElseGet(() -> ExpiredReceipts.newBuilder()
+                        .setSeries(receipt.getSeries())
+                        .setLifeMillis(receipt.getLifeMillis() == 0 ? Long.MAX_VALUE : receipt.getLifeMillis())
+                        .setHomes(HomeRange.newBuilder().setFirst(home).setLast(home)));
+        HomeRange.Builder homes = expired.getHomesBuilder();
+        homes.setFirst(Math.min(homes.getFirst(), home)).setLast(Math.max(homes.getLast(), home));
+        expired.setLastSequence(Math.max(expired.getLastSequence(), RowKeys.lastNumber(row.key())));
+        table.put(key, expired.build().toByteString());
+    }
+
+    /** Of the receipts that the query might have found, or 0 if none has expired. */
+    static long longestExpiredLife(TableView table, ListReceipts query) {
+        FormerRounds rounds = query.getOf();
+        return StreamSupport.stream(table.scanPrefix(RowKeys.EXPIRED_RECEIPTS).spliterator(), false)
+                .map(row -> RowDecoder.parse(row.value(), ExpiredReceipts.parser()))
+                .filter(expired ->
+                        query.getLeastSeries() <= expired.getSeries() && expired.getSeries() < rounds.getBelowSeries())
+                .filter(expired -> overlaps(expired.getHomes(), rounds.getFirstHome(), rounds.getLastHome()))
+                .filter(expired -> expired.getLastSequence() >= query.getLeastSequence())
+                .mapToLong(ExpiredReceipts::getLifeMillis)
+                .max()
+                .orElse(0);
+    }
+
+    private static boolean overlaps(HomeRange homes, long first, long last) {
+        return homes.getFirst() <= last && first <= homes.getLast();
+    }
+}
