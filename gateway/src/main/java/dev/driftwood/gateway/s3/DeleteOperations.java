@@ -75,7 +75,7 @@ final class DeleteOperations {
             Deadline deadline = Api.deadline();
             storage.requireBucket(bucket, deadline);
             Stream<ObjectName> names = batch.items().stream().map(item -> nameIn(bucket, item));
-            Condition guard = new SelfMoveGuard(storage.store()).mayEndAMove(names, request, caller, deadline)
+            Condition guard = new SelfMoveGuard(storage.store()).mayEndAMove(names, request, deadline)
                     ? SelfMoveGuard.endsNoMove(request, caller)
                     : Condition.ALWAYS;
             var result = XmlDocument.of("DeleteResult");

@@ -95,7 +95,7 @@ final class MultipartUploads {
         var put = new PutRequest(part, SelfCopyInParts.notesOn(source, name), Condition.ALWAYS);
         CopyOperations.Copied copied = copies.copy(request, put, source, deadline);
         if (!source.object().name().equals(name)) {
-            new SelfMoveGuard(storage.store()).release(source.object(), request, caller, Api.deadline());
+            new SelfMoveGuard(storage.store()).noteCopyElsewhere(source.object(), request, caller, Api.deadline());
         }
         return CopySource.result("CopyPartResult", copied);
     }

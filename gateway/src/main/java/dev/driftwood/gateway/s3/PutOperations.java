@@ -48,16 +48,17 @@ final class PutOperations {
             throw ErrorCode.INVALID_REQUEST.because("A copy takes new metadata only with " + DIRECTIVE + ": REPLACE.");
         }
         Deadline deadline = Api.deadline();
-        // Copying a version onto its key is how it is restored. One with an id stays, so it may as well be the current
-        // one.
         ObjectSlice named = CopySource.open(storage, request, caller, deadline);
-        boolean replacesMetadata = request.header(DIRECTIVE).orElse("").equals("REPLACE");
-        boolean restores = !named.object().place().isLatest()
-                || (CopySource.versionIn(request).orElse(0) != 0 && !replacesMetadata);
-        if (restores || !named.object().name().equals(name)) {
+        if (!named.object().name().equals(name)) {
             Response copied = copy(request, putFor(name, request, condition, named, Map.of()), named, deadline);
-            new SelfMoveGuard(storage.store()).release(named.object(), request, caller, Api.deadline());
+            new SelfMoveGuard(storage.store()).noteCopyElsewhere(named.object(), request, caller, Api.deadline());
             return copied;
+        }
+        // That is how a version is restored. One with an id stays, so it may as well be the current one.
+        boolean replacesMetadata = request.header(DIRECTIVE).orElse("").equals("REPLACE");
+        if (!named.object().place().isLatest() || (CopySource.versionIn(request).orElse(0) != 0 && !replacesMetadata)) {
+            PutRequest put = putFor(name, request, condition, named, SelfMoveGuard.admitCopy(request, caller));
+            return copy(request, put, named, deadline);
         }
         // Tools move by a copy and a delete. As in S3, only this keeps an object that is moved to where it is.
         if (!replacesMetadata) {

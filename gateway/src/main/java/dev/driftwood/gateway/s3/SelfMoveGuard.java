@@ -31,6 +31,9 @@ import java.util.stream.Stream;
 public record SelfMoveGuard(ObjectStore store) {
     public static final String ATTRIBUTE = Metadata.CONTENT_ATTRIBUTE_PREFIX + "rewritten-by";
 
+    /** In place of a client: the object has been copied to another name, which may have been the start of a true move. */
+    private static final String COPIED_ELSEWHERE = "copied";
+
     /** Longer than tools go on repeating a delete that fails. The shard's clock is coarse, which adds about a minute. */
     private static final Duration MARK_LIFE = Duration.ofMinutes(1);
 
@@ -72,8 +75,8 @@ public record SelfMoveGuard(ObjectStore store) {
                         + " It is kept, with its new metadata. To delete it, send a HEAD for it first, or wait two minutes.");
     }
 
-    /** A move deletes only what it has copied. A batch with any other object in it empties a folder, as do all of s3cmd's, which alone gives no name. */
-    boolean mayEndAMove(Stream<ObjectName> batch, Request request, Caller caller, Deadline deadline) {
+    /** A move deletes only what it has copied. A batch with an object that was never copied empties a folder, as do all of s3cmd's, which alone gives no name. */
+    boolean mayEndAMove(Stream<ObjectName> batch, Request request, Deadline deadline) {
         if (programOf(request).isEmpty()) {
             return false;
         }
@@ -84,28 +87,39 @@ public record SelfMoveGuard(ObjectStore store) {
         try {
             return batch.takeWhile(_ -> !patience.hasPassed())
                     .flatMap(name -> store.open(name, patience).stream())
-                    .allMatch(object -> isMarked(object, request, caller));
+                    .allMatch(SelfMoveGuard::wasCopied);
         } catch (StoreException | InvalidNameException _) {
             return true;
         }
     }
 
-    /** The client has read the object, or copied it elsewhere, so a delete that follows is meant. */
-    void release(ObjectVersion used, Request request, Caller caller, Deadline deadline) {
-        try {
-            if (isMarked(used, request, caller)) {
-                var _ = store.write(
-                        new Mutation.SetAttribute(
-                                used.name(),
-                                ATTRIBUTE,
-                                "",
-                                OptionalLong.empty(),
-                                new Condition.VersionIs(used.version())),
-                        deadline);
-            }
-        } catch (StoreException _) {
-            // The request itself has succeeded. The mark runs out.
+    /** The client has read the object, so a delete that follows is meant. */
+    void release(ObjectVersion read, Request request, Caller caller, Deadline deadline) {
+        if (isMarked(read, request, caller)) {
+            mark(read, "", deadline);
         }
+    }
+
+    /** So is one that follows a copy to another name. But its batch may also have objects that were moved to where they are. */
+    void noteCopyElsewhere(ObjectVersion source, Request request, Caller caller, Deadline deadline) {
+        if (source.place().isLatest() && (!wasCopied(source) || isMarked(source, request, caller))) {
+            mark(source, COPIED_ELSEWHERE, deadline);
+        }
+    }
+
+    private void mark(ObjectVersion object, String value, Deadline deadline) {
+        try {
+            var _ = store.write(
+                    new Mutation.SetAttribute(
+                            object.name(), ATTRIBUTE, value, OptionalLong.empty(), new Condition.VersionIs(object.version())),
+                    deadline);
+        } catch (StoreException _) {
+            // The request itself has succeeded, so its reply must not say otherwise.
+        }
+    }
+
+    private static boolean wasCopied(ObjectVersion object) {
+        return object.metadata().user().containsKey(ATTRIBUTE);
     }
 
     private static boolean isMarked(ObjectVersion object, Request request, Caller caller) {

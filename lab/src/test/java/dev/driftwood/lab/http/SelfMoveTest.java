@@ -16,6 +16,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Tools move by a copy and a delete. Here the copy is onto itself, and the two requests reach different nodes. */
 class SelfMoveTest {
@@ -24,6 +25,7 @@ class SelfMoveTest {
 
     private static final String AGENT = "User-Agent";
     private static final String MOVER = "mover/1.0";
+    private static final String VERSIONING = "<VersioningConfiguration><Status>Enabled</Status></VersioningConfiguration>";
 
     private static NodeClient one;
     private static NodeClient other;
@@ -70,6 +72,35 @@ class SelfMoveTest {
 
         assertThat(other.get("box/stays").status()).isEqualTo(200);
         assertThat(other.get("box/leaves").status()).isEqualTo(404);
+    }
+
+    @Test
+    void aBatchWhoseOtherObjectsWereCopiedElsewhereEndsAMoveToo() {
+        one.put("box/before", "bytes").orThrow();
+        one.put("box/after", "bytes").orThrow();
+        copy("box/before", "box/new/before");
+        copyOntoItself("box/new/there", MOVER);
+        copy("box/after", "box/new/after");
+
+        assertThat(deleteInBatch("before", "new/there", "after")).containsOnlyOnce("would delete the object");
+
+        assertThat(other.get("box/new/there").text()).isEqualTo("bytes");
+        assertThat(other.get("box/before").status()).isEqualTo(404);
+        assertThat(other.get("box/after").status()).isEqualTo(404);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void aMoveThatNamesItsSourcesVersionKeepsItsObjectHoweverOftenItsCopyIsSent(int sends) {
+        one.createBucket("named").orThrow();
+        one.send("PUT", "/named?versioning", BodyPublishers.ofString(VERSIONING)).orThrow();
+        String id = one.put("named/a", "bytes").header("x-amz-version-id").orElseThrow();
+        for (int sent = 0; sent < sends; sent++) {
+            copy("named/a?versionId=" + id, "named/a");
+        }
+
+        assertThat(other.delete("named/a", AGENT, MOVER).status()).isEqualTo(400);
+        assertThat(other.get("named/a").text()).isEqualTo("bytes");
     }
 
     @Test
@@ -144,8 +175,7 @@ class SelfMoveTest {
         assertThat(one.put("kept/a", "", "x-amz-copy-source", "kept/a?versionId=null")
                         .status())
                 .isEqualTo(400);
-        String enabled = "<VersioningConfiguration><Status>Enabled</Status></VersioningConfiguration>";
-        one.send("PUT", "/kept?versioning", BodyPublishers.ofString(enabled)).orThrow();
+        one.send("PUT", "/kept?versioning", BodyPublishers.ofString(VERSIONING)).orThrow();
         String id = one.put("kept/a", "bytes").header("x-amz-version-id").orElseThrow();
 
         var restored = one.put("kept/a", "", "x-amz-copy-source", "kept/a?versionId=" + id);
@@ -162,6 +192,10 @@ class SelfMoveTest {
         var _ = other.delete("box/checked", AGENT, MOVER);
 
         assertThat(other.get("box/checked").status()).as("the moved object").isEqualTo(200);
+    }
+
+    private static void copy(String source, String target) {
+        one.put(target, "", AGENT, MOVER, "x-amz-copy-source", source).orThrow();
     }
 
     private static void copyOntoItself(String name, String agent) {
