@@ -111,7 +111,11 @@ public record SelfMoveGuard(ObjectStore store) {
         try {
             var _ = store.write(
                     new Mutation.SetAttribute(
-                            object.name(), ATTRIBUTE, value, OptionalLong.empty(), new Condition.VersionIs(object.version())),
+                            object.name(),
+                            ATTRIBUTE,
+                            value,
+                            OptionalLong.empty(),
+                            new Condition.VersionIs(object.version())),
                     deadline);
         } catch (StoreException _) {
             // The request itself has succeeded, so its reply must not say otherwise.

@@ -17,7 +17,6 @@ import dev.driftwood.replication.OutcomeUnknown;
 import dev.driftwood.replication.Replica;
 import dev.driftwood.replication.map.GroupId;
 import dev.driftwood.replication.map.HashRange;
-import java.io.IOException;
 import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -28,6 +27,8 @@ import java.util.Map;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.Executor;
+import java.util.concurrent.Future;
+import java.util.concurrent.FutureTask;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -35,20 +36,12 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Posts the due notices of the shards that this node leads, and commits what became of them in batches. A lane may have one post in
- * flight, and one more for each that has succeeded since the last failure, so a dead receiver takes hardly any of the node's room.
+ * Posts the due notices of the shards that this node leads, and commits what became of them in batches.
  *
  * <p>All its state is soft. A notice whose result is lost is posted again.
  */
 final class NoticeDispatcher {
     private static final Logger log = LoggerFactory.getLogger(NoticeDispatcher.class);
-    static final int MAX_POSTS_IN_A_LANE = 16;
-    private static final int POSTS_OF_A_QUIET_SERVER = 4;
-    private static final int MAX_POSTS = 256;
-    private static final long MAX_BYTES = 8 << 20;
-
-    /** A lane that has this much in flight begins no further post. */
-    private static final long BYTES_OF_A_LANE = MAX_BYTES / 32;
 
     /** First posts go before repeats, but a backlog of them must not hold those back for good. */
     private static final int MAX_FIRSTS_IN_A_ROW = 16;
@@ -58,10 +51,8 @@ final class NoticeDispatcher {
     /** Bounds the results that wait for a slow shard, and so the size of its command. */
     private static final int MAX_UNSETTLED = 128;
 
-    private static final class Window {
-        int size = 1;
-        int posts;
-        long bytes;
+    private static final class Lane {
+        final PostBudget.Share share = new PostBudget.Share();
         int firstsInARow;
     }
 
@@ -69,6 +60,7 @@ final class NoticeDispatcher {
         final Set<SendPosition> unsettled = new HashSet<>();
         final List<Change> results = new ArrayList<>();
         OptionalLong lastLane = OptionalLong.empty();
+        int posts;
         boolean isCommitting;
     }
 
@@ -80,10 +72,9 @@ final class NoticeDispatcher {
     private final Executor tasks;
     private final Map<GroupId, Home> homes = new HashMap<>();
     private final Map<GroupId, NoticeClock> clocks = new HashMap<>();
-    private final Map<String, Window> servers = new HashMap<>();
-    private final Cache<Long, Window> windows =
+    private final Cache<Long, Lane> knownLanes =
             Caffeine.newBuilder().maximumSize(4096).executor(Runnable::run).build();
-    private final Window ofNode = new Window();
+    private final PostBudget budget;
     private int rounds;
 
     NoticeDispatcher(
@@ -99,6 +90,7 @@ final class NoticeDispatcher {
         this.timer = timer;
         this.patience = patience;
         this.tasks = tasks;
+        this.budget = new PostBudget(timer);
     }
 
     /** Starts what may be started. It never waits. */
@@ -136,18 +128,18 @@ final class NoticeDispatcher {
     private OptionalLong dispatch(Home home, NoticeTable table, NoticeClock clock, HashRange range) {
         List<NoticeLane> lanes = table.lanes(home.lastLane, LANES_AT_ONCE);
         for (NoticeLane lane : lanes) {
-            Window window = windows.get(lane.getId(), _ -> new Window());
+            Lane state = knownLanes.get(lane.getId(), _ -> new Lane());
             clock.catchUpWith(lane.getFailedMillis());
             Stream<Notice> firsts = table.dueAtOnce(lane);
             Stream<Notice> repeats = table.dueAgain(lane, clock.millis());
-            (window.firstsInARow == MAX_FIRSTS_IN_A_ROW
+            (state.firstsInARow == MAX_FIRSTS_IN_A_ROW
                             ? Stream.concat(repeats, firsts)
                             : Stream.concat(firsts, repeats))
-                    .takeWhile(notice -> hasRoom(notice, window, home))
+                    .takeWhile(notice -> hasRoom(notice, state, home))
                     .filter(notice -> home.unsettled.add(notice.getPosition()))
                     .forEach(notice -> {
                         if (range.contains(InvocationIds.homeOf(notice.getInvocation()))) {
-                            begin(notice, table.recordOf(notice).orElseThrow(), home, window, clock);
+                            begin(notice, table.recordOf(notice).orElseThrow(), home, state, clock);
                         } else {
                             home.results.add(
                                     Change.newBuilder().setBefore(notice).build());
@@ -159,56 +151,43 @@ final class NoticeDispatcher {
                 : OptionalLong.of(lanes.getLast().getId());
     }
 
-    /**
-     * Half of the room is only for lanes with nothing in flight, and half of that only for servers with little in flight. So a server that
-     * hangs cannot take it all, however many keys post to it.
-     */
-    private boolean hasRoom(Notice notice, Window lane, Home home) {
-        Window server = servers.getOrDefault(NoticeMachine.serverOf(notice.getUrl()), new Window());
-        boolean isServerQuiet = server.posts < POSTS_OF_A_QUIET_SERVER && server.bytes < BYTES_OF_A_LANE;
-        int quarters = lane.posts > 0 ? 2 : isServerQuiet ? 4 : 3;
-        return lane.posts < lane.size
-                && lane.bytes < BYTES_OF_A_LANE
-                && home.unsettled.size() < MAX_UNSETTLED / 4 * quarters
-                && ofNode.posts < MAX_POSTS / 4 * quarters
-                && ofNode.bytes < MAX_BYTES / 4 * quarters;
+    private boolean hasRoom(Notice notice, Lane lane, Home home) {
+        return home.unsettled.size() - home.posts < MAX_UNSETTLED
+                && budget.admits(
+                        lane.share,
+                        NoticeMachine.serverOf(notice.getUrl()),
+                        (double) home.unsettled.size() / MAX_UNSETTLED);
     }
 
-    private void count(Notice notice, Window lane, Entry record, int sign) {
-        String name = NoticeMachine.serverOf(notice.getUrl());
-        Window server = servers.computeIfAbsent(name, _ -> new Window());
-        for (Window window : List.of(lane, server, ofNode)) {
-            window.posts += sign;
-            window.bytes += (long) sign * record.getSerializedSize();
-        }
-        if (server.posts == 0) {
-            servers.remove(name);
-        }
-    }
-
-    private void begin(Notice notice, Entry record, Home home, Window window, NoticeClock clock) {
-        count(notice, window, record, 1);
-        window.firstsInARow = notice.getDueMillis() == NoticeClock.AT_ONCE
-                ? Math.min(window.firstsInARow + 1, MAX_FIRSTS_IN_A_ROW)
-                : 0;
+    private void begin(Notice notice, Entry record, Home home, Lane lane, NoticeClock clock) {
+        lane.firstsInARow =
+                notice.getDueMillis() == NoticeClock.AT_ONCE ? Math.min(lane.firstsInARow + 1, MAX_FIRSTS_IN_A_ROW) : 0;
+        var sending = new FutureTask<>(() -> {
+            sender.post(notice, record);
+            return notice;
+        });
+        PostBudget.Post post =
+                budget.begin(lane.share, NoticeMachine.serverOf(notice.getUrl()), record.getSerializedSize(), sending);
+        home.posts++;
         tasks.execute(() -> {
-            Change result = post(notice, record, clock);
+            sending.run();
+            Change result = resultOf(sending, notice, clock);
             synchronized (this) {
-                count(notice, window, record, -1);
-                window.size = result.hasAfter() ? 1 : Math.min(window.size + 1, MAX_POSTS_IN_A_LANE);
+                budget.end(post);
+                home.posts--;
                 home.results.add(result);
             }
         });
     }
 
-    private Change post(Notice notice, Entry record, NoticeClock clock) {
+    private Change resultOf(FutureTask<?> sent, Notice notice, NoticeClock clock) {
         Change.Builder result = Change.newBuilder().setBefore(notice);
-        try {
-            sender.post(notice, record);
-        } catch (IOException | InterruptedException | RuntimeException e) {
-            log.debug("The notice of {} was not taken", notice.getInvocation(), e);
-            result.setAfter(
-                    NoticeBackoff.afterFailure(notice, String.valueOf(e.getMessage()), clock, wallClock.millis()));
+        if (sent.state() != Future.State.SUCCESS) {
+            String error = sent.isCancelled()
+                    ? "The receiver had not answered when other notices needed the room."
+                    : String.valueOf(sent.exceptionNow().getMessage());
+            log.debug("The notice of {} was not taken: {}", notice.getInvocation(), error);
+            result.setAfter(NoticeBackoff.afterFailure(notice, error, clock, wallClock.millis()));
         }
         return result.build();
     }
@@ -217,9 +196,9 @@ final class NoticeDispatcher {
         if (home.isCommitting || home.results.isEmpty()) {
             return;
         }
-        NoticeChanges batch =
-                NoticeChanges.newBuilder().addAllChanges(home.results).build();
-        home.results.clear();
+        List<Change> oldest = home.results.subList(0, Math.min(home.results.size(), MAX_UNSETTLED));
+        NoticeChanges batch = NoticeChanges.newBuilder().addAllChanges(oldest).build();
+        oldest.clear();
         home.isCommitting = true;
         tasks.execute(() -> {
             try {

@@ -32,6 +32,7 @@ import java.util.Queue;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The real machines and the dispatcher, in virtual time. */
@@ -136,6 +137,24 @@ class NoticeDispatcherTest {
         List<String> others = end(3, "http://other/hook");
 
         runFor(Duration.ofSeconds(5), Duration.ofMillis(100));
+
+        assertThat(taken).containsAll(others);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"9, 100", "300, 1"})
+    void serversThatHangLeaveRoomForAnotherHoweverManyTheyAre(int servers, int keys) {
+        for (int server = 0; server < servers; server++) {
+            for (int key = 0; key < keys; key++) {
+                account = "key" + key;
+                end(1, "http://silent" + server + "/" + account + "/");
+            }
+            IntStream.range(0, 20).forEach(_ -> dispatcher.dispatch(List.copyOf(shards.all())));
+        }
+        tasks.clear();
+        List<String> others = end(3, "http://other/hook");
+
+        runFor(Duration.ofSeconds(10), Duration.ofMillis(100));
 
         assertThat(taken).containsAll(others);
     }

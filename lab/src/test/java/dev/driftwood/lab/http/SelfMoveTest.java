@@ -25,7 +25,8 @@ class SelfMoveTest {
 
     private static final String AGENT = "User-Agent";
     private static final String MOVER = "mover/1.0";
-    private static final String VERSIONING = "<VersioningConfiguration><Status>Enabled</Status></VersioningConfiguration>";
+    private static final String VERSIONING =
+            "<VersioningConfiguration><Status>Enabled</Status></VersioningConfiguration>";
 
     private static NodeClient one;
     private static NodeClient other;
@@ -93,7 +94,8 @@ class SelfMoveTest {
     @ValueSource(ints = {1, 2})
     void aMoveThatNamesItsSourcesVersionKeepsItsObjectHoweverOftenItsCopyIsSent(int sends) {
         one.createBucket("named").orThrow();
-        one.send("PUT", "/named?versioning", BodyPublishers.ofString(VERSIONING)).orThrow();
+        one.send("PUT", "/named?versioning", BodyPublishers.ofString(VERSIONING))
+                .orThrow();
         String id = one.put("named/a", "bytes").header("x-amz-version-id").orElseThrow();
         for (int sent = 0; sent < sends; sent++) {
             copy("named/a?versionId=" + id, "named/a");

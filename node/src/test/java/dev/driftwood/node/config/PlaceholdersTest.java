@@ -16,14 +16,42 @@ class PlaceholdersTest {
     @ParameterizedTest
     @ValueSource(
             strings = {
-                "$VAR", "$X", "$1", "$id", "$DB_PASSWORD", "$S3_KEY", "$_token", "$myToken", "$ApiKey", "$APIKey", "$env:Key",
-                "${VAR}", "${VAR:=x}", "${VAR:+x}", "${VAR:?must be set!}", "${VAR##*/}", "${!VAR}", "${KEYS[0]}", "${A:-${B}}",
-                "$(cat ~/token | tr -d x)", "`cat token`", "%Token%", "%S3_KEY%", "%(token)s", "%{token}", "#{token}", "{token}",
-                "{{ token | trim }}", "{% token %}", "<token>", "@TOKEN@"
+                "$VAR",
+                "$X",
+                "$1",
+                "$id",
+                "$DB_PASSWORD",
+                "$S3_KEY",
+                "$_token",
+                "$myToken",
+                "$ApiKey",
+                "$APIKey",
+                "$env:Key",
+                "${VAR}",
+                "${VAR:=x}",
+                "${VAR:+x}",
+                "${VAR:?must be set!}",
+                "${VAR##*/}",
+                "${!VAR}",
+                "${KEYS[0]}",
+                "${A:-${B}}",
+                "$(cat ~/token | tr -d x)",
+                "`cat token`",
+                "%Token%",
+                "%S3_KEY%",
+                "%(token)s",
+                "%{token}",
+                "#{token}",
+                "{token}",
+                "{{ token | trim }}",
+                "{% token %}",
+                "<token>",
+                "@TOKEN@"
             })
     void aVariableCountsAnywhereInASecret(String variable) {
         assertThat(Stream.of("", "prod", "Prod2", "my-app_", "prod+")
-                        .flatMap(before -> Stream.of("", "x", "2027", "-eu", "!", "=").map(after -> before + variable + after)))
+                        .flatMap(before ->
+                                Stream.of("", "x", "2027", "-eu", "!", "=").map(after -> before + variable + after)))
                 .allMatch(IS_REFUSED);
     }
 
