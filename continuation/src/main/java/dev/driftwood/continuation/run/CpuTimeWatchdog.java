@@ -18,7 +18,6 @@ import org.jspecify.annotations.Nullable;
  */
 final class CpuTimeWatchdog {
     private static final Duration PATROL_INTERVAL = Duration.ofMillis(100);
-    private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
     private static final Set<CpuTimeWatchdog> ALL = ConcurrentHashMap.newKeySet();
     private static final ThreadLocal<CpuTimeWatchdog> OF_THREAD = ThreadLocal.withInitial(() -> {
         var watchdog = new CpuTimeWatchdog();
@@ -32,7 +31,7 @@ final class CpuTimeWatchdog {
     private static final Thread PATROL =
             Thread.ofPlatform().name("guest-watchdog").daemon().start(CpuTimeWatchdog::patrol);
 
-    private record Watch(Guest guest, RunSupervisor supervisor, long startNanos, long allowedNanos) {}
+    private record Watch(Guest guest, RunSupervisor supervisor, CpuStopwatch cpu, long allowedNanos) {}
 
     private final Thread thread = Thread.currentThread();
     private @Nullable Watch watch;
@@ -48,7 +47,7 @@ final class CpuTimeWatchdog {
     }
 
     synchronized void begin(Guest guest, RunSupervisor supervisor, long allowedNanos) {
-        watch = new Watch(guest, supervisor, THREADS.getCurrentThreadCpuTime(), allowedNanos);
+        watch = new Watch(guest, supervisor, CpuStopwatch.start(System::nanoTime), allowedNanos);
         if (allowedNanos < PATROL_INTERVAL.toNanos()) {
             LockSupport.unpark(PATROL);
         }
@@ -59,7 +58,7 @@ final class CpuTimeWatchdog {
         Watch ended = Objects.requireNonNull(watch);
         watch = null;
         ended.guest.setStopped(false);
-        return THREADS.getCurrentThreadCpuTime() - ended.startNanos;
+        return ended.cpu.usedNanos();
     }
 
     /** Returns how long the guest can go unwatched. */
@@ -67,7 +66,7 @@ final class CpuTimeWatchdog {
         if (watch == null) {
             return Long.MAX_VALUE;
         }
-        long leftNanos = watch.allowedNanos - (THREADS.getThreadCpuTime(thread.threadId()) - watch.startNanos);
+        long leftNanos = watch.allowedNanos - watch.cpu.usedNanos();
         if (leftNanos < 0 || watch.supervisor.isCancelled()) {
             watch.guest.setStopped(true);
         }

@@ -1,5 +1,6 @@
 package dev.driftwood.invocation.host;
 
+import dev.driftwood.continuation.run.CpuStopwatch;
 import dev.driftwood.base.load.AdmissionFlow;
 import dev.driftwood.continuation.Step;
 import dev.driftwood.invocation.attempt.Attempt;
@@ -22,8 +23,6 @@ final class GuestTurn {
     /** A busy node's functions get about two thirds of its cores. */
     private static final double TIME_OVER_CPU = 1.5;
 
-    private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
-
     final TurnLane lane;
     final Attempt attempt;
     final String code;
@@ -41,7 +40,7 @@ final class GuestTurn {
     int endingsSeen;
 
     long startedAt;
-    volatile long cpuBefore;
+    private volatile @Nullable CpuStopwatch cpu;
     volatile @Nullable Thread thread;
 
     GuestTurn(TurnLane lane, Attempt attempt, long dueAt, long expectedNanos, Supplier<Step> guest) {
@@ -68,7 +67,7 @@ final class GuestTurn {
 
     /** Runs it on this thread, and hands its step to whoever waits. Returns whether that ended the function. */
     boolean run() {
-        cpuBefore = THREADS.getCurrentThreadCpuTime();
+        cpu = CpuStopwatch.start(System::nanoTime);
         thread = Thread.currentThread();
         try {
             Step step = guest.get();
@@ -81,7 +80,7 @@ final class GuestTurn {
     }
 
     long cpuNanos() {
-        Thread runner = thread;
-        return runner == null ? 0 : THREADS.getThreadCpuTime(runner.threadId()) - cpuBefore;
+        CpuStopwatch started = cpu;
+        return started == null ? 0 : started.usedNanos();
     }
 }
