@@ -1,5 +1,7 @@
 package dev.driftwood.continuation.overlay;
 
+import java.util.stream.LongStream;
+import java.util.Arrays;
 import dev.driftwood.continuation.Effect;
 import dev.driftwood.continuation.EffectAnswer;
 import dev.driftwood.continuation.wire.Reads;
@@ -92,6 +94,25 @@ public final class ReadSet {
     /** Repeats its listings, and compares. */
     public boolean hasAPageChanged(Function<Effect.List, EffectAnswer> committed) {
         return hasOutdatedPage || pages.stream().anyMatch(page -> page.isOutdatedBy(committed.apply(page.question())));
+    }
+
+    /**
+     * Whether all its pages were true at one moment during this call. Equal listings alone do not show that, since a key can come
+     * and go between them.
+     */
+    public boolean doPagesHoldTogether(RepeatedListings committed) {
+        LongStream.Builder witnesses = LongStream.builder();
+        for (ShownPage page : pages) {
+            if (!(committed.list(page.question()) instanceof EffectAnswer.Listing before) || page.isOutdatedBy(before)) {
+                return false;
+            }
+            page.witnessesIn(before).forEach(witnesses);
+        }
+        committed.passMoment();
+        long[] sorted = witnesses.build().sorted().toArray();
+        return !hasAPageChanged(committed::list)
+                && !committed.mayHaveDeleted(key -> Arrays.binarySearch(sorted, ShownPage.hashOf(key)) >= 0
+                        || pages.stream().anyMatch(page -> page.covers(key)));
     }
 
     public static StoredKey latestOf(Sighting sighting) {

@@ -1,5 +1,8 @@
 package dev.driftwood.continuation.overlay;
 
+import java.util.HashMap;
+import java.util.stream.LongStream;
+import java.util.Map;
 import static dev.driftwood.continuation.overlay.KeyOrder.BY_UTF8;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -55,6 +58,19 @@ record ShownPage(ListedPage page) {
                 && page.getKeyHashesList().contains(hashOf(name));
     }
 
+    /**
+     * The hash of one key for each name in a later answer. A folder exists for as long as that key does, whatever becomes of its
+     * others, which the page does not cover.
+     */
+    LongStream witnessesIn(EffectAnswer.Listing now) {
+        Map<String, String> byName = new HashMap<>();
+        if (page.getAsFolder()) {
+            now.entries().forEach(entry -> byName.putIfAbsent(
+                    page.getIsProbe() ? entry.key() : nameIn(page.getPrefix(), entry.key()), entry.key()));
+        }
+        return byName.values().stream().mapToLong(ShownPage::hashOf);
+    }
+
     /** For a key that it covers. */
     boolean agreesWith(String key, StoredKey found) {
         int at = page.getKeyHashesList().indexOf(hashOf(key));
@@ -86,7 +102,7 @@ record ShownPage(ListedPage page) {
         return slash < 0 ? key : key.substring(0, slash + 1);
     }
 
-    private static long hashOf(String key) {
+    static long hashOf(String key) {
         return UUID.nameUUIDFromBytes(key.getBytes(UTF_8)).getLeastSignificantBits();
     }
 }

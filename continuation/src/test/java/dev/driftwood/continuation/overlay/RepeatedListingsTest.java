@@ -1,33 +1,99 @@
 package dev.driftwood.continuation.overlay;
 
-import static org.assertj.core.api.Assertions.assertThat;
-
-import dev.driftwood.continuation.Effect;
-import dev.driftwood.continuation.local.LocalObjects;
-import dev.driftwood.testing.ExpectedToFail;
+import dev.driftwood.continuation.Outcome;
+import dev.driftwood.continuation.local.LocalTransaction;
+import java.util.ArrayList;
+import org.junit.jupiter.api.BeforeEach;
+import dev.driftwood.continuation.EffectAnswer;
+import org.junit.jupiter.params.provider.CsvSource;
+import java.util.function.Predicate;
+import java.util.function.Consumer;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import dev.driftwood.continuation.Condition;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import static org.assertj.core.api.Assertions.assertThat;
+import dev.driftwood.continuation.local.LocalObjects;
+import dev.driftwood.continuation.Effect;
 
-class RepeatedListingsTest {
-    /** A client moves one file to and fro by a put and then a delete, so the two folders are never both empty. */
-    @Test
-    @ExpectedToFail(issue = "A lock misses a change to a listing that is undone again", with = "both empty")
-    void listingsThatNeverHeldTogetherDoNotPass() {
-        var reads = new ReadSet();
-        for (String folder : List.of("box/a/", "box/b/")) {
-            var list = new Effect.List(folder, "", 10);
-            var _ = reads.list(list, false, withTheFileOutside(list));
-        }
+class RepeatedListingsTest implements RepeatedListings {
+    private final LocalObjects objects = new LocalObjects();
+    private final ReadSet reads = new ReadSet();
+    private final List<String> deleted = new ArrayList<>();
+    private Consumer<Effect.List> beforeEachListing = _ -> {};
+    private Runnable atTheMoment = () -> {};
 
-        assertThat(reads.hasAPageChanged(list -> withTheFileOutside(list).list(list)))
-                .as("the run has found them both empty")
-                .isTrue();
+    @BeforeEach
+    void createBucket() {
+        objects.createBucket("box");
     }
 
-    private static LocalObjects withTheFileOutside(Effect.List list) {
-        var objects = new LocalObjects();
-        objects.createBucket("box");
-        var _ = objects.put(list.prefix().equals("box/a/") ? "box/b/file" : "box/a/file", new byte[0]);
-        return objects;
+    /** A client moves one file to and fro by a put and then a delete, so the two folders are never both empty. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void listingsThatNeverHeldTogetherDoNotPass(boolean asFolder) {
+        beforeEachListing = list -> {
+            put(list.prefix().equals("box/a/") ? "box/b/file" : "box/a/file");
+            delete(list.prefix() + "file");
+        };
+        show(new Effect.List("box/a/", "", 10, asFolder));
+        show(new Effect.List("box/b/", "", 10, asFolder));
+
+        assertThat(reads.doPagesHoldTogether(this)).as("the run has found them both empty").isFalse();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"box/a/file, false", "box/a/sub/first, false", "box/a/sub/second, true", "box/b/other, true"})
+    void aKeyThatIsAwayForAMomentMattersOnlyIfANameMayHaveGoneWithIt(String key, boolean holds) {
+        List.of("box/a/file", "box/a/sub/first", "box/a/sub/second", "box/b/other").forEach(this::put);
+        show(new Effect.List("box/a/", "", 10, true));
+        atTheMoment = () -> {
+            delete(key);
+            put(key);
+        };
+
+        assertThat(reads.doPagesHoldTogether(this)).isEqualTo(holds);
+    }
+
+    @Test
+    void aKeyThatComesJustBeforeTheMomentIsNoticed() {
+        show(new Effect.List("box/a/", "", 10));
+        atTheMoment = () -> put("box/a/file");
+
+        assertThat(reads.doPagesHoldTogether(this)).isFalse();
+    }
+
+    private void show(Effect.List list) {
+        beforeEachListing.accept(list);
+        var _ = reads.list(list, false, objects);
+        deleted.clear();
+    }
+
+    private void put(String key) {
+        var _ = objects.put(key, new byte[0]);
+    }
+
+    private void delete(String key) {
+        var deletion = new LocalTransaction(objects);
+        var _ = deletion.answer(new Effect.Delete(key, new Condition.Always(), true));
+        assertThat(deletion.commit(new Outcome.Succeeded("", ""))).isTrue();
+        deleted.add(key);
+    }
+
+    @Override
+    public EffectAnswer list(Effect.List list) {
+        beforeEachListing.accept(list);
+        return objects.list(list);
+    }
+
+    @Override
+    public void passMoment() {
+        atTheMoment.run();
+    }
+
+    @Override
+    public boolean mayHaveDeleted(Predicate<String> matters) {
+        return deleted.stream().anyMatch(matters);
     }
 }

@@ -67,6 +67,12 @@ public record AttemptCommitter(CommitCoordinator coordinator, StoreEffects store
     private CommitOutcome endWithoutWriting(Attempt attempt, Outcome outcome, List<KeyCommit> checks)
             throws HomeUnreachable {
         attempt.turns().requireNoPredictionAtTheEnd();
+        // The keys come second, so that they are known to have been unchanged at the listings' moment.
+        var inputs = new AttemptInputs(attempt, checks, store);
+        if (inputs.checksListings() && inputs.haveListingsChanged(Optional.empty())) {
+            return new CommitOutcome.Conflict(
+                    ObjectName.parse(attempt.overlay().lock().orElseThrow()));
+        }
         Optional<KeyCommit> outdated = checks.stream()
                 .filter(KeyCommit::wasListedOtherwise)
                 .findFirst()
@@ -75,11 +81,6 @@ public record AttemptCommitter(CommitCoordinator coordinator, StoreEffects store
                         .findFirst());
         if (outdated.isPresent()) {
             return new CommitOutcome.Conflict(ObjectName.parse(outdated.get().key()));
-        }
-        var inputs = new AttemptInputs(attempt, checks, store);
-        if (inputs.checksListings() && inputs.haveListingsChanged(Optional.empty())) {
-            return new CommitOutcome.Conflict(
-                    ObjectName.parse(attempt.overlay().lock().orElseThrow()));
         }
         if (outcome instanceof Outcome.Failed failed) {
             // The function chose its code, and must not be able to forge a line of the log with it.

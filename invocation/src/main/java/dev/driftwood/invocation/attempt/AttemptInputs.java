@@ -62,7 +62,7 @@ record AttemptInputs(Attempt attempt, List<KeyCommit> commits, StoreEffects stor
 
     @Override
     public boolean haveOthersChanged() {
-        return haveListingsChanged(Optional.empty())
+        return (reads().hasPages() && reads().hasAPageChanged(store.listAgain(grants(), Optional.empty())::list))
                 || !new RenditionDependencies(store, _ -> Optional.empty())
                         .areCurrent(readByRenditions(), grants().withoutWriting());
     }
@@ -78,7 +78,7 @@ record AttemptInputs(Attempt attempt, List<KeyCommit> commits, StoreEffects stor
     }
 
     boolean haveListingsChanged(Optional<Round> staged) {
-        return reads().hasAPageChanged(list -> store.listAgain(list, grants(), staged));
+        return !reads().doPagesHoldTogether(store.listAgain(grants(), staged));
     }
 
     @Override

@@ -1,5 +1,7 @@
 package dev.driftwood.invocation.attempt;
 
+import dev.driftwood.invocation.function.Grants;
+import dev.driftwood.store.listing.PageSource;
 import dev.driftwood.base.Deadline;
 import dev.driftwood.continuation.Effect;
 import dev.driftwood.continuation.EffectAnswer;
@@ -16,18 +18,10 @@ import java.util.Optional;
 import java.util.function.BiFunction;
 import java.util.function.Supplier;
 
-/**
- * Lists a prefix for a function, page by page. Keys are spread by their hashes, so without an index a listing needs every shard.
- *
- * @param pages fetches one page
- */
-record KeyListing(
-        ObjectCalls store,
-        ShardCircuitBreaker breaker,
-        Supplier<Deadline> patience,
-        BiFunction<Listing.Request, Deadline, Listing> pages) {
-    KeyListing(ObjectCalls store, ShardCircuitBreaker breaker, Supplier<Deadline> patience) {
-        this(store, breaker, patience, store::list);
+/** Lists a prefix for a function, page by page. Keys are spread by their hashes, so without an index a listing needs every shard. */
+record KeyListing(ObjectCalls store, ShardCircuitBreaker breaker, Supplier<Deadline> patience, PageSource pages) {
+    EffectAnswer answerWithin(Grants grants, Effect.List list) {
+        return list.asFolder() ? new FolderListing(grants, this).answer(list) : answer(list);
     }
 
     EffectAnswer answer(Effect.List list) {
@@ -46,7 +40,7 @@ record KeyListing(
             // One key proves that a folder exists, but only all the shards together can show what is not there.
             var one = new Listing.Request(bucket, prefix, "", "", 1);
             List<EffectAnswer.Listing.Entry> found = list.takesAnyEntry()
-                    ? entriesOf(store.listings().listSome(one, key -> !breaker.isOpen(key), patience.get()))
+                    ? entriesOf(pages.listSome(one, key -> !breaker.isOpen(key), patience.get()))
                     : List.of();
             if (found.isEmpty()) {
                 throw new ShardUnavailable("a part of the listing of " + list.prefix(), unavailable.get());
@@ -60,7 +54,7 @@ record KeyListing(
         List<EffectAnswer.Listing.Entry> entries = new ArrayList<>();
         while (after.isPresent() && entries.size() < list.limit()) {
             var request = new Listing.Request(bucket, prefix, "", after.get(), list.limit() - entries.size());
-            Listing page = pages.apply(request, patience.get());
+            Listing page = pages.list(request, patience.get());
             entries.addAll(entriesOf(page));
             after = page.next();
         }

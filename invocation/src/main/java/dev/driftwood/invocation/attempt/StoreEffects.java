@@ -1,5 +1,8 @@
 package dev.driftwood.invocation.attempt;
 
+import dev.driftwood.store.listing.PageSource;
+import dev.driftwood.continuation.overlay.RepeatedListings;
+import dev.driftwood.store.listing.ListingWatch;
 import com.google.protobuf.ByteString;
 import dev.driftwood.base.Budget;
 import dev.driftwood.base.Deadline;
@@ -341,32 +344,16 @@ public final class StoreEffects {
     }
 
     EffectAnswer list(Effect.List list, Grants grants) {
-        return list(list, grants, new KeyListing(store, breaker, () -> patience(0)));
+        return listingFrom(store.listings()).answerWithin(grants, list);
     }
 
-    /** For a commit, so it fails only as the store does. The listing is rejected if the round must give way to an older one. */
-    EffectAnswer listAgain(Effect.List list, Grants grants, Optional<Round> staged) {
-        var keys = new KeyListing(
-                store,
-                breaker,
-                () -> patience(0),
-                (request, deadline) -> staged.isEmpty()
-                        ? store.list(request, deadline)
-                        : store.listings()
-                                .listAsRound(staged.get(), request, deadline)
-                                .orElseThrow(() -> new RerunException(list.prefix())));
-        try {
-            return list(list, grants, keys);
-        } catch (RerunException _) {
-            return new EffectAnswer.Rejected("an older commit is about to change it");
-        } catch (ShardUnavailable unavailable) {
-            throw new StoreException.Unavailable(
-                    "a shard of the listing of " + list.prefix() + " is down", unavailable);
-        }
+    RepeatedListings listAgain(Grants grants, Optional<Round> staged) {
+        ListingWatch watch = store.listings().watch(staged);
+        return new CommitListings(watch, listingFrom(watch), grants);
     }
 
-    private static EffectAnswer list(Effect.List list, Grants grants, KeyListing keys) {
-        return list.asFolder() ? new FolderListing(grants, keys).answer(list) : keys.answer(list);
+    private KeyListing listingFrom(PageSource pages) {
+        return new KeyListing(store, breaker, () -> patience(0), pages);
     }
 
     /** Returns a ticket for the bytes, which are synced at the key's holders but are no part of any version. */

@@ -34,9 +34,9 @@ import java.util.function.Supplier;
  * row, or that it is over, and so the row has been applied. Either way the reader looks again. A round that is still open, or that
  * staged its row after the first look, commits after the read began. So such a reader neither waits nor looks for ever.
  *
- * <p><b>Why a listing holds at its round's commit.</b> No row can keep a range as it is. So a round that has listed takes effect when
- * its last row is staged, and then lists again to see that it may. Readers of its writes wait for its decision. Otherwise a client
- * could add to the range, and then read as if it had come before a round that has missed its addition.
+ * <p><b>Why a listing holds at its round's commit.</b> No row can keep a range as it is. So a round that has listed stages all its rows,
+ * and takes effect at a later moment at which a {@code ListingWatch} finds its pages true. Readers of its writes wait for its decision.
+ * Otherwise a client could add to the range, and then read as if it had come before a round that has missed its addition.
  */
 public final class StagedRowResolver {
     private final ShardPort shards;

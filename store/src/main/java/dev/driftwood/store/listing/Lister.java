@@ -1,5 +1,9 @@
 package dev.driftwood.store.listing;
 
+import java.util.List;
+import dev.driftwood.replication.map.HashRange;
+import java.util.function.Predicate;
+import dev.driftwood.replication.map.KeyHash;
 import com.google.protobuf.ByteString;
 import dev.driftwood.base.Budget;
 import dev.driftwood.base.Deadline;
@@ -76,6 +80,13 @@ final class Lister {
         Scan page = ListingCodec.scanFor(request);
         return ListingCodec.listingOf(
                 request.bucket(), withinBudget(through, metered -> scan(metered, page, deadline), deadline));
+    }
+
+    Listing listSome(ShardScanner through, Listing.Request request, Predicate<KeyHash> isAsked, Deadline deadline) {
+        List<HashRange> asked = maps.get().ranges().stream()
+                .filter(shard -> isAsked.test(new KeyHash(shard.first())))
+                .toList();
+        return withinBudget(through, metered -> ScatterScan.list(metered, asked, request, deadline), deadline);
     }
 
     <T> T withinBudget(Function<ShardScanner, T> scan, Deadline deadline) {

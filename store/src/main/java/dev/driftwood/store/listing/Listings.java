@@ -31,7 +31,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** One node's part in listing buckets, and in keeping their indexes. Calls that cannot finish throw a {@code StoreException}. */
-public final class Listings implements AutoCloseable {
+public final class Listings implements PageSource, AutoCloseable {
     private static final Logger log = LoggerFactory.getLogger(Listings.class);
     private static final Duration INTERVAL = Duration.ofSeconds(1);
     private static final Duration PATIENCE = Duration.ofSeconds(10);
@@ -57,6 +57,11 @@ public final class Listings implements AutoCloseable {
             Groups groups, Supplier<ClusterMap> maps, ShardClient shards, StagedRowResolver rows, Catalog catalog) {
         ShardScanner scanner() {
             return (hash, scan, deadline) -> rows.scan(scan, each -> shards.scan(hash, each, deadline), deadline);
+        }
+
+        ShardScanner scannerFor(Round own, Runnable giveWay) {
+            return (hash, scan, deadline) ->
+                    rows.scanAsRound(own, giveWay, scan, each -> shards.scan(hash, each, deadline), deadline);
         }
 
         /** No row that was staged before such a scan began can change its result afterwards. */
@@ -102,24 +107,15 @@ public final class Listings implements AutoCloseable {
         return indexes;
     }
 
-    /** Shows every write that was saved before the call began, or before its walk did. */
+    @Override
     public Listing list(Listing.Request request, Deadline deadline) {
         renewLeaseIfIndexed(request.bucket(), deadline);
         return lister.list(request, deadline);
     }
 
-    /** For a round that has staged its rows. It returns nothing if an older round that is still open could change the page. */
-    public Optional<Listing> listAsRound(Round own, Listing.Request request, Deadline deadline) {
-        renewLeaseIfIndexed(request.bucket(), deadline);
-        var mustGiveWay = new AtomicBoolean();
-        ShardScanner scanner = (hash, scan, until) -> node.rows()
-                .scanAsRound(
-                        own,
-                        () -> mustGiveWay.set(true),
-                        scan,
-                        each -> node.shards().scan(hash, each, until),
-                        until);
-        return Optional.of(lister.listThrough(scanner, request, deadline)).filter(_ -> !mustGiveWay.get());
+    /** @param own the round that lists, once it has staged its rows */
+    public ListingWatch watch(Optional<Round> own) {
+        return new ListingWatch(node, lister, own, this::renewLeaseIfIndexed);
     }
 
     /** Whether a listing of the prefix is expected to need only the shards of its keys. */
@@ -128,12 +124,9 @@ public final class Listings implements AutoCloseable {
         return indexes.readyFor(bucket + "/" + prefix).isPresent();
     }
 
-    /** Lists only the shards whose first hash is accepted. */
+    @Override
     public Listing listSome(Listing.Request request, Predicate<KeyHash> isAsked, Deadline deadline) {
-        List<HashRange> asked = maps.get().ranges().stream()
-                .filter(shard -> isAsked.test(new KeyHash(shard.first())))
-                .toList();
-        return lister.withinBudget(scanner -> ScatterScan.list(scanner, asked, request, deadline), deadline);
+        return lister.listSome(node.scanner(), request, isAsked, deadline);
     }
 
     /** Asks one shard. A whole scan returns each object once that exists from its first page to its last, and no key twice. */

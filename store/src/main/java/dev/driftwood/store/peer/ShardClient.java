@@ -52,6 +52,8 @@ import dev.driftwood.store.wire.Ticket;
 import dev.driftwood.store.wire.Version;
 import java.time.Duration;
 import java.util.List;
+import dev.driftwood.store.wire.DeletedKeys;
+import dev.driftwood.store.wire.ShardMoment;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.Set;
@@ -225,6 +227,10 @@ public final class ShardClient {
         }
         request.setBucket(buckets.sight(bucket, deadline));
         return query(key, Query.newBuilder().setScan(request), Scanned.parser(), deadline);
+    }
+
+    public DeletedKeys deletedSince(KeyHash key, ShardMoment moment, Deadline deadline) {
+        return query(key, Query.newBuilder().setDeletedSince(moment), DeletedKeys.parser(), deadline);
     }
 
     /** Empty unless a version that is still kept reads from this file. */

@@ -160,6 +160,9 @@ public final class ObjectMachine implements ReplicatedMachine {
             case RECEIPTS ->
                 Receipts.list(table, view.stagedKeys(), context.range(), query.getReceipts())
                         .toByteString();
+            case DELETED_SINCE ->
+                RecentDeletions.since(query.getDeletedSince(), table, context.range(), RecoveryEpoch.of(context.index()))
+                        .toByteString();
             case STATUS -> status(view, context).toByteString();
             case FILE_NAMED ->
                 view.fileNamed(query.getFileNamed())

@@ -1,13 +1,44 @@
 package dev.driftwood.store.shard;
 
+import dev.driftwood.replication.RecoveryEpoch;
+import dev.driftwood.store.wire.ShardState;
+import dev.driftwood.replication.map.HashRange;
 import com.google.protobuf.ByteString;
 import dev.driftwood.replication.TableView;
 import dev.driftwood.store.wire.Expiry;
 import java.util.ArrayList;
 import java.util.List;
+import dev.driftwood.store.wire.DeletedKeys;
+import dev.driftwood.store.wire.ShardMoment;
 
 /** The names of some of the keys that a shard has deleted lately. They may have been written again since. */
 public record RecentDeletions(List<ByteString> names, long throughSerial) {
+    /** With names of the greatest length, a reply is then as large as a scan's. */
+    private static final int ROWS_IN_A_REPLY = 128;
+
+    static ShardMoment momentOf(HashRange range, RecoveryEpoch era, long serial) {
+        return ShardMoment.newBuilder()
+                .setFirstHash(range.first())
+                .setLastHash(range.last())
+                .setEra(era.number())
+                .setSerial(serial)
+                .build();
+    }
+
+    static DeletedKeys since(ShardMoment then, TableView table, HashRange range, RecoveryEpoch era) {
+        ShardState state = RowDecoder.state(table);
+        DeletedKeys.Builder reply = DeletedKeys.newBuilder();
+        if (!then.equals(momentOf(range, era, then.getSerial())) || state.getExpiredThrough() > then.getSerial()) {
+            return reply.setIsUnknown(true).build();
+        }
+        RecentDeletions found = read(table, then.getSerial(), state.getLastSerial(), ROWS_IN_A_REPLY);
+        found.names().forEach(reply::addNamesBytes);
+        if (found.throughSerial() < state.getLastSerial()) {
+            reply.setNext(momentOf(range, era, found.throughSerial()));
+        }
+        return reply.build();
+    }
+
     /** Looks at so many of the rows that await collection. */
     static RecentDeletions read(TableView table, long afterSerial, long lastSerial, int limit) {
         List<ByteString> names = new ArrayList<>();

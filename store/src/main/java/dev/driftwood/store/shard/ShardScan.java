@@ -56,6 +56,9 @@ final class ShardScan {
             reply.setLastSerial(state.getLastSerial())
                     .addAllStaged(StagedRowConflicts.byRound(unresolvedAmong(staged.get())));
         }
+        if (request.getWantsMoment()) {
+            reply.setMoment(RecentDeletions.momentOf(range, era, state.getLastSerial()));
+        }
         return reply.build();
     }
 
