@@ -1,5 +1,7 @@
 package dev.driftwood.continuation;
 
+import java.util.Optional;
+import java.time.Duration;
 import java.lang.foreign.MemorySegment;
 
 /**
@@ -41,6 +43,11 @@ public interface Continuation extends AutoCloseable {
     long residentBytes();
 
     ResourceUsage usage();
+
+    /** The real CPU time that it may still use, which a slow engine stretches. If absent, it has the rest of its limit. */
+    default Optional<Duration> cpuLeft() {
+        return Optional.empty();
+    }
 
     /** Drops the continuation and gives its memory back. */
     @Override

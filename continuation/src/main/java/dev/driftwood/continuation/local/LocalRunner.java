@@ -143,7 +143,7 @@ public final class LocalRunner {
 
         private EffectAnswer runInTurn(Effect.Fork fork, Continuation parent) {
             byte[] encoded = parent.encode();
-            Duration cpuLeft = limits.cpu().minus(parent.usage().cpu());
+            Duration cpuLeft = parent.cpuLeft().orElseThrow();
             List<Step.Finished> ended = new ArrayList<>();
             while (ended.size() < fork.tasks()
                     && (ended.isEmpty() || ended.getLast().outcome() instanceof Outcome.Returned)) {

@@ -51,6 +51,10 @@ final class FunctionRun {
     ByteString stack = ByteString.EMPTY;
     long cpuNanos;
     long excusedNanos;
+
+    /** As of its last turn, so that a fork's tasks are charged at the rate at which they were given their time. */
+    private int slowness;
+
     private @Nullable Effect unwindingFor;
     private long reservedFrameBytes;
     private long reservedSavedStackBytes;
@@ -65,6 +69,7 @@ final class FunctionRun {
             MemoryReservation reservation) {
         this.program = program;
         this.limits = limits;
+        slowness = program.slowness();
         this.supervisor = reservation.supervisor();
         this.reservation = reservation;
         Sandbox taken = null;
@@ -94,7 +99,7 @@ final class FunctionRun {
             cpuNanos = 0;
             excusedNanos = 0;
         } else if (answer instanceof EffectAnswer.Joined joined) {
-            cpuNanos += joined.cpu().toNanos();
+            charge(joined.cpu().toNanos(), slowness);
         }
         environment.deliver(asked, answer);
         return carryOn();
@@ -261,15 +266,24 @@ final class FunctionRun {
         }
         CpuTimeWatchdog watchdog = CpuTimeWatchdog.ofThisThread();
         // A fork shares out real time among its tasks.
-        int slowness = environment.isTask() ? 1 : program.slowness();
+        slowness = environment.isTask() ? 1 : program.slowness();
         watchdog.begin(sandbox.guest(), supervisor, cpuNanosLeft(slowness));
         try {
             return work.get();
         } finally {
             long spent = watchdog.end();
-            cpuNanos += spent;
-            excusedNanos += spent - spent / slowness;
+            program.noteCpu(spent);
+            charge(spent, slowness);
         }
+    }
+
+    private void charge(long spentNanos, int slowness) {
+        cpuNanos += spentNanos;
+        excusedNanos += spentNanos - spentNanos / slowness;
+    }
+
+    Duration cpuLeft() {
+        return Duration.ofNanos(cpuNanosLeft(slowness));
     }
 
     /** A function's limit is for native code. No engine may pass the highest, for which an invocation's deadline leaves room. */

@@ -241,4 +241,8 @@ final class LoadedProgram implements LoadedFunction {
     int slowness() {
         return code.slowness();
     }
+
+    void noteCpu(long nanos) {
+        code.noteCpu(nanos);
+    }
 }

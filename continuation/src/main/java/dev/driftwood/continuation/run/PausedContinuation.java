@@ -1,5 +1,7 @@
 package dev.driftwood.continuation.run;
 
+import java.util.Optional;
+import java.time.Duration;
 import dev.driftwood.continuation.Condition;
 import dev.driftwood.continuation.Continuation;
 import dev.driftwood.continuation.Effect;
@@ -64,6 +66,11 @@ final class PausedContinuation implements Continuation {
     @Override
     public ResourceUsage usage() {
         return live().usage();
+    }
+
+    @Override
+    public Optional<Duration> cpuLeft() {
+        return Optional.of(live().cpuLeft());
     }
 
     @Override

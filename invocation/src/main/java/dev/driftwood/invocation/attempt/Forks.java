@@ -1,5 +1,6 @@
 package dev.driftwood.invocation.attempt;
 
+import dev.driftwood.continuation.Limits;
 import dev.driftwood.continuation.Continuation;
 import dev.driftwood.continuation.Effect;
 import dev.driftwood.continuation.EffectAnswer;
@@ -26,12 +27,14 @@ public record Forks(TaskRunner runner) {
             TaskOrder order = attempt.task().get();
             return new EffectAnswer.Task(order.getIndex(), Duration.ofNanos(order.getCpuLimitNanos()));
         }
+        Limits limits = Functions.limitsOf(attempt.request().getCode());
+        Duration realCpu = rest.cpuLeft().map(rest.usage().cpu()::plus).orElse(limits.cpu());
         try (TaskRunner.Copies copies = runner.copy(attempt, rest)
                 .orElseThrow(() -> new SupersededException("this node has no memory to fork it"))) {
             return new ForkJoin(
                             attempt,
                             fork,
-                            Functions.limitsOf(attempt.request().getCode()),
+limits.withCpu(realCpu),
                             copies,
                             reads -> store.areOutdated(
                                     reads, Grants.of(attempt.request().getCode())))

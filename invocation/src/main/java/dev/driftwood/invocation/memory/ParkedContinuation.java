@@ -40,6 +40,7 @@ final class ParkedContinuation implements Continuation {
     private final GuestMemoryLease lease;
     private final GuestMemoryPool guestMemoryPool;
     private final ResourceUsage usage;
+    private final Optional<Duration> cpuLeft;
     private final long residentBytes;
     private final long remainderBytes;
     private final long parkedAt = System.nanoTime();
@@ -59,6 +60,7 @@ final class ParkedContinuation implements Continuation {
         this.lease = lease;
         this.guestMemoryPool = guestMemoryPool;
         usage = rest.usage();
+        cpuLeft = rest.cpuLeft();
         residentBytes = rest.residentBytes();
         state = new InMemory(rest);
     }
@@ -199,6 +201,11 @@ final class ParkedContinuation implements Continuation {
     @Override
     public ResourceUsage usage() {
         return usage;
+    }
+
+    @Override
+    public Optional<Duration> cpuLeft() {
+        return cpuLeft;
     }
 
     @Override
