@@ -39,6 +39,15 @@ public interface Continuation extends AutoCloseable {
         return encoded;
     }
 
+    /**
+     * The same as restoring its encoded form, but the copy shares this one's pages until it writes to them. It pays for all of them.
+     *
+     * @return the same pending effect with its continuation, or {@link Step.Abandoned#OUT_OF_BUDGET}
+     */
+    default Step copy(RunSupervisor supervisor) {
+        throw new UnsupportedOperationException("only a continuation that is never spilled can share its pages");
+    }
+
     /** What it has reserved from its {@link RunSupervisor}. */
     long residentBytes();
 

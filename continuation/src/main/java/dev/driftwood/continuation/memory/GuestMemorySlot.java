@@ -1,5 +1,6 @@
 package dev.driftwood.continuation.memory;
 
+import org.jspecify.annotations.Nullable;
 import static dev.driftwood.continuation.memory.AddressRange.PAGE_BYTES;
 import static dev.driftwood.continuation.memory.AnonymousMapping.KERNEL_PAGE_BYTES;
 
@@ -61,6 +62,12 @@ public final class GuestMemorySlot implements AutoCloseable {
     /** What stayed resident at the last reset. */
     private List<AddressRange> warm = List.of();
 
+    /** What it held when it first {@linkplain #shareWith shared} its pages. */
+    private @Nullable MemoryFile frozen;
+
+    /** Below this, a page that it has not written is that of a frozen file. */
+    private long sharedEnd;
+
     private boolean hugePages;
     private long warmBytes;
     private long allowedBytes;
@@ -110,7 +117,47 @@ public final class GuestMemorySlot implements AutoCloseable {
 
     /** A superset of the pages that differ from the image, found without reading them. */
     public List<AddressRange> candidates() {
-        return candidatesBelow(size);
+        if (isReusable()) {
+            return candidatesBelow(size);
+        }
+        return List.of(new AddressRange(0, size));
+    }
+
+    /**
+     * Gives a slot of the same size this one's contents, in pages that both share until they write. Neither is reusable afterwards.
+     * Nothing may be written here between two calls.
+     */
+    public void shareWith(GuestMemorySlot copy) {
+        assert copy.size == size;
+        if (frozen == null) {
+            var file = new MemoryFile(size);
+            moveInto(file);
+            frozen = file;
+        }
+        copy.mapOver(frozen, new AddressRange(0, size));
+    }
+
+    /** Piece by piece, so that it is never in memory twice. */
+    private void moveInto(MemoryFile file) {
+        try (var target = new AnonymousMapping(size)) {
+            target.share(file, new AddressRange(0, size));
+            for (long start = 0; start < size; start += HUGE_PAGE_BYTES) {
+                var piece = new AddressRange(start, Math.min(size, start + HUGE_PAGE_BYTES));
+                MemorySegment.copy(bytes, start, target.bytes(), start, piece.length());
+                mapOver(file, piece);
+            }
+        }
+    }
+
+    private void mapOver(MemoryFile file, AddressRange range) {
+        sharedEnd = range.end();
+        warm = List.of();
+        mapping.copyOnWrite(file, range);
+    }
+
+    /** Whether it can be {@linkplain #reset reset}. Otherwise it must be closed after its run. */
+    public boolean isReusable() {
+        return sharedEnd == 0;
     }
 
     /** Most of the candidates. If earlier runs have made the whole memory resident, that saves asking the kernel. */
@@ -160,7 +207,7 @@ public final class GuestMemorySlot implements AutoCloseable {
     /** Fills a range with zeros, giving the memory of a large one back. */
     public void zero(AddressRange range) {
         // A released page is no candidate any more, so none that may differ from the image as zeros is released.
-        var cold = new AddressRange(roundUp(Math.max(range.start(), warmEnd)), range.end() & -KERNEL_PAGE_BYTES);
+        var cold = new AddressRange(roundUp(Math.max(range.start(), Math.max(warmEnd, sharedEnd))), range.end() & -KERNEL_PAGE_BYTES);
         if (cold.length() < RELEASE_FROM_BYTES) {
             fillWithZeros(range.start(), range.end());
         } else {
@@ -172,6 +219,7 @@ public final class GuestMemorySlot implements AutoCloseable {
 
     /** Makes it as it was when new. */
     public void reset() {
+        assert isReusable() : "the next run would see the pages that this one shared";
         // One write makes a whole huge page resident, which may reach further than the guest could.
         long scanned = Math.min(
                 GUEST_BYTES,
@@ -234,6 +282,9 @@ public final class GuestMemorySlot implements AutoCloseable {
     @Override
     public void close() {
         mapping.close();
+        if (frozen != null) {
+ frozen.close();
+}
         allowedBytes = allowance.exchange(allowedBytes, 0);
     }
 

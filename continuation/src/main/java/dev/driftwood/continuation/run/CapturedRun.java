@@ -1,5 +1,7 @@
 package dev.driftwood.continuation.run;
 
+import java.util.function.Consumer;
+import dev.driftwood.continuation.memory.GuestMemorySlot;
 import dev.driftwood.continuation.ContinuationBytes;
 import dev.driftwood.continuation.Limits;
 import dev.driftwood.continuation.Step;
@@ -129,12 +131,21 @@ final class CapturedRun {
         require(paused.getRegisters().getStack().size() <= Sandbox.MAX_STACK_BYTES, "its call stack is too deep");
         require(paused.getCpuNanos() >= 0, "its CPU time is negative");
 
+        return rebuild(program, paused, reservation, slot -> copyPages(encoded, slot.bytes()));
+    }
+
+    Step.Yielded copy(MemoryReservation reservation) {
+        return rebuild(run.program, value(), reservation, run.sandbox.slot::shareWith);
+    }
+
+    private static Step.Yielded rebuild(
+            LoadedProgram program, PausedRun paused, MemoryReservation reservation, Consumer<GuestMemorySlot> fill) {
         var run = new FunctionRun(
-                program, size, paused.getOwned(), paused.getPages().getViewsList(), limits, reservation);
+                program, paused.getPages().getMemoryBytes(), paused.getOwned(), paused.getPages().getViewsList(), fromWire(paused.getLimits()), reservation);
         try {
             run.reserveSavedStack(paused.getRegisters().getStack().size());
             loadRegisters(run, paused);
-            copyPages(encoded, run.sandbox.slot.bytes());
+            fill.accept(run.sandbox.slot);
             return run.askAgain();
         } catch (RuntimeException | Error e) {
             run.close();

@@ -1,5 +1,8 @@
 package dev.driftwood.continuation.run;
 
+import dev.driftwood.continuation.memory.MemoryReservation;
+import dev.driftwood.wasm.MemoryRefused;
+import dev.driftwood.continuation.RunSupervisor;
 import java.util.Optional;
 import java.time.Duration;
 import dev.driftwood.continuation.Condition;
@@ -56,6 +59,15 @@ final class PausedContinuation implements Continuation {
     @Override
     public void encodeTo(MemorySegment target) {
         capture().encodeTo(target);
+    }
+
+    @Override
+    public Step copy(RunSupervisor supervisor) {
+        try {
+            return capture().copy(new MemoryReservation(supervisor));
+        } catch (MemoryRefused _) {
+            return Step.Abandoned.OUT_OF_BUDGET;
+        }
     }
 
     @Override

@@ -55,6 +55,10 @@ final class SandboxPool {
     }
 
     void giveBack(Sandbox sandbox) {
+        if (!sandbox.slot.isReusable()) {
+            destroy(sandbox);
+            return;
+        }
         sandbox.reset();
         idle.put(this, sandbox);
         // Checked last, so that either this thread or the one in close() finds the sandbox in the cache.

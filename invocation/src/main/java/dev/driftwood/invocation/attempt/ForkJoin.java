@@ -1,5 +1,8 @@
 package dev.driftwood.invocation.attempt;
 
+import java.util.LongSummaryStatistics;
+import dev.driftwood.invocation.memory.GuestMemoryLease;
+import dev.driftwood.invocation.home.InvocationDeadline;
 import dev.driftwood.continuation.Effect;
 import dev.driftwood.continuation.EffectAnswer;
 import dev.driftwood.continuation.Limits;
@@ -48,6 +51,13 @@ import java.util.stream.IntStream;
  */
 final class ForkJoin {
     private static final int MAX_RUNS_OF_A_TASK = 3;
+
+    /** One copy may have been slow by chance. */
+    private static final int COPIES_TO_JUDGE_BY = 8;
+
+    /** For restoring the parent, the rest of its run, and its commit. */
+    private static final Duration TIME_AFTER_TASKS = Duration.ofSeconds(3);
+
     private static final Duration POLL = Duration.ofMillis(250);
 
     private static final class Run {
@@ -77,6 +87,7 @@ final class ForkJoin {
     private boolean mustStay;
     private long unallottedCpuNanos;
     private long effectsLeft;
+    private final LongSummaryStatistics nanosToCopy = new LongSummaryStatistics();
     private long resultBytesLeft = Effect.Fork.MAX_BYTES_OF_ALL_RESULTS;
 
     ForkJoin(Attempt parent, Effect.Fork fork, Limits limits, TaskRunner.Copies copies, Predicate<Reads> areOutdated) {
@@ -135,6 +146,7 @@ final class ForkJoin {
                 throw new SupersededException("it was cancelled while it waited for its tasks");
             }
             while (!waiting.isEmpty() && running.size() < widthNow()) {
+                requireTimeToCopy();
                 start(waiting.removeFirst());
             }
             Optional<TaskReport> report = copies.await(POLL);
@@ -152,6 +164,22 @@ final class ForkJoin {
             countInOrder();
         }
         return join();
+    }
+
+    /** A fork that would only run out of time is told the cause, as soon as even its quickest copy shows that. */
+    private void requireTimeToCopy() throws PermanentFailureException {
+        Optional<GuestMemoryLease.Excess> lack = copies.lackToShare();
+        if (lack.isEmpty() || nanosToCopy.getCount() == 0) {
+            return;
+        }
+        Duration left = parent.deadline()
+                .map(deadline -> deadline.moment().remaining())
+                .orElse(InvocationDeadline.GIVE_UP_AFTER)
+                .minus(TIME_AFTER_TASKS);
+        boolean isKnown = nanosToCopy.getCount() >= COPIES_TO_JUDGE_BY || nanosToCopy.getSum() > left.toNanos();
+        if (isKnown && nanosToCopy.getMin() * waiting.size() > left.toNanos()) {
+            throw PermanentFailureException.tooLargeForNode(lack.get());
+        }
     }
 
     private int widthNow() {
@@ -182,7 +210,9 @@ final class ForkJoin {
                             .build());
         }
         // Copying a large heap takes long, and the task cannot be heard from meanwhile.
+        long began = copies.nanoTime();
         copies.start(task);
+        nanosToCopy.accept(copies.nanoTime() - began);
         running.put(order.getRun(), new Run(order, copies.nanoTime()));
     }
 

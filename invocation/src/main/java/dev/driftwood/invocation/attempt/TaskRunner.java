@@ -1,5 +1,6 @@
 package dev.driftwood.invocation.attempt;
 
+import dev.driftwood.invocation.memory.GuestMemoryLease;
 import dev.driftwood.continuation.Continuation;
 import dev.driftwood.invocation.wire.TaskOrder;
 import dev.driftwood.invocation.wire.TaskReport;
@@ -23,6 +24,11 @@ public interface TaskRunner {
         TaskOrder.Builder newOrder();
 
         void start(Attempt task);
+
+        /** Present if this node has no room for the tasks to share one heap, so that each start takes the time to copy it. */
+        default Optional<GuestMemoryLease.Excess> lackToShare() {
+            return Optional.empty();
+        }
 
         /** Reports from this run are no longer wanted. */
         void forget(TaskOrder order);

@@ -1,5 +1,7 @@
 package dev.driftwood.invocation.host;
 
+import dev.driftwood.continuation.RunSupervisor;
+import java.util.function.Function;
 import dev.driftwood.continuation.ContinuationBytes;
 import dev.driftwood.continuation.InvalidContinuationException;
 import dev.driftwood.continuation.LoadedFunction;
@@ -13,6 +15,7 @@ import dev.driftwood.invocation.memory.GuestMemoryLease;
 import dev.driftwood.invocation.memory.GuestMemoryPool;
 import dev.driftwood.invocation.placement.AttemptTrace;
 import dev.driftwood.invocation.reuse.PrefixSharing;
+import dev.driftwood.invocation.wire.Code;
 import dev.driftwood.invocation.wire.Entry;
 import dev.driftwood.invocation.wire.Luggage;
 import dev.driftwood.invocation.wire.Request;
@@ -170,12 +173,17 @@ public final class AttemptExecutor implements InvocationRecovery.Runner {
         return true;
     }
 
-    /** Restores the task's copy before it returns, so the encoded form is only borrowed. */
-    void startTask(Attempt task, ContinuationBytes encoded, GuestMemoryLease parent) {
+    /** Makes the task's copy before it returns. */
+    void startTask(Attempt task, Function<RunSupervisor, Step> copier, GuestMemoryLease parent) {
         LocalAttempt visit = visit(task, parent.newTask(task::heapBytes));
+        Step copy = copier.apply(visit.lodger());
+        welcome(visit, _ -> copy);
+    }
+
+    /** For a function that is running here. */
+    Step restore(Code code, ContinuationBytes encoded, RunSupervisor supervisor) {
         try {
-            Step copy = modules.load(task.request().getCode()).function().restore(encoded, visit.lodger());
-            welcome(visit, _ -> copy);
+            return modules.load(code).function().restore(encoded, supervisor);
         } catch (InvalidModuleException | InvalidContinuationException e) {
             throw new IllegalStateException("a function that is running here could not be copied", e);
         }

@@ -76,17 +76,17 @@ public final class ForkTaskRouter implements TaskRunner {
         Optional<ContinuationBytes> onDisk = isLarge ? GuestMemoryLease.spill(rest) : Optional.empty();
         if (onDisk.isPresent() && bytesOfACopy > memory.capacityBytes() / BUDGET_OVER_RESIDENT_COPY) {
             lodger.keepsForTasks(0);
-            return Optional.of(new EncodedCopies(onDisk.get(), bytesOfACopy, lodger, () -> {}));
+            return Optional.of(new EncodedCopies(parent, onDisk.get(), bytesOfACopy, Optional.empty()));
         } else if (!lodger.tryReserve(size)) {
             return Optional.empty();
         }
         lodger.keepsForTasks(size + (isLarge && onDisk.isEmpty() ? rest.residentBytes() : 0));
         // An allocator would keep these pages after the fork, outside every budget.
         var mapping = new AnonymousMapping(size);
-        var copies = new EncodedCopies(ContinuationBytes.of(mapping.bytes()), bytesOfACopy, lodger, () -> {
+        var copies = new EncodedCopies(parent, ContinuationBytes.of(mapping.bytes()), bytesOfACopy, Optional.of(() -> {
             mapping.close();
             lodger.release(size);
-        });
+        }));
         try {
             rest.encodeTo(mapping.bytes());
             return Optional.of(copies);
@@ -122,15 +122,14 @@ public final class ForkTaskRouter implements TaskRunner {
         private final GuestMemoryLease lodger;
         private final BlockingListener.Stall awaiting;
 
-        private final ContinuationBytes encoded;
+        private final ForkedHeap heap;
         private final long bytesOfACopy;
-        private final Runnable freeEncoded;
 
-        EncodedCopies(ContinuationBytes encoded, long bytesOfACopy, GuestMemoryLease lodger, Runnable freeEncoded) {
-            this.encoded = encoded;
+        EncodedCopies(Attempt parent, ContinuationBytes encoded, long bytesOfACopy, Optional<Runnable> freeEncoded) {
             this.bytesOfACopy = bytesOfACopy;
-            this.lodger = lodger;
-            this.freeEncoded = freeEncoded;
+            lodger = parent.lodger().orElseThrow();
+            heap = new ForkedHeap(
+                    payer -> node.restore(parent.request().getCode(), encoded, payer), encoded.size(), lodger, freeEncoded);
             inbox = new TaskInbox(lodger);
             awaiting = lodger.awaitTasks();
         }
@@ -151,7 +150,13 @@ public final class ForkTaskRouter implements TaskRunner {
 
         @Override
         public void start(Attempt task) {
-            node.startTask(task, encoded, lodger);
+            node.startTask(task, heap::copyFor, lodger);
+        }
+
+        @Override
+        public Optional<GuestMemoryLease.Excess> lackToShare() {
+            return Optional.of(new GuestMemoryLease.Excess(BUDGET_OVER_RESIDENT_COPY * bytesOfACopy, memory.capacityBytes()))
+                    .filter(_ -> !heap.canShare());
         }
 
         @Override
@@ -184,7 +189,7 @@ public final class ForkTaskRouter implements TaskRunner {
             runs.forEach(inboxesByRun::remove);
             inbox.close();
             awaiting.close();
-            freeEncoded.run();
+            heap.close();
         }
     }
 }

@@ -15,7 +15,6 @@ import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
 /** Each call has an idle node to itself, which can give it about 240 MiB. */
-@TestMethodOrder(MethodOrderer.OrderAnnotation.class)
 class LargeCallTest {
     @RegisterExtension
     static final ClusterFixture LAB = new ClusterFixture();
@@ -52,14 +51,12 @@ class LargeCallTest {
         assertThat(reply.errorMessage()).contains("its node has");
     }
 
-    /** It comes last, since its tasks may outlast it. */
     @Test
-    @Order(Integer.MAX_VALUE)
-    @ExpectedToFail(issue = "A fork of very many tasks with a large heap times out", with = "timed_out")
-    void aLargeHeapCanBeForkedIntoTheMostTasks() {
+    void aForkWithNeitherRoomToShareItsHeapNorTimeToCopyItIsToldSo() {
         InvocationReply reply = invoke("many", "heavy_fork", Map.of("live_state_kib", 230 << 10, "tasks", 256));
 
-        assertThat(reply.errorCode()).isNotEqualTo("timed_out");
+        // A very quick machine has the time.
+        assertThat(reply.succeeded() || reply.errorCode().equals("memory_limit")).as("%s", reply).isTrue();
     }
 
     private static InvocationReply invoke(String id, String function, Object arguments) {
