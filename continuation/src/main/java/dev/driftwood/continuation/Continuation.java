@@ -1,8 +1,8 @@
 package dev.driftwood.continuation;
 
-import java.util.Optional;
-import java.time.Duration;
 import java.lang.foreign.MemorySegment;
+import java.time.Duration;
+import java.util.Optional;
 
 /**
  * The rest of a paused function. It is one-shot: after {@link #resume} or {@link #close}, closing does nothing and

@@ -1,6 +1,5 @@
 package dev.driftwood.continuation.memory;
 
-import org.jspecify.annotations.Nullable;
 import static dev.driftwood.continuation.memory.AddressRange.PAGE_BYTES;
 import static dev.driftwood.continuation.memory.AnonymousMapping.KERNEL_PAGE_BYTES;
 
@@ -8,6 +7,7 @@ import dev.driftwood.continuation.Limits;
 import java.lang.foreign.MemorySegment;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Address space for one guest of one module, used by run after run, because mapping and unmapping serialise every
@@ -207,7 +207,8 @@ public final class GuestMemorySlot implements AutoCloseable {
     /** Fills a range with zeros, giving the memory of a large one back. */
     public void zero(AddressRange range) {
         // A released page is no candidate any more, so none that may differ from the image as zeros is released.
-        var cold = new AddressRange(roundUp(Math.max(range.start(), Math.max(warmEnd, sharedEnd))), range.end() & -KERNEL_PAGE_BYTES);
+        var cold = new AddressRange(
+                roundUp(Math.max(range.start(), Math.max(warmEnd, sharedEnd))), range.end() & -KERNEL_PAGE_BYTES);
         if (cold.length() < RELEASE_FROM_BYTES) {
             fillWithZeros(range.start(), range.end());
         } else {
@@ -283,8 +284,8 @@ public final class GuestMemorySlot implements AutoCloseable {
     public void close() {
         mapping.close();
         if (frozen != null) {
- frozen.close();
-}
+            frozen.close();
+        }
         allowedBytes = allowance.exchange(allowedBytes, 0);
     }
 

@@ -1,12 +1,11 @@
 package dev.driftwood.continuation.overlay;
 
-import java.util.stream.LongStream;
-import java.util.Arrays;
 import dev.driftwood.continuation.Effect;
 import dev.driftwood.continuation.EffectAnswer;
 import dev.driftwood.continuation.wire.Reads;
 import dev.driftwood.continuation.wire.Sighting;
 import dev.driftwood.continuation.wire.StoredKey;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -17,6 +16,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.BinaryOperator;
 import java.util.function.Function;
+import java.util.stream.LongStream;
 
 /**
  * All that a run and its tasks have learnt of the committed objects. It only grows, and keeps the
@@ -103,7 +103,8 @@ public final class ReadSet {
     public boolean doPagesHoldTogether(RepeatedListings committed) {
         LongStream.Builder witnesses = LongStream.builder();
         for (ShownPage page : pages) {
-            if (!(committed.list(page.question()) instanceof EffectAnswer.Listing before) || page.isOutdatedBy(before)) {
+            if (!(committed.list(page.question()) instanceof EffectAnswer.Listing before)
+                    || page.isOutdatedBy(before)) {
                 return false;
             }
             page.witnessesIn(before).forEach(witnesses);

@@ -1,8 +1,9 @@
 package dev.driftwood.continuation.overlay;
 
-import dev.driftwood.continuation.EffectAnswer;
 import dev.driftwood.continuation.Effect;
+import dev.driftwood.continuation.EffectAnswer;
 import java.util.function.Predicate;
+
 /** The committed objects, listed before and after one moment. */
 public interface RepeatedListings {
     EffectAnswer list(Effect.List list);

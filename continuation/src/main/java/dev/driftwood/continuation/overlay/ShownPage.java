@@ -1,8 +1,5 @@
 package dev.driftwood.continuation.overlay;
 
-import java.util.HashMap;
-import java.util.stream.LongStream;
-import java.util.Map;
 import static dev.driftwood.continuation.overlay.KeyOrder.BY_UTF8;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -10,7 +7,10 @@ import dev.driftwood.continuation.Effect;
 import dev.driftwood.continuation.EffectAnswer;
 import dev.driftwood.continuation.wire.ListedPage;
 import dev.driftwood.continuation.wire.StoredKey;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.UUID;
+import java.util.stream.LongStream;
 
 /** What one listing showed of the committed objects. A run may list very many, so each key is kept only as a hash. */
 record ShownPage(ListedPage page) {
@@ -65,8 +65,9 @@ record ShownPage(ListedPage page) {
     LongStream witnessesIn(EffectAnswer.Listing now) {
         Map<String, String> byName = new HashMap<>();
         if (page.getAsFolder()) {
-            now.entries().forEach(entry -> byName.putIfAbsent(
-                    page.getIsProbe() ? entry.key() : nameIn(page.getPrefix(), entry.key()), entry.key()));
+            now.entries()
+                    .forEach(entry -> byName.putIfAbsent(
+                            page.getIsProbe() ? entry.key() : nameIn(page.getPrefix(), entry.key()), entry.key()));
         }
         return byName.values().stream().mapToLong(ShownPage::hashOf);
     }

@@ -1,12 +1,11 @@
 package dev.driftwood.continuation.run;
 
-import java.util.function.Consumer;
-import dev.driftwood.continuation.memory.GuestMemorySlot;
 import dev.driftwood.continuation.ContinuationBytes;
 import dev.driftwood.continuation.Limits;
 import dev.driftwood.continuation.Step;
 import dev.driftwood.continuation.host.HostFunction;
 import dev.driftwood.continuation.memory.AddressRange;
+import dev.driftwood.continuation.memory.GuestMemorySlot;
 import dev.driftwood.continuation.memory.MemoryReservation;
 import dev.driftwood.continuation.wire.ChangedRange;
 import dev.driftwood.continuation.wire.HostCall;
@@ -20,6 +19,7 @@ import java.lang.foreign.MemorySegment;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** A paused run as a value, worked out only as far as someone asks: its registers, its pages and its owned values. */
@@ -141,7 +141,12 @@ final class CapturedRun {
     private static Step.Yielded rebuild(
             LoadedProgram program, PausedRun paused, MemoryReservation reservation, Consumer<GuestMemorySlot> fill) {
         var run = new FunctionRun(
-                program, paused.getPages().getMemoryBytes(), paused.getOwned(), paused.getPages().getViewsList(), fromWire(paused.getLimits()), reservation);
+                program,
+                paused.getPages().getMemoryBytes(),
+                paused.getOwned(),
+                paused.getPages().getViewsList(),
+                fromWire(paused.getLimits()),
+                reservation);
         try {
             run.reserveSavedStack(paused.getRegisters().getStack().size());
             loadRegisters(run, paused);

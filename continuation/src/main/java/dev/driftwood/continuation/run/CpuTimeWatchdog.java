@@ -3,8 +3,6 @@ package dev.driftwood.continuation.run;
 import dev.driftwood.continuation.GuestThread;
 import dev.driftwood.continuation.RunSupervisor;
 import dev.driftwood.wasm.engine.Guest;
-import java.lang.management.ManagementFactory;
-import java.lang.management.ThreadMXBean;
 import java.time.Duration;
 import java.util.Objects;
 import java.util.Set;

@@ -51,10 +51,6 @@ final class FunctionRun {
     ByteString stack = ByteString.EMPTY;
     long cpuNanos;
     long excusedNanos;
-
-    /** As of its last turn, so that a fork's tasks are charged at the rate at which they were given their time. */
-    private int slowness;
-
     private @Nullable Effect unwindingFor;
     private long reservedFrameBytes;
     private long reservedSavedStackBytes;
@@ -69,7 +65,6 @@ final class FunctionRun {
             MemoryReservation reservation) {
         this.program = program;
         this.limits = limits;
-        slowness = program.slowness();
         this.supervisor = reservation.supervisor();
         this.reservation = reservation;
         Sandbox taken = null;
@@ -99,7 +94,7 @@ final class FunctionRun {
             cpuNanos = 0;
             excusedNanos = 0;
         } else if (answer instanceof EffectAnswer.Joined joined) {
-            charge(joined.cpu().toNanos(), slowness);
+            charge(joined.cpu().toNanos());
         }
         environment.deliver(asked, answer);
         return carryOn();
@@ -265,25 +260,26 @@ final class FunctionRun {
             throw new Trap(Trap.Cause.STOPPED);
         }
         CpuTimeWatchdog watchdog = CpuTimeWatchdog.ofThisThread();
-        // A fork shares out real time among its tasks.
-        slowness = environment.isTask() ? 1 : program.slowness();
-        watchdog.begin(sandbox.guest(), supervisor, cpuNanosLeft(slowness));
+        watchdog.begin(sandbox.guest(), supervisor, cpuLeft().toNanos());
         try {
             return work.get();
         } finally {
-            long spent = watchdog.end();
-            program.noteCpu(spent);
-            charge(spent, slowness);
+            charge(watchdog.end());
         }
     }
 
-    private void charge(long spentNanos, int slowness) {
+    private void charge(long spentNanos) {
         cpuNanos += spentNanos;
-        excusedNanos += spentNanos - spentNanos / slowness;
+        excusedNanos += spentNanos - spentNanos / slowness();
     }
 
     Duration cpuLeft() {
-        return Duration.ofNanos(cpuNanosLeft(slowness));
+        return Duration.ofNanos(cpuNanosLeft(slowness()));
+    }
+
+    /** A fork shares out real time among its tasks. */
+    private int slowness() {
+        return environment.isTask() ? 1 : program.slowness();
     }
 
     /** A function's limit is for native code. No engine may pass the highest, for which an invocation's deadline leaves room. */

@@ -1,7 +1,5 @@
 package dev.driftwood.continuation.run;
 
-import java.time.Duration;
-import java.util.concurrent.atomic.AtomicLong;
 import dev.driftwood.continuation.Limits;
 import dev.driftwood.continuation.LoadedFunction;
 import dev.driftwood.continuation.RunSupervisor;
@@ -24,7 +22,6 @@ public final class LoadedCode {
     private final Engine engine;
     private final WrittenPages writtenPages;
     private final IdleSandboxes idle;
-    private final AtomicLong cpuNanosSinceLoading = new AtomicLong();
 
     private Engine.@Nullable Code code;
     private int pools;
@@ -85,7 +82,6 @@ public final class LoadedCode {
     synchronized Engine.Code acquire() throws InvalidModuleException {
         if (code == null) {
             code = engine.load(compiled);
-            cpuNanosSinceLoading.set(0);
         }
         pools++;
         return code;
@@ -120,10 +116,6 @@ public final class LoadedCode {
     }
 
     int slowness() {
-        return engine.slownessAfter(Duration.ofNanos(cpuNanosSinceLoading.get()));
-    }
-
-    void noteCpu(long nanos) {
-        cpuNanosSinceLoading.addAndGet(nanos);
+        return engine.slowness();
     }
 }

@@ -241,8 +241,4 @@ final class LoadedProgram implements LoadedFunction {
     int slowness() {
         return code.slowness();
     }
-
-    void noteCpu(long nanos) {
-        code.noteCpu(nanos);
-    }
 }

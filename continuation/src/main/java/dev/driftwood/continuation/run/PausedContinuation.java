@@ -1,18 +1,18 @@
 package dev.driftwood.continuation.run;
 
-import dev.driftwood.continuation.memory.MemoryReservation;
-import dev.driftwood.wasm.MemoryRefused;
-import dev.driftwood.continuation.RunSupervisor;
-import java.util.Optional;
-import java.time.Duration;
 import dev.driftwood.continuation.Condition;
 import dev.driftwood.continuation.Continuation;
 import dev.driftwood.continuation.Effect;
 import dev.driftwood.continuation.EffectAnswer;
 import dev.driftwood.continuation.ResourceUsage;
+import dev.driftwood.continuation.RunSupervisor;
 import dev.driftwood.continuation.Step;
+import dev.driftwood.continuation.memory.MemoryReservation;
 import dev.driftwood.continuation.wire.PausedRun;
+import dev.driftwood.wasm.MemoryRefused;
 import java.lang.foreign.MemorySegment;
+import java.time.Duration;
+import java.util.Optional;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 

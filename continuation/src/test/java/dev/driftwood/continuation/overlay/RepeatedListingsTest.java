@@ -1,21 +1,22 @@
 package dev.driftwood.continuation.overlay;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.driftwood.continuation.Condition;
+import dev.driftwood.continuation.Effect;
+import dev.driftwood.continuation.EffectAnswer;
 import dev.driftwood.continuation.Outcome;
+import dev.driftwood.continuation.local.LocalObjects;
 import dev.driftwood.continuation.local.LocalTransaction;
 import java.util.ArrayList;
-import org.junit.jupiter.api.BeforeEach;
-import dev.driftwood.continuation.EffectAnswer;
-import org.junit.jupiter.params.provider.CsvSource;
-import java.util.function.Predicate;
-import java.util.function.Consumer;
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import dev.driftwood.continuation.Condition;
 import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
-import dev.driftwood.continuation.local.LocalObjects;
-import dev.driftwood.continuation.Effect;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class RepeatedListingsTest implements RepeatedListings {
     private final LocalObjects objects = new LocalObjects();
@@ -40,13 +41,16 @@ class RepeatedListingsTest implements RepeatedListings {
         show(new Effect.List("box/a/", "", 10, asFolder));
         show(new Effect.List("box/b/", "", 10, asFolder));
 
-        assertThat(reads.doPagesHoldTogether(this)).as("the run has found them both empty").isFalse();
+        assertThat(reads.doPagesHoldTogether(this))
+                .as("the run has found them both empty")
+                .isFalse();
     }
 
     @ParameterizedTest
     @CsvSource({"box/a/file, false", "box/a/sub/first, false", "box/a/sub/second, true", "box/b/other, true"})
     void aKeyThatIsAwayForAMomentMattersOnlyIfANameMayHaveGoneWithIt(String key, boolean holds) {
-        List.of("box/a/file", "box/a/sub/first", "box/a/sub/second", "box/b/other").forEach(this::put);
+        List.of("box/a/file", "box/a/sub/first", "box/a/sub/second", "box/b/other")
+                .forEach(this::put);
         show(new Effect.List("box/a/", "", 10, true));
         atTheMoment = () -> {
             delete(key);

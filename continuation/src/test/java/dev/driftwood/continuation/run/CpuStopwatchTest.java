@@ -41,6 +41,7 @@ class CpuStopwatchTest {
     }
 
     private long seenByAnother() {
-        return CompletableFuture.supplyAsync(stopwatch::usedNanos, Thread::startVirtualThread).join();
+        return CompletableFuture.supplyAsync(stopwatch::usedNanos, Thread::startVirtualThread)
+                .join();
     }
 }

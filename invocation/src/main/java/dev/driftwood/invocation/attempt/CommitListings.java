@@ -1,12 +1,13 @@
 package dev.driftwood.invocation.attempt;
 
+import dev.driftwood.continuation.Effect;
+import dev.driftwood.continuation.EffectAnswer;
+import dev.driftwood.continuation.overlay.RepeatedListings;
+import dev.driftwood.invocation.function.Grants;
+import dev.driftwood.store.listing.ListingWatch;
 import dev.driftwood.store.object.StoreException;
 import java.util.function.Predicate;
-import dev.driftwood.invocation.function.Grants;
-import dev.driftwood.continuation.overlay.RepeatedListings;
-import dev.driftwood.continuation.EffectAnswer;
-import dev.driftwood.continuation.Effect;
-import dev.driftwood.store.listing.ListingWatch;
+
 /** A run's listings as its commit repeats them, so they fail only as the store does. */
 record CommitListings(ListingWatch watch, KeyListing keys, Grants grants) implements RepeatedListings {
     @Override
@@ -15,7 +16,8 @@ record CommitListings(ListingWatch watch, KeyListing keys, Grants grants) implem
             EffectAnswer answer = keys.answerWithin(grants, list);
             return watch.mustGiveWay() ? new EffectAnswer.Rejected("an older commit is about to change it") : answer;
         } catch (ShardUnavailable unavailable) {
-            throw new StoreException.Unavailable("a shard of the listing of " + list.prefix() + " is down", unavailable);
+            throw new StoreException.Unavailable(
+                    "a shard of the listing of " + list.prefix() + " is down", unavailable);
         }
     }
 

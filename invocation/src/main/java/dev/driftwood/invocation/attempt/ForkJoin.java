@@ -1,14 +1,13 @@
 package dev.driftwood.invocation.attempt;
 
-import java.util.LongSummaryStatistics;
-import dev.driftwood.invocation.memory.GuestMemoryLease;
-import dev.driftwood.invocation.home.InvocationDeadline;
 import dev.driftwood.continuation.Effect;
 import dev.driftwood.continuation.EffectAnswer;
 import dev.driftwood.continuation.Limits;
 import dev.driftwood.continuation.Outcome;
 import dev.driftwood.continuation.Step;
 import dev.driftwood.continuation.wire.Reads;
+import dev.driftwood.invocation.home.InvocationDeadline;
+import dev.driftwood.invocation.memory.GuestMemoryLease;
 import dev.driftwood.invocation.wire.Fault;
 import dev.driftwood.invocation.wire.TaskEnding;
 import dev.driftwood.invocation.wire.TaskOrder;
@@ -17,6 +16,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.NavigableSet;

@@ -1,9 +1,9 @@
 package dev.driftwood.invocation.attempt;
 
-import dev.driftwood.continuation.Limits;
 import dev.driftwood.continuation.Continuation;
 import dev.driftwood.continuation.Effect;
 import dev.driftwood.continuation.EffectAnswer;
+import dev.driftwood.continuation.Limits;
 import dev.driftwood.continuation.Step;
 import dev.driftwood.invocation.function.Functions;
 import dev.driftwood.invocation.function.Grants;
@@ -34,7 +34,7 @@ public record Forks(TaskRunner runner) {
             return new ForkJoin(
                             attempt,
                             fork,
-limits.withCpu(realCpu),
+                            limits.withCpu(realCpu),
                             copies,
                             reads -> store.areOutdated(
                                     reads, Grants.of(attempt.request().getCode())))

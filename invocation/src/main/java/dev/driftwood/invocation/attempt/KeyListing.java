@@ -1,13 +1,13 @@
 package dev.driftwood.invocation.attempt;
 
-import dev.driftwood.invocation.function.Grants;
-import dev.driftwood.store.listing.PageSource;
 import dev.driftwood.base.Deadline;
 import dev.driftwood.continuation.Effect;
 import dev.driftwood.continuation.EffectAnswer;
+import dev.driftwood.invocation.function.Grants;
 import dev.driftwood.replication.liveness.ShardCircuitBreaker;
 import dev.driftwood.replication.map.KeyHash;
 import dev.driftwood.store.ObjectCalls;
+import dev.driftwood.store.listing.PageSource;
 import dev.driftwood.store.object.Bucket;
 import dev.driftwood.store.object.InvalidNameException;
 import dev.driftwood.store.object.Listing;
@@ -15,7 +15,6 @@ import dev.driftwood.store.object.ObjectName;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.function.BiFunction;
 import java.util.function.Supplier;
 
 /** Lists a prefix for a function, page by page. Keys are spread by their hashes, so without an index a listing needs every shard. */

@@ -1,8 +1,5 @@
 package dev.driftwood.invocation.attempt;
 
-import dev.driftwood.store.listing.PageSource;
-import dev.driftwood.continuation.overlay.RepeatedListings;
-import dev.driftwood.store.listing.ListingWatch;
 import com.google.protobuf.ByteString;
 import dev.driftwood.base.Budget;
 import dev.driftwood.base.Deadline;
@@ -12,6 +9,7 @@ import dev.driftwood.continuation.EffectAnswer;
 import dev.driftwood.continuation.Step;
 import dev.driftwood.continuation.overlay.ReadSegment;
 import dev.driftwood.continuation.overlay.ReadSet;
+import dev.driftwood.continuation.overlay.RepeatedListings;
 import dev.driftwood.continuation.wire.Reads;
 import dev.driftwood.continuation.wire.StoredKey;
 import dev.driftwood.invocation.function.Grants;
@@ -30,6 +28,8 @@ import dev.driftwood.store.commit.KeyState;
 import dev.driftwood.store.commit.KeyTurn;
 import dev.driftwood.store.commit.Round;
 import dev.driftwood.store.commit.TurnAnswer;
+import dev.driftwood.store.listing.ListingWatch;
+import dev.driftwood.store.listing.PageSource;
 import dev.driftwood.store.object.InvalidNameException;
 import dev.driftwood.store.object.ObjectName;
 import dev.driftwood.store.object.StoreException;

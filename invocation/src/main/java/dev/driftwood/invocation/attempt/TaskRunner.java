@@ -1,7 +1,7 @@
 package dev.driftwood.invocation.attempt;
 
-import dev.driftwood.invocation.memory.GuestMemoryLease;
 import dev.driftwood.continuation.Continuation;
+import dev.driftwood.invocation.memory.GuestMemoryLease;
 import dev.driftwood.invocation.wire.TaskOrder;
 import dev.driftwood.invocation.wire.TaskReport;
 import java.time.Duration;

@@ -1,10 +1,9 @@
 package dev.driftwood.invocation.host;
 
-import dev.driftwood.continuation.RunSupervisor;
-import java.util.function.Function;
 import dev.driftwood.continuation.ContinuationBytes;
 import dev.driftwood.continuation.InvalidContinuationException;
 import dev.driftwood.continuation.LoadedFunction;
+import dev.driftwood.continuation.RunSupervisor;
 import dev.driftwood.continuation.Step;
 import dev.driftwood.invocation.attempt.Attempt;
 import dev.driftwood.invocation.attempt.EffectHandler;
@@ -30,6 +29,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 

@@ -129,7 +129,10 @@ public final class ForkTaskRouter implements TaskRunner {
             this.bytesOfACopy = bytesOfACopy;
             lodger = parent.lodger().orElseThrow();
             heap = new ForkedHeap(
-                    payer -> node.restore(parent.request().getCode(), encoded, payer), encoded.size(), lodger, freeEncoded);
+                    payer -> node.restore(parent.request().getCode(), encoded, payer),
+                    encoded.size(),
+                    lodger,
+                    freeEncoded);
             inbox = new TaskInbox(lodger);
             awaiting = lodger.awaitTasks();
         }
@@ -155,7 +158,8 @@ public final class ForkTaskRouter implements TaskRunner {
 
         @Override
         public Optional<GuestMemoryLease.Excess> lackToShare() {
-            return Optional.of(new GuestMemoryLease.Excess(BUDGET_OVER_RESIDENT_COPY * bytesOfACopy, memory.capacityBytes()))
+            return Optional.of(new GuestMemoryLease.Excess(
+                            BUDGET_OVER_RESIDENT_COPY * bytesOfACopy, memory.capacityBytes()))
                     .filter(_ -> !heap.canShare());
         }
 

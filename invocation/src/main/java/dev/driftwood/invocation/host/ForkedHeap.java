@@ -1,13 +1,14 @@
 package dev.driftwood.invocation.host;
 
-import dev.driftwood.continuation.RunSupervisor;
-import java.util.function.Function;
-import dev.driftwood.invocation.memory.GuestMemoryLease;
-import dev.driftwood.invocation.memory.BlockingListener;
-import org.jspecify.annotations.Nullable;
-import java.util.Optional;
 import dev.driftwood.continuation.Continuation;
+import dev.driftwood.continuation.RunSupervisor;
 import dev.driftwood.continuation.Step;
+import dev.driftwood.invocation.memory.BlockingListener;
+import dev.driftwood.invocation.memory.GuestMemoryLease;
+import java.util.Optional;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Makes the copies of a fork's parent, for one thread. The first few are restored from its encoded form. The rest share the pages of
  * one such copy, which costs each a new sandbox but no time for the heap.

@@ -1,12 +1,10 @@
 package dev.driftwood.invocation.host;
 
-import dev.driftwood.continuation.run.CpuStopwatch;
 import dev.driftwood.base.load.AdmissionFlow;
 import dev.driftwood.continuation.Step;
+import dev.driftwood.continuation.run.CpuStopwatch;
 import dev.driftwood.invocation.attempt.Attempt;
 import dev.driftwood.invocation.placement.AttemptTrace;
-import java.lang.management.ManagementFactory;
-import java.lang.management.ThreadMXBean;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.concurrent.CompletableFuture;

@@ -5,13 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.driftwood.client.InvocationReply;
 import dev.driftwood.lab.cluster.ClusterFixture;
 import dev.driftwood.lab.cluster.ClusterSpec;
-import dev.driftwood.testing.ExpectedToFail;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeAll;
-import org.junit.jupiter.api.MethodOrderer;
-import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
 /** Each call has an idle node to itself, which can give it about 240 MiB. */
@@ -56,7 +52,9 @@ class LargeCallTest {
         InvocationReply reply = invoke("many", "heavy_fork", Map.of("live_state_kib", 230 << 10, "tasks", 256));
 
         // A very quick machine has the time.
-        assertThat(reply.succeeded() || reply.errorCode().equals("memory_limit")).as("%s", reply).isTrue();
+        assertThat(reply.succeeded() || reply.errorCode().equals("memory_limit"))
+                .as("%s", reply)
+                .isTrue();
     }
 
     private static InvocationReply invoke(String id, String function, Object arguments) {

@@ -1,22 +1,22 @@
 package dev.driftwood.store.listing;
 
-import java.util.List;
-import dev.driftwood.replication.map.HashRange;
-import java.util.function.Predicate;
-import dev.driftwood.replication.map.KeyHash;
 import com.google.protobuf.ByteString;
 import dev.driftwood.base.Budget;
 import dev.driftwood.base.Deadline;
 import dev.driftwood.replication.map.ClusterMap;
+import dev.driftwood.replication.map.HashRange;
+import dev.driftwood.replication.map.KeyHash;
 import dev.driftwood.store.index.NameIndex;
 import dev.driftwood.store.object.Listing;
 import dev.driftwood.store.object.StoreException;
 import dev.driftwood.store.wire.Scan;
 import dev.driftwood.store.wire.Scanned;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 
 /**

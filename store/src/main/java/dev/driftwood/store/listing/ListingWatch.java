@@ -2,20 +2,20 @@ package dev.driftwood.store.listing;
 
 import dev.driftwood.base.Concurrently;
 import dev.driftwood.base.Deadline;
-import java.util.Map;
-import dev.driftwood.store.wire.Scan;
-import dev.driftwood.store.commit.Round;
-import java.util.function.BiConsumer;
-import java.util.concurrent.atomic.AtomicBoolean;
 import dev.driftwood.replication.map.KeyHash;
 import dev.driftwood.replication.map.ShardId;
-import java.util.concurrent.ConcurrentHashMap;
-import dev.driftwood.store.wire.Scanned;
-import java.util.Optional;
-import java.util.function.Predicate;
+import dev.driftwood.store.commit.Round;
 import dev.driftwood.store.object.Listing;
 import dev.driftwood.store.wire.DeletedKeys;
+import dev.driftwood.store.wire.Scan;
+import dev.driftwood.store.wire.Scanned;
 import dev.driftwood.store.wire.ShardMoment;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BiConsumer;
+import java.util.function.Predicate;
 
 /**
  * Lists on both sides of one moment, and tells what has been deleted around it. For one caller.
@@ -43,7 +43,8 @@ public final class ListingWatch implements PageSource {
         this.node = node;
         this.lister = lister;
         this.beforeListing = beforeListing;
-        scanner = own.map(round -> node.scannerFor(round, () -> mustGiveWay = true)).orElseGet(node::scanner);
+        scanner = own.map(round -> node.scannerFor(round, () -> mustGiveWay = true))
+                .orElseGet(node::scanner);
     }
 
     @Override
@@ -88,7 +89,9 @@ public final class ListingWatch implements PageSource {
     private Scanned scan(KeyHash hash, Scan scan, Deadline deadline) {
         Scanned page = scanner.scan(hash, scan.toBuilder().setWantsMoment(true).build(), deadline);
         firstVisits.putIfAbsent(
-                new Stretch(node.shards().of(hash), page.getMoment().toBuilder().clearSerial().build()),
+                new Stretch(
+                        node.shards().of(hash),
+                        page.getMoment().toBuilder().clearSerial().build()),
                 new Visit(hash, page.getMoment()));
         return page;
     }

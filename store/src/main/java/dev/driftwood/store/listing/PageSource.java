@@ -1,9 +1,10 @@
 package dev.driftwood.store.listing;
 
-import dev.driftwood.store.object.Listing;
 import dev.driftwood.base.Deadline;
 import dev.driftwood.replication.map.KeyHash;
+import dev.driftwood.store.object.Listing;
 import java.util.function.Predicate;
+
 /** Makes pages of listings. Calls that cannot finish throw a {@code StoreException}. */
 public interface PageSource {
     /** Shows every write that was saved before the call began, or before its walk did. */

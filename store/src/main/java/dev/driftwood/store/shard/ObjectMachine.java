@@ -161,7 +161,8 @@ public final class ObjectMachine implements ReplicatedMachine {
                 Receipts.list(table, view.stagedKeys(), context.range(), query.getReceipts())
                         .toByteString();
             case DELETED_SINCE ->
-                RecentDeletions.since(query.getDeletedSince(), table, context.range(), RecoveryEpoch.of(context.index()))
+                RecentDeletions.since(
+                                query.getDeletedSince(), table, context.range(), RecoveryEpoch.of(context.index()))
                         .toByteString();
             case STATUS -> status(view, context).toByteString();
             case FILE_NAMED ->

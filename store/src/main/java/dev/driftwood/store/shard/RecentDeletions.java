@@ -1,15 +1,15 @@
 package dev.driftwood.store.shard;
 
-import dev.driftwood.replication.RecoveryEpoch;
-import dev.driftwood.store.wire.ShardState;
-import dev.driftwood.replication.map.HashRange;
 import com.google.protobuf.ByteString;
+import dev.driftwood.replication.RecoveryEpoch;
 import dev.driftwood.replication.TableView;
+import dev.driftwood.replication.map.HashRange;
+import dev.driftwood.store.wire.DeletedKeys;
 import dev.driftwood.store.wire.Expiry;
+import dev.driftwood.store.wire.ShardMoment;
+import dev.driftwood.store.wire.ShardState;
 import java.util.ArrayList;
 import java.util.List;
-import dev.driftwood.store.wire.DeletedKeys;
-import dev.driftwood.store.wire.ShardMoment;
 
 /** The names of some of the keys that a shard has deleted lately. They may have been written again since. */
 public record RecentDeletions(List<ByteString> names, long throughSerial) {

@@ -1,12 +1,14 @@
 package dev.driftwood.store.listing;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import org.junit.jupiter.api.Test;
-import java.util.Collections;
+
 import dev.driftwood.store.object.Listing;
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
+import java.util.Collections;
 import java.util.Optional;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
 class ListingWatchTest extends ListingScenario {
     private static final Listing.Request FOLDER = new Listing.Request(BUCKET, "a/", "", "", 10);
 
@@ -29,20 +31,23 @@ class ListingWatchTest extends ListingScenario {
         }
         comeAndGo("a/file");
 
-        assertThat(isDisturbedBy(() -> numbered("b/", 100).forEach(this::comeAndGo))).isFalse();
+        assertThat(isDisturbedBy(() -> numbered("b/", 100).forEach(this::comeAndGo)))
+                .isFalse();
     }
 
     @Test
     void itIsFoundBehindManyOtherDeletionsOfItsShard() {
         String neighbour = numbered("b/", 2000).stream()
-                .filter(key -> shards.shardOf(name(key).hash()).equals(shards.shardOf(name("a/file").hash())))
+                .filter(key -> shards.shardOf(name(key).hash())
+                        .equals(shards.shardOf(name("a/file").hash())))
                 .findFirst()
                 .orElseThrow();
 
         assertThat(isDisturbedBy(() -> {
-            Collections.nCopies(300, neighbour).forEach(this::comeAndGo);
-            comeAndGo("a/file");
-        })).isTrue();
+                    Collections.nCopies(300, neighbour).forEach(this::comeAndGo);
+                    comeAndGo("a/file");
+                }))
+                .isTrue();
     }
 
     @Test

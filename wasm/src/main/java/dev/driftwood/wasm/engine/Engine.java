@@ -1,6 +1,5 @@
 package dev.driftwood.wasm.engine;
 
-import java.time.Duration;
 import dev.driftwood.wasm.InvalidModuleException;
 import dev.driftwood.wasm.mapped.MappedBytes;
 import java.lang.foreign.MemorySegment;
@@ -11,8 +10,8 @@ public interface Engine {
     /** Changes whenever code that an earlier release compiled would no longer load. */
     String name();
 
-    /** About how many times the CPU time of native code its guests need, if their code has run for so long since it was loaded. */
-    default int slownessAfter(Duration cpu) {
+    /** About how many times the CPU time of native code its guests need, once it is warm. */
+    default int slowness() {
         return 1;
     }
 

@@ -1,6 +1,5 @@
 package dev.driftwood.wasm.engine.jvm;
 
-import java.time.Duration;
 import com.google.protobuf.ByteString;
 import dev.driftwood.wasm.InvalidModuleException;
 import dev.driftwood.wasm.binary.BinaryModule;
@@ -35,14 +34,6 @@ import run.endive.wasm.types.SectionId;
  * defined and verified when one of its functions is first called.
  */
 public final class JvmEngine implements Engine {
-    /** HotSpot has optimised a module's busy code once that has used so much CPU time. */
-    private static final Duration WARM_UP = Duration.ofSeconds(10);
-
-    /** Until then the code profiles itself, which is slowest when several threads run it. */
-    private static final int SLOWNESS_WHEN_COLD = 64;
-
-    private static final int SLOWNESS_WHEN_WARM = 4;
-
     /** Class files are deflated. Once loaded and compiled by the JIT, they take about this many times as much. */
     private static final long LOADED_OVER_PACKED_CLASSES = 6;
 
@@ -100,8 +91,8 @@ public final class JvmEngine implements Engine {
     }
 
     @Override
-    public int slownessAfter(Duration cpu) {
-        return cpu.compareTo(WARM_UP) < 0 ? SLOWNESS_WHEN_COLD : SLOWNESS_WHEN_WARM;
+    public int slowness() {
+        return 4;
     }
 
     @Override
