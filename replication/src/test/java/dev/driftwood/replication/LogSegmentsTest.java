@@ -19,8 +19,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
 import java.util.stream.Stream;
-import jdk.jfr.Recording;
-import jdk.jfr.consumer.RecordingFile;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.proto.RaftProtos.StateMachineLogEntryProto;
 import org.apache.ratis.server.RaftServer;
@@ -48,11 +46,6 @@ class LogSegmentsTest {
     private Node first;
     private List<Node> others;
 
-    @FunctionalInterface
-    private interface Work {
-        void run() throws Exception;
-    }
-
     @BeforeEach
     void start() throws Exception {
         cluster = new TestCluster(folder, 5);
@@ -74,7 +67,7 @@ class LogSegmentsTest {
     @Test
     void aNewSegmentsNameIsSyncedBeforeItsFirstEntryIsSaved() throws Exception {
         Path full = openSegment();
-        List<Path> synced = syncsDuring(() -> {
+        List<Path> synced = RecordedSyncs.during(folder, () -> {
             while (Files.exists(full)) {
                 first.append(LARGE_ITEM);
             }
@@ -88,7 +81,7 @@ class LogSegmentsTest {
         restartWithAnEntryToTakeBack();
         String start = openSegment().getFileName().toString().replace("inprogress_", "");
 
-        List<Path> synced = syncsDuring(() -> {
+        List<Path> synced = RecordedSyncs.during(folder, () -> {
             startTheOthers();
             cluster.runUntil(() -> first.localItems().equals(List.of("saved", "kept")));
         });
@@ -326,19 +319,5 @@ class LogSegmentsTest {
                     .findAny()
                     .orElseThrow();
         }
-    }
-
-    private List<Path> syncsDuring(Work work) throws Exception {
-        Path events = folder.resolve("syncs.jfr");
-        try (var recording = new Recording()) {
-            recording.enable("jdk.FileForce").withoutThreshold();
-            recording.start();
-            work.run();
-            recording.dump(events);
-        }
-        return RecordingFile.readAllEvents(events).stream()
-                .filter(event -> event.hasField("path"))
-                .map(event -> Path.of(event.getString("path")))
-                .toList();
     }
 }

@@ -15,6 +15,8 @@ import dev.driftwood.replication.replica.Gates;
 import dev.driftwood.replication.replica.LocalReplica;
 import dev.driftwood.replication.state.DiskReserve;
 import dev.driftwood.replication.state.OutOfSpaceException;
+import dev.driftwood.replication.state.ReplicaDatabase;
+import dev.driftwood.replication.state.RocksMemoryBudget;
 import dev.driftwood.replication.state.SplitState;
 import dev.driftwood.replication.wire.DiskLevel;
 import dev.driftwood.replication.wire.Headroom;
@@ -34,6 +36,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -156,6 +159,20 @@ class OutOfRoomTest {
             assertThat(cluster.node(1).items()).containsExactly("saved");
             cluster.runUntil(() -> cluster.node(0).localItems().equals(List.of("saved")));
             assertNothingIsLostByARestart(cluster, "saved");
+        }
+    }
+
+    @Test
+    @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+    void aStateThatIsOpenDespiteDamageSaysSoTooIfItCannotBeFlushed() throws Exception {
+        mountDisk(folder, "size=4m");
+        try (var memory = new RocksMemoryBudget(8 << 20, System::nanoTime);
+                var state = ReplicaDatabase.despiteDamage(TestCluster.SHARD, folder.resolve("state"), memory)) {
+            state.applyConfiguration(1, 0, ByteString.EMPTY, CommittedMembers.UNKNOWN);
+            fill(folder);
+
+            assertThatThrownBy(state::flush).matches(OutOfSpaceException::isShownBy);
+            assertThat(state.isOutOfRoom()).isTrue();
         }
     }
 

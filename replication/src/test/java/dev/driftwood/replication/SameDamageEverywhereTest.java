@@ -1,8 +1,10 @@
 package dev.driftwood.replication;
 
 import dev.driftwood.replication.TestCluster.Node;
+import dev.driftwood.replication.ratis.RaftLogFolder;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -55,6 +57,32 @@ class SameDamageEverywhereTest {
 
             Damage.find(cluster.node(0), "log_.*", rotting).flip();
             cluster.node(0).start();
+
+            saved.assertAllIsMended();
+        }
+    }
+
+    /** The cut takes all parity that was not synced, and tears the file that was being written. */
+    @Test
+    void soDoesOneThatFlipsThereAfterAPowerCut() throws Exception {
+        try (var cluster = new TestCluster(folder, 1)) {
+            var saved = new SavedItems(cluster, 1);
+            Node node = cluster.node(0);
+            Path parity = new RaftLogFolder(TestCluster.SHARD, node.shardFolder())
+                    .home()
+                    .resolve("parity");
+            var items = new ArrayList<String>();
+            var kept = new ArrayList<>(RecordedSyncs.during(folder, () -> items.addAll(saved.add(1, 100))));
+            kept.removeAll(RecordedSyncs.during(folder, () -> saved.add(1, 100)));
+            cluster.cutPower();
+            try (var files = Files.list(parity)) {
+                for (Path lost : files.filter(file -> !kept.contains(file)).toList()) {
+                    Files.write(lost, new byte[0]);
+                }
+            }
+
+            Damage.find(node, "log_.*", items.getFirst()).flip();
+            node.start();
 
             saved.assertAllIsMended();
         }

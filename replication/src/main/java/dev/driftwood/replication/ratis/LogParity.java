@@ -9,12 +9,15 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * A {@link ParityFile} for each segment whose entries a sole voter has nowhere else, since its state has yet to be flushed.
+ * It is synced before an entry is answered. Two files take turns, so that a power cut which tears one leaves the other.
  *
  * <p>Why this is safe: it covers only applied entries, which never change, and restoring them leaves all later bytes as they are. Thread-safe.
  */
@@ -26,6 +29,7 @@ public final class LogParity {
     /** Of the segment that has the last entry covered. */
     private RunningParity parity = new RunningParity(0);
 
+    private int turn;
     private long lastCovered = -1;
     private long lastTried = -1;
     private long lastFlushed;
@@ -63,7 +67,8 @@ public final class LogParity {
             var unneeded = new HashSet<>(files.toList());
             folder.segmentsInOrder().stream()
                     .filter(segment -> segment.last() > flushed)
-                    .forEach(segment -> unneeded.remove(of(segment).stored().path()));
+                    .flatMap(segment -> of(segment).stream())
+                    .forEach(file -> unneeded.remove(file.stored().path()));
             for (Path file : unneeded) {
                 Files.delete(file);
             }
@@ -81,19 +86,27 @@ public final class LogParity {
     public boolean restore() throws IOException {
         boolean hasGained = false;
         for (SegmentFile segment : folder.segmentsInOrder()) {
-            var covered = new ByteArrayOutputStream();
-            if (of(segment).restoreTo(covered) && segment.survey().tail() != SegmentFile.Tail.UNREADABLE) {
-                byte[] found = segment.bytes();
-                byte[] restored = SegmentFile.overlaid(found, 0, covered.toByteArray());
-                if (segment.contentsOf(restored).entries().size()
-                        > segment.contentsOf(found).entries().size()) {
-                    ChecksummedFile.replaceWhole(segment.path(), restored);
-                    log.warn("{} was damaged, and has been restored from its parity", segment.path());
-                    hasGained = true;
-                }
+            for (ParityFile file : of(segment)) {
+                hasGained |= restore(segment, file);
             }
         }
         return hasGained;
+    }
+
+    private static boolean restore(SegmentFile segment, ParityFile file) throws IOException {
+        var covered = new ByteArrayOutputStream();
+        if (!file.restoreTo(covered) || segment.survey().tail() == SegmentFile.Tail.UNREADABLE) {
+            return false;
+        }
+        byte[] found = segment.bytes();
+        byte[] restored = SegmentFile.overlaid(found, 0, covered.toByteArray());
+        boolean gains = segment.contentsOf(restored).entries().size()
+                > segment.contentsOf(found).entries().size();
+        if (gains) {
+            ChecksummedFile.replaceWhole(segment.path(), restored);
+            log.warn("{} was damaged, and has been restored from its parity", segment.path());
+        }
+        return gains;
     }
 
     /** A segment that has rotted keeps the parity that it has. */
@@ -108,11 +121,15 @@ public final class LogParity {
             extended.add(added.get(), 0, added.get().length);
             parity = extended;
             lastCovered = last;
-            of(segment).write(parity);
+            of(segment).get(turn).writeAndSync(parity);
+            turn = 1 - turn;
         }
     }
 
-    private ParityFile of(SegmentFile segment) {
-        return new ParityFile(segment.path(), folder.parity().resolve("from-" + segment.first() + ".xor"));
+    private List<ParityFile> of(SegmentFile segment) {
+        return Stream.of("", "-b")
+                .map(which -> new ParityFile(
+                        segment.path(), folder.parity().resolve("from-" + segment.first() + which + ".xor")))
+                .toList();
     }
 }

@@ -56,6 +56,9 @@ record SnapshotSender(
         if (isFinal(receipt)) {
             return receipt;
         }
+        if (state.bearsDamage()) {
+            throw new NotApplied("a file of this state would fail its check");
+        }
         page.setOpening(receipt.getOpening());
         if (state.applied().getIndex() < 0 || host.reserve().isExhausted()) {
             throw new NotApplied("this replica has yet to apply anything, or has no room for a checkpoint");

@@ -94,7 +94,7 @@ final class CopyLender implements AutoCloseable {
     private Applied lend(Loan loan) throws IOException, NotApplied {
         loans.put(loan, Deadline.after(clock, ABANDONED_AFTER));
         folderOf(loan.getGroup()).stateIn(host.memory()).copyTo(copyFor(loan).path());
-        return copyFor(loan).applied();
+        return copyFor(loan).appliedDespiteDamage();
     }
 
     private Rows rowsFor(RowsRequest request) throws IOException, NotApplied {
@@ -102,7 +102,7 @@ final class CopyLender implements AutoCloseable {
             throw new NotApplied("there is no such copy");
         }
         StateFolder copy = copyFor(request.getLoan());
-        Applied reached = copy.applied();
+        Applied reached = copy.appliedDespiteDamage();
         if (reached.getIndex() < request.getAt().getIndex()) {
             reached = advance(copy, request.getAt());
         }

@@ -28,6 +28,7 @@ import dev.driftwood.replication.state.DamagedReplicaException;
 import dev.driftwood.replication.state.OutOfSpaceException;
 import dev.driftwood.replication.state.ReplicaDatabase;
 import dev.driftwood.replication.state.SplitState;
+import dev.driftwood.replication.state.StateFolder;
 import dev.driftwood.replication.state.TableScrub;
 import dev.driftwood.replication.wire.Applied;
 import dev.driftwood.replication.wire.Batch;
@@ -101,7 +102,8 @@ public final class LocalReplica implements Replica {
         this.folder = folder;
         folder.prepare();
         PriorIncarnation predecessor = folder.predecessor();
-        LogSurvey survey = folder.log().survey(folder.stateIn(host.memory()).applied());
+        StateFolder stored = folder.stateIn(host.memory());
+        LogSurvey survey = folder.log().survey(despiteDamage ? stored.appliedDespiteDamage() : stored.applied());
         survey.gap().ifPresent(gap -> {
             throw new DamagedReplicaException("its log is not whole: " + gap);
         });
@@ -398,10 +400,7 @@ public final class LocalReplica implements Replica {
             return CompletableFuture.failedFuture(
                     new NotApplied("the leader of " + group() + " cannot reach its witnesses"));
         }
-        if (!state.bearsDamage() && !isSoleVoter()) {
-            return append(batch);
-        }
-        // No other replica could carry on if this one met damage.
+        // Any other replica may have lost the same row, without knowing it either.
         if (applied().getIndex() >= raft.end().index()) {
             return new TrialRun(state, host.machines(), this::append).commit(batch);
         }

@@ -173,6 +173,13 @@ public final class LocalReplicas implements AutoCloseable {
         return !isUnreadable(group) || open(folder(group)).isPresent();
     }
 
+    /** For an unreadable replica that nobody can mend. If only some of its tables are lost, it then serves the rows of the others. */
+    synchronized void openDespiteDamage(GroupId group) throws IOException {
+        if (isUnreadable(group)) {
+            open(folder(group), true);
+        }
+    }
+
     @FunctionalInterface
     interface FileChange {
         void make() throws IOException;

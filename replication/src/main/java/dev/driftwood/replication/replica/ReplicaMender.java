@@ -151,10 +151,10 @@ final class ReplicaMender implements AutoCloseable {
                 || (restoreFiles(folder) && replicas.openIfReadable(folder.group()))) {
             return;
         }
-        if (hasWaited) {
-            // If it is the log that is damaged, only a later state helps.
-            var _ = replaceState(
-                    folder, others, state.map(own -> own.getIndex() + 1).orElse(-1L));
+        // If it is the log that is damaged, only a later state helps.
+        long leastIndex = state.map(own -> own.getIndex() + 1).orElse(-1L);
+        if (hasWaited && !replaceState(folder, others, leastIndex) && state.isEmpty()) {
+            replicas.openDespiteDamage(folder.group());
         }
     }
 

@@ -178,12 +178,11 @@ record StoredCopies(ReplicaHost host, LocalReplicas replicas) {
     private Applied appliedIn(ReplicaFolder folder) throws IOException {
         try {
             return folder.stateIn(host.memory()).applied();
-        } catch (DamagedReplicaException e) {
-            if (folder.equals(replicas.folder(folder.group()))) {
-                throw e;
+        } catch (DamagedReplicaException _) {
+            if (!folder.equals(replicas.folder(folder.group()))) {
+                new StateParity(folder.state()).mend();
             }
-            new StateParity(folder.state()).mend();
-            return folder.stateIn(host.memory()).applied();
+            return folder.stateIn(host.memory()).appliedDespiteDamage();
         }
     }
 

@@ -7,7 +7,6 @@ import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import org.rocksdb.CompactRangeOptions;
 import org.rocksdb.CompactRangeOptions.BottommostLevelCompaction;
-import org.rocksdb.FlushOptions;
 import org.rocksdb.LiveFileMetaData;
 import org.rocksdb.MutableColumnFamilyOptions;
 
@@ -109,9 +108,9 @@ public final class DatabaseFiles {
 
     /** Saves what a condemned database has applied, if it still can, since applying that again may meet the damage. */
     public void flushDespiteDamage() {
-        try (var waiting = new FlushOptions().setWaitForFlush(true).setAllowWriteStall(true)) {
-            var _ = handle.callDespiteDamage(db -> {
-                db.flush(waiting);
+        try {
+            var _ = handle.callDespiteDamage(_ -> {
+                handle.flush();
                 return true;
             });
         } catch (NotApplied _) {

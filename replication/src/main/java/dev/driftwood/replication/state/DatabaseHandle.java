@@ -2,8 +2,11 @@ package dev.driftwood.replication.state;
 
 import dev.driftwood.replication.NotApplied;
 import dev.driftwood.replication.map.GroupId;
+import java.time.Duration;
 import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.LockSupport;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
+import org.rocksdb.FlushOptions;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.Status;
@@ -13,9 +16,11 @@ import org.slf4j.LoggerFactory;
 /** Keeps a database from being freed while it is in use, and from being used once it is closed or has failed. Thread-safe. */
 final class DatabaseHandle implements AutoCloseable {
     private static final Logger log = LoggerFactory.getLogger(DatabaseHandle.class);
+    private static final Duration FLUSH_POLL = Duration.ofMillis(2);
 
     private final GroupId group;
     private final RocksDB db;
+    private final boolean reportsFailedFlushes;
     private final ReentrantReadWriteLock users = new ReentrantReadWriteLock();
     private boolean closed;
     private volatile boolean damaged;
@@ -25,7 +30,8 @@ final class DatabaseHandle implements AutoCloseable {
         T on(RocksDB db) throws RocksDBException;
     }
 
-    DatabaseHandle(GroupId group, RocksDB db) {
+    DatabaseHandle(GroupId group, RocksDB db, boolean reportsFailedFlushes) {
+        this.reportsFailedFlushes = reportsFailedFlushes;
         this.group = group;
         this.db = db;
     }
@@ -79,6 +85,24 @@ final class DatabaseHandle implements AutoCloseable {
             throw unusable("damaged");
         } finally {
             release();
+        }
+    }
+
+    /** Returns once all that was written is synced. The caller has acquired the database. */
+    void flush() throws RocksDBException {
+        long failures = db.getLongProperty("rocksdb.background-errors");
+        // A damaged database may never get the compaction that would end a stall.
+        try (var how = new FlushOptions()
+                .setWaitForFlush(reportsFailedFlushes)
+                .setAllowWriteStall(damaged || !reportsFailedFlushes)) {
+            db.flush(how);
+        }
+        while (!reportsFailedFlushes && db.getLongProperty("rocksdb.num-immutable-mem-table") > 0) {
+            if (db.getLongProperty("rocksdb.background-errors") > failures) {
+                outOfRoom = true;
+                throw new OutOfSpaceException("the disk has refused to flush the state of " + group);
+            }
+            LockSupport.parkNanos(FLUSH_POLL.toNanos());
         }
     }
 

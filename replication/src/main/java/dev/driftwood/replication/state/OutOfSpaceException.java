@@ -18,6 +18,10 @@ public final class OutOfSpaceException extends RuntimeException {
 
     private static final Pattern SYNC_IN_ROCKSDB = Pattern.compile("While (fsync|fdatasync|sync_file_range)");
 
+    OutOfSpaceException(String what) {
+        super(what);
+    }
+
     OutOfSpaceException(String what, Throwable cause) {
         super(what + ": " + cause, cause);
     }
@@ -27,7 +31,8 @@ public final class OutOfSpaceException extends RuntimeException {
         List<Throwable> causes =
                 Stream.iterate(failure, Objects::nonNull, Throwable::getCause).toList();
         return causes.stream()
-                        .anyMatch(cause -> REFUSALS.stream().anyMatch(String.valueOf(cause.getMessage())::contains))
+                        .anyMatch(cause -> cause instanceof OutOfSpaceException
+                                || REFUSALS.stream().anyMatch(String.valueOf(cause.getMessage())::contains))
                 && causes.stream().noneMatch(OutOfSpaceException::isFromASync);
     }
 

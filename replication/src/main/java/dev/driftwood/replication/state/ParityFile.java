@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.io.RandomAccessFile;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
@@ -60,6 +61,20 @@ public record ParityFile(Path subject, ChecksummedFile stored) {
             Files.createDirectory(folder);
         }
         stored.overwriteWithoutSync(parity.soFar().toByteArray());
+    }
+
+    /** For bytes that may rot before it could be made again. */
+    public void writeAndSync(RunningParity parity) throws IOException {
+        boolean isNew = Files.notExists(stored.path());
+        write(parity);
+        try (var file = FileChannel.open(stored.path())) {
+            file.force(false);
+        }
+        if (isNew) {
+            Path folder = stored.path().resolveSibling("");
+            ChecksummedFile.syncFolder(folder);
+            ChecksummedFile.syncFolder(folder.resolveSibling(""));
+        }
     }
 
     /** Writes out the covered bytes as they were at first. Returns false if that cannot be done. */

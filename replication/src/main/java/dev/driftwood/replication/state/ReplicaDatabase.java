@@ -30,7 +30,6 @@ import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import org.rocksdb.Checkpoint;
-import org.rocksdb.FlushOptions;
 import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
@@ -96,11 +95,11 @@ public final class ReplicaDatabase implements AutoCloseable {
         this.group = group;
         this.memory = memory;
         try {
-            db = bearsDamage ? memory.openWithoutCompactions(folder) : memory.open(folder);
+            db = bearsDamage ? memory.openDespiteDamage(folder) : memory.open(folder);
         } catch (RocksDBException e) {
             throw DamagedReplicaException.shownBy(e, "cannot open the state of " + group);
         }
-        handle = new DatabaseHandle(group, db);
+        handle = new DatabaseHandle(group, db, !bearsDamage);
         files = new DatabaseFiles(handle, folder, memory.pacer());
         path = folder;
         parity = new ParityWriter(handle, new StateParity(folder), memory.parityPacer());
@@ -300,6 +299,7 @@ public final class ReplicaDatabase implements AutoCloseable {
     public void copyTo(Path folder) throws NotApplied {
         try (var _ = new Still();
                 var checkpoint = Checkpoint.create(db)) {
+            handle.flush();
             checkpoint.createCheckpoint(folder.toString());
             new StateParity(path).shareWith(folder);
         } catch (IOException _) {
@@ -377,9 +377,8 @@ public final class ReplicaDatabase implements AutoCloseable {
 
     /** Syncs the state, and returns an entry that it is sure to include after a power cut. */
     public Applied flush() throws NotApplied {
-        try (var still = new Still();
-                var waiting = new FlushOptions().setWaitForFlush(true)) {
-            db.flush(waiting);
+        try (var still = new Still()) {
+            handle.flush();
             return still.at.applied;
         } catch (RocksDBException e) {
             throw condemn(handle.failedWrite(e));

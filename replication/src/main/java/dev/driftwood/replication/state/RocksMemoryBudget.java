@@ -54,7 +54,10 @@ public final class RocksMemoryBudget implements AutoCloseable {
     private static final int MOST_ROW_BYTES = 1 << 30;
 
     private static final long DIARY_BYTES = 256 << 10;
-    private static final long MANIFEST_BYTES = 1 << 20;
+
+    /** A manifest is copied after each flush. RocksDB lets that of a large state grow further. */
+    private static final long MANIFEST_BYTES = 128 << 10;
+
     private static final int CACHE_SHARD_BITS = 3;
     private static final int FILTER_BITS_PER_KEY = 10;
     private static final int OPEN_FILES_PER_DATABASE = 256;
@@ -69,6 +72,7 @@ public final class RocksMemoryBudget implements AutoCloseable {
     private final BloomFilter filter = new BloomFilter(FILTER_BITS_PER_KEY);
     private final Options options;
     private final Options withoutCompactions;
+    private final Options despiteDamage;
     private final RewritePacer pacer;
     private final RewritePacer parityPacer;
 
@@ -118,6 +122,7 @@ public final class RocksMemoryBudget implements AutoCloseable {
                 .setStatsDumpPeriodSec(0)
                 .setStatsPersistPeriodSec(0);
         withoutCompactions = new Options(options).setDisableAutoCompactions(true);
+        despiteDamage = new Options(withoutCompactions).setParanoidChecks(false);
     }
 
     public long usedBytes() {
@@ -132,8 +137,13 @@ public final class RocksMemoryBudget implements AutoCloseable {
         return RocksDB.open(options, folder.toString());
     }
 
-    RocksDB openWithoutCompactions(Path folder) throws RocksDBException {
-        return RocksDB.open(withoutCompactions, folder.toString());
+    /** A table that is missing or has no index fails only the reads that need it. Nothing is compacted, and no failed flush is reported. */
+    RocksDB openDespiteDamage(Path folder) throws RocksDBException {
+        return RocksDB.open(despiteDamage, folder.toString());
+    }
+
+    RocksDB openReadOnlyDespiteDamage(Path folder) throws RocksDBException {
+        return RocksDB.openReadOnly(despiteDamage, folder.toString());
     }
 
     /** Takes a database back to the latest moment of which it still has every file. */
@@ -164,6 +174,7 @@ public final class RocksMemoryBudget implements AutoCloseable {
     public void close() {
         options.close();
         withoutCompactions.close();
+        despiteDamage.close();
         unlogged.close();
         filter.close();
         writeBuffers.close();

@@ -16,7 +16,16 @@ public final class RunningParity {
     private long length;
 
     public RunningParity(long expectedLength) {
-        int count = Math.toIntExact(expectedLength / PAGE_BYTES / PAGES_PER_STRIPE);
+        this(expectedLength, PAGES_PER_STRIPE);
+    }
+
+    /** Each page has a stripe to itself, so this restores any damage. */
+    static RunningParity wholeCopyOf(long length) {
+        return new RunningParity(length + PAGE_BYTES, 1);
+    }
+
+    private RunningParity(long expectedLength, int pagesPerStripe) {
+        int count = Math.toIntExact(expectedLength / PAGE_BYTES / pagesPerStripe);
         stripes = new byte[Math.max(ParityFile.LEAST_STRIPES, count)][PAGE_BYTES];
     }
 

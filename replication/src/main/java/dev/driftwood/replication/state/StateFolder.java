@@ -20,6 +20,7 @@ import org.rocksdb.RocksDBException;
 /** A state that may be damaged, as files and as raw rows. Each method throws {@link DamagedReplicaException} if it cannot be opened. */
 public record StateFolder(GroupId group, Path path, RocksMemoryBudget memory) {
     private static final int PAGE_BYTES = 512 << 10;
+    private static final String TABLES = "[0-9]+\\.sst";
     static final String FILES_OF_ROWS = "[0-9]+\\.(sst|blob)";
 
     /**
@@ -40,9 +41,25 @@ public record StateFolder(GroupId group, Path path, RocksMemoryBudget memory) {
         }
     }
 
+    /**
+     * The same, though some of its tables may be lost. If it also has a table that the manifest does not name, it is rather the
+     * manifest that has lost the record of a compaction.
+     */
+    public Applied appliedDespiteDamage() throws IOException {
+        List<Path> named = Files.exists(path.resolve("CURRENT")) ? filesOfRows() : List.of();
+        if (named.isEmpty() || (named.stream().anyMatch(Files::notExists) && !named.containsAll(filesNamed(TABLES)))) {
+            return applied();
+        }
+        try (var db = memory.openReadOnlyDespiteDamage(path)) {
+            return ReplicaDatabase.appliedIn(db, group);
+        } catch (RocksDBException e) {
+            throw failure(e);
+        }
+    }
+
     /** Those that its manifest names. This changes no file either. */
     public List<Path> filesOfRows() {
-        try (var db = memory.openReadOnly(path)) {
+        try (var db = memory.openReadOnlyDespiteDamage(path)) {
             return ParityWriter.namesOf(db.getLiveFiles(false)).stream()
                     .filter(name -> name.matches(FILES_OF_ROWS))
                     .map(path::resolve)
@@ -88,7 +105,7 @@ public record StateFolder(GroupId group, Path path, RocksMemoryBudget memory) {
     /** One page. It ends before the first row that cannot be read, or that damage may hide. */
     public Rows rowsFrom(ByteString firstKey) {
         Rows.Builder page = Rows.newBuilder();
-        try (var db = memory.openReadOnly(path);
+        try (var db = memory.openReadOnlyDespiteDamage(path);
                 var reading = new ReadOptions().setFillCache(false);
                 var rows = db.newIterator(reading)) {
             int bytes = 0;

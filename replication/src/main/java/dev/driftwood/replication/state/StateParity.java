@@ -6,8 +6,8 @@ import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 import dev.driftwood.base.ChecksummedFile;
 import dev.driftwood.base.FileTree;
 import java.io.BufferedInputStream;
-import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
+import java.io.EOFException;
 import java.io.FileOutputStream;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -57,11 +57,16 @@ public record StateParity(Path state) {
         return length;
     }
 
-    /** What has rotted since it was last covered is covered as it was then. */
+    /** No row can be read without it, so it gets a whole copy. What has rotted since it was last covered is covered as it was then. */
     void coverManifest(String name, long syncedLength) throws IOException {
         Optional<byte[]> restored = restoredManifest(name);
         byte[] contents = restored.isPresent() ? restored.get() : Files.readAllBytes(state.resolve(name));
-        of(name).write(new ByteArrayInputStream(contents), syncedLength);
+        if (contents.length < syncedLength) {
+            throw new EOFException(name + " has lost its end");
+        }
+        RunningParity copy = RunningParity.wholeCopyOf(syncedLength);
+        copy.add(contents, 0, (int) syncedLength);
+        of(name).write(copy);
     }
 
     void keepOnly(Collection<String> names) throws IOException {

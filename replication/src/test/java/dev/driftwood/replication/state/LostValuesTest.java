@@ -53,7 +53,7 @@ class LostValuesTest {
             }
         }
 
-        try (var db = memory.openWithoutCompactions(folder);
+        try (var db = memory.openDespiteDamage(folder);
                 var reading = new ReadOptions();
                 var pending = new PendingWrites(db);
                 var table = new RocksTable(db, reading, pending, MACHINE)) {
@@ -91,7 +91,7 @@ class LostValuesTest {
         saveRows();
         Damage.flip(onlyFile("*.sst"), Files.size(onlyFile("*.sst")) / 2, 0);
 
-        try (var db = memory.openWithoutCompactions(folder);
+        try (var db = memory.openDespiteDamage(folder);
                 var reading = new ReadOptions();
                 var table = new RocksTable(db, reading, null, MACHINE)) {
             assertThatThrownBy(() -> table.scanPrefix(ByteString.EMPTY).forEach(_ -> {}))

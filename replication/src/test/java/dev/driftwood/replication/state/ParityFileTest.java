@@ -73,6 +73,20 @@ class ParityFileTest {
         assertThat(parity.restoreIn(folder.resolve("scratch"))).isEmpty();
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {10 * PAGE_BYTES, 30 * PAGE_BYTES + 1})
+    void aManifestOfAnyLengthIsRestoredThoughAllOfItIsLost(int length) throws IOException {
+        byte[] whole = noise(length);
+        Path manifest = Files.write(folder.resolve("MANIFEST-000005"), whole);
+        var parity = new StateParity(folder);
+        parity.coverManifest("MANIFEST-000005", length);
+        Files.delete(manifest);
+
+        parity.mend();
+
+        assertThat(manifest).hasBinaryContent(whole);
+    }
+
     @Test
     void aManifestThatHasASuccessorIsNotMadeCurrentAgain() throws IOException {
         var parity = new StateParity(folder);

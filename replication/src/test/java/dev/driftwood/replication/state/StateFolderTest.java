@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
+import dev.driftwood.replication.CommittedMembers;
 import dev.driftwood.replication.Damage;
 import dev.driftwood.replication.map.GroupId;
 import dev.driftwood.replication.wire.Row;
@@ -11,7 +12,9 @@ import dev.driftwood.replication.wire.Rows;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Random;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -60,6 +63,25 @@ class StateFolderTest {
             }
             assertThat(reached).contains(-1L, flushes - 3L, flushes - 2L);
             assertThat(state.applied().getIndex()).isEqualTo(flushes - 1);
+        }
+    }
+
+    /** Opening it for writing would delete the table that has the missing one's rows. */
+    @Test
+    void aMissingTableIsNotTakenForLostBesideOneThatTheManifestDoesNotName(@TempDir Path path) throws Exception {
+        try (var memory = new RocksMemoryBudget(8 << 20, System::nanoTime)) {
+            try (var database = new ReplicaDatabase(GroupId.MAP, path, memory)) {
+                for (int index = 0; index < 2; index++) {
+                    database.applyConfiguration(1, index, ByteString.EMPTY, CommittedMembers.UNKNOWN);
+                    database.flush();
+                }
+            }
+            var state = new StateFolder(GroupId.MAP, path, memory);
+            Path unnamed = Files.move(Collections.min(state.filesOfRows()), path.resolve("000099.sst"));
+
+            assertThatThrownBy(state::appliedDespiteDamage).isInstanceOf(DamagedReplicaException.class);
+            Files.delete(unnamed);
+            assertThat(state.appliedDespiteDamage().getIndex()).isEqualTo(1);
         }
     }
 
