@@ -40,16 +40,24 @@ public final class TriggerStarter {
         PutResult result = catalog.save(name, draft, mayReplace);
         if (result instanceof PutResult.Saved(Trigger trigger)) {
             if (trigger.subscription().getIsStarting()) {
-                if (!applyEverywhere(OutboxCommand.newBuilder()
-                        .setWalk(trigger.subscription().getWalk()))) {
-                    throw new StoreException.OutcomeUnknown(
-                            "the trigger is saved, but some shards have yet to hear of it", null);
-                }
-                var _ = catalog.markStarted(trigger);
+                beginWalk(trigger);
             }
             catalog.awaitOldLeases();
         }
         return result;
+    }
+
+    /** The trigger is saved by now, so no failure may say that nothing was done. */
+    private void beginWalk(Trigger trigger) {
+        try {
+            if (!applyEverywhere(
+                    OutboxCommand.newBuilder().setWalk(trigger.subscription().getWalk()))) {
+                throw new StoreException.Unavailable("some shards have yet to hear of it", null);
+            }
+            var _ = catalog.markStarted(trigger);
+        } catch (StoreException e) {
+            throw new StoreException.OutcomeUnknown("the trigger is saved, but " + e.getMessage(), e);
+        }
     }
 
     /** @param names only its prefix and its suffixes count */

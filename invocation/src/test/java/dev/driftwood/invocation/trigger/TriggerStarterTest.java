@@ -1,0 +1,73 @@
+package dev.driftwood.invocation.trigger;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.protobuf.ByteString;
+import dev.driftwood.base.Deadline;
+import dev.driftwood.invocation.MemoryCatalog;
+import dev.driftwood.replication.GroupCalls;
+import dev.driftwood.replication.MachineId;
+import dev.driftwood.replication.NotApplied;
+import dev.driftwood.replication.map.GroupId;
+import dev.driftwood.replication.map.GroupRecipient;
+import dev.driftwood.replication.map.MapCache;
+import dev.driftwood.store.catalog.Catalog;
+import dev.driftwood.store.object.StoreException;
+import dev.driftwood.store.outbox.Outboxes;
+import dev.driftwood.store.wire.OutboxReport;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import java.nio.file.Path;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class TriggerStarterTest {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aTriggerThatIsSavedIsNotSaidToBeRefusedWhenItsNextStepFails(boolean isDiskFull, @TempDir Path folder) throws Exception {
+        var groups = new TakesOneChange(isDiskFull ? new NotApplied.NoRoom("full") : new NotApplied("no leader"));
+        var triggers = new TriggerCatalog(new Catalog(groups, new SimpleMeterRegistry()));
+        var starter = new TriggerStarter(triggers, new Outboxes(new OneIdleShard()), new MapCache(folder));
+        var draft = Triggers.draft("box/", "{}", "key");
+
+        assertThatThrownBy(() -> starter.putTrigger("all", draft.filter(), draft.definition(), true, _ -> true))
+                .isInstanceOf(StoreException.OutcomeUnknown.class);
+        assertThat(triggers.list()).extracting(Trigger::name).containsExactly("all");
+    }
+
+    private static final class OneIdleShard implements GroupCalls {
+        @Override
+        public ByteString propose(GroupRecipient to, MachineId machine, ByteString command, Deadline deadline) {
+            return ByteString.EMPTY;
+        }
+
+        @Override
+        public ByteString query(GroupRecipient to, MachineId machine, ByteString query, Deadline deadline) {
+            return OutboxReport.newBuilder().setLastHash(Long.MAX_VALUE).build().toByteString();
+        }
+    }
+
+    private static final class TakesOneChange implements GroupCalls {
+        private final MemoryCatalog catalog = new MemoryCatalog();
+        private final NotApplied refusal;
+        private int changes;
+
+        TakesOneChange(NotApplied refusal) {
+            this.refusal = refusal;
+        }
+
+        @Override
+        public ByteString propose(GroupRecipient to, MachineId machine, ByteString command, Deadline deadline) throws NotApplied {
+            if (to.equals(GroupId.MAP) && changes++ > 0) {
+                throw refusal;
+            }
+            return catalog.propose(to, machine, command, deadline);
+        }
+
+        @Override
+        public ByteString query(GroupRecipient to, MachineId machine, ByteString query, Deadline deadline) {
+            return catalog.query(to, machine, query, deadline);
+        }
+    }
+}
