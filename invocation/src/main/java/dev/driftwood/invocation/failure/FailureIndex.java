@@ -48,8 +48,9 @@ public final class FailureIndex {
         table.put(key(failure.getPosition()), failure.toByteString());
     }
 
-    public static boolean has(TableView table, IndexedFailure failure) {
-        return table.get(key(failure.getPosition())).equals(Optional.of(failure.toByteString()));
+    /** An encoded {@link IndexedFailure}. */
+    public static Optional<ByteString> rowAt(TableView table, SendPosition position) {
+        return table.get(key(position));
     }
 
     public static void remove(Table table, SendPosition position) {

@@ -9,6 +9,7 @@ import dev.driftwood.invocation.wire.Notice;
 import dev.driftwood.invocation.wire.NoticeChanges;
 import dev.driftwood.invocation.wire.NoticeLane;
 import dev.driftwood.invocation.wire.Request;
+import dev.driftwood.invocation.wire.SendPosition;
 import dev.driftwood.replication.ApplyContext;
 import dev.driftwood.replication.MachineId;
 import dev.driftwood.replication.ReplicatedMachine;
@@ -22,7 +23,7 @@ import java.util.Optional;
  * Keeps the notices of a shard's invocations.
  *
  * <p><b>Why each is posted at least once.</b> It is queued by the command that ends its invocation, with a copy of the record, so it
- * depends on no node and outlives the record. It is removed only after its receiver has answered, or by a person. A change names the
+ * depends on no node and outlives the record. It is removed only after its receiver has answered, or by a person. A post's result names the
  * notice as its sender saw it, so a late or repeated one does nothing. After a split both halves have it, and the one that is not its home drops it.
  */
 public final class NoticeMachine implements ReplicatedMachine {
@@ -66,18 +67,34 @@ public final class NoticeMachine implements ReplicatedMachine {
 
     @Override
     public ByteString apply(ByteString command, Table table, ApplyContext context) {
-        for (var change : LedgerTable.parse(NoticeChanges.parser(), command).getChangesList()) {
-            Notice before = change.getBefore();
-            if (standsSo(table, before)) {
-                remove(table, before);
-                if (change.hasAfter()) {
-                    add(table, change.getAfter());
-                } else {
-                    table.delete(NoticeTable.recordKey(before));
-                }
+        NoticeChanges changes = LedgerTable.parse(NoticeChanges.parser(), command);
+        for (var change : changes.getChangesList()) {
+            if (standsSo(table, change.getBefore())) {
+                replace(
+                        table,
+                        change.getBefore(),
+                        Optional.of(change.getAfter()).filter(_ -> change.hasAfter()));
             }
         }
+        for (var order : changes.getOrdersList()) {
+            listedAt(table, order.getPosition())
+                    .ifPresent(notice -> replace(
+                            table,
+                            notice,
+                            Optional.of(NoticeBackoff.afresh(notice, order.getRetryMillis()))
+                                    .filter(_ -> order.hasRetryMillis())));
+        }
         return ByteString.EMPTY;
+    }
+
+    private static void replace(Table table, Notice before, Optional<Notice> after) {
+        remove(table, before);
+        after.ifPresentOrElse(notice -> add(table, notice), () -> table.delete(NoticeTable.recordKey(before)));
+    }
+
+    private static Optional<Notice> listedAt(Table table, SendPosition position) {
+        return FailureIndex.rowAt(table, position)
+                .map(row -> LedgerTable.parse(IndexedFailure.parser(), row).getNotice());
     }
 
     @Override
@@ -88,7 +105,7 @@ public final class NoticeMachine implements ReplicatedMachine {
     private static boolean standsSo(Table table, Notice notice) {
         return notice.hasDueMillis()
                 ? table.get(NoticeTable.waitingKey(notice)).equals(Optional.of(notice.toByteString()))
-                : FailureIndex.has(table, indexed(notice));
+                : listedAt(table, notice.getPosition()).equals(Optional.of(notice));
     }
 
     private static void add(Table table, Notice notice) {

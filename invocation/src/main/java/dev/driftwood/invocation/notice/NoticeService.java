@@ -19,7 +19,6 @@ import java.io.IOException;
 import java.time.Duration;
 import java.time.InstantSource;
 import java.util.List;
-import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Gatherers;
 
@@ -91,32 +90,30 @@ public final class NoticeService implements AutoCloseable {
 
     /** Has them posted at once. Returns for how many that is confirmed. */
     public int retry(List<Notice> notices) {
-        return change(
+        return order(
                 notices,
-                notice -> NoticeChanges.Change.newBuilder().setAfter(NoticeBackoff.afresh(notice, clock.millis())));
+                NoticeChanges.Order.newBuilder().setRetryMillis(clock.millis()).build());
     }
 
     public int discard(List<Notice> notices) {
-        return change(notices, _ -> NoticeChanges.Change.newBuilder());
+        return order(notices, NoticeChanges.Order.getDefaultInstance());
     }
 
-    private int change(List<Notice> notices, Function<Notice, NoticeChanges.Change.Builder> change) {
+    private int order(List<Notice> notices, NoticeChanges.Order order) {
         return notices.stream()
-                .gather(Gatherers.mapConcurrent(
-                        CHANGES_AT_ONCE, notice -> propose(change.apply(notice).setBefore(notice))))
+                .gather(Gatherers.mapConcurrent(CHANGES_AT_ONCE, notice -> propose(notice, order)))
                 .mapToInt(isConfirmed -> isConfirmed ? 1 : 0)
                 .sum();
     }
 
-    private boolean propose(NoticeChanges.Change.Builder change) {
+    private boolean propose(Notice notice, NoticeChanges.Order order) {
         try {
-            ByteString command =
-                    NoticeChanges.newBuilder().addChanges(change).build().toByteString();
+            ByteString command = NoticeChanges.newBuilder()
+                    .addOrders(order.toBuilder().setPosition(notice.getPosition()))
+                    .build()
+                    .toByteString();
             var _ = groups.propose(
-                    InvocationIds.homeOf(change.getBefore().getInvocation()),
-                    NoticeMachine.ID,
-                    command,
-                    patience.get());
+                    InvocationIds.homeOf(notice.getInvocation()), NoticeMachine.ID, command, patience.get());
             return true;
         } catch (NotApplied | OutcomeUnknown _) {
             return false;

@@ -225,14 +225,36 @@ class NoticeDispatcherTest {
         assertThat(notice.getAttempts()).isEqualTo(refusedAt.size());
 
         isDown = false;
-        var retry = NoticeChanges.newBuilder()
-                .addChanges(NoticeChanges.Change.newBuilder()
-                        .setBefore(notice)
-                        .setAfter(NoticeBackoff.afresh(notice, now.toEpochMilli())));
-        groups.propose(new KeyHash(0), NoticeMachine.ID, retry.build().toByteString(), Deadline.after(Duration.ZERO));
+        order(notice, NoticeChanges.Order.newBuilder().setRetryMillis(now.toEpochMilli()));
         runFor(Duration.ofSeconds(5), Duration.ofSeconds(1));
         assertThat(taken).hasSize(1);
         assertThat(listed()).isEmpty();
+    }
+
+    @Test
+    void anOrderHoldsAlthoughPostsHaveFailedSinceTheNoticeWasListed() throws Exception {
+        isDown = true;
+        end(1, "http://app/hook");
+        runFor(Duration.ofSeconds(5), Duration.ofSeconds(1));
+        Notice seen = listed().getFirst();
+        runFor(Duration.ofHours(30), Duration.ofSeconds(20));
+
+        order(seen, NoticeChanges.Order.newBuilder().setRetryMillis(now.toEpochMilli()));
+        assertThat(listed())
+                .singleElement()
+                .matches(Notice::hasDueMillis)
+                .returns(refusedAt.size(), Notice::getAttempts);
+
+        order(seen, NoticeChanges.Order.newBuilder());
+        refusedAt.clear();
+        runFor(Duration.ofSeconds(5), Duration.ofSeconds(1));
+        assertThat(listed()).isEmpty();
+        assertThat(refusedAt).isEmpty();
+    }
+
+    private void order(Notice notice, NoticeChanges.Order.Builder order) throws Exception {
+        var command = NoticeChanges.newBuilder().addOrders(order.setPosition(notice.getPosition()));
+        groups.propose(new KeyHash(0), NoticeMachine.ID, command.build().toByteString(), Deadline.after(Duration.ZERO));
     }
 
     @Test

@@ -25,7 +25,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 class TriggerStarterTest {
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void aTriggerThatIsSavedIsNotSaidToBeRefusedWhenItsNextStepFails(boolean isDiskFull, @TempDir Path folder) throws Exception {
+    void aTriggerThatIsSavedIsNotSaidToBeRefusedWhenItsNextStepFails(boolean isDiskFull, @TempDir Path folder)
+            throws Exception {
         var groups = new TakesOneChange(isDiskFull ? new NotApplied.NoRoom("full") : new NotApplied("no leader"));
         var triggers = new TriggerCatalog(new Catalog(groups, new SimpleMeterRegistry()));
         var starter = new TriggerStarter(triggers, new Outboxes(new OneIdleShard()), new MapCache(folder));
@@ -58,7 +59,8 @@ class TriggerStarterTest {
         }
 
         @Override
-        public ByteString propose(GroupRecipient to, MachineId machine, ByteString command, Deadline deadline) throws NotApplied {
+        public ByteString propose(GroupRecipient to, MachineId machine, ByteString command, Deadline deadline)
+                throws NotApplied {
             if (to.equals(GroupId.MAP) && changes++ > 0) {
                 throw refusal;
             }
