@@ -44,8 +44,8 @@ final class CpuTimeWatchdog {
         return OF_THREAD.get();
     }
 
-    synchronized void begin(Guest guest, RunSupervisor supervisor, long allowedNanos) {
-        watch = new Watch(guest, supervisor, CpuStopwatch.start(System::nanoTime), allowedNanos);
+    synchronized void begin(Sandbox sandbox, RunSupervisor supervisor, long allowedNanos) {
+        watch = new Watch(sandbox.guest(), supervisor, CpuStopwatch.start(sandbox.clock()), allowedNanos);
         if (allowedNanos < PATROL_INTERVAL.toNanos()) {
             LockSupport.unpark(PATROL);
         }

@@ -260,7 +260,7 @@ final class FunctionRun {
             throw new Trap(Trap.Cause.STOPPED);
         }
         CpuTimeWatchdog watchdog = CpuTimeWatchdog.ofThisThread();
-        watchdog.begin(sandbox.guest(), supervisor, cpuLeft().toNanos());
+        watchdog.begin(sandbox, supervisor, cpuLeft().toNanos());
         try {
             return work.get();
         } finally {

@@ -50,7 +50,7 @@ final class IdleSandboxes {
     final WarmMemoryAllowance largeHeaps;
 
     private final long capacityBytes;
-    private final LongSupplier nanoClock;
+    final LongSupplier nanoClock;
     private final SequencedSet<Entry> oldestFirst = new LinkedHashSet<>();
     private final Map<SandboxPool, Deque<Entry>> newestFirstByPool = new HashMap<>();
     private long usedBytes;

@@ -10,6 +10,7 @@ import dev.driftwood.wasm.engine.GuestImports;
 import dev.driftwood.wasm.engine.Trap;
 import java.lang.foreign.MemorySegment;
 import java.util.Objects;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -55,6 +56,10 @@ final class Sandbox implements GuestImports {
 
     Guest guest() {
         return guest;
+    }
+
+    LongSupplier clock() {
+        return pool.clock();
     }
 
     int globalCount() {

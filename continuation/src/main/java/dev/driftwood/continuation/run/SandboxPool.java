@@ -5,6 +5,7 @@ import dev.driftwood.continuation.memory.InitialMemoryImage;
 import dev.driftwood.continuation.memory.WrittenPages;
 import dev.driftwood.wasm.InvalidModuleException;
 import dev.driftwood.wasm.engine.Engine;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -52,6 +53,10 @@ final class SandboxPool {
             release();
             throw e;
         }
+    }
+
+    LongSupplier clock() {
+        return idle.nanoClock;
     }
 
     void giveBack(Sandbox sandbox) {

@@ -65,7 +65,7 @@ final class GuestTurn {
 
     /** Runs it on this thread, and hands its step to whoever waits. Returns whether that ended the function. */
     boolean run() {
-        cpu = CpuStopwatch.start(System::nanoTime);
+        cpu = CpuStopwatch.start(attempt.journey().clock()::nanos);
         thread = Thread.currentThread();
         try {
             Step step = guest.get();
