@@ -52,6 +52,7 @@ final class AttemptLiveness {
     /** Those of its round's keys whose shards have answered a probe since it was last handled. */
     final Set<KeyHash> answeringKeys = new HashSet<>();
 
+    private boolean isBeingRetried;
     private boolean hasHomeStalled;
     private long seenAt;
     private long ageNanos;
@@ -82,6 +83,20 @@ final class AttemptLiveness {
         isBeingHandled = true;
         handledAt = seenAt;
         answeringKeys.clear();
+    }
+
+    /** Only a new attempt needs time to report. One whose round has just been settled has been quiet for long enough. */
+    void endHandling(long now) {
+        isBeingHandled = false;
+        if (isBeingRetried) {
+            heardAt = now;
+        }
+        isBeingRetried = false;
+    }
+
+    void beginRetry() {
+        isAttemptExcused = false;
+        isBeingRetried = true;
     }
 
     /** A command that is refused at once, as on a full disk, must not be repeated at every review. */

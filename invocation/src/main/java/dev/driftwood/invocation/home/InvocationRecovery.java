@@ -292,10 +292,7 @@ public final class InvocationRecovery {
                         task.run();
                     }
                 },
-                () -> {
-                    watch.isBeingHandled = false;
-                    watch.heardAt = now();
-                });
+                () -> watch.endHandling(now()));
     }
 
     /** @param afterwards runs under this object's lock, whether or not the task succeeded */

@@ -103,7 +103,7 @@ record RecoveryPolicy(ShardId home, InvocationRecovery.Surroundings node) {
                     "each of " + attempts + " attempts was lost with its node, or needed more memory than its node has";
             return Optional.of(() -> giveUp(invocation, fault("too_many_attempts", why)));
         } else if (node.runner().admitRetry(node.runner().usualCpu(invocation.code()))) {
-            liveness.isAttemptExcused = false;
+            liveness.beginRetry();
             return Optional.of(() -> retry(invocation, excused, deadline));
         }
         return Optional.empty();

@@ -57,6 +57,16 @@ class SlowShardsTest extends ReviewedHome implements ShardCircuitBreaker.Shards 
     private InvocationRecovery recovery = recoveryOn(breaker, store, Instant.EPOCH, STARTED_AT);
 
     @Test
+    void aRetryFollowsTheSettlingOfALostRoundWithoutASecondWaitForSilence() throws Exception {
+        var _ = accept();
+        stepOfAnEnding = Duration.ofSeconds(1);
+
+        reviewUntil(InvocationRecovery.QUIET.plusSeconds(2).plus(REVIEW_INTERVAL.multipliedBy(5)));
+
+        assertThat(started).containsExactly("id");
+    }
+
+    @Test
     void theSilenceOfAShardWithSlowDisksEarnsNoNewTime() throws Exception {
         acceptAndBlock();
 
