@@ -1,5 +1,6 @@
 package dev.driftwood.invocation.host;
 
+import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.driftwood.base.Deadline;
 import dev.driftwood.base.TimeoutScheduler;
 import dev.driftwood.invocation.commit.WaitingGateways;
@@ -18,7 +19,10 @@ import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Future;
 
-/** Takes an early attempt's claim to the {@link PendingSubmission} that started it, for as long as its client waits there. */
+/**
+ * Takes an early attempt's claim to the {@link PendingSubmission} that started it. An attempt that is given no number stops, so the
+ * number outlasts the reply to a client that does not wait.
+ */
 public final class EarlyAttemptClaimService implements WaitingGateways {
     private static final Rpc<Claim, Acceptance> CLAIM =
             Rpc.of("invocation.claim", TrafficClass.CONTINUATION, Claim.parser(), Acceptance.parser());
@@ -28,14 +32,18 @@ public final class EarlyAttemptClaimService implements WaitingGateways {
 
     private static final Duration LOOK_INTERVAL = Duration.ofSeconds(1);
 
+    private static final int ACCEPTANCES_REMEMBERED = 4096;
+
     private final Transport transport;
     private final Map<SendId, PendingSubmission> sends = new ConcurrentHashMap<>();
+    private final Map<SendId, Acceptance> answered = Caffeine.newBuilder().maximumSize(ACCEPTANCES_REMEMBERED).expireAfterWrite(PATIENCE).executor(Runnable::run).<SendId, Acceptance>build().asMap();
 
     public EarlyAttemptClaimService(Transport transport) {
         this.transport = transport;
         transport.serve(CLAIM, (claim, _) -> {
-            PendingSubmission send = sends.get(new SendId(claim.getId(), claim.getSeed()));
-            return send == null ? Acceptance.getDefaultInstance() : send.claim(claim.getFirst());
+            var key = new SendId(claim.getId(), claim.getSeed());
+            PendingSubmission send = sends.get(key);
+            return send == null ? answered.getOrDefault(key, Acceptance.getDefaultInstance()) : send.claim(claim.getFirst());
         });
     }
 
@@ -47,7 +55,12 @@ public final class EarlyAttemptClaimService implements WaitingGateways {
     public Registration expect(PendingSubmission send) {
         var key = SendId.of(send.request());
         sends.put(key, send);
-        return () -> sends.remove(key);
+        return () -> {
+            if (send.mayBeRunning() && !send.isAwaitingHome()) {
+                answered.put(key, send.claim(FirstStep.getDefaultInstance()));
+            }
+            sends.remove(key);
+        };
     }
 
     @Override
