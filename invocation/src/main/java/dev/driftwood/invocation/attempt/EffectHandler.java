@@ -1,5 +1,6 @@
 package dev.driftwood.invocation.attempt;
 
+import dev.driftwood.invocation.home.HomeClient;
 import dev.driftwood.continuation.Continuation;
 import dev.driftwood.continuation.Effect;
 import dev.driftwood.continuation.EffectAnswer;
@@ -146,6 +147,9 @@ public record EffectHandler(
         } catch (ShardUnavailable unavailable) {
             committer.coordinator().block(attempt, unavailable.blocked());
             return new CommitOutcome.Stopped("a shard is unavailable");
+        } catch (StoreException failure) {
+            committer.coordinator().block(attempt, HomeClient.blockedAtAnotherShard(failure).orElseThrow(() -> failure));
+            return new CommitOutcome.Stopped("another shard is unavailable");
         } finally {
             if (!hasMoved) {
                 attempt.turns().endAll(store);
