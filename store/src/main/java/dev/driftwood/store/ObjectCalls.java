@@ -40,8 +40,8 @@ public interface ObjectCalls {
     TurnAnswer<AppendPlace> joinAppends(
             ObjectName name, KeyTurn turn, long length, List<ObjectName> beside, Deadline deadline);
 
-    /** For a holder that is making progress. Only one that is committing can keep its turn without limit. Never blocks. */
-    void renewTurn(ObjectName name, long holder, boolean isCommitting);
+    /** Call it a few times a second. Never blocks. */
+    void renewTurn(ObjectName name, long holder, KeyTurn.Activity activity);
 
     /** For a holder that will not write the key after all. Never blocks. */
     void endTurn(ObjectName name, long holder);

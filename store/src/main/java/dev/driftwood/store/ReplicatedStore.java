@@ -57,6 +57,7 @@ import dev.driftwood.store.read.ReaderResources;
 import dev.driftwood.store.read.VersionLookUp;
 import dev.driftwood.store.shard.KeyEvents;
 import dev.driftwood.store.shard.ObjectMachine;
+import dev.driftwood.store.turn.KeyLeaderCalls;
 import dev.driftwood.store.turn.TurnService;
 import dev.driftwood.store.upkeep.BucketUsageMeter;
 import dev.driftwood.store.upkeep.RevivedCatalogRepair;
@@ -146,7 +147,7 @@ public final class ReplicatedStore implements ObjectStore, AutoCloseable {
                 meters);
         var uploads = new UploadResources(
                 shards, transport, shelf, deletionFence, Budget.forClients("uploads", 9 * sixteenth, 6 * sixteenth));
-        var port = new ClusterShardPort(uploads);
+        var port = new ClusterShardPort(uploads, new KeyLeaderCalls(transport, groups, shards, MonotonicClock.SYSTEM));
         var rows = new StagedRowResolver(port, homes);
         versions = new VersionLookUp(shards, new ReplicaLookUps(transport, maps, shards), rows, heat, sixteenth);
         var indexes = new BucketIndexes(catalog, BucketEntries.BUCKETS, groups, shards::lastRevival);
@@ -249,8 +250,8 @@ public final class ReplicatedStore implements ObjectStore, AutoCloseable {
     }
 
     @Override
-    public void renewTurn(ObjectName name, long holder, boolean isCommitting) {
-        turns.renew(name, holder, isCommitting);
+    public void renewTurn(ObjectName name, long holder, KeyTurn.Activity activity) {
+        turns.renew(name, holder, activity);
     }
 
     @Override

@@ -86,7 +86,7 @@ class BucketsTest extends StoreScenario {
                             PHOTO, Optional.empty(), new KeyEdit.Append(List.of(new ContentPiece.Bytes(TEXT))), 0);
                     CommitResult result = store.commits()
                             .prepare(ChangeSet.of(List.of(append)), deadline())
-                            .commitOne(new Round(PHOTO.hash(), 1, 1, 0, 0), 0, deadline());
+                            .commitOne(new Round(PHOTO.hash(), 1, 1, 0, 0), 0, () -> deadline());
                     yield result instanceof CommitResult.Rejected(var _, var reason)
                             ? new WriteResult.Rejected(reason)
                             : List.copyOf(((CommitResult.Applied) result)

@@ -127,6 +127,6 @@ class TurnsTest extends StoreScenario {
         return node.store()
                 .commits()
                 .prepare(new ChangeSet(List.of(change), Map.of(), List.of(), holder), deadline())
-                .commitOne(rig.homes.open(), 0, deadline());
+                .commitOne(rig.homes.open(), 0, () -> deadline());
     }
 }

@@ -96,9 +96,9 @@ class WritingTest extends StoreScenario {
         var append = new KeyEdit.Append(List.of(new ContentPiece.Bytes(ByteString.copyFrom(random(MIB)))));
         ChangeSet changes = ChangeSet.of(List.of(new Change(NAME, Optional.empty(), append, 0)));
         Round round = rig.homes.open();
-        CommitResult first = a.store().commits().prepare(changes, deadline()).commitOne(round, 0, deadline());
+        CommitResult first = a.store().commits().prepare(changes, deadline()).commitOne(round, 0, () -> deadline());
 
-        assertThat(outsider.store().commits().prepare(changes, deadline()).commitOne(round, 0, deadline()))
+        assertThat(outsider.store().commits().prepare(changes, deadline()).commitOne(round, 0, () -> deadline()))
                 .isEqualTo(first);
         WriteResult.Written settled =
                 b.store().commits().settle(round, NAME, 0, deadline()).orElseThrow();

@@ -9,6 +9,7 @@ import dev.driftwood.invocation.wire.PackedTurns;
 import dev.driftwood.store.commit.AppendPlace;
 import dev.driftwood.store.commit.ChangeSet;
 import dev.driftwood.store.commit.KeyTurn;
+import dev.driftwood.store.commit.KeyTurn.Activity;
 import dev.driftwood.store.commit.TurnAnswer;
 import dev.driftwood.store.object.ObjectName;
 import java.util.ArrayList;
@@ -134,11 +135,15 @@ final class AttemptKeyTurns {
             contestAll(lost.key(), commits);
             throw lost;
         }
-        PackedTurns held = pack();
-        extension = () -> held.getHeldList().forEach(key -> store.renewTurn(key, held.getHolder(), true));
+        keepReporting(Activity.COMMITTING, store);
     }
 
-    /** Keeps its turns while its own thread waits for its commit. Any thread may call it. */
+    private void keepReporting(Activity activity, StoreEffects store) {
+        PackedTurns held = pack();
+        extension = () -> held.getHeldList().forEach(key -> store.renewTurn(key, held.getHolder(), activity));
+    }
+
+    /** Keeps its turns while its own thread waits or computes. Any thread may call it. */
     void extend() {
         extension.run();
     }
@@ -162,6 +167,7 @@ final class AttemptKeyTurns {
             switch (store.lookUpInTurn(key, turnAt(key))) {
                 case TurnAnswer.Granted(var now) -> {
                     hold(key);
+                    keepReporting(Activity.ALIVE, store);
                     if (attempt.overlay().hasFoundOtherThan(key, now)) {
                         throw rerun(key, all);
                     }
@@ -350,8 +356,12 @@ final class AttemptKeyTurns {
 
     /** Call it whenever the run has made progress. One that is stuck, as at a silent shard, soon loses its turns. */
     void renewAll(StoreEffects store) {
-        if (isHolding && !state.getIsInLine()) {
-            state.getHeldList().forEach(key -> store.renewTurn(key, state.getHolder(), false));
+        if (!isHolding) {
+            return;
+        }
+        keepReporting(Activity.ALIVE, store);
+        if (!state.getIsInLine()) {
+            state.getHeldList().forEach(key -> store.renewTurn(key, state.getHolder(), Activity.PROGRESSING));
         }
     }
 

@@ -1,6 +1,5 @@
 package dev.driftwood.invocation.attempt;
 
-import dev.driftwood.invocation.home.HomeClient;
 import dev.driftwood.continuation.Continuation;
 import dev.driftwood.continuation.Effect;
 import dev.driftwood.continuation.EffectAnswer;
@@ -11,6 +10,7 @@ import dev.driftwood.continuation.Step;
 import dev.driftwood.invocation.commit.CommitOutcome;
 import dev.driftwood.invocation.function.Functions;
 import dev.driftwood.invocation.function.Grants;
+import dev.driftwood.invocation.home.HomeClient;
 import dev.driftwood.invocation.home.HomeUnreachable;
 import dev.driftwood.invocation.placement.Placement;
 import dev.driftwood.invocation.placement.PlacementDecision;
@@ -148,7 +148,9 @@ public record EffectHandler(
             committer.coordinator().block(attempt, unavailable.blocked());
             return new CommitOutcome.Stopped("a shard is unavailable");
         } catch (StoreException failure) {
-            committer.coordinator().block(attempt, HomeClient.blockedAtAnotherShard(failure).orElseThrow(() -> failure));
+            committer
+                    .coordinator()
+                    .block(attempt, HomeClient.blockedAtAnotherShard(failure).orElseThrow(() -> failure));
             return new CommitOutcome.Stopped("another shard is unavailable");
         } finally {
             if (!hasMoved) {

@@ -112,8 +112,8 @@ public final class StoreEffects {
                 .orElseThrow();
     }
 
-    void renewTurn(String key, long holder, boolean isCommitting) {
-        store.renewTurn(ObjectName.parse(key), holder, isCommitting);
+    void renewTurn(String key, long holder, KeyTurn.Activity activity) {
+        store.renewTurn(ObjectName.parse(key), holder, activity);
     }
 
     void endTurn(String key, long holder) {

@@ -38,6 +38,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -202,8 +203,8 @@ record RunCommit(
         }
         if (staging instanceof CommitResult.Staged && (!needsRows() || hasTimeFor(COMMANDS_OF_A_ROUND))) {
             return changes.inLine().isPresent()
-                    ? prepared.commitInLine(round, plan.getMark(), whileHeard())
-                    : prepared.commitOne(round, plan.getMark(), whileHeard());
+                    ? prepared.commitInLine(round, plan.getMark(), eachWhileHeard())
+                    : prepared.commitOne(round, plan.getMark(), eachWhileHeard());
         }
         var _ = store.commits().settle(round, deciding, plan.getMark(), whileHeard());
         return staging instanceof CommitResult.Staged ? new CommitResult.Barred() : staging;
@@ -402,7 +403,12 @@ record RunCommit(
 
     /** For a step that home would otherwise have to repeat. */
     private Deadline whileHeard() {
-        return steps.homes()
-                .stepDeadline(shards(), patience, Deadline.after(clock, InvocationDeadline.PROMISED_ANSWER));
+        return eachWhileHeard().get();
+    }
+
+    /** For a write that may be held up and sent again. A shard that has just answered is not silent. */
+    private Supplier<Deadline> eachWhileHeard() {
+        Deadline latest = Deadline.after(clock, InvocationDeadline.PROMISED_ANSWER);
+        return () -> steps.homes().stepDeadline(shards(), patience, latest);
     }
 }

@@ -36,14 +36,21 @@ public final class EarlyAttemptClaimService implements WaitingGateways {
 
     private final Transport transport;
     private final Map<SendId, PendingSubmission> sends = new ConcurrentHashMap<>();
-    private final Map<SendId, Acceptance> answered = Caffeine.newBuilder().maximumSize(ACCEPTANCES_REMEMBERED).expireAfterWrite(PATIENCE).executor(Runnable::run).<SendId, Acceptance>build().asMap();
+    private final Map<SendId, Acceptance> answered = Caffeine.newBuilder()
+            .maximumSize(ACCEPTANCES_REMEMBERED)
+            .expireAfterWrite(PATIENCE)
+            .executor(Runnable::run)
+            .<SendId, Acceptance>build()
+            .asMap();
 
     public EarlyAttemptClaimService(Transport transport) {
         this.transport = transport;
         transport.serve(CLAIM, (claim, _) -> {
             var key = new SendId(claim.getId(), claim.getSeed());
             PendingSubmission send = sends.get(key);
-            return send == null ? answered.getOrDefault(key, Acceptance.getDefaultInstance()) : send.claim(claim.getFirst());
+            return send == null
+                    ? answered.getOrDefault(key, Acceptance.getDefaultInstance())
+                    : send.claim(claim.getFirst());
         });
     }
 

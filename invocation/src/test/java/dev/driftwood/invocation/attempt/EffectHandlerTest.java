@@ -18,12 +18,12 @@ import dev.driftwood.replication.map.KeyHash;
 import dev.driftwood.store.ObjectCalls;
 import dev.driftwood.store.commit.OtherShardSilent;
 import dev.driftwood.store.object.StoreException;
+import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Proxy;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
-import java.lang.reflect.InvocationHandler;
 
 class EffectHandlerTest {
     private static final KeyHash SILENT = new KeyHash(7);
@@ -34,7 +34,8 @@ class EffectHandlerTest {
         var cluster = new MemoryCluster();
         ShardCircuitBreaker breaker = LookUps.breakerOfOneHealthyShard();
         ObjectCalls objects = fake(ObjectCalls.class, (_, _, _) -> {
-            throw new StoreException.Unavailable("silent", new OtherShardSilent(SILENT, "an index", new NotApplied("silent")));
+            throw new StoreException.Unavailable(
+                    "silent", new OtherShardSilent(SILENT, "an index", new NotApplied("silent")));
         });
         List<FirstStep> claims = new ArrayList<>();
         WaitingGateways gateway = (_, step) -> {
@@ -42,9 +43,13 @@ class EffectHandlerTest {
             return Optional.empty();
         };
         var store = new StoreEffects(objects, breaker, new Budget("reads", 1 << 20));
-        var committer = new AttemptCommitter(new CommitCoordinator(cluster.homes, gateway, objects, breaker, cluster.clock, () -> 1), store);
-        var handler = new EffectHandler(fake(Placement.class, (_, _, _) -> null), null, null, store, committer, null, null, null, null);
-        var listing = new Step.Yielded(new Effect.List("box/", "", 1), fake(Continuation.class, (_, method, _) -> method.getReturnType() == long.class ? (Object) 0L : null));
+        var committer = new AttemptCommitter(
+                new CommitCoordinator(cluster.homes, gateway, objects, breaker, cluster.clock, () -> 1), store);
+        var handler = new EffectHandler(
+                fake(Placement.class, (_, _, _) -> null), null, null, store, committer, null, null, null, null);
+        var listing = new Step.Yielded(
+                new Effect.List("box/", "", 1),
+                fake(Continuation.class, (_, method, _) -> method.getReturnType() == long.class ? (Object) 0L : null));
 
         assertThat(handler.run(AttemptsAtKeys.fresh(), listing, () -> listing)).isEmpty();
 

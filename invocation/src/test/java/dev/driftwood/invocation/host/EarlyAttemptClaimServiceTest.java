@@ -28,7 +28,11 @@ class EarlyAttemptClaimServiceTest {
     }
 
     private Acceptance claimAfterTheReply(EarlyAttemptClaimService claims, long seed) throws HomeUnreachable {
-        Request request = Request.newBuilder().setId("id").setSeed(seed).setGateway(LoneTransport.SELF.toString()).build();
+        Request request = Request.newBuilder()
+                .setId("id")
+                .setSeed(seed)
+                .setGateway(LoneTransport.SELF.toString())
+                .build();
         var send = new PendingSubmission(homes, request, () -> Duration.ZERO);
         try (var _ = claims.expect(send)) {
             var _ = send.acceptFirst();

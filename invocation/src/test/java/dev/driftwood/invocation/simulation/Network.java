@@ -114,6 +114,10 @@ final class Network {
         return timesAt(node).of(shard, () -> needsSlowDisk(shard));
     }
 
+    Duration commitTimeAt(KeyHash key) {
+        return commitTime.apply(shardOf(key));
+    }
+
     private CommandTimes timesAt(Timeline.Life node) {
         return commandTimes.computeIfAbsent(node, _ -> new CommandTimes(time::nanos));
     }

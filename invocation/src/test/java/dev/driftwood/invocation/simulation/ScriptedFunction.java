@@ -35,6 +35,9 @@ record ScriptedFunction(String id, List<String> keys, long state, int effectsLef
     /** Such a function opens and then puts each of its keys, in their order, and does nothing else. */
     static final String UPDATES = "-updates";
 
+    /** Such a function appends blindly to its first key, and does nothing else. */
+    static final String LOGS = "-logs";
+
     /** What it says that it has computed for each line of its diary. Admission believes this, so it is about one turn. */
     private static final Duration CPU_FOR_EACH_LINE = Duration.ofMillis(100);
 
@@ -115,7 +118,11 @@ record ScriptedFunction(String id, List<String> keys, long state, int effectsLef
     }
 
     private Step next(SplittableRandom random, Diary noted) {
-        if (id.contains(UPDATES)) {
+        if (id.contains(LOGS)) {
+            return noted.lines().isEmpty()
+                    ? perform(new Effect.Append(keys.getFirst(), newContent(random), true), random, noted)
+                    : finish(random, noted);
+        } else if (id.contains(UPDATES)) {
             int updated =
                     (int) noted.lines().stream().filter(Diary.Line::isWrite).count();
             return updated < keys.size()

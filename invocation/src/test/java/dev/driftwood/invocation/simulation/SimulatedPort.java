@@ -20,7 +20,7 @@ import java.util.List;
 import java.util.function.Function;
 
 /** The store's way to its shards. Like the real one, it repeats a call that got no answer, while the first may be on its way. */
-record SimulatedPort(Timeline time, Network network, ShardTables tables) implements ShardPort {
+record SimulatedPort(Timeline time, Network network, ShardTables tables, SimulatedTurns gaps) implements ShardPort {
     private static final int MAX_TRIES = 3;
 
     private interface Call<T> {

@@ -124,7 +124,9 @@ final class SimulatedStore implements ObjectCalls {
     public TurnAnswer<KeyState> lookUpInTurn(ObjectName name, KeyTurn turn, Deadline onTheRealClock) {
         Supplier<Located> lookAsWriter = () -> {
             long beganAt = world.time.nanos();
-            if (turn.barsOthers()) {
+            boolean reserves = turn.barsOthers()
+                    || world.turns.queueOf(name).isAtRiskFromWriters(world.network.commitTimeAt(name.hash()));
+            if (reserves && world.tables.head(name).getStaged().getReservedFor() != turn.holder()) {
                 var reserve = Command.newBuilder().setReserve(reservation(name.toString(), turn.holder()));
                 var _ = propose(name.toString(), reserve, patience());
             }
@@ -142,14 +144,14 @@ final class SimulatedStore implements ObjectCalls {
     }
 
     @Override
-    public void renewTurn(ObjectName name, long holder, boolean isCommitting) {
-        world.turns.renew(name, holder, isCommitting);
+    public void renewTurn(ObjectName name, long holder, KeyTurn.Activity activity) {
+        world.turns.renew(name, holder, activity);
     }
 
     @Override
     public void endTurn(ObjectName name, long holder) {
         tasks.execute(() -> {
-            world.turns.end(name, holder);
+            world.turns.leave(name, holder);
             if (world.tables.head(name).getStaged().getReservedFor() == holder) {
                 try {
                     unreserve(name.toString(), holder);

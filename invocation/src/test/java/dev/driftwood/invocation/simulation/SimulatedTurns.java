@@ -1,20 +1,24 @@
 package dev.driftwood.invocation.simulation;
 
+import dev.driftwood.base.Deadline;
 import dev.driftwood.store.commit.AppendPlace;
+import dev.driftwood.store.commit.GapsBetweenTurns;
 import dev.driftwood.store.commit.KeyStamp;
 import dev.driftwood.store.commit.KeyTurn;
 import dev.driftwood.store.commit.TurnAnswer;
 import dev.driftwood.store.object.ObjectName;
 import dev.driftwood.store.turn.TurnQueue;
+import dev.driftwood.store.wire.KeyRows;
 import dev.driftwood.store.wire.Located;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.Supplier;
 
 /** The queues that leaders keep in memory. Those of turns are the real ones. A turn only ever saves work. */
-final class SimulatedTurns {
+final class SimulatedTurns implements GapsBetweenTurns {
     private static final Duration SHORTEST_NAP = Duration.ofMillis(10);
     private static final Duration LONGEST_NAP = Duration.ofMillis(40);
 
@@ -36,7 +40,7 @@ final class SimulatedTurns {
         }
     }
 
-    private TurnQueue queueOf(ObjectName name) {
+    TurnQueue queueOf(ObjectName name) {
         TurnQueue.Sleeper sleeper =
                 (_, longest) -> time.sleep(longest.compareTo(LONGEST_NAP) < 0 ? SHORTEST_NAP : LONGEST_NAP);
         return queues.computeIfAbsent(name, _ -> new TurnQueue(() -> headOf.apply(name), time, time, sleeper));
@@ -57,15 +61,29 @@ final class SimulatedTurns {
         return new AppendPlace(new KeyStamp(key.getLastNumber(), key.hasVersion(), key.getNextNumber()), size, false);
     }
 
-    void renew(ObjectName name, long holder, boolean isCommitting) {
-        if (isCommitting) {
-            queueOf(name).extend(holder);
-        } else {
-            queueOf(name).renew(holder);
+    void renew(ObjectName name, long holder, KeyTurn.Activity activity) {
+        switch (activity) {
+            case ALIVE -> queueOf(name).hear(holder);
+            case PROGRESSING -> queueOf(name).renew(holder);
+            case COMMITTING -> queueOf(name).extend(holder);
         }
     }
 
-    void end(ObjectName name, long holder) {
+    @Override
+    public Optional<KeyRows> awaitGap(ObjectName name, long writer, Deadline deadline) {
+        try {
+            Optional<Located> key = Optional.empty();
+            while (key.isEmpty() && !deadline.hasPassed()) {
+                key = queueOf(name).awaitGap(writer);
+            }
+            return key.map(Located::getStaged);
+        } catch (InterruptedException e) {
+            throw new AssertionError(e);
+        }
+    }
+
+    @Override
+    public void leave(ObjectName name, long holder) {
         queueOf(name).end(holder);
     }
 }

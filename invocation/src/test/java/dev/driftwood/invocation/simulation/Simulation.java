@@ -58,8 +58,8 @@ abstract class Simulation {
         random = new Random(new SplittableRandom(seed).nextLong());
         network = new Network(time, random, shardCount);
         tables = new ShardTables(network, history, sabotage);
-        port = new SimulatedPort(time, network, tables);
         turns = new SimulatedTurns(time, tables::head);
+        port = new SimulatedPort(time, network, tables, turns);
         record = new RunRecord(time, history);
         homes = new SimulatedHomes(network, tables, sabotage, record::committed);
         nodes = new SimulatedNode[nodeCount];

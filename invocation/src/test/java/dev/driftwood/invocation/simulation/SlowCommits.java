@@ -30,27 +30,44 @@ final class SlowCommits extends Simulation {
             int slowShards,
             Duration turn,
             Duration reportDelay,
-            String kind) {
+            List<String> kinds) {
         /** Each call reads and then replaces its keys. */
         Load(int keysOfEach, int sharedKeys, Duration commit) {
-            this(keysOfEach, sharedKeys, commit, 8, Duration.ofMillis(5), Duration.ZERO, ScriptedFunction.UPDATES);
+            this(
+                    keysOfEach,
+                    sharedKeys,
+                    commit,
+                    8,
+                    Duration.ofMillis(5),
+                    Duration.ZERO,
+                    List.of(ScriptedFunction.UPDATES));
         }
 
         Load inShards(int slow) {
-            return new Load(keysOfEach, sharedKeys, commit, slow, turn, reportDelay, kind);
+            return new Load(keysOfEach, sharedKeys, commit, slow, turn, reportDelay, kinds);
         }
 
         Load computingFor(Duration most) {
-            return new Load(keysOfEach, sharedKeys, commit, slowShards, most, reportDelay, kind);
+            return new Load(keysOfEach, sharedKeys, commit, slowShards, most, reportDelay, kinds);
         }
 
         Load reportingLateBy(Duration most) {
-            return new Load(keysOfEach, sharedKeys, commit, slowShards, turn, most, kind);
+            return new Load(keysOfEach, sharedKeys, commit, slowShards, turn, most, kinds);
         }
 
         /** Their commits take every path. */
         Load ofAnyFunctions() {
-            return new Load(keysOfEach, sharedKeys, commit, slowShards, turn, reportDelay, "");
+            return new Load(keysOfEach, sharedKeys, commit, slowShards, turn, reportDelay, List.of(""));
+        }
+
+        /** Every other call only appends blindly, and so takes no turn. */
+        Load amongBlindAppends() {
+            List<String> both = List.of(ScriptedFunction.UPDATES, ScriptedFunction.LOGS);
+            return new Load(keysOfEach, sharedKeys, commit, slowShards, turn, reportDelay, both);
+        }
+
+        String idOf(int call) {
+            return call + kinds.get(call % kinds.size());
         }
     }
 
@@ -107,7 +124,7 @@ final class SlowCommits extends Simulation {
         IntStream.range(0, CALLS)
                 .forEach(call -> time.after(
                         GAP.multipliedBy(call),
-                        () -> anyNode().send(request(call + load.kind(), keysOf(call, keys)), () -> {})));
+                        () -> anyNode().send(request(load.idOf(call), keysOf(call, keys)), () -> {})));
         time.after(
                 ONSET,
                 () -> network.commitIn(shard -> shard.value() <= load.slowShards() ? load.commit() : Duration.ZERO));

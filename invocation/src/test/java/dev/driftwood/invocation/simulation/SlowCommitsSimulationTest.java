@@ -58,6 +58,19 @@ class SlowCommitsSimulationTest {
     }
 
     @ParameterizedTest
+    @CsvSource({"2, 3, 300", "1, 1, 500"})
+    void thoughOthersWriteThoseKeysWithoutTakingTurns(int keysOfEach, int sharedKeys, int commitMillis) {
+        assertThatTheKeysServeAndNoneFails(
+                new Load(keysOfEach, sharedKeys, Duration.ofMillis(commitMillis)).amongBlindAppends());
+    }
+
+    @Test
+    @ExpectedToFail(issue = "Calls that contend for the same keys can be accepted and then fail", with = "failed calls")
+    void evenIfThoseSpoilSeveralTurnsBeforeTheLeaderKnowsOfThem() {
+        assertThatTheKeysServeAndNoneFails(new Load(2, 3, Duration.ofMillis(500)).amongBlindAppends());
+    }
+
+    @ParameterizedTest
     @ValueSource(ints = {500, 1500})
     void thoughTheirGatewaysHearOfThemLate(int millis) {
         assertThatTheKeysServeAndNoneFails(

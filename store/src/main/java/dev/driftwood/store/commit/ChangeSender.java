@@ -22,6 +22,7 @@ import java.util.Optional;
 import java.util.SequencedSet;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
 /** Sends changes until their shards have taken them or have given a reason that no further try can remove. */
@@ -108,23 +109,23 @@ final class ChangeSender implements PreparedChanges {
     }
 
     @Override
-    public CommitResult commitOne(Round round, long mark, Deadline deadline) {
+    public CommitResult commitOne(Round round, long mark, Supplier<Deadline> deadlines) {
         return commit(
                 round,
                 mark,
                 write -> shards.propose(
                         KeyHash.of(write.getName()),
                         Command.newBuilder().setWrite(write).build(),
-                        deadline),
-                deadline);
+                        deadlines.get()),
+                deadlines);
     }
 
     @Override
-    public CommitResult commitInLine(Round round, long mark, Deadline deadline) {
-        return commit(round, mark, write -> lines.propose(write, deadline), deadline);
+    public CommitResult commitInLine(Round round, long mark, Supplier<Deadline> deadlines) {
+        return commit(round, mark, write -> lines.propose(write, deadlines.get()), deadlines);
     }
 
-    private CommitResult commit(Round round, long mark, Function<Write, Applied> send, Deadline deadline) {
+    private CommitResult commit(Round round, long mark, Function<Write, Applied> send, Supplier<Deadline> deadlines) {
         Pending only = deciding.orElseThrow(
                 () -> new IllegalStateException("only one key can be committed without a row, not " + changes.size()));
         // A round that has rows must give way to an older one, which may be waiting for them.
@@ -133,7 +134,7 @@ final class ChangeSender implements PreparedChanges {
             Write.Builder write = only.write().clone().setNumbered(WriteCommands.numbered(round.writeId(), mark));
             receipts.ifPresent(order -> write.setReceipt(order.toWire(round)));
             Applied answer = send.apply(write.build());
-            Optional<CommitResult> outcome = outcomeOf(List.of(new Reply(only, answer)), withRows, deadline);
+            Optional<CommitResult> outcome = outcomeOf(List.of(new Reply(only, answer)), withRows, deadlines.get());
             if (outcome.isPresent()) {
                 // Unless the shard remembers a result, a send that is still on its way could apply.
                 // One that was revived may have forgotten an earlier result, by which rows have been applied.
@@ -141,7 +142,7 @@ final class ChangeSender implements PreparedChanges {
                         || (answer.hasResult() && !(answer.getWasRevived() && withRows.isPresent()));
                 return isFinal
                         ? outcome.get()
-                        : commits.settleRound(round, only.name(), names(), mark, deadline)
+                        : commits.settleRound(round, only.name(), names(), mark, deadlines.get())
                                 .<CommitResult>map(CommitResult.Applied::new)
                                 .orElse(outcome.get());
             }
@@ -188,13 +189,26 @@ final class ChangeSender implements PreparedChanges {
 
     /** For changes that are applied as soon as they are judged. */
     private Optional<CommitResult> outcomeOf(List<Reply> replies, Optional<Round> round, Deadline deadline) {
-        if (!replies.stream().allMatch(reply -> WriteResultCodec.hasSucceeded(reply.answer()))) {
-            return overcome(replies, round, deadline);
+        boolean sendsAgain = false;
+        try {
+            Optional<CommitResult> outcome =
+                    replies.stream().allMatch(reply -> WriteResultCodec.hasSucceeded(reply.answer()))
+                            ? Optional.of(applied(replies))
+                            : overcome(replies, round, deadline);
+            sendsAgain = outcome.isEmpty();
+            return outcome;
+        } finally {
+            if (!sendsAgain) {
+                wait.close();
+            }
         }
+    }
+
+    private static CommitResult applied(List<Reply> replies) {
         var writes = new LinkedHashMap<ObjectName, WriteResult.Written>();
         replies.forEach(reply -> WriteResultCodec.written(reply.answer())
                 .ifPresent(written -> writes.put(reply.change().name(), written)));
-        return Optional.of(new CommitResult.Applied(writes));
+        return new CommitResult.Applied(writes);
     }
 
     /** Removes whatever stood in the way of these changes, or returns why it cannot. */

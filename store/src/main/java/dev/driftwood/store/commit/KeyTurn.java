@@ -19,6 +19,16 @@ public record KeyTurn(long holder, long rank, boolean holdsOthers, boolean barsO
     /** The low bits of a rank order the invocations of one millisecond. */
     private static final int TIE_BITS = 16;
 
+    /** What a holder tells its key's leader. */
+    public enum Activity {
+        /** It keeps its turn until its lease ends. */
+        ALIVE,
+        /** It gets a new lease, up to a limit. */
+        PROGRESSING,
+        /** It gets a new lease, without limit. */
+        COMMITTING
+    }
+
     public static long rankOf(long sentAtMillis, long random) {
         return sentAtMillis << TIE_BITS | random >>> (Long.SIZE - TIE_BITS);
     }

@@ -6,6 +6,7 @@ import dev.driftwood.replication.map.KeyHash;
 import dev.driftwood.store.object.ObjectName;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Supplier;
 
 /**
  * Changes that are ready to be sent, in any of three ways and any number of times. It adapts them to what the shards refuse, and
@@ -34,11 +35,12 @@ public interface PreparedChanges {
      * tells what happened.
      *
      * @param mark the sequence below which every round of the series is over, so that shards may forget them
+     * @param deadlines gives one for each send, and for each wait between two
      */
-    CommitResult commitOne(Round round, long mark, Deadline deadline);
+    CommitResult commitOne(Round round, long mark, Supplier<Deadline> deadlines);
 
     /** Like {@link #commitOne}, for a deciding append that has a place in its key's line. */
-    CommitResult commitInLine(Round round, long mark, Deadline deadline);
+    CommitResult commitInLine(Round round, long mark, Supplier<Deadline> deadlines);
 
     /** For {@code HomeShardChanges.stage} at that home: as many of its own keys as fit, if it has any. */
     Optional<ByteString> forPlanAt(KeyHash home);

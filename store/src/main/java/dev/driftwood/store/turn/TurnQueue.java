@@ -4,14 +4,15 @@ import dev.driftwood.base.Deadline;
 import dev.driftwood.base.MonotonicClock;
 import dev.driftwood.store.commit.KeyTurn;
 import dev.driftwood.store.commit.TurnAnswer;
-import dev.driftwood.store.wire.KeyRows;
 import dev.driftwood.store.wire.Located;
 import dev.driftwood.store.wire.Place;
 import dev.driftwood.store.wire.PlaceRequest;
 import dev.driftwood.store.wire.RowNote;
 import java.time.Duration;
 import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -31,8 +32,11 @@ import java.util.function.Supplier;
  * needs no further turn. Only a row that is newer than the holder's last request shows that.
  * The oldest of all is never sent away, so every caller gets its keys in the end.
  *
- * <p><b>Why writers who take no turns are not shut out.</b> One that has been passed reserves the key, and has a lease's time to write
- * before the next turn begins.
+ * <p><b>Why writers who take no turns are not shut out.</b> One that a turn has held up writes in the {@link WriterGap} before
+ * the next.
+ *
+ * <p><b>Why the dead hold nobody up for long.</b> A lease lasts longer on busy cores, since progress is slow there. But whoever is not
+ * heard of at all for {@link KeyTurn#LONGEST_LEASE} of real time has lost its turn, its place or its gap.
  */
 public final class TurnQueue {
     /** A waiter asks again after this, so one whose node has died or whose call is over soon leaves the queue. */
@@ -43,6 +47,13 @@ public final class TurnQueue {
 
     /** Only the first in the queue looks, and only at this node's own replica. */
     private static final Duration LOOK_INTERVAL = Duration.ofMillis(2);
+
+    private static final Duration WRITERS_LOOK_INTERVAL = LOOK_INTERVAL.multipliedBy(3);
+
+    /** A turn then takes about a second. */
+    private static final Duration SLOW_COMMAND = Duration.ofMillis(200);
+
+    private static final Duration MEMORY_OF_WRITERS = Duration.ofSeconds(15);
 
     /** How a waiter passes its time. A simulation sleeps on its own clock instead. */
     public interface Sleeper {
@@ -57,9 +68,6 @@ public final class TurnQueue {
 
     private record KeptPlace(long rank, Deadline end) {}
 
-    /** @param serial that of the reservation */
-    private record WaitingWriter(long serial, Deadline end) {}
-
     /**
      * @param version is absent while the key is being looked up
      * @param earlierRows those that the key had by then, which are not the holder's
@@ -73,13 +81,15 @@ public final class TurnQueue {
     private final Sleeper sleeper;
 
     private final AppendLine appends;
+    private final WriterGap gap = new WriterGap();
+    private final Map<Long, Deadline> silentAt = new LinkedHashMap<>();
     private final NavigableSet<Waiter> waiters = new TreeSet<>(
             Comparator.<Waiter>comparingLong(waiter -> waiter.turn().rank()).thenComparingLong(Waiter::arrival));
 
     private Optional<Grant> current = Optional.empty();
     private Optional<KeptPlace> kept = Optional.empty();
-    private Optional<WaitingWriter> writer = Optional.empty();
     private OptionalLong firstRank = OptionalLong.empty();
+    private Deadline hasOtherWritersUntil;
     private boolean isShared;
     private long arrivals;
 
@@ -92,6 +102,7 @@ public final class TurnQueue {
         this.clock = clock;
         this.leases = leases;
         this.sleeper = sleeper;
+        hasOtherWritersUntil = Deadline.after(clock, Duration.ZERO);
         appends = new AppendLine(leases);
     }
 
@@ -124,17 +135,59 @@ public final class TurnQueue {
         });
     }
 
+    /** Returns the key in this node's replica, if the writer may now write. Otherwise it keeps its place, and should ask again. */
+    public Optional<Located> awaitGap(long writer) throws InterruptedException {
+        Deadline wait = Deadline.after(clock, LONGEST_WAIT);
+        Optional<Located> key = enterGap(writer);
+        while (key.isEmpty() && !wait.hasPassed()) {
+            sleeper.sleep(new Semaphore(0), WRITERS_LOOK_INTERVAL);
+            key = enterGap(writer);
+        }
+        return key;
+    }
+
+    private synchronized Optional<Located> enterGap(long writer) {
+        gap.add(writer);
+        hasOtherWritersUntil = Deadline.after(clock, MEMORY_OF_WRITERS);
+        hear(writer);
+        Located key = review();
+        return Optional.of(key).filter(_ -> gap.admits(writer));
+    }
+
     /** Whether more than one call has asked for a turn. */
     synchronized boolean isShared() {
         return isShared;
+    }
+
+    /**
+     * Whether a turn that does not reserve the key would probably be spoilt. Its holder would be accepted and have to queue again, as
+     * would the next, until the key had more accepted calls than it can serve.
+     */
+    public synchronized boolean isAtRiskFromWriters(Duration commandTime) {
+        return commandTime.compareTo(SLOW_COMMAND) >= 0 && !hasOtherWritersUntil.hasPassed();
     }
 
     AppendLine appends() {
         return appends;
     }
 
+    /** For a holder that is alive, whether or not it makes progress. */
+    public synchronized void hear(long holder) {
+        silentAt.put(holder, Deadline.after(clock, KeyTurn.LONGEST_LEASE));
+        endTheSilent();
+    }
+
+    private void endTheSilent() {
+        silentAt.entrySet().stream()
+                .filter(holder -> holder.getValue().hasPassed())
+                .map(Map.Entry::getKey)
+                .toList()
+                .forEach(this::end);
+    }
+
     /** There is a limit, since a holder that makes progress may only be polling for a rival's write. */
     public synchronized void renew(long holder) {
+        hear(holder);
         current = current.map(
                 grant -> grant.turn().holder() == holder && grant.version().isPresent()
                         ? new Grant(
@@ -148,6 +201,7 @@ public final class TurnQueue {
 
     /** For a holder whose commit is under way. A rival that got the turn now would be accepted with a plan that must lose. */
     public synchronized void extend(long holder) {
+        hear(holder);
         current = current.map(
                 grant -> grant.turn().holder() == holder && grant.version().isPresent()
                         ? grantOf(grant.turn(), grant.version(), grant.earlierRows())
@@ -158,6 +212,8 @@ public final class TurnQueue {
     public synchronized void end(long holder) {
         current = current.filter(grant -> grant.turn().holder() != holder);
         appends.leave(holder);
+        gap.remove(holder);
+        silentAt.remove(holder);
         wakeTheFirst();
     }
 
@@ -187,14 +243,11 @@ public final class TurnQueue {
         }
         boolean isNext = isFirst(waiter);
         if (isNext) {
-            Located key = keyHere.get();
-            // A new version is either the holder's own, or has spoilt what the holder read.
-            current = current.filter(grant -> !grant.leaseEnd().hasPassed()
-                    && key.getLastNumber() <= grant.version().orElse(Long.MAX_VALUE));
+            Located key = review();
             if (current.isEmpty()
-                    && !isKeptForOlder(turn)
+                    && !isKeptForOlderThan(turn.rank())
                     && !isLineInTheWay.getAsBoolean()
-                    && !isKeptForAWriter(key.getStaged())) {
+                    && !gap.isOpen()) {
                 return Optional.of(grant(turn));
             }
             isNext = current.stream()
@@ -203,7 +256,7 @@ public final class TurnQueue {
         }
 
         if (wait.hasPassed() || (turn.holdsOthers() && !isNext)) {
-            if (isFirst(waiter) && !isKeptForOlder(turn)) {
+            if (isFirst(waiter) && !isKeptForOlderThan(turn.rank())) {
                 kept = Optional.of(new KeptPlace(turn.rank(), Deadline.after(leases, TIME_TO_ASK_AGAIN)));
             }
             return Optional.of(new TurnAnswer.Queued<>(isNext));
@@ -211,22 +264,27 @@ public final class TurnQueue {
         return Optional.empty();
     }
 
-    private boolean isKeptForOlder(KeyTurn turn) {
-        return kept.filter(place -> place.rank() < turn.rank() && !place.end().hasPassed())
+    private boolean isKeptForOlderThan(long rank) {
+        return kept.filter(place -> place.rank() < rank && !place.end().hasPassed())
                 .isPresent();
     }
 
-    private boolean isKeptForAWriter(KeyRows staged) {
-        if (!staged.getReservationBarsChecks()) {
-            return false;
+    /** Ends what is over, opens the gap if that is due, and returns the key. */
+    private Located review() {
+        endTheSilent();
+        Located key = keyHere.get();
+        // A new version is either the holder's own, or has spoilt what the holder read.
+        current = current.filter(grant -> !grant.leaseEnd().hasPassed()
+                && key.getLastNumber() <= grant.version().orElse(Long.MAX_VALUE));
+        if (current.isEmpty()) {
+            gap.open(!waiters.isEmpty() || isKeptForOlderThan(Long.MAX_VALUE));
         }
-        long serial = staged.getReservedAtSerial();
-        writer = writer.filter(known -> known.serial() == serial)
-                .or(() -> Optional.of(new WaitingWriter(serial, Deadline.after(clock, KeyTurn.USUAL_LEASE))));
-        return !writer.orElseThrow().end().hasPassed();
+        return key;
     }
 
     private TurnAnswer<Grant> grant(KeyTurn turn) {
+        gap.noteTurn();
+        silentAt.remove(turn.holder());
         current = Optional.of(grantOf(turn, OptionalLong.empty(), List.of()));
         return new TurnAnswer.Granted<>(current.get());
     }
@@ -242,6 +300,7 @@ public final class TurnQueue {
     }
 
     private synchronized void replace(Grant old, Optional<Grant> next) {
+        hear(old.turn().holder());
         if (current.equals(Optional.of(old))) {
             current = next;
             wakeTheFirst();
@@ -251,6 +310,9 @@ public final class TurnQueue {
     private synchronized Waiter enter(KeyTurn turn) {
         var waiter = new Waiter(turn, arrivals++, new Semaphore(0));
         waiters.add(waiter);
+        if (turn.barsOthers()) {
+            hasOtherWritersUntil = Deadline.after(clock, MEMORY_OF_WRITERS);
+        }
         firstRank = OptionalLong.of(firstRank.orElse(turn.rank()));
         isShared |= firstRank.getAsLong() != turn.rank();
         kept = kept.filter(place -> place.rank() != turn.rank());

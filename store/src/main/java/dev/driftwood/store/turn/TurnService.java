@@ -5,14 +5,13 @@ import com.github.benmanes.caffeine.cache.LoadingCache;
 import com.google.protobuf.MessageLite;
 import dev.driftwood.base.Deadline;
 import dev.driftwood.base.MonotonicClock;
-import dev.driftwood.net.identity.NodeId;
 import dev.driftwood.net.transport.CallFailed;
 import dev.driftwood.net.transport.Rpc;
 import dev.driftwood.net.transport.RpcCaller;
 import dev.driftwood.net.transport.TrafficClass;
 import dev.driftwood.net.transport.Transport;
 import dev.driftwood.replication.Groups;
-import dev.driftwood.replication.map.ShardId;
+import dev.driftwood.replication.map.KeyHash;
 import dev.driftwood.store.commit.AppendPlace;
 import dev.driftwood.store.commit.KeyState;
 import dev.driftwood.store.commit.KeyTurn;
@@ -39,21 +38,22 @@ import java.util.Set;
 import java.util.function.Function;
 import java.util.function.ObjLongConsumer;
 import java.util.function.Supplier;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** Both ends of the calls for a {@link KeyTurn}. The leader looks the key up itself, so that a turn begins with one message. */
 public final class TurnService {
-    private static final Logger log = LoggerFactory.getLogger(TurnService.class);
     private static final Rpc<TurnRequest, TurnReply> TAKE =
             Rpc.of("turn.take", TrafficClass.CONTROL, TurnRequest.parser(), TurnReply.parser());
     private static final Rpc<PlaceRequest, TurnReply> JOIN =
             Rpc.of("turn.join", TrafficClass.CONTROL, PlaceRequest.parser(), TurnReply.parser());
     private static final Rpc<Write, Applied> APPEND =
             Rpc.of("turn.append", TrafficClass.CONTROL, Write.parser(), Applied.parser());
-    private static final Rpc<Reservation, Reservation> END =
+    static final Rpc<Reservation, TurnReply> GAP =
+            Rpc.of("turn.gap", TrafficClass.CONTROL, Reservation.parser(), TurnReply.parser());
+    static final Rpc<Reservation, Reservation> END =
             Rpc.of("turn.end", TrafficClass.CONTROL, Reservation.parser(), Reservation.parser());
 
+    private static final Rpc<Reservation, Reservation> ALIVE =
+            Rpc.of("turn.alive", TrafficClass.CONTROL, Reservation.parser(), Reservation.parser());
     private static final Rpc<Reservation, Reservation> RENEW =
             Rpc.of("turn.renew", TrafficClass.CONTROL, Reservation.parser(), Reservation.parser());
 
@@ -64,13 +64,14 @@ public final class TurnService {
     private static final Duration RENEWAL_INTERVAL = Duration.ofMillis(250);
 
     /** Beyond its wait in the queue, a leader gets this long to clear the key's rows. */
-    private static final Duration LOOK_PATIENCE = Duration.ofSeconds(2);
+    static final Duration LOOK_PATIENCE = Duration.ofSeconds(2);
 
     private static final Duration IDLE_QUEUE_MEMORY = Duration.ofSeconds(30);
     private static final int MAX_QUEUES = 2048;
 
     private final Transport transport;
     private final Groups groups;
+    private final KeyLeaderCalls leaders;
     private final ShardClient shards;
     private final ShardPort port;
     private final StagedRowResolver rows;
@@ -82,13 +83,13 @@ public final class TurnService {
             .executor(Runnable::run)
             .build(this::newQueue);
 
-    private record Held(ObjectName name, long holder) {}
+    private record Report(ObjectName name, long holder, KeyTurn.Activity activity) {}
 
-    private final Set<Held> latelyRenewed = Collections.newSetFromMap(Caffeine.newBuilder()
+    private final Set<Report> latelyRenewed = Collections.newSetFromMap(Caffeine.newBuilder()
             .maximumSize(MAX_QUEUES)
             .expireAfterWrite(RENEWAL_INTERVAL)
             .executor(Runnable::run)
-            .<Held, Boolean>build()
+            .<Report, Boolean>build()
             .asMap());
 
     public TurnService(
@@ -100,6 +101,7 @@ public final class TurnService {
             MonotonicClock clock) {
         this.transport = transport;
         this.groups = groups;
+        leaders = new KeyLeaderCalls(transport, groups, shards, clock);
         this.shards = shards;
         this.port = port;
         this.rows = rows;
@@ -111,6 +113,8 @@ public final class TurnService {
         transport.serve(TAKE, (request, caller) -> grant(request, caller));
         transport.serve(JOIN, (request, caller) -> place(request, caller));
         transport.serve(APPEND, (write, caller) -> appendHere(write, caller.deadline()));
+        transport.serve(GAP, (writer, _) -> awaitGapHere(writer));
+        transport.serve(ALIVE, (turn, _) -> renewHere(turn, TurnQueue::hear));
         transport.serve(RENEW, (turn, _) -> renewHere(turn, TurnQueue::renew));
         transport.serve(EXTEND, (turn, _) -> renewHere(turn, TurnQueue::extend));
         transport.serve(END, (turn, caller) -> endHere(turn, caller.deadline()));
@@ -122,13 +126,13 @@ public final class TurnService {
 
     /** @param lookUp looks the key up without a turn */
     public TurnAnswer<KeyState> take(ObjectName name, KeyTurn turn, Supplier<KeyState> lookUp) {
-        latelyRenewed.add(new Held(name, turn.holder()));
+        noteRequest(name, turn);
         return ask(name, turn, TAKE, requestFor(name, turn), reply -> KeyState.of(name, reply.getKey()), lookUp);
     }
 
     public TurnAnswer<AppendPlace> joinAppends(
             ObjectName name, KeyTurn turn, long length, List<ObjectName> beside, Supplier<KeyState> lookUp) {
-        latelyRenewed.add(new Held(name, turn.holder()));
+        noteRequest(name, turn);
         PlaceRequest request = PlaceRequest.newBuilder()
                 .setTurn(requestFor(name, turn))
                 .setLength(length)
@@ -146,7 +150,7 @@ public final class TurnService {
     /** The write is numbered, so it may be proposed again by itself if the leader does not answer. */
     public Applied appendInLine(Write write, Deadline deadline) {
         ObjectName name = ObjectName.ofStored(write.getName());
-        return callLeader(name, APPEND, write, deadline.atMost(KeyTurn.LONGEST_LEASE))
+        return leaders.call(name, APPEND, write, deadline.atMost(KeyTurn.LONGEST_LEASE))
                 .orElseGet(() -> port.propose(name.hash(), commandOf(write), deadline));
     }
 
@@ -161,11 +165,11 @@ public final class TurnService {
             Q request,
             Function<TurnReply, T> decode,
             Supplier<T> lookUp) {
-        Supplier<Optional<TurnAnswer<T>>> call =
-                () -> callLeader(name, rpc, request, Deadline.after(clock, TurnQueue.LONGEST_WAIT.plus(LOOK_PATIENCE)))
-                        .map(reply -> reply.hasIsNext()
-                                ? new TurnAnswer.Queued<>(reply.getIsNext())
-                                : new TurnAnswer.Granted<>(decode.apply(reply)));
+        Supplier<Optional<TurnAnswer<T>>> call = () -> leaders.call(
+                        name, rpc, request, Deadline.after(clock, TurnQueue.LONGEST_WAIT.plus(LOOK_PATIENCE)))
+                .map(reply -> reply.hasIsNext()
+                        ? new TurnAnswer.Queued<>(reply.getIsNext())
+                        : new TurnAnswer.Granted<>(decode.apply(reply)));
         return call.get().orElseGet(() -> {
             if (turn.holdsOthers()) {
                 return new TurnAnswer.Queued<>(false);
@@ -185,41 +189,26 @@ public final class TurnService {
                 .build();
     }
 
-    public void renew(ObjectName name, long holder, boolean isCommitting) {
-        var turn = new Held(name, holder);
-        if (!latelyRenewed.contains(turn) && latelyRenewed.add(turn)) {
-            tellLeader(name, isCommitting ? EXTEND : RENEW, holder);
+    private void noteRequest(ObjectName name, KeyTurn turn) {
+        for (KeyTurn.Activity activity : KeyTurn.Activity.values()) {
+            latelyRenewed.add(new Report(name, turn.holder(), activity));
+        }
+    }
+
+    public void renew(ObjectName name, long holder, KeyTurn.Activity activity) {
+        var report = new Report(name, holder, activity);
+        if (!latelyRenewed.contains(report) && latelyRenewed.add(report)) {
+            Rpc<Reservation, Reservation> rpc = switch (activity) {
+                case ALIVE -> ALIVE;
+                case PROGRESSING -> RENEW;
+                case COMMITTING -> EXTEND;
+            };
+            leaders.tell(name, rpc, holder);
         }
     }
 
     public void end(ObjectName name, long holder) {
-        tellLeader(name, END, holder);
-    }
-
-    private void tellLeader(ObjectName name, Rpc<Reservation, Reservation> rpc, long holder) {
-        Thread.startVirtualThread(() -> {
-            var _ = callLeader(name, rpc, reservation(name, holder), Deadline.after(clock, KeyTurn.LONGEST_LEASE));
-        });
-    }
-
-    private <Q extends MessageLite, R extends MessageLite> Optional<R> callLeader(
-            ObjectName name, Rpc<Q, R> rpc, Q request, Deadline deadline) {
-        ShardId shard = shards.of(name.hash());
-        Optional<NodeId> known = groups.leader(shard);
-        return known.flatMap(leader -> call(leader, rpc, request, deadline))
-                .or(() -> groups.askForLeader(shard, deadline.atMost(LOOK_PATIENCE))
-                        .filter(leader -> !known.equals(Optional.of(leader)))
-                        .flatMap(leader -> call(leader, rpc, request, deadline)));
-    }
-
-    private <Q extends MessageLite, R extends MessageLite> Optional<R> call(
-            NodeId leader, Rpc<Q, R> rpc, Q request, Deadline deadline) {
-        try {
-            return Optional.of(transport.call(leader, rpc, request, deadline));
-        } catch (CallFailed failure) {
-            log.debug("{} failed at {}: {}", rpc.name(), leader, failure.getMessage());
-            return Optional.empty();
-        }
+        leaders.leave(name, holder);
     }
 
     private interface Wait {
@@ -230,14 +219,15 @@ public final class TurnService {
     private TurnReply grant(TurnRequest request, RpcCaller caller) throws CallFailed.Refused, InterruptedException {
         return await(
                 request,
-                (queue, turn, look) -> queue.take(turn, () -> look.apply(turn.barsOthers() || isAtRisk(queue)))
+                (queue, turn, look) -> queue.take(turn, () -> look.apply(turn.barsOthers() || isAtRisk(queue, request)))
                         .map(TurnReply.newBuilder()::setKey),
                 caller);
     }
 
     /** A slow turn that is spoilt wastes seconds of every rival's time, and a reservation costs only one entry. */
-    private boolean isAtRisk(TurnQueue queue) {
-        return leases.isStretched() && queue.isShared();
+    private boolean isAtRisk(TurnQueue queue, TurnRequest request) {
+        return (leases.isStretched() && queue.isShared())
+                || queue.isAtRiskFromWriters(groups.commandTime(KeyHash.of(request.getName())));
     }
 
     private TurnReply place(PlaceRequest request, RpcCaller caller) throws CallFailed.Refused, InterruptedException {
@@ -251,13 +241,11 @@ public final class TurnService {
     private TurnReply await(TurnRequest request, Wait wait, RpcCaller caller)
             throws CallFailed.Refused, InterruptedException {
         ObjectName name = ObjectName.ofStored(request.getName());
-        if (!shards.isLedHere(shards.of(name.hash()))) {
-            throw new CallFailed.Refused("this node does not lead the key's shard");
-        }
+        TurnQueue queue = queueLedHere(name);
         var turn =
                 new KeyTurn(request.getHolder(), request.getRank(), request.getHoldsOthers(), request.getBarsOthers());
         try {
-            return switch (wait.at(queues.get(name), turn, reserves -> lookAsWriter(name, turn, reserves, caller))) {
+            return switch (wait.at(queue, turn, reserves -> lookAsWriter(name, turn, reserves, caller))) {
                 case TurnAnswer.Granted(var reply) -> reply.build();
                 case TurnAnswer.Queued(var isNext) ->
                     TurnReply.newBuilder().setIsNext(isNext).build();
@@ -265,6 +253,21 @@ public final class TurnService {
         } catch (StoreException failure) {
             throw new CallFailed.Refused("the key could not be looked up: " + failure.getMessage());
         }
+    }
+
+    private TurnReply awaitGapHere(Reservation writer) throws CallFailed.Refused, InterruptedException {
+        TurnReply.Builder reply = TurnReply.newBuilder();
+        queueLedHere(ObjectName.ofStored(writer.getName()))
+                .awaitGap(writer.getHolder())
+                .ifPresent(reply::setKey);
+        return reply.build();
+    }
+
+    private TurnQueue queueLedHere(ObjectName name) throws CallFailed.Refused {
+        if (!shards.isLedHere(shards.of(name.hash()))) {
+            throw new CallFailed.Refused("this node does not lead the key's shard");
+        }
+        return queues.get(name);
     }
 
     private Applied appendHere(Write write, Deadline deadline) throws CallFailed.Refused, InterruptedException {
@@ -325,7 +328,7 @@ public final class TurnService {
         var _ = port.propose(name.hash(), command.build(), deadline);
     }
 
-    private static Reservation reservation(ObjectName name, long holder) {
+    static Reservation reservation(ObjectName name, long holder) {
         return Reservation.newBuilder()
                 .setName(name.toString())
                 .setHolder(holder)

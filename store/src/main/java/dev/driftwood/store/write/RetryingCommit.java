@@ -113,8 +113,7 @@ final class RetryingCommit implements AutoCloseable {
         if (upload == null && write.hasPut()) {
             deduplicator.abbreviate(shard, write.getPutBuilder());
         }
-        StagedRowWait wait = rows.newWait();
-        try {
+        try (StagedRowWait wait = rows.newWait()) {
             while (true) {
                 if (upload != null && !write.getNoSuchBucket()) {
                     upload.awaitSynced(content(write));

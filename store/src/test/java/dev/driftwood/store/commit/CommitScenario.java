@@ -118,7 +118,7 @@ abstract class CommitScenario {
     }
 
     CommitResult commitOne(Change change) {
-        return prepare(change).commitOne(homes.open(), 0, deadline());
+        return prepare(change).commitOne(homes.open(), 0, () -> deadline());
     }
 
     void write(ObjectName name, KeyEdit edit) {

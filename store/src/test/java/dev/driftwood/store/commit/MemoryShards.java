@@ -119,6 +119,11 @@ final class MemoryShards implements ShardPort {
     }
 
     @Override
+    public GapsBetweenTurns gaps() {
+        return GapsBetweenTurns.NONE;
+    }
+
+    @Override
     public ShardId shardOf(KeyHash key) {
         return new ShardId(1);
     }

@@ -168,7 +168,7 @@ class OutputOrderTest extends CommitScenario {
     }
 
     private CommitResult commit(PreparedChanges changes) {
-        return changes.commitOne(homes.open(), 0, deadline());
+        return changes.commitOne(homes.open(), 0, () -> deadline());
     }
 
     private void assertApplies(PreparedChanges changes) {

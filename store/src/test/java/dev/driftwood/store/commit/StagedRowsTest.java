@@ -438,13 +438,13 @@ class StagedRowsTest extends CommitScenario {
         Round conflicted = homes.open();
         Change stale = checked(LOW, putting("stale"));
         write(LOW, DELETE);
-        assertThat(prepare(stale).commitOne(conflicted, 0, deadline())).isEqualTo(new CommitResult.Conflict(LOW));
+        assertThat(prepare(stale).commitOne(conflicted, 0, () -> deadline())).isEqualTo(new CommitResult.Conflict(LOW));
         shards.collect();
-        assertThat(prepare(stale).commitOne(conflicted, 0, deadline())).isEqualTo(new CommitResult.Conflict(LOW));
+        assertThat(prepare(stale).commitOne(conflicted, 0, () -> deadline())).isEqualTo(new CommitResult.Conflict(LOW));
 
         Round settled = homes.open();
         assertThat(commits.settle(settled, LOW, 0, deadline())).isEmpty();
-        assertThat(prepare(stale).commitOne(settled, 0, deadline())).isEqualTo(new CommitResult.Barred());
+        assertThat(prepare(stale).commitOne(settled, 0, () -> deadline())).isEqualTo(new CommitResult.Barred());
         assertThat(read(LOW)).isEmpty();
     }
 

@@ -1,6 +1,7 @@
 package dev.driftwood.store.turn;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.fail;
 
 import dev.driftwood.base.MonotonicClock;
@@ -55,13 +56,25 @@ class TurnQueueTest implements MonotonicClock {
 
     @ParameterizedTest
     @CsvSource({"0, 1", "2, 1", "8, 4", "20, 10", "500, 10"})
-    void aSilentHolderKeepsItsTurnLongerWhileMessagesWaitForThreads(int lagMillis, int seconds) {
+    void aHolderThatIsOnlyAliveKeepsItsTurnLongerWhileMessagesWaitForThreads(int lagMillis, int seconds) {
         lag = Duration.ofMillis(lagMillis);
         var _ = ask(1, false);
 
-        awaitTurn(2);
+        while (!ask(2, false).equals(granted())) {
+            queue.hear(1);
+        }
 
         assertThat(Duration.ofNanos(now)).isCloseTo(Duration.ofSeconds(seconds), Duration.ofMillis(10));
+    }
+
+    @Test
+    void oneThatIsNotHeardOfDoesNot() throws InterruptedException {
+        lag = Duration.ofMillis(500);
+        var _ = queue.take(new KeyTurn(1, 1, false, true), () -> key);
+
+        awaitTurn(2);
+
+        assertThat(Duration.ofNanos(now)).isCloseTo(KeyTurn.LONGEST_LEASE, Duration.ofMillis(10));
     }
 
     @Test
@@ -88,14 +101,40 @@ class TurnQueueTest implements MonotonicClock {
     }
 
     @Test
-    void aWriterThatHasBeenPassedHasALeaseToWriteBeforeTheNextTurn() {
-        key = key.toBuilder()
-                .setStaged(KeyRows.newBuilder().setReservedFor(7).setReservationBarsChecks(true))
-                .build();
+    void writersThatATurnHasHeldUpAllGoBeforeTheNext() throws InterruptedException {
+        var _ = ask(1, false);
+        assertThat(queue.awaitGap(7)).isEmpty();
+        assertThat(queue.awaitGap(8)).isEmpty();
+        write();
+
+        assertThat(ask(2, false)).isInstanceOf(TurnAnswer.Queued.class);
+        assertThat(queue.awaitGap(7)).isPresent();
+        assertThat(queue.awaitGap(8)).isPresent();
+        queue.end(7);
+        assertThat(ask(2, false)).isInstanceOf(TurnAnswer.Queued.class);
+        queue.end(8);
+        assertThat(ask(2, false)).isEqualTo(granted());
+    }
+
+    @Test
+    void laterWritersWaitForThatTurn() throws InterruptedException {
+        assertThat(queue.awaitGap(7)).isPresent();
+        duringWaits.add(() -> {
+            queue.end(7);
+            assertThatCode(() -> assertThat(queue.awaitGap(8)).isEmpty()).doesNotThrowAnyException();
+        });
+
+        assertThat(ask(1, false)).isEqualTo(granted());
+        assertThat(duringWaits).isEmpty();
+    }
+
+    @Test
+    void aWriterThatFallsSilentLosesItsGap() throws InterruptedException {
+        assertThat(queue.awaitGap(7)).isPresent();
 
         awaitTurn(1);
 
-        assertThat(Duration.ofNanos(now)).isEqualTo(KeyTurn.USUAL_LEASE);
+        assertThat(Duration.ofNanos(now)).isEqualTo(KeyTurn.LONGEST_LEASE);
     }
 
     @Test

@@ -64,7 +64,7 @@ public record V37Closing(HomeClient homes, Commits commits, MonotonicClock clock
             var held = new KeyStamp(version, true, version + 1);
             var release = new Change(name, Optional.of(held), new KeyEdit.Delete(), 0);
             var _ = commits.prepare(new ChangeSet(List.of(release), Map.of(), List.of(), 0), deadline)
-                    .commitOne(write, 0, deadline);
+                    .commitOne(write, 0, () -> deadline);
         }
         return commits.settle(write, name, 0, deadline);
     }

@@ -1,0 +1,74 @@
+package dev.driftwood.store.turn;
+
+import com.google.protobuf.MessageLite;
+import dev.driftwood.base.Deadline;
+import dev.driftwood.base.MonotonicClock;
+import dev.driftwood.net.identity.NodeId;
+import dev.driftwood.net.transport.CallFailed;
+import dev.driftwood.net.transport.Rpc;
+import dev.driftwood.net.transport.Transport;
+import dev.driftwood.replication.Groups;
+import dev.driftwood.replication.map.ShardId;
+import dev.driftwood.store.commit.GapsBetweenTurns;
+import dev.driftwood.store.commit.KeyTurn;
+import dev.driftwood.store.object.ObjectName;
+import dev.driftwood.store.peer.ShardClient;
+import dev.driftwood.store.wire.KeyRows;
+import dev.driftwood.store.wire.Reservation;
+import dev.driftwood.store.wire.TurnReply;
+import java.util.Optional;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Takes the calls of the {@link TurnService} to a key's leader. One that fails only costs time, so none of them throws. */
+public record KeyLeaderCalls(Transport transport, Groups groups, ShardClient shards, MonotonicClock clock)
+        implements GapsBetweenTurns {
+    private static final Logger log = LoggerFactory.getLogger(KeyLeaderCalls.class);
+
+    @Override
+    public Optional<KeyRows> awaitGap(ObjectName name, long writer, Deadline deadline) {
+        while (!deadline.hasPassed()) {
+            Optional<TurnReply> reply = call(
+                    name,
+                    TurnService.GAP,
+                    TurnService.reservation(name, writer),
+                    deadline.atMost(TurnService.LOOK_PATIENCE));
+            if (reply.isEmpty() || reply.get().hasKey()) {
+                return reply.map(admitted -> admitted.getKey().getStaged());
+            }
+        }
+        return Optional.empty();
+    }
+
+    @Override
+    public void leave(ObjectName name, long writer) {
+        tell(name, TurnService.END, writer);
+    }
+
+    void tell(ObjectName name, Rpc<Reservation, Reservation> rpc, long holder) {
+        Thread.startVirtualThread(() -> {
+            var _ = call(
+                    name, rpc, TurnService.reservation(name, holder), Deadline.after(clock, KeyTurn.LONGEST_LEASE));
+        });
+    }
+
+    <Q extends MessageLite, R extends MessageLite> Optional<R> call(
+            ObjectName name, Rpc<Q, R> rpc, Q request, Deadline deadline) {
+        ShardId shard = shards.of(name.hash());
+        Optional<NodeId> known = groups.leader(shard);
+        return known.flatMap(leader -> callAt(leader, rpc, request, deadline))
+                .or(() -> groups.askForLeader(shard, deadline.atMost(TurnService.LOOK_PATIENCE))
+                        .filter(leader -> !known.equals(Optional.of(leader)))
+                        .flatMap(leader -> callAt(leader, rpc, request, deadline)));
+    }
+
+    private <Q extends MessageLite, R extends MessageLite> Optional<R> callAt(
+            NodeId leader, Rpc<Q, R> rpc, Q request, Deadline deadline) {
+        try {
+            return Optional.of(transport.call(leader, rpc, request, deadline));
+        } catch (CallFailed failure) {
+            log.debug("{} failed at {}: {}", rpc.name(), leader, failure.getMessage());
+            return Optional.empty();
+        }
+    }
+}
