@@ -20,9 +20,14 @@ import java.util.function.Predicate;
  */
 record MergedListing(
         Map<String, PendingKeyWrite> drafts,
-        Function<Effect.List, EffectAnswer> committed,
+        Beneath committed,
         Predicate<String> isVisible,
         Function<String, StoredKey> bases) {
+    interface Beneath {
+        /** @param deleted the keys of the answer that the run will not be shown */
+        EffectAnswer list(Effect.List list, List<String> deleted);
+    }
+
     EffectAnswer answer(Effect.List list) {
         String prefix = prefixOf(list);
         List<PendingKeyWrite> within = drafts.values().stream()
@@ -30,11 +35,15 @@ record MergedListing(
                         && BY_UTF8.compare(draft.key(), list.after()) > 0
                         && isVisible.test(draft.key()))
                 .toList();
-        int deleted = (int) within.stream().filter(PendingKeyWrite::isDeleted).count();
-        EffectAnswer stored = list.takesAnyEntry() && deleted < within.size()
+        List<String> deleted = within.stream()
+                .filter(PendingKeyWrite::isDeleted)
+                .map(PendingKeyWrite::key)
+                .toList();
+        EffectAnswer stored = list.takesAnyEntry() && deleted.size() < within.size()
                 ? new EffectAnswer.Listing(List.of())
-                : committed.apply(
-                        new Effect.List(list.prefix(), list.after(), list.limit() + deleted, list.asFolder()));
+                : committed.list(
+                        new Effect.List(list.prefix(), list.after(), list.limit() + deleted.size(), list.asFolder()),
+                        deleted);
         if (!(stored instanceof EffectAnswer.Listing(var entries))) {
             return stored;
         }

@@ -91,9 +91,9 @@ public final class Overlay {
     }
 
     public EffectAnswer list(Effect.List list, CommittedObjects committed) {
-        Function<Effect.List, EffectAnswer> beneath = asked -> reads.list(asked, list.isProbe(), committed);
+        MergedListing.Beneath beneath = (asked, deleted) -> reads.list(asked, list.isProbe(), deleted, committed);
         return drafts.isEmpty()
-                ? beneath.apply(list)
+                ? beneath.list(list, List.of())
                 : new MergedListing(drafts, beneath, committed::isVisible, key -> base(key, committed)).answer(list);
     }
 

@@ -32,7 +32,6 @@ public final class ReadSet {
     private final Map<String, Sighting> sightings = new LinkedHashMap<>();
     private final Set<ShownPage> pages = new LinkedHashSet<>();
     private boolean hasListed;
-    private boolean hasOutdatedPage;
     private long heapBytes;
 
     public Reads pack() {
@@ -40,7 +39,6 @@ public final class ReadSet {
                 .addAllSightings(sightings.values())
                 .addAllListed(pages.stream().map(ShownPage::page).toList())
                 .setHasListed(hasListed)
-                .setHasOutdatedPage(hasOutdatedPage)
                 .putAllBucketIds(bucketIds)
                 .build();
     }
@@ -50,7 +48,6 @@ public final class ReadSet {
         more.getSightingsList().forEach(seen -> add(seen, Sightings::joined));
         more.getListedList().forEach(page -> add(new ShownPage(page)));
         hasListed |= more.getHasListed();
-        hasOutdatedPage |= more.getHasOutdatedPage();
         more.getBucketIdsMap().forEach(this::noteBucket);
     }
 
@@ -93,7 +90,7 @@ public final class ReadSet {
 
     /** Repeats its listings, and compares. */
     public boolean hasAPageChanged(Function<Effect.List, EffectAnswer> committed) {
-        return hasOutdatedPage || pages.stream().anyMatch(page -> page.isOutdatedBy(committed.apply(page.question())));
+        return pages.stream().anyMatch(page -> page.isOutdatedBy(committed.apply(page.question())));
     }
 
     /**
@@ -139,11 +136,11 @@ public final class ReadSet {
     }
 
     /** @param isProbe whether the function will be shown no names */
-    EffectAnswer list(Effect.List list, boolean isProbe, CommittedObjects committed) {
+    EffectAnswer list(Effect.List list, boolean isProbe, List<String> deleted, CommittedObjects committed) {
         hasListed = true;
         EffectAnswer answer = committed.list(list);
         if (!list.asksOnlyForItsBucket() && answer instanceof EffectAnswer.Listing listing) {
-            add(ShownPage.of(list, isProbe, listing));
+            add(ShownPage.of(list, isProbe, deleted, listing));
         }
         return answer;
     }
@@ -170,9 +167,9 @@ public final class ReadSet {
                 key, (_, seen) -> seen.toBuilder().setWasListedOtherwise(true).build());
     }
 
-    /** For a listing that the run has made, and has been shown in another state too. No check of its listings will pass. */
-    public void noteOutdatedPage() {
-        hasOutdatedPage = true;
+    /** For a listing that the run has been shown in a state that is not known. No check of it will pass, nor of a key within it. */
+    public void noteUnknownPage(Effect.List list) {
+        add(ShownPage.unknown(list));
     }
 
     long heapBytes() {

@@ -7,35 +7,61 @@ import dev.driftwood.continuation.Effect;
 import dev.driftwood.continuation.EffectAnswer;
 import dev.driftwood.continuation.wire.ListedPage;
 import dev.driftwood.continuation.wire.StoredKey;
-import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.UUID;
 import java.util.stream.LongStream;
 
 /** What one listing showed of the committed objects. A run may list very many, so each key is kept only as a hash. */
 record ShownPage(ListedPage page) {
-    static ShownPage of(Effect.List list, boolean isProbe, EffectAnswer.Listing listing) {
-        var page = ListedPage.newBuilder()
+    /** @param deleted the keys that the run's own deletes take out of the listing */
+    static ShownPage of(Effect.List list, boolean isProbe, List<String> deleted, EffectAnswer.Listing listing) {
+        var blank = blankFor(list).setIsProbe(isProbe);
+        if (list.asFolder()) {
+            deleted.forEach(key -> blank.addDeletedKeyHashes(hashOf(key)));
+        }
+        return new ShownPage(blank.build()).showing(listing);
+    }
+
+    /** It covers every key that the listing could have reached, and agrees with nothing. */
+    static ShownPage unknown(Effect.List list) {
+        return new ShownPage(blankFor(list).setIsUnknown(true).build());
+    }
+
+    private static ListedPage.Builder blankFor(Effect.List list) {
+        return ListedPage.newBuilder()
                 .setPrefix(list.prefix())
                 .setAfter(list.after())
                 .setLimit(list.limit())
-                .setAsFolder(list.asFolder())
-                .setIsProbe(isProbe);
-        if (list.asFolder()) {
-            listing.entries().stream()
-                    .map(entry -> isProbe ? entry.key() : nameIn(list.prefix(), entry.key()))
-                    .distinct()
-                    .forEach(name -> page.addKeyHashes(hashOf(name)));
+                .setAsFolder(list.asFolder());
+    }
+
+    private ShownPage showing(EffectAnswer.Listing listing) {
+        var shown = page.toBuilder().clearKeyHashes().clearVersions().clearLast();
+        if (page.getAsFolder()) {
+            firstKeyOfEachName(listing).keySet().forEach(name -> shown.addKeyHashes(hashOf(name)));
         } else {
             listing.entries()
-                    .forEach(entry -> page.addKeyHashes(hashOf(entry.key())).addVersions(entry.version()));
+                    .forEach(entry -> shown.addKeyHashes(hashOf(entry.key())).addVersions(entry.version()));
         }
         // A folder that exists by a grant hides what is in it.
-        boolean isPartial = isProbe && listing.entries().stream().anyMatch(entry -> entry.version() == 0);
-        if (isPartial || listing.entries().size() == list.limit()) {
-            page.setLast(listing.entries().getLast().key());
+        boolean isPartial = page.getIsProbe() && listing.entries().stream().anyMatch(entry -> entry.version() == 0);
+        if (isPartial || listing.entries().size() == page.getLimit()) {
+            shown.setLast(listing.entries().getLast().key());
         }
-        return new ShownPage(page.build());
+        return new ShownPage(shown.build());
+    }
+
+    private Map<String, String> firstKeyOfEachName(EffectAnswer.Listing listing) {
+        Set<Long> deleted = Set.copyOf(page.getDeletedKeyHashesList());
+        Map<String, String> byName = new LinkedHashMap<>();
+        for (var entry : listing.entries()) {
+            boolean standsForItself = page.getIsProbe() || deleted.contains(hashOf(entry.key()));
+            byName.putIfAbsent(standsForItself ? entry.key() : nameIn(page.getPrefix(), entry.key()), entry.key());
+        }
+        return byName;
     }
 
     Effect.List question() {
@@ -63,17 +89,16 @@ record ShownPage(ListedPage page) {
      * others, which the page does not cover.
      */
     LongStream witnessesIn(EffectAnswer.Listing now) {
-        Map<String, String> byName = new HashMap<>();
-        if (page.getAsFolder()) {
-            now.entries()
-                    .forEach(entry -> byName.putIfAbsent(
-                            page.getIsProbe() ? entry.key() : nameIn(page.getPrefix(), entry.key()), entry.key()));
-        }
-        return byName.values().stream().mapToLong(ShownPage::hashOf);
+        return page.getAsFolder()
+                ? firstKeyOfEachName(now).values().stream().mapToLong(ShownPage::hashOf)
+                : LongStream.empty();
     }
 
     /** For a key that it covers. */
     boolean agreesWith(String key, StoredKey found) {
+        if (page.getIsUnknown()) {
+            return false;
+        }
         int at = page.getKeyHashesList().indexOf(hashOf(key));
         return at < 0
                 ? !found.getExists()
@@ -82,15 +107,17 @@ record ShownPage(ListedPage page) {
 
     /** @param now a later answer to its question */
     boolean isOutdatedBy(EffectAnswer now) {
-        return !(now instanceof EffectAnswer.Listing listing
-                && showsTheSameAs(of(question(), page.getIsProbe(), listing).page));
+        return page.getIsUnknown()
+                || !(now instanceof EffectAnswer.Listing listing && showsTheSameAs(showing(listing).page));
     }
 
     private boolean showsTheSameAs(ListedPage other) {
         if (question().takesAnyEntry()) {
             return page.getKeyHashesCount() == other.getKeyHashesCount();
         }
-        return page.getKeyHashesList().equals(other.getKeyHashesList())
+        // One that has filled up hides the names that now come after it.
+        return (page.hasLast() || !other.hasLast())
+                && page.getKeyHashesList().equals(other.getKeyHashesList())
                 && page.getVersionsList().equals(other.getVersionsList());
     }
 

@@ -14,6 +14,7 @@ import dev.driftwood.continuation.wire.OverlayState;
 import dev.driftwood.continuation.wire.StoredKey;
 import java.util.List;
 import java.util.Random;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -145,6 +146,31 @@ class OverlayTest {
         objects.put("b/d/new", new byte[1]);
 
         assertThat(run.commit(SUCCESS)).isEqualTo(commits);
+    }
+
+    @Test
+    void aLockSeesANameBehindAFolderThatHasFilledThePage() {
+        objects.put("b/d/sub/0", new byte[1]);
+        var _ = run.answer(put("b/lock", new Condition.IfAbsent()));
+        var _ = run.answer(new Effect.List("b/d/", "", 10, true));
+
+        IntStream.range(1, 10).forEach(i -> objects.put("b/d/sub/" + i, new byte[1]));
+        objects.put("b/d/zebra", new byte[1]);
+
+        assertThat(run.commit(SUCCESS)).isFalse();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"true", "false"})
+    void aFolderThatTheRunHasEmptiedCountsAsNotShown(boolean takesALock) {
+        objects.put("b/d/sub/0", new byte[1]);
+        var _ = run.answer(new Effect.Delete("b/d/sub/0", ALWAYS, false));
+        var _ = run.answer(new Effect.List("b/d/", "", 10, true));
+
+        objects.put("b/d/sub/new", new byte[1]);
+        var _ = run.answer(takesALock ? put("b/lock", new Condition.IfAbsent()) : put("b/d/sub/new", ALWAYS));
+
+        assertThat(run.commit(SUCCESS)).isFalse();
     }
 
     @Test

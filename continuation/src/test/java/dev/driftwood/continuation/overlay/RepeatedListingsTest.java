@@ -70,7 +70,7 @@ class RepeatedListingsTest implements RepeatedListings {
 
     private void show(Effect.List list) {
         beforeEachListing.accept(list);
-        var _ = reads.list(list, false, objects);
+        var _ = reads.list(list, false, List.of(), objects);
         deleted.clear();
     }
 

@@ -170,11 +170,11 @@ record RenditionOpeningEffects(Attempt attempt, RenditionSource renditions, Stor
                 }
             }
             // The opener may be shown more, so an answer that differs is asked for again under the other's grants.
-            if (question instanceof Effect.List
+            if (question instanceof Effect.List list
                     && !RenditionDependencies.digestOf(lookUp.of(question)).equals(read.getAnswerDigest())
                     && !new RenditionDependencies(store, _ -> Optional.empty())
                             .areCurrent(List.of(read), Grants.of(order.getCode()))) {
-                overlay.reads().noteOutdatedPage();
+                overlay.reads().noteUnknownPage(list);
             }
         }
         return Optional.empty();

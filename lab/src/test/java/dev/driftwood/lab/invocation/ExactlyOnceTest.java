@@ -48,7 +48,7 @@ class ExactlyOnceTest {
     @ParameterizedTest
     @EnumSource(
             mode = EnumSource.Mode.EXCLUDE,
-            names = {"BETWEEN_STAGING_AND_DECISION", "BETWEEN_DECISION_AND_APPLYING"})
+            names = {"AFTER_OPENING_A_RENDITION", "BETWEEN_STAGING_AND_DECISION", "BETWEEN_DECISION_AND_APPLYING"})
     void anAppendAppearsOnceWhereverItsNodeDies(Step step) throws InterruptedException {
         String key = "test/killed-" + step.name();
         String id = idAwayFrom(key);

@@ -151,6 +151,13 @@ class OvertakenCallsTest {
         assertThat(cluster.text(folder + "out")).isEqualTo("a;b;");
     }
 
+    @Test
+    void aPutThatARenditionsListingMissedIsNotLost() throws Exception {
+        overtaken("render ~in/ put ~in/a", Tripwire.Step.AFTER_OPENING_A_RENDITION, () -> put("in/a", "rival"));
+
+        assertThat(cluster.text(folder + "in/a")).isEqualTo("a;");
+    }
+
     /** The opener's own page of the folder is full before it reaches what the rendition is shown. */
     @ParameterizedTest
     @ValueSource(strings = {"narrow", "nested"})
@@ -190,8 +197,12 @@ class OvertakenCallsTest {
     }
 
     private InvocationReply overtaken(String steps, Runnable meanwhile) throws InterruptedException {
+        return overtaken(steps, Tripwire.Step.BEFORE_THE_COMMIT, meanwhile);
+    }
+
+    private InvocationReply overtaken(String steps, Tripwire.Step at, Runnable meanwhile) throws InterruptedException {
         CompletableFuture<InvocationReply> slow;
-        try (var wire = new Tripwire(cluster.nodes(), Tripwire.Step.BEFORE_THE_COMMIT)) {
+        try (var wire = new Tripwire(cluster.nodes(), at)) {
             slow = CompletableFuture.supplyAsync(() -> invoke(steps), Thread::startVirtualThread);
             wire.awaitStop();
             wire.disarm();

@@ -35,6 +35,8 @@ final class Tripwire implements AutoCloseable {
     /** Each is the entry of the method that comes next. */
     enum Step {
         AFTER_ACCEPTANCE("host.AttemptExecutor", "start"),
+        /** The rendition is made, and its opener has yet to take over what that read. */
+        AFTER_OPENING_A_RENDITION("attempt.RenditionOpeningEffects", "adopt"),
         /** It has written, but only to its overlay. */
         BEFORE_THE_COMMIT("attempt.AttemptCommitter", "commit"),
         /** Only a commit that has a key away from its home has a plan. */
