@@ -57,7 +57,11 @@ public final class Deployment {
             CodeThreads starters,
             JobMemory memory) {}
 
-    private record Takeover(FunctionRecord current, boolean nameWasKnown) {}
+    private record Takeover(FunctionRecord current, boolean nameWasKnown) {
+        boolean overtakes(FunctionRecord own) {
+            return !areEquivalent(current, own);
+        }
+    }
 
     private final Services services;
     /** It names no image yet. */
@@ -132,12 +136,15 @@ public final class Deployment {
         Catalog catalog = services.catalog();
         Takeover takeover;
         try {
-            takeover = catalog.change(deadline.atMost(PATIENCE), transaction -> point(transaction, record, image));
+            takeover = catalog.change(
+                    deadline.atMost(PATIENCE),
+                    transaction -> point(transaction, record, image),
+                    found -> found.overtakes(record));
         } catch (StoreException e) {
             services.registry().abandon(image);
             throw e;
         }
-        if (!areEquivalent(takeover.current(), record)) {
+        if (takeover.overtakes(record)) {
             throw new Overtaken(name());
         }
         if (takeover.nameWasKnown()) {

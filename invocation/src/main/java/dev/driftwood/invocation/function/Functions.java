@@ -110,17 +110,20 @@ public final class Functions {
         GrantsExceededException.check(Grants.of(target.get().getCode()), allowed);
         services.registry().requireReadable(target.get().getCode().getHash());
         FunctionRecord next = FunctionHistory.afterRollingBack(target.get(), seen, number);
-        boolean hasTakenOver = catalog.change(Deadline.after(CHANGE_PATIENCE), transaction -> {
-            long current = transaction
-                    .get(FUNCTIONS, name)
-                    .map(entry -> entry.value().getVersion())
-                    .orElse(0L);
-            boolean isUnchanged = current == seen.getFirst().getVersion() && current < number;
-            if (isUnchanged) {
-                FunctionCatalog.point(transaction, name, next);
-            }
-            return isUnchanged || current == number;
-        });
+        boolean hasTakenOver = catalog.change(
+                Deadline.after(CHANGE_PATIENCE),
+                transaction -> {
+                    long current = transaction
+                            .get(FUNCTIONS, name)
+                            .map(entry -> entry.value().getVersion())
+                            .orElse(0L);
+                    boolean isUnchanged = current == seen.getFirst().getVersion() && current < number;
+                    if (isUnchanged) {
+                        FunctionCatalog.point(transaction, name, next);
+                    }
+                    return isUnchanged || current == number;
+                },
+                isDone -> !isDone);
         if (!hasTakenOver) {
             throw new Deployment.Overtaken(name);
         }

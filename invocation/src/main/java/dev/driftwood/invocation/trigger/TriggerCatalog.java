@@ -102,7 +102,9 @@ public final class TriggerCatalog {
 
     PutResult save(String name, Draft draft, Predicate<Trigger> mayReplace) {
         return catalog.change(
-                Deadline.after(CHANGE_PATIENCE), transaction -> put(transaction, name, draft, mayReplace));
+                Deadline.after(CHANGE_PATIENCE),
+                transaction -> put(transaction, name, draft, mayReplace),
+                result -> !(result instanceof PutResult.Saved));
     }
 
     private PutResult put(CatalogTransaction transaction, String name, Draft draft, Predicate<Trigger> mayReplace) {

@@ -11,7 +11,11 @@ import dev.driftwood.base.Deadline;
 import dev.driftwood.base.FormatVersion;
 import dev.driftwood.invocation.MemoryCatalog;
 import dev.driftwood.invocation.trigger.TriggerCatalog.PutResult;
+import dev.driftwood.replication.GroupCalls;
+import dev.driftwood.replication.MachineId;
 import dev.driftwood.replication.MemoryTable;
+import dev.driftwood.replication.OutcomeUnknown;
+import dev.driftwood.replication.map.GroupRecipient;
 import dev.driftwood.store.catalog.Catalog;
 import dev.driftwood.store.catalog.CatalogSection;
 import dev.driftwood.store.catalog.CatalogTransaction;
@@ -21,6 +25,7 @@ import dev.driftwood.store.outbox.Subscriptions;
 import dev.driftwood.store.wire.Event;
 import dev.driftwood.store.wire.EventFilter;
 import dev.driftwood.store.wire.Stage;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.time.Duration;
 import java.util.List;
 import java.util.OptionalLong;
@@ -37,6 +42,34 @@ class TriggerCatalogTest {
     private final MemoryCatalog groups = new MemoryCatalog();
     private final Catalog catalog = groups.onANewNode();
     private final TriggerCatalog triggers = new TriggerCatalog(catalog);
+
+    @Test
+    void aPutThatIsOvertakenWhileItsCommitIsInDoubtIsNotSaidToBeRefused() {
+        var losesAReply = new GroupCalls() {
+            private boolean hasLost;
+
+            @Override
+            public ByteString propose(GroupRecipient to, MachineId machine, ByteString command, Deadline deadline)
+                    throws OutcomeUnknown {
+                ByteString reply = groups.propose(to, machine, command, deadline);
+                if (hasLost) {
+                    return reply;
+                }
+                hasLost = true;
+                var _ = triggers.save("name", Triggers.draft("box/", "{}", "key"), _ -> true);
+                throw new OutcomeUnknown("no reply came");
+            }
+
+            @Override
+            public ByteString query(GroupRecipient to, MachineId machine, ByteString query, Deadline deadline) {
+                return groups.query(to, machine, query, deadline);
+            }
+        };
+        var unlucky = new TriggerCatalog(new Catalog(losesAReply, new SimpleMeterRegistry()));
+
+        assertThatCode(() -> unlucky.save("name", Triggers.draft("box/in/", "{}", "key"), _ -> true))
+                .isInstanceOf(StoreException.OutcomeUnknown.class);
+    }
 
     @Test
     void onlyANewTriggerCanCoverTheObjectsThatExist() {

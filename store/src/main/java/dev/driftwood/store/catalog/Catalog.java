@@ -20,6 +20,7 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
+import java.util.function.Predicate;
 
 /**
  * The metadata that every request needs. Each node keeps all of it in memory, and reads that copy under a lease.
@@ -146,6 +147,11 @@ public final class Catalog {
      * @throws StoreException.OutcomeUnknown if the change may have been committed, but is not known to be published
      */
     public <R> R change(Deadline deadline, Function<CatalogTransaction, R> body) {
+        return change(deadline, body, _ -> false);
+    }
+
+    /** @param isRefusal whether a result says that nothing was done, which is not known once a commit has been in doubt */
+    public <R> R change(Deadline deadline, Function<CatalogTransaction, R> body, Predicate<R> isRefusal) {
         boolean mayHaveCommitted = false;
         // A try that won at the last moment could not be published, and would leave in doubt what can still be refused.
         Deadline lastTry = Deadline.after(deadline.remaining().multipliedBy(2).dividedBy(3));
@@ -154,6 +160,10 @@ public final class Catalog {
             do {
                 CatalogTransaction transaction = begin(deadline);
                 R result = body.apply(transaction);
+                if (mayHaveCommitted && isRefusal.test(result)) {
+                    throw new StoreException.OutcomeUnknown(
+                            "it may have taken effect before another change overtook it", null);
+                }
                 List<CatalogPartition> changed = transaction.changedSegments();
                 try {
                     if (changed.isEmpty()
