@@ -31,9 +31,8 @@ public interface Table extends TableView {
         return commandFormat().compareTo(FormatVersion.V40) <= 0;
     }
 
-    /** This release's own commands never are. */
     default boolean isCommandFromV44OrEarlier() {
-        return commandFormat() != FormatVersion.current() && commandFormat().compareTo(FormatVersion.V44) <= 0;
+        return commandFormat().compareTo(FormatVersion.V44) <= 0;
     }
 
     /** A machine may do what is new in a format only once its group has reached that format. */
