@@ -227,6 +227,20 @@ class SelfCopyInParts(Case):
         with self.assertRaisesRegex(ClientError, "NoSuchKey"):
             complete()
 
+    def test_the_current_version_is_restored_by_its_id(self):
+        name = {"Bucket": "restored-in-parts", "Key": "a"}
+        one.create_bucket(Bucket=name["Bucket"])
+        one.put_bucket_versioning(Bucket=name["Bucket"], VersioningConfiguration={"Status": "Enabled"})
+        content = os.urandom(9 * MIB)
+        first = one.put_object(**name, Body=content)["VersionId"]
+
+        one.copy({**name, "VersionId": first}, **name)
+        restored = one.get_object(**name)
+        self.assertTrue(restored["ETag"].endswith('-2"'))
+        self.assertNotEqual(restored["VersionId"], first)
+        self.assertEqual(restored["Body"].read(), content)
+        self.assertEqual(one.get_object(**name, VersionId=first)["Body"].read(), content)
+
     def test_a_completion_has_the_objects_url(self):
         location = self.begin("self/é +1", ContentType="c/d")()["Location"]
         self.assertEqual(location, os.environ["COMPUTE_NODE"] + "/boto/self/%C3%A9%20%2B1")
@@ -286,6 +300,24 @@ class Signatures(Case):
         for signer in other, client("COMPUTE_NODE", signature_version="s3v4"):
             self.assertEqual(fetch(signer.generate_presigned_url("get_object", target, ExpiresIn=DAY))[0], 200)
             self.assertEqual(fetch(signer.generate_presigned_url("get_object", target, ExpiresIn=DAY + 600))[0], 403)
+
+    def test_version_2_pages_through_parts(self):
+        upload = {"Bucket": BUCKET, "Key": "paged"}
+        upload["UploadId"] = one.create_multipart_upload(**upload)["UploadId"]
+        self.addCleanup(one.abort_multipart_upload, **upload)
+        for number in 1, 2, 3:
+            one.upload_part(**upload, PartNumber=number, Body=b"x")
+        status, page = fetch(one.generate_presigned_url("list_parts", {**upload, "MaxParts": 1, "PartNumberMarker": 1}))
+        self.assertEqual((status, page.count(b"<Part>")), (200, 1))
+        self.assertIn(b"<PartNumber>2<", page)
+
+    def test_version_2_signs_an_empty_value(self):
+        target = {"Bucket": BUCKET, "Key": "untyped"}
+        one.put_object(**target, Body=b"123")
+        url = one.generate_presigned_url("get_object", {**target, "ResponseContentType": ""})
+        self.assertEqual(fetch(url), (200, b"123"))
+        self.assertEqual(fetch(url.replace("content-type=", "content-type=a"))[0], 403)
+        self.assertEqual(fetch(one.generate_presigned_url("get_object", target) + "&response-content-type=")[0], 403)
 
     def test_version_2_signs_the_bucket_in_the_host_and_the_headers_in_the_query(self):
         node = urllib.parse.urlsplit(os.environ["COMPUTE_NODE"])

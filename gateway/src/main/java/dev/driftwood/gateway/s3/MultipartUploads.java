@@ -92,7 +92,7 @@ final class MultipartUploads {
         Deadline deadline = Api.deadline();
         ObjectName part = partName(name, request, caller);
         ObjectSlice source = CopySource.open(storage, request, caller, deadline);
-        var put = new PutRequest(part, SelfCopyInParts.notesOn(source, name), Condition.ALWAYS);
+        var put = new PutRequest(part, SelfCopyInParts.notesOn(request, source, name), Condition.ALWAYS);
         CopyOperations.Copied copied = copies.copy(request, put, source, deadline);
         if (!source.object().name().equals(name)) {
             new SelfMoveGuard(storage.store()).noteCopyElsewhere(source.object(), request, caller, Api.deadline());

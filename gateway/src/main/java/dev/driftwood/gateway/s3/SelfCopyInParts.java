@@ -16,15 +16,17 @@ import java.util.function.Supplier;
 /**
  * Gives a multipart upload that copies from its own target the two guards of {@link PutOperations#copy}. It replaces only the
  * version that it copied, or it would undo a write. And it must change something, because tools move by a copy and a delete.
+ * Naming the version by its id restores it, which needs no change.
  */
 final class SelfCopyInParts {
     private static final String VERSION = ObjectHeaders.NOTE_PREFIX + "source-version";
     private static final String OFFSET = ObjectHeaders.NOTE_PREFIX + "source-offset";
+    private static final String NAMED_ID = ObjectHeaders.NOTE_PREFIX + "source-id";
 
     private SelfCopyInParts() {}
 
     /** What a copied part remembers of its source until the upload is completed. */
-    static Metadata notesOn(ObjectSlice source, ObjectName target) {
+    static Metadata notesOn(Request copy, ObjectSlice source, ObjectName target) throws RequestFailure {
         return source.object().name().equals(target) && source.object().place().isLatest()
                 ? new Metadata(
                         Metadata.NONE.contentType(),
@@ -32,7 +34,7 @@ final class SelfCopyInParts {
                                 VERSION,
                                 Long.toString(source.object().version()),
                                 OFFSET,
-                                Long.toString(source.offset())))
+                                Long.toString(source.offset()), NAMED_ID, Long.toString(CopySource.versionIn(copy).orElse(0))))
                 : Metadata.NONE;
     }
 
@@ -63,7 +65,9 @@ final class SelfCopyInParts {
         if (source.isPresent()) {
             Preconditions.require(asked, source.get());
             if (areAllOf(source.get(), parts)) {
-                requireNewMetadata(completion, upload.metadata(), source.get());
+                if (parts.stream().anyMatch(part -> note(part, NAMED_ID).orElse(0L) == 0)) {
+                    requireNewMetadata(completion, upload.metadata(), source.get());
+                }
                 return new Guard(new Condition.VersionIs(version), SelfMoveGuard.admitCopy(completion, caller));
             }
         }
