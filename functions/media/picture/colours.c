@@ -243,6 +243,18 @@ static const gamut *find_gamut(int primaries) {
   return NULL;
 }
 
+static double signed_area(cmsCIExyY a, cmsCIExyY b, cmsCIExyY c) { return (b.x - a.x) * (c.y - a.y) - (c.x - a.x) * (b.y - a.y); }
+
+// White is a mixture of the primaries, whose weights are its barycentric coordinates in their triangle.
+void derive_shares_of_brightness(int primaries, double *red, double *blue) {
+  const gamut *found = find_gamut(primaries);
+  if (found == NULL) return;
+  cmsCIExyY r = found->primaries.Red, g = found->primaries.Green, b = found->primaries.Blue, white = found->white;
+  double whole = white.y * signed_area(r, g, b);
+  *red = r.y * signed_area(white, g, b) / whole;
+  *blue = b.y * signed_area(r, g, white) / whole;
+}
+
 bool are_known_code_points(int primaries, int transfer) {
   enum { BT_709 = 1 };
   bool is_known_curve = transfer == BT_709 || (transfer >= 4 && transfer <= 8) || (transfer >= 13 && transfer <= 18);

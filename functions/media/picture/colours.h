@@ -24,6 +24,9 @@ colour_transform *colour_transform_from_code_points(int primaries, int transfer,
 // Whether these say how to show a picture. Any others are taken for sRGB's.
 bool are_known_code_points(int primaries, int transfer);
 
+// Red's and blue's shares of the brightness of white. They are left alone for sRGB's primaries, and for unknown ones.
+void derive_shares_of_brightness(int primaries, double *red, double *blue);
+
 colour_transform *colour_transform_from_adobe_rgb(void);
 
 // As a PNG without a profile states its colours: light is the level to this power, and `xy` has x and y of white, red,

@@ -80,9 +80,16 @@ static void require_affordable_result(const decoding *self, const output *out) {
   }
 }
 
+static framing_plan plan_with_square_pixels(const picture_header *header, const framing *wanted) {
+  double shown = shown_width_of(header), scale = header->width / shown;
+  framing_plan plan = plan_framing(shown, header->height, header->orientation, wanted);
+  plan.resizing.x = (span){plan.resizing.x.start * scale, fmin(header->width, plan.resizing.x.end * scale)};
+  return plan;
+}
+
 static framing_plan plan_for(const decoding *self, const picture_header *header, const framing *wanted) {
   const int *original = self->original_sides;
-  if (original == NULL) return plan_framing(header->width, header->height, header->orientation, wanted);
+  if (original == NULL) return plan_with_square_pixels(header, wanted);
   framing_plan plan = plan_framing(original[X_AXIS], original[Y_AXIS], (orientation){0}, wanted);
   plan.resizing = plan_for_plane(plan.resizing, (double)header->width / original[X_AXIS],
                                  (double)header->height / original[Y_AXIS]);
@@ -103,7 +110,7 @@ void decoding_start(decoding *self, const picture_header *header, uint32_t max_p
   for (output *out = self->outputs; out < self->outputs + self->count; out++) {
     rendition *rendition = out->rendition;
     out->plan = plan_for(self, header, &rendition->framing);
-    rendition->source_sides[header->orientation.transpose] = header->width;
+    rendition->source_sides[header->orientation.transpose] = shown_width_of(header);
     rendition->source_sides[!header->orientation.transpose] = header->height;
     rendition->width = finished_side(&out->plan, &rendition->edits, X_AXIS);
     rendition->height = finished_side(&out->plan, &rendition->edits, Y_AXIS);

@@ -1,6 +1,8 @@
 // The formats that can be read. Each has a call that reads only its header, and one that decodes it.
 #pragma once
 
+#include <math.h>
+
 #include "io/reader.h"
 #include "picture/exif.h"
 
@@ -24,12 +26,18 @@ typedef struct {
   uint32_t width, height;  // As stored.
   orientation orientation;
   bool has_alpha;
+  double pixel_shape;  // Its width over its height. Zero is square too.
 
   // These three are zero for a still picture.
   int frames;
   int64_t duration_ms;
   int plays;  // How many times the animation is shown. Zero is for ever.
 } picture_header;
+
+// With square pixels, but not yet upright. As in a clip, the height stays.
+static inline uint32_t shown_width_of(const picture_header *header) {
+  return header->pixel_shape == 0 ? header->width : fmin(fmax(1, round(header->width * header->pixel_shape)), INT32_MAX);
+}
 
 picture_header jpeg_probe(reader *source);
 picture_header png_probe(reader *source);

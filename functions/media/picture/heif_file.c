@@ -188,6 +188,9 @@ void heif_apply_property(heif_item *item, heif_box property, bool is_essential) 
     turn_anticlockwise(&item->orientation, heif_take(contents, 1) & 3);
   } else if (heif_is(&property, "imir")) {
     mirror(&item->orientation, heif_take(contents, 1) & 1);
+  } else if (heif_is(&property, "pasp")) {
+    double shape = take_fraction(contents);
+    item->pixel_shape = isfinite(shape) && shape > 0 ? shape : 0;
   } else if (heif_is(&property, "clli")) {
     item->peak.content = heif_take(contents, 2);
   } else if (heif_is(&property, "mdcv")) {
@@ -196,7 +199,7 @@ void heif_apply_property(heif_item *item, heif_box property, bool is_essential) 
   } else if (heif_is(&property, "auxC") || heif_is(&property, "auxi")) {
     heif_take_version(contents);
     item->is_alpha = names_alpha(*contents);
-  } else if (is_essential && strstr("pixi pasp a1op a1lx lsel", property.type) == NULL) {
+  } else if (is_essential && strstr("pixi a1op a1lx lsel", property.type) == NULL) {
     strcpy(item->unknown_essential, property.type);
   }
 }
@@ -261,7 +264,7 @@ void heif_close(heif_file *self) {
 picture_header heif_header(const heif_file *self) {
   const heif_item *primary = self->primary;
   picture_header header = {"heic", primary->shown_width, primary->shown_height, primary->orientation,
-                           .frames = primary->sample_count, .plays = self->plays};
+                           .pixel_shape = primary->pixel_shape, .frames = primary->sample_count, .plays = self->plays};
   for (int i = 0; i < primary->sample_count; i++) header.duration_ms += primary->samples[i].duration_ms;
   heif_bytes tiles = primary->tiles;
   for (const heif_item *item = primary; item != NULL;) {

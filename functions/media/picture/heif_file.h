@@ -34,6 +34,7 @@ typedef struct heif_item {
   double left, top;
   uint32_t shown_width, shown_height;
   orientation orientation;
+  double pixel_shape;  // Its width over its height, or 0.
 
   const struct heif_item *alpha;  // Or NULL. A grid may have one, or each of its tiles may.
   bool is_alpha, is_premultiplied;

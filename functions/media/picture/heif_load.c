@@ -15,7 +15,7 @@ static const double SCALE_OF_HALVING = 0.52;
 enum { MAX_HALVED_SIDE = 2048 };
 
 enum { IDENTITY_MATRIX = 0, BT709_MATRIX = 1, SMPTE240_MATRIX = 7, YCGCO_MATRIX = 8, BT2020_MATRIX = 9 };
-enum { MATRIX_FROM_PRIMARIES = 12, NO_COLOUR = 128 };
+enum { MATRIX_FROM_PRIMARIES = 12, XYZ_PRIMARIES = 10, NO_COLOUR = 128 };
 
 typedef struct {
   int first, last;
@@ -68,9 +68,10 @@ static void band_close(band *self) {
 static colour_standard standard_of(const band *band) {
   bool full_range = band->format.full_range;
   int matrix = band->format.planes == 1 ? UNSPECIFIED_CODE_POINT : band->format.matrix, primaries = band->format.primaries;
-  if (matrix == MATRIX_FROM_PRIMARIES) {
-    if (primaries == DISPLAY_P3_PRIMARIES) return (colour_standard){0.2290, 0.0793, full_range};
-    matrix = primaries == BT2020_PRIMARIES ? BT2020_MATRIX : BT709_MATRIX;
+  if (matrix == MATRIX_FROM_PRIMARIES && primaries != XYZ_PRIMARIES) {
+    colour_standard derived = {0.2126, 0.0722, full_range};
+    derive_shares_of_brightness(primaries, &derived.red, &derived.blue);
+    return derived;
   }
   switch (matrix) {
     case IDENTITY_MATRIX: return (colour_standard){0, 0, full_range};

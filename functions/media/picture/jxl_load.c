@@ -101,6 +101,13 @@ picture_header jxl_probe(reader *source) {
   return header;
 }
 
+// Every file has this field. If nobody stated it, it holds the format's default, or all that PQ can express.
+static peak_light stated_peak(const jxl *self) {
+  enum { DEFAULT_NITS = 255, DEFAULT_PQ_NITS = 10000 };
+  double nits = self->info.intensity_target;
+  return (peak_light){.content = nits == DEFAULT_NITS || nits == DEFAULT_PQ_NITS ? 0 : nits};
+}
+
 // A lossy picture is stored in a colour space of the format's own, from which libjxl goes straight to sRGB.
 static colour_transform *transform_of(const jxl *self) {
   bool is_grey = self->info.num_color_channels == GREY;
@@ -109,7 +116,7 @@ static colour_transform *transform_of(const jxl *self) {
       is_hdr(stated.transfer_function)) {
     return colour_transform_from_code_points(
         stated.primaries == JXL_PRIMARIES_P3 ? DISPLAY_P3_PRIMARIES : (int)stated.primaries, stated.transfer_function,
-        true, (peak_light){0});
+        true, stated_peak(self));
   }
   if (!self->info.uses_original_profile) {
     JxlColorEncoding srgb = {.color_space = is_grey ? JXL_COLOR_SPACE_GRAY : JXL_COLOR_SPACE_RGB,

@@ -32,8 +32,8 @@ bool picture_probe(reader *source, picture_info *info) {
   }
   *info = (picture_info){
       .format = header.format,
-      .width = header.orientation.transpose ? header.height : header.width,
-      .height = header.orientation.transpose ? header.width : header.height,
+      .width = header.orientation.transpose ? header.height : shown_width_of(&header),
+      .height = header.orientation.transpose ? shown_width_of(&header) : header.height,
       .has_alpha = header.has_alpha,
       .frames = header.frames > 1 ? header.frames : 1,
       .duration_ms = header.frames > 1 ? header.duration_ms : 0,

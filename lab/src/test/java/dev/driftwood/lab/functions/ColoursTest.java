@@ -135,4 +135,24 @@ class ColoursTest {
         bench.run("preview", "'source': 'b/clip.mp4', 'output': 'b/never', 'max_side': 16")
                 .assertFailedWithoutWriting("bad_media", "ictcp");
     }
+
+    @ParameterizedTest
+    @CsvSource({"203, 0", "250, 0.3"})
+    void theStatedPeakOfAJpegXlCountsAsAClipsDoes(int nits, String distance) {
+        bench.shell("convert -size 32x32 xc:'gray(50%)' xc:'gray(55%)' xc:'gray(58%)' +append -strip PNG48:deep.png");
+        bench.shell("convert deep.png -depth 16 deep.ppm; cjxl --quiet -x color_space=RGB_D65_202_Rel_PeQ"
+                + " -d %s --intensity_target %d deep.ppm hdr.jxl".formatted(distance, nits));
+        assertSamePatches(shown("thumbnail", "hdr.jxl"), asAClip(PQ, ":max-cll=" + nits + ",100"));
+    }
+
+    /** libavif codes the same colours with both matrices. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 4, 5, 6, 8, 9, 12, 22})
+    void aMatrixIsDerivedFromAnyPrimaries(int primaries) {
+        bench.shell("convert -size 32x32 xc:'#b06060' xc:'#80b060' xc:'#6060c0' +append -strip PNG24:plain.png");
+        bench.shell("for m in 6 12; do avifenc -s 9 --min 0 --max 0 --cicp %d/13/$m plain.png $m.avif; done"
+                .formatted(primaries));
+        assertThat(shown("thumbnail", "12.avif").likenessDb(shown("thumbnail", "6.avif")))
+                .isGreaterThan(46);
+    }
 }

@@ -392,4 +392,18 @@ class UnusualPicturesTest {
         assertThat(shown.samples().distinct().count()).isGreaterThan(60);
         assertThat(shown.likenessDb(onWhite("dark.png"))).isGreaterThan(45);
     }
+
+    @ParameterizedTest
+    @CsvSource({"'2,1', 0, 128x48", "'1,2', 0, 32x48", "'2,1', 1, 48x128"})
+    void anAvifIsShownWithSquarePixels(String pixel, int turns, String size) {
+        bench.shell("convert -size 48x64 gradient:red-blue -rotate 90 -strip PNG24:ramp.png;"
+                + " avifenc -s 9 --min 0 --max 0 --pasp %s --irot %d ramp.png ramp.avif;".formatted(pixel, turns)
+                + " convert ramp.png -rotate -%d -resize '%s!' square.png".formatted(90 * turns, size));
+
+        bench.runLikeNative("thumbnail", "'source': 'b/ramp.avif', 'max_side': 200", "out.png");
+        assertThat(bench.over("white", "out.png").size()).isEqualTo(bench.over("white", "square.png").size());
+        bench.over("white", "out.png").assertLooksLike(bench.over("white", "square.png"));
+        var facts = bench.run("probe", "'source': 'b/ramp.avif'").result();
+        assertThat(facts.path("width") + "x" + facts.path("height")).isEqualTo(size);
+    }
 }
