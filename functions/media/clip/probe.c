@@ -55,9 +55,21 @@ static void describe_flac(clip_info *info, const AVCodecParameters *track) {
 static void describe_adts(clip_info *info, const AVPacket *packet) {
   static const int RATES[16] = {96000, 88200, 64000, 48000, 44100, 32000, 24000, 22050, 16000, 12000, 11025, 8000, 7350};
   static const int CHANNELS[8] = {0, 1, 2, 3, 4, 5, 6, 8};
-  if (packet->size < ADTS_HEADER_BYTES || packet->data[0] != 0xFF) return;
+  if (packet->size < ADTS_HEADER_BYTES || packet->data[0] != 0xFF || (packet->data[1] & 0xF6) != 0xF0) return;
   info->sample_rate = RATES[packet->data[2] >> 2 & 15];
   info->channels = CHANNELS[(packet->data[2] & 1) << 2 | packet->data[3] >> 6];
+}
+
+// An MPEG stream has no header for its sound either. This must come before a track is selected.
+static void describe_adts_in_broadcast(clip_info *info, container *file, const AVStream *track) {
+  enum { SOUND_BEGINS_WITHIN = 8 << 20 };
+  AVPacket *packet = av_packet_alloc();
+  while (info->sample_rate == 0 && avio_tell(file->input) < SOUND_BEGINS_WITHIN && av_read_frame(file->demuxer, packet) >= 0) {
+    if (packet->stream_index == track->index) describe_adts(info, packet);
+    av_packet_unref(packet);
+  }
+  av_packet_free(&packet);
+  broadcast_rewind(file);
 }
 
 // MP4's header says stereo of any MP3. A frame's header has its mode in the first two bits of byte 3.
@@ -120,9 +132,8 @@ clip_info clip_probe(reader source) {
   AVStream *video = container_find_track(&file, AVMEDIA_TYPE_VIDEO, NULL);
   AVStream *sound = container_find_track(&file, AVMEDIA_TYPE_AUDIO, NULL);
   if (video == NULL && sound == NULL) container_fail_corrupt(&file, "it has neither video nor sound");
-  container_select(&file, video ?: sound);
 
-  clip_info info = {.duration_ms = container_is(&file, "matroska") && begins_late(&file) ? 0 : container_declared_ms(&file)};
+  clip_info info = {0};
   if (sound != NULL) {
     info.sound_codec = codec_of(sound);
     info.sample_rate = sound->codecpar->sample_rate;
@@ -131,7 +142,10 @@ clip_info clip_probe(reader source) {
     if (sound->codecpar->codec_id == AV_CODEC_ID_OPUS) info.sample_rate = OPUS_RATE;
     if (sound->codecpar->codec_id == AV_CODEC_ID_FLAC) describe_flac(&info, sound->codecpar);
     if (sound->codecpar->codec_id == AV_CODEC_ID_MP3 && container_is(&file, "mov")) describe_mp3_in_mp4(&info, &file, sound);
+    if (sound->codecpar->codec_id == AV_CODEC_ID_AAC && is_broadcast(&file)) describe_adts_in_broadcast(&info, &file, sound);
   }
+  container_select(&file, video ?: sound);
+  info.duration_ms = container_is(&file, "matroska") && begins_late(&file) ? 0 : container_declared_ms(&file);
   info.format = format_of(&file);
   if (container_is(&file, "mp3") || container_is(&file, "aac")) {
     describe_raw_stream(&info, &file);

@@ -40,11 +40,17 @@ final class PresignedV2 {
                 request.header("Content-Type").orElse(""),
                 expires,
                 amazonHeaders(request) + target.hostPrefix() + target.rawPath());
-        // An empty value means the same with and without its equals sign. boto3 signs what it sends, and others drop it.
-        for (List<String> spelled : List.of(List.<String>of(), List.of(target.rawQuery().split("&", -1)))) {
-            byte[] expected = SignatureHashes.hmac("HmacSHA1", credentials.secretKey().getBytes(UTF_8),
+        // An empty value means the same with and without its equals sign. boto3 signs what it sends, and others drop
+        // it.
+        for (List<String> spelled :
+                List.of(List.<String>of(), List.of(target.rawQuery().split("&", -1)))) {
+            byte[] expected = SignatureHashes.hmac(
+                    "HmacSHA1",
+                    credentials.secretKey().getBytes(UTF_8),
                     (signed + subresources(request.target(), spelled)).getBytes(UTF_8));
-            if (SignatureHashes.matches(target.parameter("Signature").orElse(""), Base64.getEncoder().encodeToString(expected))) {
+            if (SignatureHashes.matches(
+                    target.parameter("Signature").orElse(""),
+                    Base64.getEncoder().encodeToString(expected))) {
                 return credentials;
             }
         }
@@ -67,7 +73,10 @@ final class PresignedV2 {
         String query = S3Parameters.withoutOthers(target).parameters().stream()
                 .filter(parameter -> !(PAGE_OF_PARTS.contains(parameter.name()) && target.has("uploadId")))
                 .sorted(Comparator.comparing(Parameter::name))
-                .map(parameter -> parameter.name() + (parameter.value().isEmpty() && !spelled.contains(parameter.name() + "=") ? "" : "=" + parameter.value()))
+                .map(parameter -> parameter.name()
+                        + (parameter.value().isEmpty() && !spelled.contains(parameter.name() + "=")
+                                ? ""
+                                : "=" + parameter.value()))
                 .collect(joining("&"));
         return query.isEmpty() ? "" : "?" + query;
     }

@@ -34,7 +34,9 @@ final class SelfCopyInParts {
                                 VERSION,
                                 Long.toString(source.object().version()),
                                 OFFSET,
-                                Long.toString(source.offset()), NAMED_ID, Long.toString(CopySource.versionIn(copy).orElse(0))))
+                                Long.toString(source.offset()),
+                                NAMED_ID,
+                                Long.toString(CopySource.versionIn(copy).orElse(0))))
                 : Metadata.NONE;
     }
 

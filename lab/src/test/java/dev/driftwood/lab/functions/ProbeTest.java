@@ -175,4 +175,14 @@ class ProbeTest {
         bench.derive("whole.mp4", "x", Forgery::firstHalf);
         attempt().assertFailedWithoutWriting("bad_media", "b/x", "truncated");
     }
+
+    @ParameterizedTest
+    @CsvSource({"aac, 44100, 1, -vn", "aac, 48000, 6, -g 9", "mp2, 32000, 2, -g 9", "ac3, 48000, 6, -g 9"})
+    void theSoundOfATransportStreamIsDescribed(String codec, int rate, int channels, String video) {
+        bench.ffmpeg("-f lavfi -i testsrc2=s=64x64:d=1 -f lavfi -i sine=d=1 -c:a %s -ar %d -ac %d %s sound.ts"
+                .formatted(codec, rate, channels, video));
+        var facts = bench.run("probe", "'source': 'b/sound.ts'").result();
+        assertThat(facts.path("sample_rate").asInt()).isEqualTo(rate);
+        assertThat(facts.path("channels").asInt()).isEqualTo(channels);
+    }
 }

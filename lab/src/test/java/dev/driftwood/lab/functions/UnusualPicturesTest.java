@@ -401,7 +401,8 @@ class UnusualPicturesTest {
                 + " convert ramp.png -rotate -%d -resize '%s!' square.png".formatted(90 * turns, size));
 
         bench.runLikeNative("thumbnail", "'source': 'b/ramp.avif', 'max_side': 200", "out.png");
-        assertThat(bench.over("white", "out.png").size()).isEqualTo(bench.over("white", "square.png").size());
+        assertThat(bench.over("white", "out.png").size())
+                .isEqualTo(bench.over("white", "square.png").size());
         bench.over("white", "out.png").assertLooksLike(bench.over("white", "square.png"));
         var facts = bench.run("probe", "'source': 'b/ramp.avif'").result();
         assertThat(facts.path("width") + "x" + facts.path("height")).isEqualTo(size);
